@@ -1,0 +1,1 @@
+//! The file seam under the log.
