@@ -1,0 +1,3 @@
+//! Tidemark's proving ground. Nothing depends on this crate, and nothing in it ships.
+//!
+//! Each subcommand of `tidemark-lab` is a module with an `Args` and a `run`.

@@ -1,0 +1,18 @@
+//! The `tidemark-lab` binary: parses the command line and hands over to one module.
+
+use clap::{Parser, Subcommand};
+
+/// Fault runs, simulations and benchmarks for Tidemark.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {}
+
+fn main() -> anyhow::Result<()> {
+    match Cli::parse().command {}
+}
