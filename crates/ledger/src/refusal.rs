@@ -1,0 +1,120 @@
+//! Why a request was turned down. A refused request certainly wrote nothing.
+
+/// A request's failure. Its `Display` text is the gRPC message; stock clients recognise errors by
+/// that text, so where etcd has the same error the text and the code are etcd's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[repr(u8)]
+#[expect(missing_docs, reason = "each variant's message describes it")]
+pub enum Refusal {
+    #[error("etcdserver: key is not provided")]
+    EmptyKey,
+    #[error("etcdserver: key not found")]
+    KeyNotFound,
+    #[error("etcdserver: value is provided")]
+    ValueProvided,
+    #[error("etcdserver: lease is provided")]
+    LeaseProvided,
+    #[error("etcdserver: too many operations in txn request")]
+    TooManyOps,
+    #[error("etcdserver: duplicate key given in txn request")]
+    DuplicateKey,
+    #[error("etcdserver: invalid sort option")]
+    InvalidSort,
+    /// Tidemark grants no leases, so none is ever found.
+    #[error("etcdserver: requested lease not found")]
+    LeaseNotFound,
+    /// Tidemark keeps the current revision only, as if etcd compacted after every write.
+    #[error("etcdserver: mvcc: required revision has been compacted")]
+    PastRevision,
+    #[error("etcdserver: mvcc: required revision is a future revision")]
+    FutureRevision,
+    #[error("tidemark: the request is malformed; nothing was written")]
+    Malformed,
+    #[error(
+        "tidemark: the range is too large for one request; nothing was written. \
+         Set a limit or narrow the range"
+    )]
+    RangeTooLarge,
+    #[error(
+        "tidemark: the write changes too much for one log entry; nothing was written. \
+         Split it into smaller writes"
+    )]
+    WriteTooLarge,
+    #[error("tidemark: this node cannot read its state; nothing was written. Try again")]
+    StateUnreadable,
+    #[error("tidemark: the leader changed during the request; nothing was written. Try again")]
+    Stale,
+}
+
+impl Refusal {
+    /// Every refusal, in the order of its wire byte. New ones go at the end.
+    const ALL: [Self; 15] = [
+        Self::EmptyKey,
+        Self::KeyNotFound,
+        Self::ValueProvided,
+        Self::LeaseProvided,
+        Self::TooManyOps,
+        Self::DuplicateKey,
+        Self::InvalidSort,
+        Self::LeaseNotFound,
+        Self::PastRevision,
+        Self::FutureRevision,
+        Self::Malformed,
+        Self::RangeTooLarge,
+        Self::WriteTooLarge,
+        Self::StateUnreadable,
+        Self::Stale,
+    ];
+
+    /// The number of the gRPC status code.
+    pub fn grpc_code(self) -> u8 {
+        const INVALID_ARGUMENT: u8 = 3;
+        const NOT_FOUND: u8 = 5;
+        const RESOURCE_EXHAUSTED: u8 = 8;
+        const OUT_OF_RANGE: u8 = 11;
+        const UNAVAILABLE: u8 = 14;
+        match self {
+            Self::EmptyKey
+            | Self::KeyNotFound
+            | Self::ValueProvided
+            | Self::LeaseProvided
+            | Self::TooManyOps
+            | Self::DuplicateKey
+            | Self::InvalidSort
+            | Self::Malformed
+            | Self::WriteTooLarge => INVALID_ARGUMENT,
+            Self::LeaseNotFound => NOT_FOUND,
+            Self::RangeTooLarge => RESOURCE_EXHAUSTED,
+            Self::PastRevision | Self::FutureRevision => OUT_OF_RANGE,
+            Self::StateUnreadable | Self::Stale => UNAVAILABLE,
+        }
+    }
+
+    /// Whether the fault is the node's, so that the same request may succeed later or elsewhere.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Self::StateUnreadable | Self::Stale)
+    }
+
+    /// The refusal as it travels between nodes.
+    pub fn to_byte(self) -> u8 {
+        self as u8
+    }
+
+    /// The inverse of [`Self::to_byte`].
+    pub fn from_byte(byte: u8) -> Option<Self> {
+        Self::ALL.get(usize::from(byte)).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_forwarded_refusal_stays_the_same() {
+        for refusal in Refusal::ALL {
+            assert_eq!(Refusal::from_byte(refusal.to_byte()), Some(refusal));
+        }
+        assert_eq!(Refusal::from_byte(Refusal::ALL.len() as u8), None);
+    }
+}

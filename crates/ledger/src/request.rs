@@ -1,0 +1,108 @@
+//! A client's request, and its form between nodes: a tag byte, then etcd's protobuf.
+
+use bytes::{Buf, BufMut, Bytes};
+use prost::Message;
+use tidemark_etcd::pb::request_op::Request as Op;
+use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest};
+
+use crate::{Refusal, validate};
+
+pub(crate) const TAG_RANGE: u8 = 1;
+pub(crate) const TAG_PUT: u8 = 2;
+pub(crate) const TAG_DELETE_RANGE: u8 = 3;
+pub(crate) const TAG_TXN: u8 = 4;
+
+/// One call of etcd's `KV` service.
+#[derive(Clone, Debug, PartialEq)]
+#[expect(missing_docs, reason = "the variants are etcd's methods")]
+pub enum Request {
+    Range(RangeRequest),
+    Put(PutRequest),
+    DeleteRange(DeleteRangeRequest),
+    Txn(TxnRequest),
+}
+
+impl Request {
+    /// Makes every check that needs no state. Call it where a request enters the cluster.
+    pub fn validate(&self) -> Result<(), Refusal> {
+        match self {
+            Self::Range(range) => validate::range(range),
+            Self::Put(put) => validate::put(put),
+            Self::DeleteRange(delete) => validate::key(&delete.key),
+            Self::Txn(txn) => validate::txn(txn),
+        }
+    }
+
+    /// Whether no branch of it writes, so that any node can answer it with `read`.
+    pub fn is_read_only(&self) -> bool {
+        match self {
+            Self::Range(_) => true,
+            Self::Put(_) | Self::DeleteRange(_) => false,
+            Self::Txn(txn) => only_reads(txn, |_| true),
+        }
+    }
+
+    /// Whether the client accepts an answer from this node's state, however old.
+    ///
+    /// A transaction of compares alone has nowhere to say so, and stays linearizable.
+    pub fn is_serializable(&self) -> bool {
+        match self {
+            Self::Range(range) => range.serializable,
+            Self::Put(_) | Self::DeleteRange(_) => false,
+            Self::Txn(txn) => {
+                only_reads(txn, |range| range.serializable) && !only_reads(txn, |_| false)
+            }
+        }
+    }
+
+    /// The number of bytes that [`Self::encode`] writes.
+    pub fn encoded_len(&self) -> usize {
+        1 + match self {
+            Self::Range(range) => range.encoded_len(),
+            Self::Put(put) => put.encoded_len(),
+            Self::DeleteRange(delete) => delete.encoded_len(),
+            Self::Txn(txn) => txn.encoded_len(),
+        }
+    }
+
+    /// Appends the request to a growable buffer.
+    pub fn encode(&self, out: &mut impl BufMut) {
+        match self {
+            Self::Range(range) => encode_tagged(TAG_RANGE, range, out),
+            Self::Put(put) => encode_tagged(TAG_PUT, put, out),
+            Self::DeleteRange(delete) => encode_tagged(TAG_DELETE_RANGE, delete, out),
+            Self::Txn(txn) => encode_tagged(TAG_TXN, txn, out),
+        }
+    }
+
+    /// Reads all of `bytes` as one request. Keys and values share its memory.
+    pub fn decode(mut bytes: Bytes) -> Result<Self, Refusal> {
+        match bytes.try_get_u8() {
+            Ok(TAG_RANGE) => Message::decode(bytes).map(Self::Range),
+            Ok(TAG_PUT) => Message::decode(bytes).map(Self::Put),
+            Ok(TAG_DELETE_RANGE) => Message::decode(bytes).map(Self::DeleteRange),
+            Ok(TAG_TXN) => Message::decode(bytes).map(Self::Txn),
+            _ => return Err(Refusal::Malformed),
+        }
+        .map_err(|_| Refusal::Malformed)
+    }
+}
+
+pub(crate) fn encode_tagged(tag: u8, message: &impl Message, out: &mut impl BufMut) {
+    out.put_u8(tag);
+    message.encode(out).expect("the buffer grows");
+}
+
+/// The operations of one branch of a transaction.
+pub(crate) fn ops(branch: &[RequestOp]) -> impl Iterator<Item = &Op> {
+    branch.iter().filter_map(|op| op.request.as_ref())
+}
+
+/// Whether both branches, at every depth, hold nothing but ranges that `accept` accepts.
+fn only_reads(txn: &TxnRequest, accept: fn(&RangeRequest) -> bool) -> bool {
+    ops(&txn.success).chain(ops(&txn.failure)).all(|op| match op {
+        Op::RequestRange(range) => accept(range),
+        Op::RequestTxn(inner) => only_reads(inner, accept),
+        Op::RequestPut(_) | Op::RequestDeleteRange(_) => false,
+    })
+}

@@ -1,0 +1,43 @@
+//! The keys that an operation names.
+
+use std::ops::Bound;
+
+/// A set of keys, as etcd's `key` and `range_end` describe it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Span<'a> {
+    /// One key.
+    Key(&'a [u8]),
+    /// From the first key up to, but without, the second. The second is never the lower.
+    Between(&'a [u8], &'a [u8]),
+    /// This key and every higher one.
+    From(&'a [u8]),
+}
+
+impl<'a> Span<'a> {
+    /// Reads etcd's convention: no end means one key, and a zero byte means no upper bound.
+    pub fn new(key: &'a [u8], range_end: &'a [u8]) -> Self {
+        match range_end {
+            [] => Self::Key(key),
+            [0] => Self::From(key),
+            end => Self::Between(key, end.max(key)),
+        }
+    }
+
+    /// Whether `key` is in the set.
+    pub fn contains(self, key: &[u8]) -> bool {
+        match self {
+            Self::Key(only) => key == only,
+            Self::Between(start, end) => start <= key && key < end,
+            Self::From(start) => start <= key,
+        }
+    }
+
+    /// The set as the bounds of an ordered map's range.
+    pub fn bounds(self) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
+        match self {
+            Self::Key(key) => (Bound::Included(key), Bound::Included(key)),
+            Self::Between(start, end) => (Bound::Included(start), Bound::Excluded(end)),
+            Self::From(start) => (Bound::Included(start), Bound::Unbounded),
+        }
+    }
+}

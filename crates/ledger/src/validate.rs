@@ -1,0 +1,110 @@
+//! The checks that need no state. They refuse what etcd refuses, with the same error first.
+
+use std::collections::BTreeSet;
+
+use tidemark_etcd::pb::compare::{CompareResult, CompareTarget};
+use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
+use tidemark_etcd::pb::request_op::Request as Op;
+use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest};
+
+use crate::Refusal;
+use crate::request::ops;
+
+/// etcd's default `--max-txn-ops`.
+const TXN_OPS_MAX: usize = 128;
+
+pub(crate) fn key(key: &[u8]) -> Result<(), Refusal> {
+    if key.is_empty() { Err(Refusal::EmptyKey) } else { Ok(()) }
+}
+
+pub(crate) fn range(range: &RangeRequest) -> Result<(), Refusal> {
+    key(&range.key)?;
+    SortOrder::try_from(range.sort_order).map_err(|_| Refusal::InvalidSort)?;
+    SortTarget::try_from(range.sort_target).map_err(|_| Refusal::InvalidSort)?;
+    Ok(())
+}
+
+pub(crate) fn put(put: &PutRequest) -> Result<(), Refusal> {
+    key(&put.key)?;
+    if put.ignore_value && !put.value.is_empty() {
+        return Err(Refusal::ValueProvided);
+    }
+    if put.ignore_lease && put.lease != 0 {
+        return Err(Refusal::LeaseProvided);
+    }
+    Ok(())
+}
+
+pub(crate) fn txn(txn: &TxnRequest) -> Result<(), Refusal> {
+    operations(txn, TXN_OPS_MAX)?;
+    for branch in [&txn.success, &txn.failure] {
+        // The usual claim has one operation a branch, which has nothing to collide with.
+        if branch.len() > 1 || ops(branch).any(|op| matches!(op, Op::RequestTxn(_))) {
+            Writes::of(branch)?;
+        }
+    }
+    Ok(())
+}
+
+/// A nested transaction may have as many operations as its parent's longest list left over.
+fn operations(txn: &TxnRequest, allowance: usize) -> Result<(), Refusal> {
+    let longest = txn.compare.len().max(txn.success.len()).max(txn.failure.len());
+    let left = allowance.checked_sub(longest).ok_or(Refusal::TooManyOps)?;
+    for compare in &txn.compare {
+        key(&compare.key)?;
+        // etcd lets a compare that it does not understand succeed, which could sell a slot twice.
+        CompareResult::try_from(compare.result).map_err(|_| Refusal::Malformed)?;
+        CompareTarget::try_from(compare.target).map_err(|_| Refusal::Malformed)?;
+    }
+    txn.success.iter().chain(&txn.failure).try_for_each(|op| match &op.request {
+        Some(Op::RequestRange(inner)) => range(inner),
+        Some(Op::RequestPut(inner)) => put(inner),
+        Some(Op::RequestDeleteRange(inner)) => key(&inner.key),
+        Some(Op::RequestTxn(inner)) => operations(inner, left),
+        None => Err(Refusal::KeyNotFound),
+    })
+}
+
+/// What a branch may write. No key may be put twice, or both put and deleted.
+///
+/// etcd's check has two gaps, and we keep them so that the same requests pass: it takes an
+/// open-ended delete for an empty one, and does not hold a nested transaction's puts against the
+/// deletes of a later one. Such operations simply run in order.
+#[derive(Default)]
+struct Writes<'a> {
+    puts: BTreeSet<&'a [u8]>,
+    deletes: Vec<&'a DeleteRangeRequest>,
+}
+
+impl<'a> Writes<'a> {
+    fn of(branch: &'a [RequestOp]) -> Result<Self, Refusal> {
+        let mut writes = Self::default();
+        for op in ops(branch) {
+            if let Op::RequestDeleteRange(delete) = op {
+                writes.deletes.push(delete);
+            }
+        }
+        for op in ops(branch) {
+            if let Op::RequestTxn(inner) = op {
+                let (success, failure) = (Self::of(&inner.success)?, Self::of(&inner.failure)?);
+                // Only one of the two branches runs, so they may put the same key.
+                success.puts.union(&failure.puts).try_for_each(|key| writes.put(key))?;
+                writes.deletes.extend(success.deletes.into_iter().chain(failure.deletes));
+            }
+        }
+        for op in ops(branch) {
+            if let Op::RequestPut(put) = op {
+                writes.put(&put.key)?;
+            }
+        }
+        Ok(writes)
+    }
+
+    fn put(&mut self, key: &'a [u8]) -> Result<(), Refusal> {
+        let deleted = self.deletes.iter().any(|delete| match &*delete.range_end {
+            [] => delete.key == key,
+            end => &*delete.key <= key && key < end,
+        });
+        if !deleted && self.puts.insert(key) { Ok(()) } else { Err(Refusal::DuplicateKey) }
+    }
+}
