@@ -1,3 +1,6 @@
 //! Tidemark's proving ground. Nothing depends on this crate, and nothing in it ships.
 //!
 //! Each subcommand of `tidemark-lab` is a module with an `Args` and a `run`.
+
+pub mod cluster;
+pub mod runtime;
