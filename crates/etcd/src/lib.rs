@@ -1,4 +1,22 @@
-//! The subset of etcd's v3 API that Tidemark serves.
+//! The subset of etcd's v3 API that Tidemark serves, shared by the node and by the tools.
+//!
+//! - [`pb`]: the messages. [`method`]: the paths that they are sent to.
+//! - [`grpc`]: how a message is framed on an HTTP/2 stream. [`Status`]: how a call ends.
+//! - [`Client`]: one connection to one node. It never retries, and its [`CallError`] tells whether
+//!   a write may have happened.
+
+mod client;
+mod connection;
+mod error;
+pub mod grpc;
+pub mod method;
+mod status;
+mod tls;
+
+pub use client::Client;
+pub use error::CallError;
+pub use status::{Code, NOT_APPLIED, OUTCOME_UNKNOWN, Status};
+pub use tls::{Tls, TlsError};
 
 /// The messages, under etcd's names. Every `bytes` field is a [`bytes::Bytes`], so decoding from
 /// a `Bytes` copies no key or value.

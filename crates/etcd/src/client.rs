@@ -1,0 +1,166 @@
+//! A thin client for one node.
+//!
+//! A request is sent at most once, so that whoever records a history knows what the server saw.
+//! The connection is made on first use, and again by the first call after it is lost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use prost::Message;
+use tokio::time::{Instant, timeout_at};
+
+use crate::connection::Connection;
+use crate::{CallError, Tls, grpc, method, pb};
+
+/// Calls fail at once for this long after a failed attempt to connect.
+const REDIAL_PAUSE: Duration = Duration::from_millis(20);
+
+/// A connection to one node. Clones share it, and any number of calls may be under way on it.
+#[derive(Clone, Debug)]
+pub struct Client {
+    node: Arc<Node>,
+    timeout: Duration,
+}
+
+#[derive(Debug)]
+struct Node {
+    address: String,
+    tls: Option<Tls>,
+    connection: Mutex<Option<Arc<Connection>>>,
+    /// Held while dialling. It remembers the last failure.
+    dialler: tokio::sync::Mutex<Option<(Instant, CallError)>>,
+}
+
+impl Client {
+    /// A plain-text client for `host:port` or `http://host:port`, whose calls time out after 5 s.
+    pub fn new(endpoint: &str) -> Self {
+        Self::with_tls(endpoint, None)
+    }
+
+    /// Like [`Client::new`], over TLS if settings are given.
+    pub fn with_tls(endpoint: &str, tls: Option<Tls>) -> Self {
+        let address = endpoint.split_once("://").map_or(endpoint, |(_scheme, address)| address);
+        let node = Node {
+            address: address.trim_end_matches('/').to_owned(),
+            tls,
+            connection: Mutex::default(),
+            dialler: tokio::sync::Mutex::default(),
+        };
+        Self { node: Arc::new(node), timeout: Duration::from_secs(5) }
+    }
+
+    /// A handle on the same connection whose calls, connecting included, time out after this long.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { node: Arc::clone(&self.node), timeout }
+    }
+
+    /// The node's `host:port`.
+    pub fn address(&self) -> &str {
+        &self.node.address
+    }
+
+    /// Whether a call made now would go out without dialling first.
+    pub fn is_connected(&self) -> bool {
+        self.node.connection.lock().as_ref().is_some_and(|connection| connection.is_usable())
+    }
+
+    /// Connects now, unless already connected.
+    pub async fn connect(&self) -> Result<(), CallError> {
+        self.node.connection(Instant::now() + self.timeout).await.map(drop)
+    }
+
+    /// Calls one of the unary methods in [`method`].
+    pub async fn call<Response: Message + Default>(
+        &self,
+        path: &'static str,
+        request: &impl Message,
+    ) -> Result<Response, CallError> {
+        let answer = self.call_framed(path, grpc::encode(request)).await?;
+        Response::decode(answer).map_err(|error| CallError::NoAnswer(error.to_string()))
+    }
+
+    /// Sends these bytes as a request's whole body, and returns the answer's message undecoded.
+    pub async fn call_framed(&self, path: &'static str, frame: Bytes) -> Result<Bytes, CallError> {
+        let deadline = Instant::now() + self.timeout;
+        let connection = self.node.connection(deadline).await?;
+        let answers_before = connection.answers();
+        timeout_at(deadline, connection.call(path, frame)).await.unwrap_or_else(|_| {
+            // TCP takes minutes to notice a silent peer, and as long to notice its return.
+            if connection.answers() == answers_before {
+                connection.retire();
+            }
+            Err(CallError::NoAnswer(format!("timed out after {:?}", self.timeout)))
+        })
+    }
+
+    /// `KV.Range`.
+    pub async fn range(&self, request: &pb::RangeRequest) -> Result<pb::RangeResponse, CallError> {
+        self.call(method::RANGE, request).await
+    }
+
+    /// `KV.Put`.
+    pub async fn put(&self, request: &pb::PutRequest) -> Result<pb::PutResponse, CallError> {
+        self.call(method::PUT, request).await
+    }
+
+    /// `KV.DeleteRange`.
+    pub async fn delete_range(
+        &self,
+        request: &pb::DeleteRangeRequest,
+    ) -> Result<pb::DeleteRangeResponse, CallError> {
+        self.call(method::DELETE_RANGE, request).await
+    }
+
+    /// `KV.Txn`.
+    pub async fn txn(&self, request: &pb::TxnRequest) -> Result<pb::TxnResponse, CallError> {
+        self.call(method::TXN, request).await
+    }
+
+    /// `Maintenance.Status`.
+    pub async fn status(&self) -> Result<pb::StatusResponse, CallError> {
+        self.call(method::STATUS, &pb::StatusRequest {}).await
+    }
+
+    /// `Cluster.MemberList`, as this node knows it.
+    pub async fn member_list(&self) -> Result<pb::MemberListResponse, CallError> {
+        self.call(method::MEMBER_LIST, &pb::MemberListRequest::default()).await
+    }
+}
+
+impl Node {
+    fn usable(&self) -> Option<Arc<Connection>> {
+        self.connection.lock().clone().filter(|connection| connection.is_usable())
+    }
+
+    async fn connection(&self, deadline: Instant) -> Result<Arc<Connection>, CallError> {
+        if let Some(connection) = self.usable() {
+            return Ok(connection);
+        }
+        // Boxed, or every call's future would carry the kilobytes of a TLS handshake.
+        Box::pin(timeout_at(deadline, self.dial())).await.unwrap_or_else(|_| {
+            Err(CallError::NotSent(format!("connecting to {} timed out", self.address)))
+        })
+    }
+
+    async fn dial(&self) -> Result<Arc<Connection>, CallError> {
+        let mut last_failure = self.dialler.lock().await;
+        if let Some(connection) = self.usable() {
+            return Ok(connection);
+        }
+        if let Some((at, error)) = &*last_failure
+            && at.elapsed() < REDIAL_PAUSE
+        {
+            return Err(error.clone());
+        }
+        match Connection::dial(&self.address, self.tls.as_ref()).await {
+            Ok(connection) => Ok(Arc::clone(self.connection.lock().insert(Arc::new(connection)))),
+            Err(error) => {
+                let error = format!("cannot connect to {}: {error}", self.address);
+                Err(last_failure.insert((Instant::now(), CallError::NotSent(error))).1.clone())
+            }
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! One HTTP/2 connection, and a unary call on it.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use h2::client::{ResponseFuture, SendRequest};
+use http::header::{CONTENT_TYPE, TE};
+use http::uri::{Authority, PathAndQuery, Scheme};
+use http::{HeaderValue, Method, Request, Uri};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+
+use crate::grpc::{self, Deframer};
+use crate::{CallError, Code, Status, Tls};
+
+/// Wide enough that flow control never delays an answer.
+const WINDOW_BYTES: u32 = 64 << 20;
+const ANSWER_BYTES_MAX: usize = 256 << 20;
+
+type DialError = Box<dyn Error + Send + Sync>;
+
+#[derive(Debug)]
+pub(crate) struct Connection {
+    streams: SendRequest<Bytes>,
+    scheme: Scheme,
+    authority: Authority,
+    /// Takes no new calls. Those under way may still finish.
+    retired: Arc<AtomicBool>,
+    answers: AtomicU64,
+}
+
+impl Connection {
+    /// Returns once the server has answered a ping: the kernel accepts connections for a frozen
+    /// process too.
+    pub(crate) async fn dial(address: &str, tls: Option<&Tls>) -> Result<Self, DialError> {
+        let authority = address.parse()?;
+        let socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        match tls {
+            None => Self::greet(socket, Scheme::HTTP, authority).await,
+            Some(tls) => {
+                Self::greet(tls.wrap(address, socket).await?, Scheme::HTTPS, authority).await
+            }
+        }
+    }
+
+    async fn greet(
+        socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        scheme: Scheme,
+        authority: Authority,
+    ) -> Result<Self, DialError> {
+        let (streams, mut driver) = h2::client::Builder::new()
+            .initial_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(WINDOW_BYTES)
+            // Late answers to calls that timed out are expected, and no reason to hang up.
+            .max_local_error_reset_streams(None)
+            .handshake(socket)
+            .await?;
+        let mut pings = driver.ping_pong().expect("taken only here");
+        tokio::select! {
+            pong = pings.ping(h2::Ping::opaque()) => { pong?; }
+            ended = &mut driver => {
+                ended?;
+                return Err("the server closed the connection".into());
+            }
+        }
+        let retired = Arc::new(AtomicBool::new(false));
+        let retire = Arc::clone(&retired);
+        tokio::spawn(async move {
+            // Each call under way gets the error for itself.
+            let _ = driver.await;
+            retire.store(true, Relaxed);
+        });
+        Ok(Self { streams, scheme, authority, retired, answers: AtomicU64::new(0) })
+    }
+
+    pub(crate) fn is_usable(&self) -> bool {
+        !self.retired.load(Relaxed)
+    }
+
+    pub(crate) fn retire(&self) {
+        self.retired.store(true, Relaxed);
+    }
+
+    /// How many calls the server has answered, with an error or not.
+    pub(crate) fn answers(&self) -> u64 {
+        self.answers.load(Relaxed)
+    }
+
+    pub(crate) async fn call(&self, path: &'static str, frame: Bytes) -> Result<Bytes, CallError> {
+        let (response, mut body) =
+            self.streams.clone().send_request(self.head(path), false).map_err(|error| {
+                self.retire();
+                CallError::NotSent(error.to_string())
+            })?;
+        // A server may refuse a call without reading its body; the response then tells why.
+        let _ = body.send_data(frame, true);
+        let answer = read_answer(response).await?;
+        self.answers.fetch_add(1, Relaxed);
+        Ok(answer?)
+    }
+
+    fn head(&self, path: &'static str) -> Request<()> {
+        let mut uri = http::uri::Parts::default();
+        uri.scheme = Some(self.scheme.clone());
+        uri.authority = Some(self.authority.clone());
+        uri.path_and_query = Some(PathAndQuery::from_static(path));
+        let mut head = Request::new(());
+        *head.method_mut() = Method::POST;
+        *head.uri_mut() = Uri::from_parts(uri).expect("every part is present");
+        let headers = head.headers_mut();
+        headers.insert(CONTENT_TYPE, const { HeaderValue::from_static(grpc::CONTENT_TYPE) });
+        headers.insert(TE, const { HeaderValue::from_static("trailers") });
+        head
+    }
+}
+
+/// The outer error is the transport's, the inner one the server's.
+async fn read_answer(response: ResponseFuture) -> Result<Result<Bytes, Status>, CallError> {
+    let broken = |error: h2::Error| CallError::NoAnswer(error.to_string());
+    let (head, mut body) = response.await.map_err(broken)?.into_parts();
+    let mut deframer = Deframer::new(ANSWER_BYTES_MAX);
+    let mut status = Status::read_from(&head.headers);
+    if status.is_none() {
+        while let Some(chunk) = body.data().await {
+            let chunk = chunk.map_err(broken)?;
+            body.flow_control().release_capacity(chunk.len()).map_err(broken)?;
+            deframer.push(chunk);
+        }
+        status = body.trailers().await.map_err(broken)?.as_ref().and_then(Status::read_from);
+    }
+    match (status, deframer.pop()) {
+        (Some(status), _) if status.code != Code::Ok => Ok(Err(status)),
+        (Some(_), Ok(Some(message))) if deframer.is_empty() => Ok(Ok(message)),
+        _ => Err(CallError::NoAnswer(format!("the response (HTTP {}) is not gRPC", head.status))),
+    }
+}

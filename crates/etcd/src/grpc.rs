@@ -1,0 +1,118 @@
+//! gRPC's framing: each message follows a compression flag and a big-endian 32-bit length.
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use prost::Message;
+
+use crate::{Code, Status};
+
+/// The `content-type` of every request and response.
+pub const CONTENT_TYPE: &str = "application/grpc";
+
+const PREFIX_BYTES: usize = 5;
+
+/// Frames a message, in one allocation.
+pub fn encode(message: &impl Message) -> Bytes {
+    let message_bytes = message.encoded_len();
+    let mut frame = Vec::with_capacity(PREFIX_BYTES + message_bytes);
+    frame.put_u8(0);
+    frame.put_u32(u32::try_from(message_bytes).expect("messages are limited far below 4 GiB"));
+    message.encode(&mut frame).expect("a vector grows as needed");
+    frame.into()
+}
+
+/// Cuts the chunks of a stream's body into messages.
+///
+/// A message that arrives in one chunk is not copied. Memory follows the bytes that have arrived,
+/// never the length that the sender claims.
+#[derive(Debug)]
+pub struct Deframer {
+    message_bytes_max: usize,
+    /// What is waiting, if it came in one chunk. At most one of the two buffers holds bytes.
+    chunk: Bytes,
+    joined: BytesMut,
+}
+
+impl Deframer {
+    /// A deframer that refuses messages above the given size.
+    pub fn new(message_bytes_max: usize) -> Self {
+        Self { message_bytes_max, chunk: Bytes::new(), joined: BytesMut::new() }
+    }
+
+    /// Adds the next chunk of the body.
+    pub fn push(&mut self, chunk: Bytes) {
+        if self.is_empty() {
+            self.chunk = chunk;
+        } else {
+            self.joined.extend_from_slice(&std::mem::take(&mut self.chunk));
+            self.joined.extend_from_slice(&chunk);
+        }
+    }
+
+    /// Takes the next whole message, without its prefix.
+    pub fn pop(&mut self) -> Result<Option<Bytes>, Status> {
+        let waiting: &[u8] = if self.joined.is_empty() { &self.chunk } else { &self.joined };
+        let Some(&[compressed, length @ ..]) = waiting.first_chunk::<PREFIX_BYTES>() else {
+            return Ok(None);
+        };
+        if compressed != 0 {
+            return Err(Status::new(Code::Unimplemented, "compressed messages are not supported"));
+        }
+        let (message_bytes, limit) = (u32::from_be_bytes(length) as usize, self.message_bytes_max);
+        if message_bytes > limit {
+            let reason = format!("a message of {message_bytes} bytes is over the limit of {limit}");
+            return Err(Status::new(Code::ResourceExhausted, reason));
+        }
+        let frame_bytes = PREFIX_BYTES + message_bytes;
+        if waiting.len() < frame_bytes {
+            return Ok(None);
+        }
+        let mut frame = if self.joined.is_empty() {
+            self.chunk.split_to(frame_bytes)
+        } else {
+            self.joined.split_to(frame_bytes).freeze()
+        };
+        frame.advance(PREFIX_BYTES);
+        Ok(Some(frame))
+    }
+
+    /// Whether no bytes are waiting. If some are when the stream ends, a message was cut short.
+    pub fn is_empty(&self) -> bool {
+        self.chunk.is_empty() && self.joined.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pb::PutRequest;
+
+    #[test]
+    fn messages_survive_any_chunking() {
+        let puts = ["", "a", "a longer key"]
+            .map(|key| PutRequest { key: key.into(), ..PutRequest::default() });
+        let body: Vec<u8> = puts.iter().flat_map(encode).collect();
+        for chunk_bytes in 1..=body.len() {
+            let mut deframer = Deframer::new(64);
+            let mut decoded = Vec::new();
+            for chunk in body.chunks(chunk_bytes) {
+                deframer.push(Bytes::copy_from_slice(chunk));
+                while let Some(message) = deframer.pop().unwrap() {
+                    decoded.push(PutRequest::decode(message).unwrap());
+                }
+            }
+            assert_eq!(decoded, puts);
+            assert!(deframer.is_empty());
+        }
+    }
+
+    #[test]
+    fn oversized_or_compressed_message_is_refused_from_its_prefix() {
+        for (prefix, code) in
+            [([0, 0, 0, 0, 65], Code::ResourceExhausted), ([1, 0, 0, 0, 1], Code::Unimplemented)]
+        {
+            let mut deframer = Deframer::new(64);
+            deframer.push(Bytes::copy_from_slice(&prefix));
+            assert_eq!(deframer.pop().unwrap_err().code, code);
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! The HTTP/2 path of each method.
+
+/// `KV.Range`.
+pub const RANGE: &str = "/etcdserverpb.KV/Range";
+/// `KV.Put`.
+pub const PUT: &str = "/etcdserverpb.KV/Put";
+/// `KV.DeleteRange`.
+pub const DELETE_RANGE: &str = "/etcdserverpb.KV/DeleteRange";
+/// `KV.Txn`.
+pub const TXN: &str = "/etcdserverpb.KV/Txn";
+/// `KV.Compact`.
+pub const COMPACT: &str = "/etcdserverpb.KV/Compact";
+/// `Watch.Watch`.
+pub const WATCH: &str = "/etcdserverpb.Watch/Watch";
+/// `Cluster.MemberAdd`.
+pub const MEMBER_ADD: &str = "/etcdserverpb.Cluster/MemberAdd";
+/// `Cluster.MemberRemove`.
+pub const MEMBER_REMOVE: &str = "/etcdserverpb.Cluster/MemberRemove";
+/// `Cluster.MemberUpdate`.
+pub const MEMBER_UPDATE: &str = "/etcdserverpb.Cluster/MemberUpdate";
+/// `Cluster.MemberList`.
+pub const MEMBER_LIST: &str = "/etcdserverpb.Cluster/MemberList";
+/// `Cluster.MemberPromote`.
+pub const MEMBER_PROMOTE: &str = "/etcdserverpb.Cluster/MemberPromote";
+/// `Maintenance.Alarm`.
+pub const ALARM: &str = "/etcdserverpb.Maintenance/Alarm";
+/// `Maintenance.Status`.
+pub const STATUS: &str = "/etcdserverpb.Maintenance/Status";
+/// `Maintenance.MoveLeader`.
+pub const MOVE_LEADER: &str = "/etcdserverpb.Maintenance/MoveLeader";
