@@ -1,1 +1,6 @@
 //! A Tidemark node: the threads and sockets around the replica, the log and the ledger.
+
+pub mod config;
+pub mod metrics;
+pub mod status;
+pub mod tls;

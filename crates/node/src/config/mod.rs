@@ -1,0 +1,326 @@
+//! A node's configuration: every default, and every check of one setting against another.
+//!
+//! A [`Config`] from [`Config::new`] is complete and consistent. An error is one line that names
+//! the flag to change.
+
+mod address;
+mod settings;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+pub use address::Address;
+use bytesize::{ByteSize, GIB, MIB};
+use rustix::fs::Access;
+use serde::{Deserialize, Serialize};
+pub use settings::Settings;
+
+/// The largest request must fit in one segment, with its framing.
+const SEGMENT_BYTES_MIN: u64 = 2 * MIB;
+const SEGMENT_BYTES_MAX: u64 = GIB;
+const MEMORY_BYTES_MIN: u64 = 16 * MIB;
+const ELECTION_TIMEOUT_MIN: Duration = Duration::from_millis(50);
+const ELECTION_TIMEOUT_MAX: Duration = Duration::from_mins(1);
+
+/// Everything that a node is told from outside. [`Settings`] describes each field to operators.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This member's name. It is in `initial_cluster`.
+    pub name: String,
+    /// Holds `log` and `state`. Absolute; it may not exist yet.
+    pub data_dir: PathBuf,
+    /// Kept by a restart and emptied by a reboot. Absolute; it may not exist yet.
+    pub runtime_dir: PathBuf,
+    /// Where etcd clients connect.
+    pub listen_client: Address,
+    /// Where other members connect. It may differ from the address that they dial.
+    pub listen_peer: Address,
+    /// Where metrics and probes are served.
+    pub listen_http: Address,
+    /// The client address shown in the member list.
+    pub advertise_client: Address,
+    /// The members to found a cluster with, or to find one through. Sorted by name.
+    pub initial_cluster: Vec<InitialMember>,
+    /// This member was added to a running cluster, and must never found one.
+    pub join: bool,
+    /// The cluster's tier.
+    pub durability: Durability,
+    /// The size of one log segment.
+    pub segment_bytes: u64,
+    /// How much log is kept behind the snapshot.
+    pub log_retain_bytes: u64,
+    /// What all caches and queues together may hold.
+    pub memory_limit_bytes: u64,
+    /// How long a leader may be silent.
+    pub election_timeout: Duration,
+    /// The budget of background I/O; 0 is unpaced.
+    pub background_bytes_per_second: u64,
+    /// The pace of the scrub; 0 is off.
+    pub scrub_bytes_per_second: u64,
+    /// TLS towards clients.
+    pub client_tls: Option<TlsFiles>,
+    /// Mutual TLS between members. Its `ca` is always given.
+    pub peer_tls: Option<TlsFiles>,
+    /// How log messages are written.
+    pub log_format: LogFormat,
+    /// The least severe log message shown.
+    pub log_level: tracing::Level,
+}
+
+/// One entry of `--initial-cluster`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InitialMember {
+    /// Its `--name`.
+    pub name: String,
+    /// Where the others dial it.
+    pub peer_address: Address,
+}
+
+/// The PEM files of one side of TLS.
+#[derive(Clone, Debug)]
+pub struct TlsFiles {
+    /// Our certificate chain.
+    pub cert: PathBuf,
+    /// Its key.
+    pub key: PathBuf,
+    /// Who must have signed the other side's certificate.
+    pub ca: Option<PathBuf>,
+}
+
+/// When a write is acknowledged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Durability {
+    /// Once a majority has flushed it: it survives any crash or power loss
+    #[default]
+    Strict,
+    /// Once a majority has written it: it survives crashes, and a minority's power loss
+    Relaxed,
+}
+
+impl fmt::Display for Durability {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Strict => "strict",
+            Self::Relaxed => "relaxed",
+        })
+    }
+}
+
+/// How log messages are written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum LogFormat {
+    /// For people
+    #[default]
+    Text,
+    /// One JSON object a line
+    Json,
+}
+
+/// One line that says which setting to change.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct ConfigError(pub(crate) String);
+
+macro_rules! require {
+    ($condition:expr, $($message:tt)*) => {
+        if !$condition {
+            return Err(ConfigError(format!($($message)*)));
+        }
+    };
+}
+
+impl Config {
+    /// Applies the file and the defaults to `settings`, and checks the result.
+    pub fn new(settings: Settings) -> Result<Self, ConfigError> {
+        let given = settings.over_file()?;
+        let name = required(given.name, "--name NAME")?;
+        let data_dir = absolute(&required(given.data_dir, "--data-dir DIR")?, "--data-dir")?;
+        let members = required(given.initial_cluster, "--initial-cluster NAME=HOST:PORT,...")?;
+        let initial_cluster = initial_cluster(&members)?;
+        let own = initial_cluster.iter().find(|member| member.name == name).ok_or_else(|| {
+            ConfigError(format!("--name {name} is not in --initial-cluster: change one of them"))
+        })?;
+        let loopback = |port| Address { host: "127.0.0.1".to_owned(), port };
+        let listen_client = given.listen_client.unwrap_or_else(|| loopback(2379));
+        let advertise_client = given.advertise_client.unwrap_or_else(|| {
+            let source =
+                if listen_client.is_unspecified() { &own.peer_address } else { &listen_client };
+            Address { host: source.host.clone(), port: listen_client.port }
+        });
+        let bytes = |size: Option<ByteSize>, default| size.map_or(default, |size| size.as_u64());
+        let config = Self {
+            runtime_dir: match given.runtime_dir {
+                Some(dir) => absolute(&dir, "--runtime-dir")?,
+                None => default_runtime_dir(&data_dir),
+            },
+            listen_peer: given.listen_peer.unwrap_or_else(|| own.peer_address.clone()),
+            listen_http: given.listen_http.unwrap_or_else(|| loopback(2381)),
+            name,
+            data_dir,
+            listen_client,
+            advertise_client,
+            initial_cluster,
+            join: given.join.unwrap_or(false),
+            durability: given.durability.unwrap_or_default(),
+            segment_bytes: bytes(given.segment_size, 64 * MIB),
+            log_retain_bytes: bytes(given.log_retain, 4 * GIB),
+            memory_limit_bytes: bytes(given.memory_limit, 2 * GIB),
+            election_timeout: given.election_timeout.map_or(Duration::from_millis(300), Into::into),
+            background_bytes_per_second: bytes(given.background_rate, 200 * MIB),
+            scrub_bytes_per_second: bytes(given.scrub_rate, 8 * MIB),
+            client_tls: tls_files("", given.cert_file, given.key_file, given.client_ca_file)?,
+            peer_tls: tls_files(
+                "peer-",
+                given.peer_cert_file,
+                given.peer_key_file,
+                given.peer_ca_file,
+            )?,
+            log_format: given.log_format.unwrap_or_default(),
+            log_level: given.log_level.unwrap_or(tracing::Level::INFO),
+        };
+        config.check()?;
+        Ok(config)
+    }
+
+    fn check(&self) -> Result<(), ConfigError> {
+        let listeners = [
+            ("--listen-client", &self.listen_client),
+            ("--listen-peer", &self.listen_peer),
+            ("--listen-http", &self.listen_http),
+        ];
+        for (position, (flag, address)) in listeners.iter().enumerate() {
+            for (earlier, other) in &listeners[..position] {
+                require!(
+                    !address.collides_with(other),
+                    "{earlier} and {flag} both use port {}: give each its own",
+                    address.port
+                );
+            }
+        }
+        require!(
+            !self.runtime_dir.starts_with(&self.data_dir),
+            "--runtime-dir is inside --data-dir, where a reboot would not empty it: use one under /run"
+        );
+        require!(
+            !self.data_dir.starts_with(&self.runtime_dir),
+            "--data-dir is inside --runtime-dir, which a reboot empties: move one of them"
+        );
+        require!(
+            (SEGMENT_BYTES_MIN..=SEGMENT_BYTES_MAX).contains(&self.segment_bytes)
+                && self.segment_bytes.is_multiple_of(4096),
+            "--segment-size must be a multiple of 4KiB from 2MiB to 1GiB, such as 64MiB"
+        );
+        require!(
+            self.memory_limit_bytes >= MEMORY_BYTES_MIN,
+            "--memory-limit must be at least 16MiB"
+        );
+        require!(
+            (ELECTION_TIMEOUT_MIN..=ELECTION_TIMEOUT_MAX).contains(&self.election_timeout),
+            "--election-timeout must be from 50ms to 60s"
+        );
+        require!(
+            !self.join || self.initial_cluster.len() > 1,
+            "--join needs the running members in --initial-cluster, beside this one"
+        );
+        require!(
+            self.peer_tls.as_ref().is_none_or(|files| files.ca.is_some()),
+            "--peer-cert-file needs --peer-ca-file, to check the other members' certificates"
+        );
+        Ok(())
+    }
+
+    /// The address at which the other members dial this one.
+    pub fn peer_address(&self) -> &Address {
+        let own = self.initial_cluster.iter().find(|member| member.name == self.name);
+        &own.expect("checked when the configuration was made").peer_address
+    }
+
+    /// Where the log lives.
+    pub fn log_dir(&self) -> PathBuf {
+        self.data_dir.join("log")
+    }
+
+    /// Where the state lives.
+    pub fn state_dir(&self) -> PathBuf {
+        self.data_dir.join("state")
+    }
+
+    /// How many threads a pool gets that could use `wanted`: no more than there are cores, and one
+    /// for every 128 MiB of the memory limit, because each has its own stack and allocator cache.
+    pub fn threads(&self, wanted: usize) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        wanted.min(cores).min((self.memory_limit_bytes / (128 * MIB)) as usize).max(1)
+    }
+}
+
+/// The runtime directory of a node that was not given one: a folder named after `data_dir`, which
+/// must be absolute, in the first memory-backed place that this user may write to.
+pub fn default_runtime_dir(data_dir: &Path) -> PathBuf {
+    let writable = |dir: &Path| rustix::fs::access(dir, Access::WRITE_OK).is_ok();
+    let run = Path::new("/run/tidemark");
+    let session = std::env::var_os("XDG_RUNTIME_DIR").map(PathBuf::from);
+    let root = if writable(run) || (!run.exists() && writable(Path::new("/run"))) {
+        run.to_owned()
+    } else if let Some(session) = session.filter(|dir| writable(dir)) {
+        session.join("tidemark")
+    } else {
+        format!("/dev/shm/tidemark-{}", rustix::process::getuid().as_raw()).into()
+    };
+    let hash = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, data_dir.as_os_str().as_bytes());
+    root.join(format!("{}-{hash:016x}", data_dir.file_name().unwrap_or_default().display()))
+}
+
+fn required<T>(value: Option<T>, flag: &str) -> Result<T, ConfigError> {
+    value.ok_or_else(|| ConfigError(format!("{flag} is required")))
+}
+
+fn absolute(path: &Path, flag: &str) -> Result<PathBuf, ConfigError> {
+    let path = std::path::absolute(path).map_err(|why| ConfigError(format!("{flag}: {why}")))?;
+    Ok(path.components().collect())
+}
+
+fn initial_cluster(list: &str) -> Result<Vec<InitialMember>, ConfigError> {
+    let mut members: Vec<InitialMember> = Vec::new();
+    for entry in list.split(',').map(str::trim).filter(|entry| !entry.is_empty()) {
+        let (name, peer_address) = entry.split_once('=').unwrap_or(("", entry));
+        require!(
+            address::is_name(name),
+            "--initial-cluster: write `{entry}` as NAME=HOST:PORT, with letters, digits, `-`, `_` or `.` in the name"
+        );
+        let peer_address: Address =
+            peer_address.parse().map_err(|why| ConfigError(format!("--initial-cluster: {why}")))?;
+        require!(
+            !peer_address.is_unspecified() && peer_address.port != 0,
+            "--initial-cluster: nobody can dial {peer_address}; give the address at which the others reach {name}"
+        );
+        for other in &members {
+            require!(other.name != name, "--initial-cluster names {name} twice: rename one");
+            require!(
+                other.peer_address != peer_address,
+                "--initial-cluster gives {peer_address} to both {} and {name}: change one",
+                other.name
+            );
+        }
+        members.push(InitialMember { name: name.to_owned(), peer_address });
+    }
+    members.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(members)
+}
+
+fn tls_files(
+    prefix: &str,
+    cert: Option<PathBuf>,
+    key: Option<PathBuf>,
+    ca: Option<PathBuf>,
+) -> Result<Option<TlsFiles>, ConfigError> {
+    match (cert, key, ca) {
+        (None, None, None) => Ok(None),
+        (Some(cert), Some(key), ca) => Ok(Some(TlsFiles { cert, key, ca })),
+        _ => Err(ConfigError(format!("TLS needs both --{prefix}cert-file and --{prefix}key-file"))),
+    }
+}

@@ -1,0 +1,143 @@
+//! What an operator wrote: flags, `TIDEMARK_*` variables and a TOML file, in that precedence.
+//!
+//! The file's keys are the flags' names. Nothing here has a default or is checked against
+//! anything else; [`Config::new`](super::Config::new) does both.
+
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+use clap::{Args, Command, FromArgMatches};
+
+use super::{Address, ConfigError, Durability, LogFormat};
+
+/// The flags of `tidemark serve`.
+#[derive(Args, Clone, Debug, Default)]
+#[expect(clippy::doc_markdown, reason = "these comments are the --help text")]
+pub struct Settings {
+    /// A TOML file whose keys are the names of these flags. Flags and variables override it
+    #[arg(long, env = "TIDEMARK_CONFIG", value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// This member's name in --initial-cluster
+    #[arg(long, env = "TIDEMARK_NAME")]
+    pub name: Option<String>,
+    /// Where the log (DIR/log) and the state (DIR/state) live
+    #[arg(long, env = "TIDEMARK_DATA_DIR", value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+    /// A directory that survives a restart but not a reboot [default: under /run/tidemark]
+    #[arg(long, env = "TIDEMARK_RUNTIME_DIR", value_name = "DIR")]
+    pub runtime_dir: Option<PathBuf>,
+    /// Where etcd clients connect [default: 127.0.0.1:2379]
+    #[arg(long, env = "TIDEMARK_LISTEN_CLIENT", value_name = "HOST:PORT")]
+    pub listen_client: Option<Address>,
+    /// Where the other members connect [default: this member's address in --initial-cluster]
+    #[arg(long, env = "TIDEMARK_LISTEN_PEER", value_name = "HOST:PORT")]
+    pub listen_peer: Option<Address>,
+    /// Where /metrics, /livez, /readyz and /status are served [default: 127.0.0.1:2381]
+    #[arg(long, env = "TIDEMARK_LISTEN_HTTP", value_name = "HOST:PORT")]
+    pub listen_http: Option<Address>,
+    /// The client address shown in the member list [default: --listen-client]
+    #[arg(long, env = "TIDEMARK_ADVERTISE_CLIENT", value_name = "HOST:PORT")]
+    pub advertise_client: Option<Address>,
+    /// Every member's name and peer address, this one included
+    #[arg(long, env = "TIDEMARK_INITIAL_CLUSTER", value_name = "NAME=HOST:PORT,...")]
+    pub initial_cluster: Option<String>,
+    /// This member was added with `etcdctl member add`: it never founds a cluster
+    #[arg(long, env = "TIDEMARK_JOIN", num_args = 0..=1, default_missing_value = "true")]
+    #[arg(require_equals = true, value_name = "BOOL")]
+    pub join: Option<bool>,
+    /// When a write is acknowledged; the same on every member, for good [default: strict]
+    #[arg(long, env = "TIDEMARK_DURABILITY")]
+    pub durability: Option<Durability>,
+    /// The size of one log file [default: 64MiB]
+    #[arg(long, env = "TIDEMARK_SEGMENT_SIZE", value_name = "SIZE")]
+    pub segment_size: Option<ByteSize>,
+    /// How much log is kept behind the snapshot, for followers and watchers [default: 4GiB]
+    #[arg(long, env = "TIDEMARK_LOG_RETAIN", value_name = "SIZE")]
+    pub log_retain: Option<ByteSize>,
+    /// The memory to share among caches and queues; a small one means few threads [default: 2GiB]
+    #[arg(long, env = "TIDEMARK_MEMORY_LIMIT", value_name = "SIZE")]
+    pub memory_limit: Option<ByteSize>,
+    /// How long a leader may be silent before it is replaced [default: 300ms]
+    #[arg(long, env = "TIDEMARK_ELECTION_TIMEOUT", value_name = "TIME")]
+    pub election_timeout: Option<humantime::Duration>,
+    /// Bytes a second for catch-up, transfer and compaction; 0 is unpaced [default: 200MiB]
+    #[arg(long, env = "TIDEMARK_BACKGROUND_RATE", value_name = "SIZE", value_parser = rate)]
+    pub background_rate: Option<ByteSize>,
+    /// Bytes a second that are reread to find rot; 0 turns the scrub off [default: 8MiB]
+    #[arg(long, env = "TIDEMARK_SCRUB_RATE", value_name = "SIZE", value_parser = rate)]
+    pub scrub_rate: Option<ByteSize>,
+    /// The PEM certificate chain shown to clients; turns on TLS for them
+    #[arg(long, env = "TIDEMARK_CERT_FILE", value_name = "FILE")]
+    pub cert_file: Option<PathBuf>,
+    /// The PEM key of --cert-file
+    #[arg(long, env = "TIDEMARK_KEY_FILE", value_name = "FILE")]
+    pub key_file: Option<PathBuf>,
+    /// Require of every client a certificate signed by this authority
+    #[arg(long, env = "TIDEMARK_CLIENT_CA_FILE", value_name = "FILE")]
+    pub client_ca_file: Option<PathBuf>,
+    /// The PEM certificate chain shown to other members; turns on mutual TLS between them
+    #[arg(long, env = "TIDEMARK_PEER_CERT_FILE", value_name = "FILE")]
+    pub peer_cert_file: Option<PathBuf>,
+    /// The PEM key of --peer-cert-file
+    #[arg(long, env = "TIDEMARK_PEER_KEY_FILE", value_name = "FILE")]
+    pub peer_key_file: Option<PathBuf>,
+    /// The authority that signs members' certificates, and nobody else's
+    #[arg(long, env = "TIDEMARK_PEER_CA_FILE", value_name = "FILE")]
+    pub peer_ca_file: Option<PathBuf>,
+    /// How log messages are written to standard error [default: text]
+    #[arg(long, env = "TIDEMARK_LOG_FORMAT")]
+    pub log_format: Option<LogFormat>,
+    /// The least severe message shown: error, warn, info, debug or trace [default: info]
+    #[arg(long, env = "TIDEMARK_LOG_LEVEL", value_name = "LEVEL")]
+    pub log_level: Option<tracing::Level>,
+}
+
+fn rate(text: &str) -> Result<ByteSize, String> {
+    text.trim_end_matches("/s").parse()
+}
+
+impl Settings {
+    /// Fills in from the `--config` file whatever the flags and variables left open.
+    pub(super) fn over_file(self) -> Result<Self, ConfigError> {
+        let Some(path) = self.config.clone() else { return Ok(self) };
+        let file = std::fs::read_to_string(&path)
+            .map_err(|error| error.to_string())
+            .and_then(|text| Self::from_toml(&text))
+            .map_err(|why| ConfigError(format!("--config {}: {why}", path.display())))?;
+        // Spelt as a struct so that a new field cannot be forgotten here.
+        macro_rules! either {
+            ($($field:ident)*) => { Self { $($field: self.$field.or(file.$field)),* } };
+        }
+        Ok(either!(
+            config name data_dir runtime_dir listen_client listen_peer listen_http advertise_client
+            initial_cluster join durability segment_size log_retain memory_limit election_timeout
+            background_rate scrub_rate cert_file key_file client_ca_file peer_cert_file
+            peer_key_file peer_ca_file log_format log_level
+        ))
+    }
+
+    /// Reads the file as if it were flags, so that the two cannot come to differ.
+    fn from_toml(text: &str) -> Result<Self, String> {
+        let table: toml::Table = text.parse().map_err(|error: toml::de::Error| {
+            let line = error.span().map_or(0, |span| text[..span.start].matches('\n').count());
+            format!("line {}: {}", line + 1, error.message().trim().replace('\n', "; "))
+        })?;
+        let flags = table.iter().map(|(key, value)| format!("--{key}={}", flag_value(value)));
+        Self::augment_args(Command::new("file").no_binary_name(true))
+            .mut_args(|arg| arg.env(None))
+            .try_get_matches_from(flags)
+            .and_then(|matches| Self::from_arg_matches(&matches))
+            .map_err(|error| {
+                let text = error.to_string();
+                text.lines().next().unwrap_or_default().trim_start_matches("error: ").to_owned()
+            })
+    }
+}
+
+fn flag_value(value: &toml::Value) -> String {
+    match value {
+        toml::Value::String(text) => text.clone(),
+        toml::Value::Array(items) => items.iter().map(flag_value).collect::<Vec<_>>().join(","),
+        other => other.to_string(),
+    }
+}

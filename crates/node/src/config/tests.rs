@@ -1,0 +1,71 @@
+use clap::Parser;
+
+use super::*;
+
+#[derive(Parser)]
+#[command(no_binary_name = true, args_override_self = true)]
+struct Serve {
+    #[command(flatten)]
+    settings: Settings,
+}
+
+fn config(more: &str) -> Result<Config, ConfigError> {
+    let line = format!("--name b --data-dir /d --initial-cluster b=h2:2380,a=h1:2380 {more}");
+    Config::new(Serve::try_parse_from(line.split_whitespace()).unwrap().settings)
+}
+
+#[test]
+fn defaults_are_the_documented_ones() {
+    let config = config("--listen-client 0.0.0.0:7").unwrap();
+    assert_eq!(config.durability, Durability::Strict);
+    assert_eq!((config.segment_bytes, config.log_retain_bytes), (64 * MIB, 4 * GIB));
+    assert_eq!(config.memory_limit_bytes, 2 * GIB);
+    assert_eq!(config.election_timeout, Duration::from_millis(300));
+    assert_eq!(config.listen_peer.to_string(), "h2:2380");
+    assert_eq!(config.advertise_client.to_string(), "h2:7");
+    assert_eq!(config.initial_cluster[0].name, "a");
+}
+
+#[test]
+fn each_data_directory_has_a_runtime_directory_of_its_own() {
+    let of = |dir| config(&format!("--data-dir {dir}")).unwrap().runtime_dir;
+    assert_eq!(of("/a/n1"), of("/a/./n1/"));
+    assert_ne!(of("/a/n1"), of("/b/n1"));
+}
+
+#[test]
+fn a_contradiction_is_one_line_that_names_the_flag() {
+    for (flags, named) in [
+        ("--name c", "--name c"),
+        ("--initial-cluster b=h:1,b=h:2", "names b twice"),
+        ("--initial-cluster b=h:1,a=h:1", "both b and a"),
+        ("--initial-cluster b=0.0.0.0:1", "nobody can dial"),
+        ("--initial-cluster h:1", "NAME=HOST:PORT"),
+        ("--listen-http 0.0.0.0:2379", "--listen-http"),
+        ("--runtime-dir /d/run", "--runtime-dir"),
+        ("--segment-size 1KiB", "--segment-size"),
+        ("--memory-limit 1MiB", "--memory-limit"),
+        ("--election-timeout 1ms", "--election-timeout"),
+        ("--join --initial-cluster b=h:1", "--join"),
+        ("--cert-file c", "--key-file"),
+        ("--peer-cert-file c --peer-key-file k", "--peer-ca-file"),
+        ("--config /no/such/file", "--config"),
+    ] {
+        let error = config(flags).unwrap_err().to_string();
+        assert!(error.contains(named) && !error.contains('\n'), "{flags}: {error}");
+    }
+}
+
+#[test]
+fn flags_override_the_file() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let with = |text: &str| {
+        std::fs::write(file.path(), text).unwrap();
+        config(&format!("--config {} --log-retain 1GiB", file.path().display()))
+    };
+    let config = with("log-retain = '2GiB'\nbackground-rate = 0\njoin = true").unwrap();
+    assert_eq!(config.log_retain_bytes, GIB);
+    assert_eq!((config.background_bytes_per_second, config.join), (0, true));
+    assert!(with("log-retian = 1").unwrap_err().to_string().contains("log-retian"));
+    assert!(with("join = true\n= 1").unwrap_err().to_string().contains("line 2"));
+}

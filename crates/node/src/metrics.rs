@@ -1,0 +1,258 @@
+//! Prometheus metrics.
+//!
+//! Events are recorded as they happen, with two relaxed atomic additions and no lock. Positions are
+//! not recorded at all: they are read from a [`Status`] when somebody scrapes.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, prometheus_text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
+
+use crate::status::{Role, Status};
+
+macro_rules! label {
+    ($(#[$doc:meta])* $name:ident { $($(#[$variant_doc:meta])* $variant:ident = $text:literal,)* }) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum $name { $($(#[$variant_doc])* $variant,)* }
+
+        impl $name {
+            const LABELS: &[&str] = &[$($text),*];
+        }
+    };
+}
+
+label! {
+    /// A stretch of a request's way through the node.
+    Stage {
+        /// A put, delete or transaction, from decoded to answered, on the node that it came to.
+        Write = "write",
+        /// The same for a range.
+        Read = "read",
+        /// From passing a request on to the leader until its reply.
+        Forward = "forward",
+        /// From admission on the leader until it has been judged against the state.
+        Evaluate = "evaluate",
+        /// From being given an index until it is committed.
+        Commit = "commit",
+        /// Waiting for a majority to confirm the leader.
+        ReadIndex = "read_index",
+        /// Writing one batch of committed entries to the state.
+        Apply = "apply",
+    }
+}
+
+label! {
+    /// Why a request did not succeed.
+    Cause {
+        /// Malformed, too large or not served.
+        Invalid = "invalid",
+        /// Turned away at the door.
+        Overloaded = "overloaded",
+        /// No leader, or this node is not ready.
+        Unavailable = "unavailable",
+        /// A write that may or may not have happened.
+        OutcomeUnknown = "outcome_unknown",
+    }
+}
+
+const BUCKETS: usize = 36;
+
+/// Counts in buckets that grow by steps of about √2: 2, 3, 4, 6, 8, 12... times a unit.
+#[derive(Debug)]
+#[repr(align(128))]
+struct Histogram {
+    unit: u64,
+    sum: AtomicU64,
+    /// The last is for everything beyond the bounds.
+    counts: [AtomicU64; BUCKETS + 1],
+}
+
+impl Histogram {
+    fn new(unit: u64) -> Self {
+        Self { unit, sum: AtomicU64::new(0), counts: std::array::from_fn(|_| AtomicU64::new(0)) }
+    }
+
+    /// From 20 µs to 3.9 s, in nanoseconds.
+    fn of_time() -> Self {
+        Self::new(10_000)
+    }
+
+    fn bound(&self, bucket: usize) -> u64 {
+        (self.unit * (2 + bucket as u64 % 2)) << (bucket / 2)
+    }
+
+    fn observe(&self, value: u64) {
+        let bucket = (0..BUCKETS).find(|&bucket| value <= self.bound(bucket)).unwrap_or(BUCKETS);
+        self.counts[bucket].fetch_add(1, Relaxed);
+        self.sum.fetch_add(value, Relaxed);
+    }
+
+    fn encode(&self, divisor: f64, mut encoder: MetricEncoder<'_>) -> fmt::Result {
+        let bounds = (0..BUCKETS).map(|bucket| self.bound(bucket) as f64 / divisor);
+        let counts = self.counts.iter().map(|count| count.load(Relaxed));
+        let buckets: Vec<_> = bounds.chain([f64::INFINITY]).zip(counts).collect();
+        let count = buckets.iter().map(|(_, count)| count).sum();
+        let sum = self.sum.load(Relaxed) as f64 / divisor;
+        encoder.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+    }
+}
+
+/// What a node counts. Shared by all its threads.
+#[derive(Debug)]
+pub struct Metrics {
+    stages: [Histogram; Stage::LABELS.len()],
+    flush_time: Histogram,
+    flush_entries: Histogram,
+    flush_bytes: Histogram,
+    failures: [AtomicU64; Cause::LABELS.len()],
+    /// Elections that this node has started.
+    pub elections: Counter,
+    /// Times that this node has learnt of a new leader.
+    pub leader_changes: Counter,
+    /// Damaged segments and state files found by a read or by the scrub.
+    pub corruptions: Counter,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            stages: std::array::from_fn(|_| Histogram::of_time()),
+            flush_time: Histogram::of_time(),
+            flush_entries: Histogram::new(1),
+            flush_bytes: Histogram::new(128),
+            failures: Default::default(),
+            elections: Counter::default(),
+            leader_changes: Counter::default(),
+            corruptions: Counter::default(),
+        }
+    }
+}
+
+impl Metrics {
+    /// Records the time spent in one stage.
+    pub fn stage(&self, stage: Stage, took: Duration) {
+        self.stages[stage as usize].observe(took.as_nanos() as u64);
+    }
+
+    /// Records one flush of the log.
+    pub fn flush(&self, took: Duration, entries: u64, bytes: u64) {
+        self.flush_time.observe(took.as_nanos() as u64);
+        self.flush_entries.observe(entries);
+        self.flush_bytes.observe(bytes);
+    }
+
+    /// Records an error sent to a client. The front does this, so a backend need not.
+    pub fn failure(&self, cause: Cause) {
+        self.failures[cause as usize].fetch_add(1, Relaxed);
+    }
+
+    /// Everything, in Prometheus's text format.
+    pub fn render(self: &Arc<Self>, status: Status) -> String {
+        let mut registry = Registry::with_prefix("tidemark");
+        registry.register("elections", "Elections that this node started", self.elections.clone());
+        registry.register("leader_changes", "New leaders seen", self.leader_changes.clone());
+        registry.register("corruptions", "Damaged files found", self.corruptions.clone());
+        registry.register_collector(Box::new(Arc::clone(self)));
+        registry.register_collector(Box::new(status));
+        let mut text = String::new();
+        prometheus_text::encode(&mut text, &registry).expect("a String takes any write");
+        text
+    }
+}
+
+impl Collector for Metrics {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let help = "Time spent in each stage of a request.";
+        let mut family =
+            encoder.encode_descriptor("stage_seconds", help, None, MetricType::Histogram)?;
+        for (label, histogram) in Stage::LABELS.iter().zip(&self.stages) {
+            histogram.encode(1e9, family.encode_family(&[("stage", *label)])?)?;
+        }
+        for (name, help, histogram, divisor) in [
+            ("flush_seconds", "Time taken by one flush of the log.", &self.flush_time, 1e9),
+            ("flush_entries", "Entries in one flush of the log.", &self.flush_entries, 1.0),
+            ("flush_bytes", "Bytes in one flush of the log.", &self.flush_bytes, 1.0),
+        ] {
+            let metric = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+            histogram.encode(divisor, metric)?;
+        }
+        let help = "Requests answered with an error.";
+        let mut family = encoder.encode_descriptor("refusals", help, None, MetricType::Counter)?;
+        for (label, count) in Cause::LABELS.iter().zip(&self.failures) {
+            family
+                .encode_family(&[("cause", *label)])?
+                .encode_counter::<NoLabelSet, _, u64>(&count.load(Relaxed), None)?;
+        }
+        Ok(())
+    }
+}
+
+impl Collector for Status {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let transfer = self.transfer.clone().unwrap_or_default();
+        for (name, help, value) in [
+            ("ready", "1 if requests should be served.", self.ready.into()),
+            ("is_leader", "1 on the leader.", (self.role == Role::Leader).into()),
+            ("has_leader", "1 if a leader is known.", self.leader.is_some().into()),
+            ("doubt", "1 while the log may have lost acknowledged entries.", self.doubt.into()),
+            (
+                "possible_loss",
+                "1 if the cluster may have lost acknowledged writes.",
+                self.possible_loss.is_some().into(),
+            ),
+            ("term", "The highest flushed term.", self.term),
+            ("first_index", "The oldest entry in the log.", self.first_index),
+            ("written_index", "The last entry in the page cache.", self.written_index),
+            ("durable_index", "The last entry flushed on this node.", self.durable_index),
+            ("committed_index", "The last entry known to be committed.", self.committed_index),
+            ("applied_index", "The last entry in the state.", self.applied_index),
+            ("tidemark_index", "The last entry durable on a majority.", self.tidemark_index),
+            ("state_flushed_index", "The last entry in the snapshot.", self.state_flushed_index),
+            ("state_bytes", "The size of the state on disk.", self.state_bytes),
+            ("transfer_done_bytes", "Received of the current state transfer.", transfer.bytes_done),
+            ("transfer_size_bytes", "The size of the current state transfer.", transfer.bytes_total),
+        ] {
+            let value: u64 = value;
+            encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
+        }
+        let help = "How far each member is behind, as the leader sees it.";
+        let mut family =
+            encoder.encode_descriptor("follower_lag_entries", help, None, MetricType::Gauge)?;
+        for member in &self.members {
+            if let Some(lag) = member.lag_entries {
+                // A disk and its replacement share a name for a while, but never an id.
+                let labels = [("member", member.name.clone()), ("id", format!("{:x}", member.id))];
+                family.encode_family(&labels)?.encode_gauge(&lag)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_latency_is_counted_in_every_bucket_from_its_own_up() {
+        let metrics = Arc::new(Metrics::default());
+        metrics.stage(Stage::Commit, Duration::from_micros(30));
+        metrics.stage(Stage::Commit, Duration::from_secs(10));
+        metrics.failure(Cause::Overloaded);
+        let text = metrics.render(Status { applied_index: 7, ..Status::default() });
+        let commit = |bound: &str| {
+            let line = text.lines().find(|line| line.contains("commit\"") && line.contains(bound));
+            line.unwrap_or_else(|| panic!("no {bound} in {text}")).rsplit(' ').next().unwrap()
+        };
+        assert_eq!(["0.00002", "0.00003", "3.93216", "+Inf"].map(commit), ["0", "1", "1", "2"]);
+        assert!(text.contains("tidemark_applied_index 7\n"), "{text}");
+        assert!(text.contains("tidemark_refusals_total{cause=\"overloaded\"} 1\n"), "{text}");
+    }
+}
