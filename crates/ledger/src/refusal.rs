@@ -28,21 +28,21 @@ pub enum Refusal {
     PastRevision,
     #[error("etcdserver: mvcc: required revision is a future revision")]
     FutureRevision,
-    #[error("tidemark: the request is malformed; nothing was written")]
+    #[error("tidemark: the request is malformed; not applied")]
     Malformed,
     #[error(
-        "tidemark: the range is too large for one request; nothing was written. \
+        "tidemark: the range is too large for one request; not applied. \
          Set a limit or narrow the range"
     )]
     RangeTooLarge,
     #[error(
-        "tidemark: the write changes too much for one log entry; nothing was written. \
+        "tidemark: the write changes too much for one log entry; not applied. \
          Split it into smaller writes"
     )]
     WriteTooLarge,
-    #[error("tidemark: this node cannot read its state; nothing was written. Try again")]
+    #[error("tidemark: this node cannot read its state; not applied. Try again")]
     StateUnreadable,
-    #[error("tidemark: the leader changed during the request; nothing was written. Try again")]
+    #[error("tidemark: the leader changed during the request; not applied. Try again")]
     Stale,
 }
 

@@ -1,6 +1,8 @@
 //! A Tidemark node: the threads and sockets around the replica, the log and the ledger.
 
+pub mod backend;
 pub mod config;
+pub mod failure;
 pub mod metrics;
 pub mod status;
 pub mod tls;

@@ -217,7 +217,11 @@ impl Collector for Status {
             ("state_flushed_index", "The last entry in the snapshot.", self.state_flushed_index),
             ("state_bytes", "The size of the state on disk.", self.state_bytes),
             ("transfer_done_bytes", "Received of the current state transfer.", transfer.bytes_done),
-            ("transfer_size_bytes", "The size of the current state transfer.", transfer.bytes_total),
+            (
+                "transfer_size_bytes",
+                "The size of the current state transfer.",
+                transfer.bytes_total,
+            ),
         ] {
             let value: u64 = value;
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
@@ -251,7 +255,7 @@ mod tests {
             let line = text.lines().find(|line| line.contains("commit\"") && line.contains(bound));
             line.unwrap_or_else(|| panic!("no {bound} in {text}")).rsplit(' ').next().unwrap()
         };
-        assert_eq!(["0.00002", "0.00003", "3.93216", "+Inf"].map(commit), ["0", "1", "1", "2"]);
+        assert_eq!(["2e-05", "3e-05", "3.93216", "+Inf"].map(commit), ["0", "1", "1", "2"]);
         assert!(text.contains("tidemark_applied_index 7\n"), "{text}");
         assert!(text.contains("tidemark_refusals_total{cause=\"overloaded\"} 1\n"), "{text}");
     }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::client::verify_server_cert_signed_by_trust_anchor;
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
@@ -119,7 +120,7 @@ impl PeerTls {
 fn fit_for_a_server(chain: &[CertificateDer<'_>], roots: &RootCertStore) -> Result<(), String> {
     let (own, intermediates) = chain.split_first().ok_or("there is none")?;
     let parsed = ParsedCertificate::try_from(own).map_err(|why| why.to_string())?;
-    let algorithms = rustls::crypto::ring::default_provider().signature_verification_algorithms;
+    let algorithms = provider().signature_verification_algorithms;
     let now = UnixTime::now();
     verify_server_cert_signed_by_trust_anchor(&parsed, roots, intermediates, now, algorithms.all)
         .map_err(|why| why.to_string())?;
@@ -128,7 +129,10 @@ fn fit_for_a_server(chain: &[CertificateDer<'_>], roots: &RootCertStore) -> Resu
     match rustls::client::verify_server_name(&parsed, &nobody) {
         Err(rustls::Error::InvalidCertificate(
             rustls::CertificateError::NotValidForNameContext { presented, .. },
-        )) if presented.iter().any(|name| name.starts_with("DnsName") || name.starts_with("Ip")) => {
+        )) if presented
+            .iter()
+            .any(|name| name.starts_with("DnsName") || name.starts_with("Ip")) =>
+        {
             Ok(())
         }
         _ => Err("it names no host".to_owned()),
@@ -146,7 +150,10 @@ impl Dialer {
         identity: Option<(&Path, &Path)>,
         protocols: &[&str],
     ) -> Result<Self, TlsError> {
-        let builder = ClientConfig::builder().with_root_certificates(roots(ca)?);
+        let builder = ClientConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()
+            .map_err(blame(ca))?
+            .with_root_certificates(roots(ca)?);
         let mut client = match identity {
             Some((cert, key)) => builder
                 .with_client_auth_cert(certificates(cert)?, private_key(key)?)
@@ -180,12 +187,21 @@ async fn handshake<T>(shake: impl Future<Output = io::Result<T>>) -> io::Result<
         .map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "the TLS handshake timed out"))?
 }
 
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
 fn server_config(files: &TlsFiles) -> Result<ServerConfig, TlsError> {
     let verifier = match &files.ca {
-        Some(ca) => WebPkiClientVerifier::builder(roots(ca)?).build().map_err(blame(ca))?,
+        Some(ca) => WebPkiClientVerifier::builder_with_provider(roots(ca)?, provider())
+            .build()
+            .map_err(blame(ca))?,
         None => WebPkiClientVerifier::no_client_auth(),
     };
-    ServerConfig::builder()
+    ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()
+        .map_err(blame(&files.cert))?
         .with_client_cert_verifier(verifier)
         .with_single_cert(certificates(&files.cert)?, private_key(&files.key)?)
         .map_err(blame(&files.key))

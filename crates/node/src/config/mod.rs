@@ -271,7 +271,8 @@ pub fn default_runtime_dir(data_dir: &Path) -> PathBuf {
     } else {
         format!("/dev/shm/tidemark-{}", rustix::process::getuid().as_raw()).into()
     };
-    let hash = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, data_dir.as_os_str().as_bytes());
+    let hash =
+        crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, data_dir.as_os_str().as_bytes());
     root.join(format!("{}-{hash:016x}", data_dir.file_name().unwrap_or_default().display()))
 }
 

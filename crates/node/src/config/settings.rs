@@ -12,7 +12,6 @@ use super::{Address, ConfigError, Durability, LogFormat};
 
 /// The flags of `tidemark serve`.
 #[derive(Args, Clone, Debug, Default)]
-#[expect(clippy::doc_markdown, reason = "these comments are the --help text")]
 pub struct Settings {
     /// A TOML file whose keys are the names of these flags. Flags and variables override it
     #[arg(long, env = "TIDEMARK_CONFIG", value_name = "FILE")]

@@ -1,0 +1,47 @@
+//! What the client-facing front needs of the node behind it.
+
+use tidemark_ledger::{Request, Response};
+use tokio::sync::watch;
+
+use crate::config::Address;
+use crate::failure::Failure;
+use crate::status::{MemberStatus, Status};
+
+/// The node, as the front sees it.
+///
+/// The futures run on the front's threads, so they must not block, and are dropped when a client
+/// goes away. Each ends in bounded time: timeouts and admission control are the backend's.
+pub trait Backend: Send + Sync + 'static {
+    /// Serves a request that has passed [`Request::validate`], and stamps the reply's header.
+    fn kv(&self, request: Request) -> impl Future<Output = Result<Response, Failure>> + Send;
+
+    /// Changes the cluster, and returns its members once the change has taken effect.
+    fn admin(
+        &self,
+        admin: Admin,
+    ) -> impl Future<Output = Result<Vec<MemberStatus>, Failure>> + Send;
+
+    /// A recent view of this node. It waits for nothing, a majority least of all.
+    fn status(&self) -> Status;
+
+    /// The applied index. Every entry up to it is committed, and is in the log unless trimmed.
+    fn applied(&self) -> watch::Receiver<u64>;
+}
+
+/// A change to the cluster itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Admin {
+    /// Adds a member, which is then started with `--join`.
+    AddMember {
+        /// Where the others will dial it.
+        peer_address: Address,
+        /// It does not vote until it is promoted.
+        learner: bool,
+    },
+    /// Gives a learner a vote.
+    Promote(u64),
+    /// Removes a member.
+    Remove(u64),
+    /// Makes a member the leader.
+    MoveLeader(u64),
+}

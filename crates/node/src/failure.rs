@@ -1,0 +1,80 @@
+//! The errors that clients see.
+//!
+//! Each says whether a write certainly did not happen or may have, twice over: a write that may
+//! have happened has the code `UNKNOWN` and the words "outcome unknown", and nothing else has.
+//!
+//! The two codes that seem to fit better are both resent by stock clients. etcd's Java client and
+//! gRPC retry policies resend on `UNAVAILABLE`. etcd's Go client takes `DEADLINE_EXCEEDED` or
+//! `CANCELLED` from a server for a timeout of one attempt, and resends even a write.
+
+use tidemark_ledger::Refusal;
+
+use crate::metrics::Cause;
+
+/// Why a request did not succeed. Its `Display` text is the gRPC message.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// The ledger turned the request down.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// Turned away at the door, because a queue is full.
+    #[error("tidemark: too many requests; not applied. Try again after a pause")]
+    Overloaded,
+    /// The request never reached a log, for the reason given: there is no leader, say. This is
+    /// also the failure of a read that timed out.
+    #[error("tidemark: {0}; not applied. Try again, or try another member")]
+    Unavailable(String),
+    /// The write may be in a log, and so may be committed now or later. The text says why we
+    /// cannot tell.
+    #[error("tidemark: {0}; outcome unknown. Read before you write again")]
+    OutcomeUnknown(String),
+    /// A change to the cluster that is unsafe or makes no sense, with the reason.
+    #[error("tidemark: {0}; not applied")]
+    Rejected(String),
+    /// A change to the cluster names a member that it does not have.
+    #[error("etcdserver: member not found")]
+    NoSuchMember,
+    /// The request cannot be decoded, or asks for the impossible.
+    #[error("tidemark: {0}; not applied")]
+    Invalid(String),
+    /// The request is over the limit of 1.5 MiB.
+    #[error("etcdserver: request is too large")]
+    TooLarge,
+    /// A part of etcd's API that Tidemark does not have.
+    #[error("tidemark: {0}; not applied")]
+    NotServed(String),
+}
+
+impl Failure {
+    /// The number of the gRPC status code.
+    pub fn grpc_code(&self) -> u8 {
+        const UNKNOWN: u8 = 2;
+        const INVALID_ARGUMENT: u8 = 3;
+        const NOT_FOUND: u8 = 5;
+        const RESOURCE_EXHAUSTED: u8 = 8;
+        const FAILED_PRECONDITION: u8 = 9;
+        const UNIMPLEMENTED: u8 = 12;
+        const UNAVAILABLE: u8 = 14;
+        match self {
+            Self::Refused(refusal) => refusal.grpc_code(),
+            Self::Overloaded => RESOURCE_EXHAUSTED,
+            Self::Unavailable(_) => UNAVAILABLE,
+            Self::OutcomeUnknown(_) => UNKNOWN,
+            Self::Rejected(_) => FAILED_PRECONDITION,
+            Self::NoSuchMember => NOT_FOUND,
+            Self::Invalid(_) | Self::TooLarge => INVALID_ARGUMENT,
+            Self::NotServed(_) => UNIMPLEMENTED,
+        }
+    }
+
+    /// How it is counted in the metrics.
+    pub fn cause(&self) -> Cause {
+        match self {
+            Self::Overloaded => Cause::Overloaded,
+            Self::Unavailable(_) => Cause::Unavailable,
+            Self::Refused(refusal) if refusal.is_transient() => Cause::Unavailable,
+            Self::OutcomeUnknown(_) => Cause::OutcomeUnknown,
+            _ => Cause::Invalid,
+        }
+    }
+}
