@@ -1,5 +1,6 @@
 //! A Tidemark node: the threads and sockets around the replica, the log and the ledger.
 
+pub mod api;
 pub mod backend;
 pub mod config;
 pub mod failure;

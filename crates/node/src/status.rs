@@ -57,6 +57,13 @@ pub struct Status {
     pub waiting: Option<String>,
 }
 
+impl Status {
+    /// One line of JSON.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("every field has a JSON form") + "\n"
+    }
+}
+
 /// What a node does in its cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

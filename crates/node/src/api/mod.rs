@@ -1,0 +1,162 @@
+//! The front: everything that a client or an operator can connect to.
+//!
+//! It runs on threads of its own and reaches the node only through [`Backend`], so nothing that a
+//! client sends, or fails to read, can hold up consensus.
+//!
+//! - `connection`: gRPC over one client's socket. `service`: what each method means.
+//! - `probes`: the HTTP port. [`own`]: the methods that etcd does not have.
+
+mod connection;
+mod listeners;
+pub mod own;
+mod probes;
+mod service;
+mod worker;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+pub use listeners::{ListenError, Listeners, listen};
+use rustix::net::sockopt;
+use rustix::process::{Resource, getrlimit};
+use service::Service;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use worker::Worker;
+
+use crate::backend::Backend;
+use crate::config::Config;
+use crate::metrics::Metrics;
+use crate::tls::ClientTls;
+
+/// etcd's default `--max-request-bytes`.
+pub const REQUEST_BYTES_MAX: usize = 3 << 19;
+
+const THREADS_MAX: usize = 4;
+/// How much of the memory limit it takes to allow one more connection, which idles at about 30 KiB.
+const MEMORY_BYTES_PER_CONNECTION: u64 = 128 << 10;
+/// How long calls under way may take to finish when the front stops.
+const DRAIN_TIME_MAX: Duration = Duration::from_millis(500);
+/// TCP looks for a client that vanished once its connection has been idle for this long.
+const KEEPALIVE_IDLE: Duration = Duration::from_mins(1);
+
+/// The running front. Dropping it closes every connection at once.
+pub struct Front {
+    /// Each connection, and the task that accepts them, holds a receiver until it ends.
+    stopping: watch::Sender<bool>,
+    _workers: Vec<Worker>,
+}
+
+impl Front {
+    /// Starts to serve.
+    pub fn start<B: Backend>(
+        config: &Config,
+        listeners: Listeners,
+        backend: Arc<B>,
+        metrics: Arc<Metrics>,
+    ) -> io::Result<Self> {
+        let service = Arc::new(Service::new(config, backend, metrics));
+        let workers = (0..config.threads(THREADS_MAX))
+            .map(|number| Worker::start(format!("front-{number}")))
+            .collect::<io::Result<Vec<_>>>()?;
+        let stopping = watch::Sender::new(false);
+        let door = Door {
+            service: Arc::clone(&service),
+            tls: listeners.tls,
+            workers: workers.iter().map(|worker| worker.handle.clone()).collect(),
+            connections_max: connections_max(config),
+            stopping: stopping.clone(),
+        };
+        let _entered = workers[0].handle.enter();
+        tokio::spawn(probes::serve(TcpListener::from_std(listeners.http)?, service));
+        tokio::spawn(door.admit(TcpListener::from_std(listeners.client)?));
+        Ok(Self { stopping, _workers: workers })
+    }
+
+    /// Tells clients to go elsewhere, and blocks until the calls under way are answered, or for
+    /// half a second. The backend should keep serving until this returns.
+    pub fn stop(self) {
+        self.stopping.send_replace(true);
+        let started = Instant::now();
+        while !self.stopping.is_closed() && started.elapsed() < DRAIN_TIME_MAX {
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    }
+}
+
+/// Clients get no more than three quarters of the file descriptors: the log must never lack one.
+fn connections_max(config: &Config) -> usize {
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (config.memory_limit_bytes / MEMORY_BYTES_PER_CONNECTION).min(descriptors / 4 * 3) as usize
+}
+
+/// Accepts clients and deals them out to the workers.
+struct Door<B> {
+    service: Arc<Service<B>>,
+    tls: ClientTls,
+    workers: Vec<Handle>,
+    connections_max: usize,
+    stopping: watch::Sender<bool>,
+}
+
+impl<B: Backend> Door<B> {
+    async fn admit(self, listener: TcpListener) {
+        let mut stopping = self.stopping.subscribe();
+        for worker in self.workers.iter().cycle() {
+            let (socket, from) = tokio::select! {
+                accepted = accept(&listener) => accepted,
+                _ = stopping.wait_for(|stopping| *stopping) => return,
+            };
+            if self.stopping.receiver_count() > self.connections_max {
+                warn_of(from, "too many connections: raise --memory-limit and the open-file limit");
+                continue;
+            }
+            // A socket belongs to the runtime that registered it, so it travels unregistered.
+            let Ok(socket) = socket.into_std() else { continue };
+            let (service, tls) = (Arc::clone(&self.service), self.tls.clone());
+            let stopping = self.stopping.subscribe();
+            worker.spawn(async move {
+                match async { tls.accept(tuned(socket)?).await }.await {
+                    Ok(stream) => connection::serve(stream, service, stopping).await,
+                    // Load balancers connect and hang up all day.
+                    Err(why) if why.kind() == io::ErrorKind::UnexpectedEof => {}
+                    Err(why) => warn_of(from, why),
+                }
+            });
+        }
+    }
+}
+
+fn tuned(socket: std::net::TcpStream) -> io::Result<TcpStream> {
+    socket.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(&socket, true)?;
+    sockopt::set_tcp_keepidle(&socket, KEEPALIVE_IDLE)?;
+    TcpStream::from_std(socket)
+}
+
+/// Waits out errors, which mean that descriptors or memory are short for now.
+async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(why) => tracing::warn!(%why, "cannot accept a connection"),
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Logs a refused connection, but not so often that a stranger could fill the disk.
+fn warn_of(from: SocketAddr, why: impl std::fmt::Display) {
+    const WARNINGS_PER_MINUTE_MAX: u32 = 30;
+    static MINUTE: parking_lot::Mutex<Option<(Instant, u32)>> = parking_lot::Mutex::new(None);
+    let mut minute = MINUTE.lock();
+    minute.take_if(|(began, _)| began.elapsed() > Duration::from_mins(1));
+    let (_, warnings) = minute.get_or_insert_with(|| (Instant::now(), 0));
+    if *warnings < WARNINGS_PER_MINUTE_MAX {
+        *warnings += 1;
+        tracing::warn!(%from, %why, "refused a client");
+    }
+}

@@ -1,0 +1,193 @@
+//! What each unary method means, apart from how it travels.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use tidemark_etcd::pb;
+use tidemark_ledger::{Request, Response};
+
+use super::own;
+use crate::backend::{Admin, Backend};
+use crate::config::Config;
+use crate::failure::Failure;
+use crate::metrics::{Metrics, Stage};
+use crate::status::{MemberStatus, Role, Status};
+
+/// Clients choose what to send by the server's version, so we give that of the API that we follow.
+const API_VERSION: &str = "3.5.0";
+
+pub(super) struct Service<B> {
+    pub(super) backend: Arc<B>,
+    pub(super) metrics: Arc<Metrics>,
+    client_scheme: &'static str,
+    peer_scheme: &'static str,
+}
+
+impl<B: Backend> Service<B> {
+    pub(super) fn new(config: &Config, backend: Arc<B>, metrics: Arc<Metrics>) -> Self {
+        let scheme = |tls: bool| if tls { "https" } else { "http" };
+        Self {
+            backend,
+            metrics,
+            client_scheme: scheme(config.client_tls.is_some()),
+            peer_scheme: scheme(config.peer_tls.is_some()),
+        }
+    }
+
+    pub(super) async fn kv(&self, request: Request) -> Result<Response, Failure> {
+        request.validate()?;
+        let stage = if request.is_read_only() { Stage::Read } else { Stage::Write };
+        let started = Instant::now();
+        let response = self.backend.kv(request).await?;
+        self.metrics.stage(stage, started.elapsed());
+        Ok(response)
+    }
+
+    pub(super) fn status(&self) -> pb::StatusResponse {
+        let status = self.backend.status();
+        pb::StatusResponse {
+            header: Some(header(&status)),
+            version: API_VERSION.to_owned(),
+            db_size: status.state_bytes.cast_signed(),
+            db_size_in_use: status.state_bytes.cast_signed(),
+            leader: status.leader.unwrap_or(0),
+            raft_index: status.committed_index,
+            raft_term: status.term,
+            raft_applied_index: status.applied_index,
+            is_learner: matches!(status.role, Role::Learner | Role::Joining),
+            errors: status.waiting.into_iter().collect(),
+        }
+    }
+
+    pub(super) fn own_status(&self) -> own::StatusReply {
+        own::StatusReply { json: self.backend.status().to_json().into() }
+    }
+
+    /// Tidemark raises no alarms: a node with a full or damaged disk steps aside by itself.
+    pub(super) fn alarm(&self, request: pb::AlarmRequest) -> Result<pb::AlarmResponse, Failure> {
+        if request.action() == pb::alarm_request::AlarmAction::Activate {
+            return Err(Failure::NotServed("alarms cannot be raised".to_owned()));
+        }
+        Ok(pb::AlarmResponse { header: Some(self.header()), alarms: Vec::new() })
+    }
+
+    pub(super) async fn move_leader(
+        &self,
+        request: pb::MoveLeaderRequest,
+    ) -> Result<pb::MoveLeaderResponse, Failure> {
+        self.backend.admin(Admin::MoveLeader(request.target_id)).await?;
+        Ok(pb::MoveLeaderResponse { header: Some(self.header()) })
+    }
+
+    pub(super) async fn member_list(
+        &self,
+        request: pb::MemberListRequest,
+    ) -> Result<pb::MemberListResponse, Failure> {
+        if request.linearizable {
+            // Any linearizable read brings this node up to date.
+            let key = Bytes::from_static(b"\0");
+            let read = pb::RangeRequest { key, count_only: true, ..Default::default() };
+            self.backend.kv(Request::Range(read)).await?;
+        }
+        let status = self.backend.status();
+        if status.members.is_empty() {
+            return Err(Failure::Unavailable("this node has not joined a cluster yet".to_owned()));
+        }
+        let members = self.members(&status.members);
+        Ok(pb::MemberListResponse { header: Some(header(&status)), members })
+    }
+
+    pub(super) async fn member_add(
+        &self,
+        request: pb::MemberAddRequest,
+    ) -> Result<pb::MemberAddResponse, Failure> {
+        let [url] = request.peer_urls.as_slice() else {
+            return Err(Failure::Invalid("give exactly one peer URL".to_owned()));
+        };
+        let peer_address: crate::config::Address = url.parse().map_err(Failure::Invalid)?;
+        if peer_address.is_unspecified() || peer_address.port == 0 {
+            return Err(Failure::Invalid(format!("nobody can dial {peer_address}")));
+        }
+        let address = peer_address.to_string();
+        let add = Admin::AddMember { peer_address, learner: request.is_learner };
+        let members = self.backend.admin(add).await?;
+        let added =
+            members.iter().find(|member| member.peer_address == address).ok_or_else(|| {
+                Failure::OutcomeUnknown("the new member is not in this node's list".to_owned())
+            })?;
+        Ok(pb::MemberAddResponse {
+            header: Some(self.header()),
+            member: Some(self.member(added)),
+            members: self.members(&members),
+        })
+    }
+
+    pub(super) async fn member_promote(
+        &self,
+        request: pb::MemberPromoteRequest,
+    ) -> Result<pb::MemberPromoteResponse, Failure> {
+        let members = self.members(&self.backend.admin(Admin::Promote(request.id)).await?);
+        Ok(pb::MemberPromoteResponse { header: Some(self.header()), members })
+    }
+
+    pub(super) async fn member_remove(
+        &self,
+        request: pb::MemberRemoveRequest,
+    ) -> Result<pb::MemberRemoveResponse, Failure> {
+        let members = self.members(&self.backend.admin(Admin::Remove(request.id)).await?);
+        Ok(pb::MemberRemoveResponse { header: Some(self.header()), members })
+    }
+
+    fn header(&self) -> pb::ResponseHeader {
+        header(&self.backend.status())
+    }
+
+    fn members(&self, members: &[MemberStatus]) -> Vec<pb::Member> {
+        members.iter().map(|member| self.member(member)).collect()
+    }
+
+    fn member(&self, member: &MemberStatus) -> pb::Member {
+        let urls = |scheme, address: &str| {
+            (!address.is_empty()).then(|| format!("{scheme}://{address}")).into_iter().collect()
+        };
+        pb::Member {
+            id: member.id,
+            name: member.name.clone(),
+            peer_urls: urls(self.peer_scheme, &member.peer_address),
+            client_urls: urls(self.client_scheme, &member.client_address),
+            is_learner: member.learner,
+        }
+    }
+}
+
+/// The header of a reply that shows this node's applied state.
+pub(super) fn header(status: &Status) -> pb::ResponseHeader {
+    pb::ResponseHeader {
+        cluster_id: status.cluster_id,
+        member_id: status.member_id,
+        revision: status.applied_index.cast_signed(),
+        raft_term: status.term,
+    }
+}
+
+/// The error for a method that Tidemark does not have, with what to use instead.
+pub(super) fn not_served(path: &str) -> Failure {
+    let (service, method) = path.rsplit_once('/').unwrap_or_default();
+    let why = match (service.trim_start_matches("/etcdserverpb."), method) {
+        ("Lease", _) => "leases are not served",
+        ("Auth", _) => "users and roles are not served: use client certificates",
+        ("KV", "Compact") => "Compact is not served: only the current revision is kept anyway",
+        ("Cluster", "MemberUpdate") => "MemberUpdate is not served: remove the member and add it",
+        ("Maintenance", "Snapshot") => "Snapshot is not served: use `tidemark backup`",
+        ("Maintenance", "Defragment") => "Defragment is not served: space is reclaimed unasked",
+        ("Maintenance", "Hash" | "HashKV") => {
+            "hashes are not served: members compare theirs unasked"
+        }
+        (service, _) if service.starts_with("/v3") => {
+            "locks and elections need leases, which are not served"
+        }
+        _ => "this method is not served: see docs/etcd-api.md",
+    };
+    Failure::NotServed(why.to_owned())
+}
