@@ -5,5 +5,8 @@ pub mod backend;
 pub mod config;
 pub mod failure;
 pub mod metrics;
+mod run;
 pub mod status;
 pub mod tls;
+
+pub use run::{Exit, run};

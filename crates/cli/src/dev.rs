@@ -1,0 +1,212 @@
+//! `tidemark dev`: a cluster on this machine, each node a `tidemark serve` of its own.
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use tidemark_etcd::Client;
+use tidemark_node::config::{Durability, default_runtime_dir};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::endpoints::statuses;
+
+const POLL: Duration = Duration::from_millis(50);
+const STOP_TIME_MAX: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many nodes
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..=9))]
+    nodes: u16,
+    /// Keep the nodes' data and messages here [default: a temporary directory]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Node k, from 0, serves clients on this port + 10k, peers on the next, HTTP on the one after
+    #[arg(long, value_name = "PORT", default_value_t = 2379)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=65_400))]
+    base_port: u16,
+    /// When a write is acknowledged
+    #[arg(long, default_value_t)]
+    durability: Durability,
+    /// The size of one log file
+    #[arg(long, value_name = "SIZE", default_value = "64MiB")]
+    segment_size: String,
+    /// How much log is kept behind the snapshot
+    #[arg(long, value_name = "SIZE", default_value = "4GiB")]
+    log_retain: String,
+    /// Start a node again, a second after it has died
+    #[arg(long)]
+    restart: bool,
+    /// More flags for each `tidemark serve`
+    #[arg(last = true)]
+    serve: Vec<String>,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let temporary = match args.data_dir {
+        Some(_) => None,
+        None => Some(tempfile::Builder::new().prefix("tidemark-dev-").tempdir()?),
+    };
+    let dir = args.data_dir.as_deref().or(temporary.as_ref().map(AsRef::as_ref));
+    let dir = std::path::absolute(dir.expect("one of the two is set"))?;
+    fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    let mut nodes = (0..args.nodes)
+        .map(|number| Node::new(args, &dir, number))
+        .collect::<Result<Vec<_>, _>>()?;
+
+    let outcome = crate::block_on(async {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        tokio::select! {
+            failed = supervise(args, &dir, &mut nodes) => failed,
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+        }
+    });
+    stop(&mut nodes);
+    for node in nodes.iter().filter(|_| temporary.is_some()) {
+        let _ = fs::remove_dir_all(default_runtime_dir(&node.data_dir));
+    }
+    outcome
+}
+
+async fn supervise(args: &Args, dir: &Path, nodes: &mut [Node]) -> anyhow::Result<()> {
+    nodes.iter_mut().try_for_each(Node::start)?;
+    let clients: Vec<_> = nodes.iter().map(|node| Client::new(&node.endpoint)).collect();
+    let mut explain_at = Instant::now() + Duration::from_secs(10);
+    loop {
+        // First a pause: what answers on these ports now may be another cluster.
+        tokio::time::sleep(2 * POLL).await;
+        let answers = statuses(&clients).await;
+        if let Some(death) = nodes.iter_mut().find_map(Node::take_death) {
+            bail!("{death}");
+        }
+        if answers.iter().all(|answer| answer.as_ref().is_ok_and(|status| status.ready)) {
+            break;
+        }
+        if Instant::now() > explain_at {
+            explain_at += Duration::from_secs(10);
+            for (node, answer) in nodes.iter().zip(answers) {
+                if let Some(why) = answer.map_or_else(Some, |status| status.waiting) {
+                    println!("{}: {why}", node.name);
+                }
+            }
+        }
+    }
+    announce(args, dir, nodes);
+    loop {
+        tokio::time::sleep(POLL).await;
+        for node in &mut *nodes {
+            let Some(death) = node.take_death() else { continue };
+            println!("{death}");
+            if args.restart {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                node.start()?;
+                println!("{} was started again", node.name);
+            }
+        }
+        ensure!(nodes.iter().any(|node| node.process.is_some()), "every node has ended");
+    }
+}
+
+fn announce(args: &Args, dir: &Path, nodes: &[Node]) {
+    println!(
+        "A {} cluster is ready, with its data and messages in {}",
+        args.durability,
+        dir.display()
+    );
+    for Node { name, endpoint, process, .. } in nodes {
+        println!("  {name}  {endpoint}  pid {}", process.as_ref().map_or(0, Child::id));
+    }
+    let endpoints: Vec<_> = nodes.iter().map(|node| node.endpoint.as_str()).collect();
+    let endpoints = endpoints.join(",");
+    println!("Try these, and stop it with Ctrl-C:");
+    println!("  etcdctl --endpoints {endpoints} put slot/1 alice");
+    println!("  tidemark status --endpoints {endpoints} --watch");
+}
+
+fn stop(nodes: &mut [Node]) {
+    let mut processes: Vec<_> = nodes.iter_mut().filter_map(|node| node.process.take()).collect();
+    for process in &processes {
+        let _ = kill_process(Pid::from_child(process), Signal::TERM);
+    }
+    let started = Instant::now();
+    for process in &mut processes {
+        while matches!(process.try_wait(), Ok(None)) {
+            if started.elapsed() > STOP_TIME_MAX {
+                let _ = process.kill();
+            }
+            std::thread::sleep(POLL);
+        }
+    }
+}
+
+/// Beside its data directory `n1` are its messages, `n1.log`, and its process id, `n1.pid`.
+struct Node {
+    name: String,
+    endpoint: String,
+    data_dir: PathBuf,
+    command: Command,
+    process: Option<Child>,
+}
+
+impl Node {
+    fn new(args: &Args, dir: &Path, number: u16) -> std::io::Result<Self> {
+        let name = |number| format!("n{}", number + 1);
+        let address =
+            |number, offset| format!("127.0.0.1:{}", args.base_port + 10 * number + offset);
+        let members: Vec<_> =
+            (0..args.nodes).map(|other| format!("{}={}", name(other), address(other, 1))).collect();
+        let data_dir = dir.join(name(number));
+        let mut command = Command::new(std::env::current_exe()?);
+        command
+            .args(["serve", "--name", &name(number), "--data-dir"])
+            .arg(&data_dir)
+            .args(["--listen-client", &address(number, 0)])
+            .args(["--listen-peer", &address(number, 1)])
+            .args(["--listen-http", &address(number, 2)])
+            .args(["--initial-cluster", &members.join(",")])
+            .args(["--durability", &args.durability.to_string()])
+            .args(["--segment-size", &args.segment_size, "--log-retain", &args.log_retain])
+            .args(&args.serve)
+            .arg("--die-with-parent")
+            // Ctrl-C then reaches us alone, and the nodes get one signal each.
+            .process_group(0)
+            .stdin(Stdio::null());
+        Ok(Self {
+            name: name(number),
+            endpoint: address(number, 0),
+            data_dir,
+            command,
+            process: None,
+        })
+    }
+
+    fn start(&mut self) -> anyhow::Result<()> {
+        let path = self.data_dir.with_extension("log");
+        let messages = fs::OpenOptions::new().create(true).append(true).open(&path);
+        let messages = messages.with_context(|| format!("cannot write {}", path.display()))?;
+        let process = self.command.stdout(messages.try_clone()?).stderr(messages).spawn()?;
+        let pid = self.process.insert(process).id();
+        Ok(fs::write(self.data_dir.with_extension("pid"), format!("{pid}\n"))?)
+    }
+
+    /// Says, once, how the node ended.
+    fn take_death(&mut self) -> Option<String> {
+        let status = self.process.as_mut()?.try_wait().ok()??;
+        self.process = None;
+        let messages = fs::read_to_string(self.data_dir.with_extension("log")).unwrap_or_default();
+        let reason = messages.lines().last().and_then(|line| line.strip_prefix("tidemark: "));
+        Some(match reason {
+            Some(busy) if busy.contains("cannot listen") => {
+                format!("{}: {busy} with --base-port", self.name)
+            }
+            Some(reason) => format!("{}: {reason}", self.name),
+            None => format!("{} has ended ({status})", self.name),
+        })
+    }
+}

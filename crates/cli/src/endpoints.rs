@@ -1,0 +1,66 @@
+//! The flags with which a tool reaches a running cluster. They are spelt as etcdctl's are.
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use tidemark_etcd::{CallError, Client, Tls};
+use tidemark_node::api::own;
+use tidemark_node::config::Address;
+use tidemark_node::status::Status;
+
+#[derive(clap::Args)]
+#[group(id = "cluster")]
+pub struct Endpoints {
+    /// The nodes' client addresses
+    #[arg(
+        long = "endpoints",
+        env = "TIDEMARK_ENDPOINTS",
+        value_name = "A,B,...",
+        value_delimiter = ','
+    )]
+    #[arg(default_value = "127.0.0.1:2379")]
+    addresses: Vec<String>,
+    /// Use TLS, and trust this authority
+    #[arg(long, env = "TIDEMARK_CACERT", value_name = "FILE")]
+    cacert: Option<PathBuf>,
+    /// The certificate to show, if the nodes require one
+    #[arg(long, env = "TIDEMARK_CERT", value_name = "FILE", requires_all = ["cacert", "key"])]
+    cert: Option<PathBuf>,
+    /// The key of --cert
+    #[arg(long, env = "TIDEMARK_KEY", value_name = "FILE", requires = "cert")]
+    key: Option<PathBuf>,
+}
+
+impl Endpoints {
+    /// A client for each, in the order given. None is connected yet.
+    pub fn clients(&self) -> anyhow::Result<Vec<Client>> {
+        let identity = self.cert.as_deref().zip(self.key.as_deref());
+        let tls = self.cacert.as_ref().map(|ca| Tls::from_pem_files(ca, identity)).transpose()?;
+        let client = |endpoint: &String| {
+            ensure!(tls.is_some() || !endpoint.starts_with("https:"), "{endpoint} needs --cacert");
+            let address: Address = endpoint.parse().map_err(anyhow::Error::msg)?;
+            Ok(Client::with_tls(&address.to_string(), tls.clone()))
+        };
+        self.addresses.iter().map(client).collect()
+    }
+}
+
+/// Asks every node at once, so that a silent one costs one timeout and the answers are comparable.
+pub async fn statuses(clients: &[Client]) -> Vec<Result<Status, String>> {
+    let asked: Vec<_> =
+        clients.iter().cloned().map(|client| tokio::spawn(status(client))).collect();
+    let mut answers = Vec::new();
+    for answer in asked {
+        answers.push(answer.await.unwrap_or_else(|panic| Err(panic.to_string())));
+    }
+    answers
+}
+
+async fn status(client: Client) -> Result<Status, String> {
+    let client = client.with_timeout(std::time::Duration::from_secs(2));
+    match client.call::<own::StatusReply>(own::STATUS, &own::Empty {}).await {
+        Ok(reply) => serde_json::from_slice(&reply.json).map_err(|why| why.to_string()),
+        Err(CallError::NotSent(why) | CallError::NoAnswer(why)) => Err(why),
+        Err(CallError::Status(why)) => Err(format!("it is not a Tidemark node: {why}")),
+    }
+}
