@@ -1,0 +1,102 @@
+//! The threads that send requests, each with connections of its own.
+//!
+//! A request is built, sent, received and checked on one thread, so that it waits for no hand-off.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::Result;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tidemark_etcd::{CallError, Client};
+use tokio::runtime::Runtime;
+use tokio::task::{JoinHandle, JoinSet};
+
+const REDIAL_PERIOD: Duration = Duration::from_millis(100);
+/// A thread can send several times as many, but its own queue would then show in the tail.
+const REQUESTS_A_THREAD: f64 = 15_000.0;
+
+pub(crate) struct Crew {
+    threads: Vec<(Runtime, Arc<Balancer>)>,
+}
+
+/// Takes turns over the connections that are up, as a stock client's balancer does.
+pub(crate) struct Balancer {
+    clients: Vec<Client>,
+    turn: AtomicUsize,
+}
+
+impl Crew {
+    /// Enough threads for this many requests a second, within a quarter of the machine.
+    pub(crate) fn threads_for(request_rate: f64) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        ((request_rate / REQUESTS_A_THREAD).ceil() as usize).min(cores / 4).max(1)
+    }
+
+    /// Connects the clients, and keeps reconnecting them. Fails only if no endpoint answers.
+    pub(crate) fn connect(clients: &[Client], threads: usize) -> Result<Self> {
+        let files = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+        // A thread with one connection would have nowhere to turn when that node dies.
+        let count = threads.min(clients.len() / 2).max(1);
+        let mut threads = Vec::new();
+        for thread in 0..count {
+            let share = thread * clients.len() / count..(thread + 1) * clients.len() / count;
+            let balancer = Balancer { clients: clients[share].to_vec(), turn: thread.into() };
+            let mut runtime = tokio::runtime::Builder::new_multi_thread();
+            let runtime = runtime.worker_threads(1).thread_name("load").enable_all().build()?;
+            threads.push((runtime, Arc::new(balancer)));
+        }
+        let crew = Self { threads };
+        let dialled = crew.wait(crew.spawn(|_, balancer| balancer.dial()))?;
+        dialled.into_iter().reduce(Result::or).expect("there is a thread")?;
+        crew.spawn(|_, balancer| async move {
+            loop {
+                tokio::time::sleep(REDIAL_PERIOD).await;
+                // What is still down is tried again next time.
+                let _ = Arc::clone(&balancer).dial().await;
+            }
+        });
+        Ok(crew)
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.threads.len()
+    }
+
+    /// Starts a task on each thread. `task` gets the thread's number and its connections.
+    pub(crate) fn spawn<F>(
+        &self,
+        mut task: impl FnMut(usize, Arc<Balancer>) -> F,
+    ) -> Vec<JoinHandle<F::Output>>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let threads = self.threads.iter().enumerate();
+        threads.map(|(at, (runtime, own))| runtime.spawn(task(at, Arc::clone(own)))).collect()
+    }
+
+    pub(crate) fn wait<T>(&self, tasks: Vec<JoinHandle<T>>) -> Result<Vec<T>> {
+        tasks.into_iter().map(|task| Ok(self.threads[0].0.block_on(task)?)).collect()
+    }
+}
+
+impl Balancer {
+    /// The number of the next connection that is up, or of any if none is.
+    pub(crate) fn pick(&self) -> usize {
+        let mut turns = (0..self.clients.len()).map(|_| self.turn.fetch_add(1, Relaxed));
+        let up = turns.find(|turn| self.client(*turn).is_connected());
+        up.unwrap_or_else(|| self.turn.fetch_add(1, Relaxed))
+    }
+
+    pub(crate) fn client(&self, number: usize) -> &Client {
+        &self.clients[number % self.clients.len()]
+    }
+
+    /// Dials every connection that is down. It is an error if all of those stay down.
+    async fn dial(self: Arc<Self>) -> Result<(), CallError> {
+        let down = self.clients.iter().filter(|client| !client.is_connected()).cloned();
+        let dials: JoinSet<_> = down.map(|client| async move { client.connect().await }).collect();
+        dials.join_all().await.into_iter().reduce(Result::or).unwrap_or(Ok(()))
+    }
+}

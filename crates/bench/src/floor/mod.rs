@@ -1,0 +1,164 @@
+//! `tidemark floor`: the least that a replicated, durable write can take on this hardware.
+//!
+//! It is the sum of two measurements, neither of which runs any of Tidemark's code: a bare
+//! [`quorum`] of flushes at the load's byte rate, and an empty gRPC [`call`] at its request rate.
+//! Both are answered by the same five [`peer`] processes.
+
+mod call;
+mod peer;
+mod quorum;
+
+use std::fmt;
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::value_parser;
+use serde::Serialize;
+
+use crate::child::Child;
+use crate::{Percentiles, Workload};
+
+const LOCAL_PEERS: usize = 5;
+const LISTENING: &str = "listening on ";
+
+/// Measure the least that a replicated, durable write can take on this hardware.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// The sizes of the writes.
+    #[arg(long, value_enum, default_value_t)]
+    pub workload: Workload,
+    /// Writes a second.
+    #[arg(long, default_value_t = 40_000, value_name = "N", value_parser = value_parser!(u64).range(1..))]
+    pub rate: u64,
+    /// How long to measure each of the two parts.
+    #[arg(long, default_value_t = 5, value_name = "N", value_parser = value_parser!(u64).range(1..))]
+    pub seconds: u64,
+    /// A directory on the disk to measure. Nothing is left in it.
+    #[arg(long, default_value = ".", value_name = "DIR")]
+    pub data_dir: PathBuf,
+    /// Be one peer of a measurement across machines, until stopped.
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "peers")]
+    pub listen: Option<String>,
+    /// Measure against peers started with --listen, instead of five local processes.
+    #[arg(long, value_delimiter = ',', value_name = "A,B,...")]
+    pub peers: Vec<String>,
+    /// Print the result as JSON.
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// What the hardware allows at one load.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Floor {
+    /// The two medians added.
+    pub p50_ms: f64,
+    /// The two p99s added.
+    pub p99_ms: f64,
+    /// From when a batch is due until a majority has flushed it.
+    pub quorum: Percentiles,
+    /// From when an empty call is due until it is answered.
+    pub call: Percentiles,
+}
+
+/// Runs the command.
+pub fn run(args: &Args) -> Result<()> {
+    if let Some(address) = &args.listen {
+        let listener =
+            TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        let file = peer::prewritten_file(&args.data_dir)
+            .with_context(|| format!("cannot write a file in {}", args.data_dir.display()))?;
+        println!("{LISTENING}{}", listener.local_addr()?);
+        return Ok(peer::serve(&listener, &file)?);
+    }
+    let length = Duration::from_secs(args.seconds);
+    let floor = if args.peers.is_empty() {
+        let tidemark = std::env::current_exe()?;
+        Floor::measure_locally(&tidemark, &args.data_dir, args.workload, args.rate, length)?
+    } else {
+        Floor::measure(&args.peers, args.workload, args.rate, length)?
+    };
+    if args.json {
+        println!("{}", serde_json::to_string(&floor)?);
+    } else {
+        println!("{} at {} writes/s\n{floor}", args.workload, args.rate);
+    }
+    Ok(())
+}
+
+impl Floor {
+    /// Measures against five processes of the `tidemark` program, with their files in `dir`.
+    pub fn measure_locally(
+        tidemark: &Path,
+        dir: &Path,
+        workload: Workload,
+        rate: u64,
+        length: Duration,
+    ) -> Result<Self> {
+        let mut command = Command::new(tidemark);
+        command.args(["floor", "--listen", "127.0.0.1:0", "--data-dir"]).arg(dir);
+        let peers = (0..LOCAL_PEERS).map(|_| Child::spawn(command.stdout(Stdio::piped())));
+        let mut peers = peers.collect::<Result<Vec<_>>>()?;
+        let address = |peer: &mut Child| {
+            let mut line = String::new();
+            BufReader::new(peer.0.stdout.as_mut().expect("piped above")).read_line(&mut line)?;
+            Ok(line.trim().strip_prefix(LISTENING).context("a peer did not start")?.to_owned())
+        };
+        let addresses = peers.iter_mut().map(address).collect::<Result<Vec<_>>>()?;
+        Self::measure(&addresses, workload, rate, length)
+    }
+
+    fn measure(peers: &[String], workload: Workload, rate: u64, length: Duration) -> Result<Self> {
+        let quorum = quorum::measure(peers, workload, rate, length)?;
+        let call = call::measure(peers, rate, length)?;
+        let (p50_ms, p99_ms) = (quorum.p50_ms + call.p50_ms, quorum.p99_ms + call.p99_ms);
+        Ok(Self { p50_ms, p99_ms, quorum, call })
+    }
+}
+
+impl fmt::Display for Floor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "  floor               p50 {:.2}  p99 {:.2} ms", self.p50_ms, self.p99_ms)?;
+        writeln!(f, "    quorum of flushes {}", self.quorum)?;
+        write!(f, "    empty gRPC call   {}", self.call)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Five addresses, of which `working` are peers. The rest take bytes and never answer.
+    fn peers(working: usize) -> Vec<String> {
+        let peer = |number| {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            std::thread::spawn(move || {
+                if number < working {
+                    peer::serve(&listener, &tempfile::tempfile()?)
+                } else {
+                    std::io::copy(&mut listener.accept()?.0, &mut std::io::sink()).map(drop)
+                }
+            });
+            address
+        };
+        (0..5).map(peer).collect()
+    }
+
+    const SHORT: Duration = Duration::from_millis(200);
+
+    #[test]
+    fn floor_has_both_parts() {
+        let floor = Floor::measure(&peers(5), Workload::Harbor, 2000, SHORT).unwrap();
+        assert!(floor.quorum.p50_ms > 0.0 && floor.call.p50_ms > 0.0, "{floor}");
+    }
+
+    #[test]
+    fn three_of_five_are_a_quorum_and_two_are_not() {
+        quorum::measure(&peers(3), Workload::Small, 100, SHORT).unwrap();
+        quorum::measure(&peers(2), Workload::Small, 100, SHORT).unwrap_err();
+    }
+}

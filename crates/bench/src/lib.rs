@@ -1,0 +1,21 @@
+//! Measuring a cluster from outside, through etcd's API alone.
+//!
+//! Three commands, each an `Args` and a blocking `run`:
+//! - [`bench`](mod@bench) offers a [`Load`] and prints its [`Report`].
+//! - [`floor`] measures what the hardware allows: a bare quorum of flushes and an empty call.
+//! - [`sweep`] starts clusters and draws latency against load.
+
+pub mod bench;
+mod chart;
+mod child;
+mod crew;
+pub mod floor;
+mod latency;
+mod load;
+mod pace;
+mod report;
+pub mod sweep;
+
+pub use latency::Percentiles;
+pub use load::{Load, Plan, Traffic, Workload};
+pub use report::{Check, Event, Figures, Point, Report};

@@ -1,0 +1,200 @@
+//! What the answers so far imply, and the check of each new answer against that.
+//!
+//! - Whatever any answer showed before a request was sent, that request sees, or something newer.
+//! - A write's revision is above every revision shown before it was sent, and is its own.
+//! - A slot has one holder, and a refused claim names another.
+//! - A value is byte for byte what was written to that key, at the revision that was acknowledged.
+//! - A write that was reported as not applied is never seen.
+//!
+//! Memory is bounded, so the book forgets: it knows of each key whether it exists, but the revision
+//! and the writer only of the newest keys. Forgetting can hide a wrong answer, never invent one.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::SeqCst};
+
+use parking_lot::Mutex;
+use tidemark_etcd::pb::KeyValue;
+
+use super::key::{Class, Key, KeySpace};
+use super::request::{Answer, Request, SCAN_KEYS};
+use super::value::Write;
+
+const ROWS: usize = 1 << 18;
+const EXISTENCE_BITS_MAX: u64 = 1 << 28;
+
+/// Why an answer cannot be right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Wrong {
+    RevisionWentBack,
+    RevisionGivenTwice,
+    RevisionDiffersFromAcknowledged,
+    ValueNewerThanHeader,
+    SlotSoldTwice,
+    ClaimRefusedWithoutRival,
+    KeyLost,
+    StaleValue,
+    DamagedValue,
+    RefusedWriteApplied,
+    KeysNotAskedFor,
+}
+
+pub(super) struct Book {
+    keys: Arc<KeySpace>,
+    classes: [ClassBook; Class::ALL.len()],
+    revision_shown: AtomicI64,
+    /// Recently acknowledged revisions, and the ids of writes reported as not applied. Each is
+    /// kept at its own number modulo the length, until another takes its place.
+    revisions_given: Vec<AtomicI64>,
+    writes_refused: Vec<AtomicU64>,
+}
+
+struct ClassBook {
+    exists: Vec<AtomicU64>,
+    newest: Vec<Mutex<Row>>,
+}
+
+/// The newest version shown of one key. Revision 0 means none.
+#[derive(Clone, Copy, Default)]
+struct Row {
+    number: u64,
+    revision: i64,
+    write_id: u64,
+}
+
+/// What was known when a request was sent.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Known {
+    revision: i64,
+    key_exists: bool,
+    key_revision: i64,
+}
+
+fn table<T: Default>(rows: usize) -> Vec<T> {
+    std::iter::repeat_with(T::default).take(rows).collect()
+}
+
+fn require(holds: bool, otherwise: Wrong) -> Result<(), Wrong> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
+
+impl Book {
+    /// A book with room for the existence of `writes` keys of a class.
+    pub(super) fn new(keys: Arc<KeySpace>, writes: u64) -> Self {
+        let class = |class| {
+            let bits = if class == Class::Cold { 0 } else { writes.max(keys.count(class)) };
+            let words = bits.min(EXISTENCE_BITS_MAX).div_ceil(64) as usize;
+            ClassBook { exists: table(words), newest: table(ROWS) }
+        };
+        Self {
+            classes: Class::ALL.map(class),
+            keys,
+            revision_shown: AtomicI64::new(1),
+            revisions_given: table(ROWS),
+            writes_refused: table(ROWS),
+        }
+    }
+
+    pub(super) fn exists(&self, key: Key) -> bool {
+        key.class == Class::Cold
+            || self.existence_bit(key).is_some_and(|(word, bit)| word.load(SeqCst) & bit != 0)
+    }
+
+    /// Call this before sending a request for `key`.
+    pub(super) fn known(&self, key: Key) -> Known {
+        let row = *self.row(key).lock();
+        Known {
+            revision: self.revision_shown.load(SeqCst),
+            key_exists: self.exists(key),
+            key_revision: if row.number == key.number { row.revision } else { 0 },
+        }
+    }
+
+    /// Notes that the server said that this write did not happen.
+    pub(super) fn refused(&self, write: Write) {
+        self.writes_refused[write.id as usize % ROWS].store(write.id, SeqCst);
+    }
+
+    /// Checks an answer, and learns from it.
+    pub(super) fn check(
+        &self,
+        request: Request,
+        known: Known,
+        answer: &Answer,
+    ) -> Result<(), Wrong> {
+        let (key, revision) = (request.key(), answer.header.revision);
+        let must_exist = known.key_exists && !self.keys.may_be_released(key);
+        let Some(found) = &answer.found else {
+            let write = request.write().expect("a read's answer has a list of keys");
+            require(!(must_exist && key.class == Class::Slot), Wrong::SlotSoldTwice)?;
+            require(revision > known.revision, Wrong::RevisionWentBack)?;
+            let before = self.revisions_given[revision as usize % ROWS].swap(revision, SeqCst);
+            require(before != revision, Wrong::RevisionGivenTwice)?;
+            return self.witness(key, revision, write);
+        };
+
+        let name = self.keys.name(key);
+        let own = found.first().filter(|first| first.key == name);
+        let asked_for = if matches!(request, Request::Scan(_)) {
+            found.len() <= SCAN_KEYS
+                && found.first().is_none_or(|first| first.key >= name)
+                && found.is_sorted_by(|a, b| a.key < b.key)
+        } else {
+            found.len() == usize::from(own.is_some())
+        };
+        require(asked_for, Wrong::KeysNotAskedFor)?;
+        require(own.is_some() || !must_exist, Wrong::KeyLost)?;
+        require(own.is_none_or(|own| own.mod_revision >= known.key_revision), Wrong::StaleValue)?;
+        // A cluster that was never written to may be at revision 0 or 1.
+        require(revision.max(1) >= known.revision, Wrong::RevisionWentBack)?;
+        if let Request::Claim(_, write) = request {
+            require(own.is_some(), Wrong::ClaimRefusedWithoutRival)?;
+            self.refused(write);
+        }
+        found.iter().try_for_each(|pair| self.check_pair(pair, revision))
+    }
+
+    fn check_pair(&self, pair: &KeyValue, header_revision: i64) -> Result<(), Wrong> {
+        let write = Write::of(&pair.key, &pair.value).ok_or(Wrong::DamagedValue)?;
+        require(pair.mod_revision <= header_revision, Wrong::ValueNewerThanHeader)?;
+        let refused = self.writes_refused[write.id as usize % ROWS].load(SeqCst) == write.id;
+        require(!refused, Wrong::RefusedWriteApplied)?;
+        let Some(key) = self.keys.parse(&pair.key) else { return Ok(()) };
+        require(key.class != Class::Slot || pair.version == 1, Wrong::SlotSoldTwice)?;
+        self.witness(key, pair.mod_revision, write)
+    }
+
+    /// Learns that `key` held this write at this revision.
+    fn witness(&self, key: Key, revision: i64, write: Write) -> Result<(), Wrong> {
+        let mut row = self.row(key).lock();
+        if row.number == key.number && row.revision != 0 {
+            if row.write_id == write.id {
+                require(row.revision == revision, Wrong::RevisionDiffersFromAcknowledged)?;
+            } else {
+                let sold_once = key.class != Class::Slot || self.keys.may_be_released(key);
+                require(sold_once, Wrong::SlotSoldTwice)?;
+                require(row.revision != revision, Wrong::RevisionGivenTwice)?;
+            }
+        }
+        if (key.number, revision) > (row.number, row.revision) {
+            *row = Row { number: key.number, revision, write_id: write.id };
+        }
+        drop(row);
+        if let Some((word, bit)) = self.existence_bit(key) {
+            word.fetch_or(bit, SeqCst);
+        }
+        self.revision_shown.fetch_max(revision, SeqCst);
+        Ok(())
+    }
+
+    fn row(&self, key: Key) -> &Mutex<Row> {
+        &self.classes[key.class as usize].newest[key.number as usize % ROWS]
+    }
+
+    fn existence_bit(&self, key: Key) -> Option<(&AtomicU64, u64)> {
+        let word = self.classes[key.class as usize].exists.get(key.number as usize / 64)?;
+        Some((word, 1 << (key.number % 64)))
+    }
+}
+
+#[cfg(test)]
+mod tests;

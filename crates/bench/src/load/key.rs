@@ -1,0 +1,125 @@
+//! The keys of a run: `bench/<hash>/<class><number>-<run>`.
+//!
+//! The hash comes first. Keys that counted upwards would spare the storage engine nearly all
+//! compaction and every cache miss.
+
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use bytes::Bytes;
+
+/// What a key is used for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Class {
+    /// Claimed, by one buyer or several.
+    Slot,
+    /// Put once, or round and round on a bounded key set.
+    New,
+    /// Put again and again, Zipf-distributed.
+    Hot,
+    /// Put beforehand. These are shared by all runs.
+    Cold,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Key {
+    pub class: Class,
+    pub number: u64,
+}
+
+/// The keys that one run has drawn so far.
+#[derive(Debug)]
+pub(super) struct KeySpace {
+    run: u32,
+    /// How many keys of each class are live at once.
+    class_keys_max: u64,
+    cold_keys: u64,
+    slots_opened: AtomicU64,
+    new_keys_drawn: AtomicU64,
+}
+
+const HOT_KEYS: u64 = 100_000;
+
+impl Class {
+    pub(super) const ALL: [Self; 4] = [Self::Slot, Self::New, Self::Hot, Self::Cold];
+
+    fn letter(self) -> char {
+        ['s', 'n', 'h', 'c'][self as usize]
+    }
+}
+
+impl KeySpace {
+    pub(super) fn new(keys_max: Option<u64>, cold_keys: u64) -> Self {
+        Self {
+            run: fastrand::u32(1..),
+            class_keys_max: keys_max.unwrap_or(u64::MAX) / 3,
+            cold_keys,
+            slots_opened: AtomicU64::new(0),
+            new_keys_drawn: AtomicU64::new(0),
+        }
+    }
+
+    /// The keys of this class are numbered below this.
+    pub(super) fn count(&self, class: Class) -> u64 {
+        match class {
+            Class::Slot => self.slots_opened.load(SeqCst),
+            Class::New => self.new_keys_drawn.load(SeqCst).min(self.class_keys_max),
+            Class::Hot => HOT_KEYS.min(self.class_keys_max),
+            Class::Cold => self.cold_keys,
+        }
+    }
+
+    pub(super) fn open_slot(&self) -> Key {
+        Key { class: Class::Slot, number: self.slots_opened.fetch_add(1, SeqCst) }
+    }
+
+    pub(super) fn draw_new(&self) -> Key {
+        let number = self.new_keys_drawn.fetch_add(1, SeqCst) % self.class_keys_max;
+        Key { class: Class::New, number }
+    }
+
+    /// The old slot that a claim of this one deletes, to keep the key set bounded.
+    pub(super) fn released_by(&self, slot: Key) -> Option<Key> {
+        Some(Key { number: slot.number.checked_sub(self.class_keys_max)?, ..slot })
+    }
+
+    /// Whether a claim that deletes this key may have been sent.
+    pub(super) fn may_be_released(&self, key: Key) -> bool {
+        key.class == Class::Slot && key.number + self.class_keys_max < self.count(Class::Slot)
+    }
+
+    pub(super) fn name(&self, key: Key) -> Bytes {
+        let (letter, number, run) = (key.class.letter(), key.number, self.run_of(key.class));
+        format!("bench/{:08x}/{letter}{number:x}-{run:x}", self.place(key)).into()
+    }
+
+    /// The key with this name, unless it is another run's.
+    pub(super) fn parse(&self, name: &[u8]) -> Option<Key> {
+        let (key, run) = str::from_utf8(name).ok()?.rsplit_once('/')?.1.split_once('-')?;
+        let class = Class::ALL.into_iter().find(|class| key.starts_with(class.letter()))?;
+        let number = u64::from_str_radix(&key[1..], 16).ok()?;
+        (u32::from_str_radix(run, 16) == Ok(self.run_of(class))).then_some(Key { class, number })
+    }
+
+    /// The end of a range that starts at `key` and holds about this many keys.
+    pub(super) fn scan_end(&self, key: Key, keys: u64) -> Bytes {
+        let live = |class| self.count(class).min(self.class_keys_max);
+        let all = live(Class::Slot) + live(Class::New) + live(Class::Hot) + self.cold_keys;
+        let end = u64::from(self.place(key)) + (keys << 32) / all;
+        format!("bench/{:08x}0", u32::try_from(end).unwrap_or(u32::MAX)).into()
+    }
+
+    fn run_of(&self, class: Class) -> u32 {
+        if class == Class::Cold { 0 } else { self.run }
+    }
+
+    fn place(&self, key: Key) -> u32 {
+        hash(hash(u64::from(self.run_of(key.class)) << 2 | key.class as u64) ^ key.number) as u32
+    }
+}
+
+/// The finaliser of `SplitMix64`. Stored cold keys depend on it, so it must not change.
+pub(super) fn hash(mut bits: u64) -> u64 {
+    bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits ^ (bits >> 31)
+}

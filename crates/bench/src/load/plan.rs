@@ -1,0 +1,101 @@
+//! Where a load is sent, how fast and for how long.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::{Parser, value_parser};
+use serde::Serialize;
+use tidemark_etcd::{Client, Tls};
+
+use super::Traffic;
+
+/// Everything that defines a load.
+#[derive(Clone, Debug, Serialize, Parser)]
+pub struct Plan {
+    /// The nodes' client addresses.
+    #[arg(long, value_delimiter = ',', default_value = "127.0.0.1:2379", value_name = "A,B,...")]
+    pub endpoints: Vec<String>,
+    /// Writes a second. Reads come on top.
+    #[arg(long, default_value_t = 40_000, value_name = "N", value_parser = value_parser!(u64).range(1..))]
+    pub rate: u64,
+    /// How long to measure.
+    #[arg(long, default_value_t = 10, value_name = "N", value_parser = value_parser!(u64).range(1..))]
+    pub seconds: u64,
+    /// Seconds of load, checked but not timed, before that.
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub warm_up: u64,
+    /// Connections, spread evenly over the nodes.
+    #[arg(long, default_value_t = 100, value_name = "N")]
+    pub connections: usize,
+    /// Sending threads [default: by the rate, up to a quarter of the cores].
+    #[arg(long, value_name = "N")]
+    pub threads: Option<usize>,
+    /// Give a request up after this long. Any request that fails is counted as this slow.
+    #[arg(long, default_value_t = 2000, value_name = "MS")]
+    pub timeout_ms: u64,
+    /// First write the last N of the cold keys. Later runs find them in place.
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub preload: u64,
+    /// At the end read back at most about this many keys, spread evenly over the run.
+    #[arg(long, default_value_t = 100_000, value_name = "N")]
+    pub read_back: u64,
+    /// Use TLS, and trust the authorities in this file.
+    #[arg(long, value_name = "FILE")]
+    pub cacert: Option<PathBuf>,
+    /// The client's certificate.
+    #[arg(long, value_name = "FILE", requires_all = ["cacert", "key"])]
+    pub cert: Option<PathBuf>,
+    /// The key of the client's certificate.
+    #[arg(long, value_name = "FILE", requires = "cert")]
+    pub key: Option<PathBuf>,
+    /// What is asked.
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub traffic: Traffic,
+}
+
+impl Plan {
+    /// The plan that these flags of `tidemark bench`, separated by spaces, describe.
+    pub fn from_flags(flags: &str) -> Result<Self> {
+        let command = <Self as clap::CommandFactory>::command().args_override_self(true);
+        let flags = command.no_binary_name(true).try_get_matches_from(flags.split_whitespace())?;
+        Ok(clap::FromArgMatches::from_arg_matches(&flags)?)
+    }
+
+    pub(super) fn validate(&self) -> Result<()> {
+        let Traffic { reads, scans, contention, big, burst, cold_keys, .. } = self.traffic;
+        for (flag, value, allowed) in [
+            ("--reads", reads, 0.0..=1000.0),
+            ("--scans", scans, 0.0..=1000.0),
+            ("--contention", contention, 0.0..=0.999),
+            ("--big", big, 0.0..=1.0),
+            ("--burst", burst, 1.0..=100.0),
+        ] {
+            let (least, most) = (allowed.start(), allowed.end());
+            ensure!(allowed.contains(&value), "{flag} must be between {least} and {most}");
+        }
+        ensure!(self.connections > 0, "--connections must be at least 1");
+        ensure!(self.preload <= cold_keys, "--preload needs --cold-keys of at least as many");
+        Ok(())
+    }
+
+    pub(super) fn timeout(&self) -> Duration {
+        Duration::from_millis(self.timeout_ms)
+    }
+
+    pub(super) fn request_rate(&self) -> f64 {
+        self.rate as f64 * self.traffic.requests_per_write()
+    }
+
+    /// A client for each connection, going round the endpoints.
+    pub fn clients(&self) -> Result<Vec<Client>> {
+        let identity = self.cert.as_deref().zip(self.key.as_deref());
+        let tls = self.cacert.as_ref().map(|ca| Tls::from_pem_files(ca, identity)).transpose()?;
+        let secure = self.endpoints.iter().any(|endpoint| endpoint.starts_with("https://"));
+        ensure!(tls.is_some() || !secure, "an https endpoint needs --cacert");
+        let endpoints = self.endpoints.iter().cycle().take(self.connections);
+        let clients = endpoints.map(|endpoint| Client::with_tls(endpoint, tls.clone()));
+        Ok(clients.map(|client| client.with_timeout(self.timeout())).collect())
+    }
+}

@@ -1,0 +1,102 @@
+//! One request: how it is put to the server, and what the answer says.
+
+use std::fmt;
+
+use bytes::Bytes;
+use tidemark_etcd::pb::{self, compare, request_op, response_op};
+use tidemark_etcd::{CallError, Client};
+
+use super::key::{Key, KeySpace};
+use super::value::Write;
+
+pub(super) const SCAN_KEYS: usize = 10;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Request {
+    /// Take the slot if it is free, or else learn who holds it.
+    Claim(Key, Write),
+    Put(Key, Write),
+    Get(Key),
+    /// Read a few keys from this one on.
+    Scan(Key),
+}
+
+#[derive(Debug)]
+pub(super) struct Answer {
+    pub header: pb::ResponseHeader,
+    /// What was read, or `None` if the request wrote.
+    pub found: Option<Vec<pb::KeyValue>>,
+}
+
+impl Request {
+    pub(super) fn key(self) -> Key {
+        let (Self::Claim(key, _) | Self::Put(key, _) | Self::Get(key) | Self::Scan(key)) = self;
+        key
+    }
+
+    pub(super) fn write(self) -> Option<Write> {
+        match self {
+            Self::Claim(_, write) | Self::Put(_, write) => Some(write),
+            Self::Get(_) | Self::Scan(_) => None,
+        }
+    }
+
+    pub(super) async fn send(self, client: &Client, keys: &KeySpace) -> Result<Answer, CallError> {
+        let name = keys.name(self.key());
+        let (header, found) = match self {
+            Self::Claim(slot, write) => {
+                let released = keys.released_by(slot).map(|old| keys.name(old));
+                let mut answer = client.txn(&claim(name, write, released)).await?;
+                let holder = match answer.responses.pop().and_then(|op| op.response) {
+                    Some(response_op::Response::ResponseRange(range)) => range.kvs,
+                    _ => Vec::new(),
+                };
+                (answer.header, (!answer.succeeded).then_some(holder))
+            }
+            Self::Put(_, write) => (client.put(&put(name, write)).await?.header, None),
+            Self::Get(key) | Self::Scan(key) => {
+                let mut range = get(name);
+                if matches!(self, Self::Scan(_)) {
+                    range.range_end = keys.scan_end(key, SCAN_KEYS as u64);
+                    range.limit = i64::from(SCAN_KEYS as u8);
+                }
+                let answer = client.range(&range).await?;
+                (answer.header, Some(answer.kvs))
+            }
+        };
+        Ok(Answer { header: header.unwrap_or_default(), found })
+    }
+}
+
+impl fmt::Display for Answer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "revision {} in term {}", self.header.revision, self.header.raft_term)?;
+        self.found.iter().flatten().try_for_each(|pair| {
+            let write = Write::of(&pair.key, &pair.value);
+            write!(f, ", {:?} at {} holding {write:?}", pair.key, pair.mod_revision)
+        })
+    }
+}
+
+fn get(key: Bytes) -> pb::RangeRequest {
+    pb::RangeRequest { key, ..Default::default() }
+}
+
+fn put(key: Bytes, write: Write) -> pb::PutRequest {
+    pb::PutRequest { value: write.value(&key), key, ..Default::default() }
+}
+
+fn claim(slot: Bytes, write: Write, released: Option<Bytes>) -> pb::TxnRequest {
+    use request_op::Request::{RequestDeleteRange, RequestPut, RequestRange};
+    let op = |request| pb::RequestOp { request: Some(request) };
+    let is_free = pb::Compare {
+        target: compare::CompareTarget::Create.into(),
+        key: slot.clone(),
+        target_union: Some(compare::TargetUnion::CreateRevision(0)),
+        ..Default::default()
+    };
+    let mut success = vec![op(RequestPut(put(slot.clone(), write)))];
+    let release = released.map(|key| pb::DeleteRangeRequest { key, ..Default::default() });
+    success.extend(release.map(|release| op(RequestDeleteRange(release))));
+    pb::TxnRequest { compare: vec![is_free], success, failure: vec![op(RequestRange(get(slot)))] }
+}

@@ -1,0 +1,153 @@
+//! What the sending threads share, and their two ways of sending: on schedule, and to the end.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use tidemark_etcd::{CallError, Client};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+use super::Plan;
+use super::book::Book;
+use super::key::KeySpace;
+use super::request::Request;
+use super::tally::Outcome;
+use super::traffic::Generator;
+use crate::crew::Balancer;
+use crate::pace::{pace, schedule};
+
+/// Bounds memory when the cluster stops answering. What is due beyond this fails unsent.
+const IN_FLIGHT_MAX: u32 = 200_000;
+const UNTIMED_IN_FLIGHT_A_THREAD: usize = 128;
+/// How long an untimed request is tried again, so that a cluster has time to recover.
+const UNTIMED_PATIENCE: Duration = Duration::from_secs(30);
+const WRONG_EXAMPLES_MAX: usize = 10;
+
+pub(super) struct Session {
+    pub plan: Plan,
+    pub keys: Arc<KeySpace>,
+    pub book: Book,
+    /// How many answers were wrong, and the first of them.
+    pub wrong: Mutex<(u64, Vec<String>)>,
+    /// Outcomes not yet tallied, by thread.
+    pub outcomes: Vec<Mutex<Vec<Outcome>>>,
+    pub stopped: AtomicBool,
+}
+
+impl Session {
+    pub(super) fn new(plan: Plan, threads: usize) -> Self {
+        let keys = Arc::new(KeySpace::new(plan.traffic.keys, plan.traffic.cold_keys));
+        let writes = plan.rate.saturating_mul(plan.warm_up + plan.seconds);
+        Self {
+            book: Book::new(Arc::clone(&keys), writes),
+            plan,
+            keys,
+            wrong: Mutex::default(),
+            outcomes: (0..threads).map(|_| Mutex::default()).collect(),
+            stopped: AtomicBool::new(false),
+        }
+    }
+
+    pub(super) fn generator(&self) -> Generator {
+        Generator::new(self.plan.traffic.clone(), Arc::clone(&self.keys))
+    }
+
+    /// Offers one thread's share of the load, and returns when all of it has ended.
+    pub(super) async fn offer(
+        self: Arc<Self>,
+        thread: usize,
+        balancer: Arc<Balancer>,
+        mut generator: Generator,
+        start: Instant,
+    ) -> Result<()> {
+        let (plan, threads) = (&self.plan, self.outcomes.len());
+        let length = Duration::from_secs(plan.warm_up + plan.seconds);
+        let schedule = schedule(plan.request_rate() / threads as f64, plan.traffic.burst, length);
+        let places = IN_FLIGHT_MAX / threads as u32;
+        let in_flight = Arc::new(Semaphore::new(places as usize));
+        let mut connection = 0;
+        let fire = |due| {
+            if self.stopped.load(Relaxed) {
+                return ControlFlow::Break(());
+            }
+            if !generator.is_behind_big() {
+                connection = balancer.pick();
+            }
+            let request = generator.request();
+            let place = Arc::clone(&in_flight).try_acquire_owned();
+            let (session, balancer) = (Arc::clone(&self), Arc::clone(&balancer));
+            tokio::spawn(async move {
+                let sent = Instant::now();
+                let term = match &place {
+                    Ok(_) => session.call(balancer.client(connection), request).await,
+                    Err(_) => Err(CallError::NotSent("too many requests are unanswered".into())),
+                };
+                let (is_write, ended) = (request.write().is_some(), Instant::now());
+                session.outcomes[thread].lock().push(Outcome { is_write, due, sent, ended, term });
+            });
+            ControlFlow::Continue(())
+        };
+        pace(start, schedule, fire).await?;
+        drop(in_flight.acquire_many(places).await?);
+        Ok(())
+    }
+
+    /// Sends requests, untimed, until each has been answered. `request` makes one anew for each
+    /// try, since a write is never sent twice.
+    pub(super) async fn complete<T: Copy + Send + 'static>(
+        self: Arc<Self>,
+        balancer: Arc<Balancer>,
+        items: Arc<Mutex<impl Iterator<Item = T> + Send + 'static>>,
+        request: impl FnMut(T) -> Request + Send + 'static,
+    ) -> Result<u64> {
+        let shared = Arc::new((self, balancer, items, Mutex::new(request)));
+        let caller = |_| {
+            let shared = Arc::clone(&shared);
+            async move {
+                let (session, balancer, items, request) = &*shared;
+                let (next, request) = (|| items.lock().next(), |item| request.lock()(item));
+                let mut answered = 0;
+                while let Some(item) = next() {
+                    let began = Instant::now();
+                    while let Err(error) =
+                        session.call(balancer.client(balancer.pick()), request(item)).await
+                    {
+                        if began.elapsed() > UNTIMED_PATIENCE {
+                            return Err(error).context("the cluster does not answer");
+                        }
+                        tokio::time::sleep(Duration::from_millis(20)).await;
+                    }
+                    answered += 1;
+                }
+                Ok(answered)
+            }
+        };
+        let callers: JoinSet<_> = (0..UNTIMED_IN_FLIGHT_A_THREAD).map(caller).collect();
+        callers.join_all().await.into_iter().sum()
+    }
+
+    /// Sends a request once and checks the answer. Returns the term in which it was answered.
+    async fn call(&self, client: &Client, request: Request) -> Result<u64, CallError> {
+        let known = self.book.known(request.key());
+        let answer = request.send(client, &self.keys).await.inspect_err(|error| {
+            if let Some(write) = request.write().filter(|_| error.certainly_not_applied()) {
+                self.book.refused(write);
+            }
+        })?;
+        if let Err(why) = self.book.check(request, known, &answer) {
+            let (count, examples) = &mut *self.wrong.lock();
+            *count += 1;
+            if examples.len() < WRONG_EXAMPLES_MAX {
+                let (name, node) = (self.keys.name(request.key()), client.address());
+                examples.push(format!(
+                    "{why:?}: {request:?} of {name:?}, sent to {node} with {known:?}, got {answer}"
+                ));
+            }
+        }
+        Ok(answer.header.raft_term)
+    }
+}

@@ -1,0 +1,202 @@
+//! What is asked: the sizes, the mix of requests and the choice of keys.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::Serialize;
+
+use super::key::{Class, Key, KeySpace};
+use super::request::Request;
+use super::value::Write;
+
+const CLAIM_SHARE: f64 = 0.4;
+const NEW_KEY_SHARE: f64 = 0.3;
+const ZIPF_EXPONENT: f64 = 0.99;
+/// Contended claims go for one of this many newest slots, so that they truly race.
+const CONTENDED_SLOTS: u64 = 8;
+/// Reads of slots and new keys go to this many newest, where a stale answer would show.
+const RECENT_KEYS: u64 = 256;
+const BIG_VALUE_BYTES: usize = 64 << 10;
+/// So many requests follow a big write on its connection.
+const REQUESTS_BEHIND_BIG: u32 = 4;
+
+/// The sizes of the values that are written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Workload {
+    /// 80% 200 B-1 KB, 17.5% 1-8 KB and 2.5% 8-64 KB: 1.7 KB on average.
+    #[default]
+    Harbor,
+    /// 200-300 B.
+    Small,
+}
+
+impl Workload {
+    /// The share, least size and greatest size of each band. Within one, sizes are log-uniform.
+    fn bands(self) -> &'static [(f64, f64, f64)] {
+        match self {
+            Self::Harbor => &[(0.8, 200., 1024.), (0.175, 1024., 8192.), (0.025, 8192., 65536.)],
+            Self::Small => &[(1.0, 200., 300.)],
+        }
+    }
+
+    /// The size of the average value.
+    pub fn mean_bytes(self) -> f64 {
+        self.bands().iter().map(|(share, low, high)| share * (high - low) / (high / low).ln()).sum()
+    }
+
+    fn draw_bytes(self, rng: &mut fastrand::Rng) -> usize {
+        let mut rest = rng.f64();
+        let mut bands = self.bands().iter();
+        let band = bands.find(|(share, ..)| {
+            rest -= share;
+            rest < 0.0
+        });
+        let (_, low, high) = band.unwrap_or(&self.bands()[0]);
+        (low * (high / low).powf(rng.f64())) as usize
+    }
+}
+
+impl fmt::Display for Workload {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Harbor => "harbor",
+            Self::Small => "small",
+        })
+    }
+}
+
+/// The shape of a load. Writes are 40% claims, 30% puts of new keys and 30% puts of hot keys.
+#[derive(Clone, Debug, Serialize, clap::Args)]
+#[command(next_help_heading = "Traffic")]
+pub struct Traffic {
+    /// The sizes of the values.
+    #[arg(long, value_enum, default_value_t)]
+    pub workload: Workload,
+    /// Linearizable reads for each write.
+    #[arg(long, default_value_t = 0.25, value_name = "N")]
+    pub reads: f64,
+    /// Linearizable scans of about ten keys for each write.
+    #[arg(long, default_value_t = 0.0, value_name = "N")]
+    pub scans: f64,
+    /// The share of claims that go for one of the eight newest slots, not for a fresh one.
+    #[arg(long, default_value_t = 0.1, value_name = "SHARE")]
+    pub contention: f64,
+    /// The share of writes that are 64 KB, each with small requests behind it on its connection.
+    #[arg(long, default_value_t = 0.0, value_name = "SHARE")]
+    pub big: f64,
+    /// Multiply the rate by this for 100 ms of every second.
+    #[arg(long, default_value_t = 1.0, value_name = "FACTOR")]
+    pub burst: f64,
+    /// Keep at most about this many keys: new keys come round again, and claims delete old slots.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(3000..))]
+    pub keys: Option<u64>,
+    /// Send the puts of new keys, and half of the reads, to this many preloaded keys instead.
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub cold_keys: u64,
+}
+
+impl Traffic {
+    pub(super) fn requests_per_write(&self) -> f64 {
+        1.0 + self.reads + self.scans
+    }
+}
+
+/// One thread's source of requests.
+pub(super) struct Generator {
+    traffic: Traffic,
+    keys: Arc<KeySpace>,
+    rng: fastrand::Rng,
+    /// For each hot key, its weight plus those of all before it.
+    hot_weights: Vec<f64>,
+    behind_big: u32,
+}
+
+impl Generator {
+    pub(super) fn new(traffic: Traffic, keys: Arc<KeySpace>) -> Self {
+        let weights = (1..=keys.count(Class::Hot)).scan(0.0, |sum, rank| {
+            *sum += (rank as f64).powf(-ZIPF_EXPONENT);
+            Some(*sum)
+        });
+        let hot_weights = weights.collect();
+        Self { traffic, keys, rng: fastrand::Rng::new(), hot_weights, behind_big: 0 }
+    }
+
+    /// Whether the next request must use the same connection as the last.
+    pub(super) fn is_behind_big(&self) -> bool {
+        self.behind_big > 0
+    }
+
+    pub(super) fn request(&mut self) -> Request {
+        self.behind_big = self.behind_big.saturating_sub(1);
+        match self.rng.f64() * self.traffic.requests_per_write() {
+            draw if draw < CLAIM_SHARE => Request::Claim(self.slot(), self.write()),
+            draw if draw < CLAIM_SHARE + NEW_KEY_SHARE => {
+                let key = self.cold_key().unwrap_or_else(|| self.keys.draw_new());
+                Request::Put(key, self.write())
+            }
+            draw if draw < 1.0 => Request::Put(self.hot_key(), self.write()),
+            draw if draw < 1.0 + self.traffic.reads => Request::Get(self.key_to_read()),
+            _ => Request::Scan(self.key_to_read()),
+        }
+    }
+
+    pub(super) fn write(&mut self) -> Write {
+        let value_bytes = if self.rng.f64() < self.traffic.big {
+            self.behind_big = REQUESTS_BEHIND_BIG;
+            BIG_VALUE_BYTES
+        } else {
+            self.traffic.workload.draw_bytes(&mut self.rng)
+        };
+        Write { id: self.rng.u64(1..), value_bytes }
+    }
+
+    fn slot(&mut self) -> Key {
+        if self.rng.f64() < self.traffic.contention
+            && let Some(slot) = self.recent_key(Class::Slot, CONTENDED_SLOTS)
+        {
+            return slot;
+        }
+        self.keys.open_slot()
+    }
+
+    fn key_to_read(&mut self) -> Key {
+        let cold = self.rng.bool().then(|| self.cold_key()).flatten();
+        let recent = match self.rng.u8(..4) {
+            0 => self.recent_key(Class::Slot, RECENT_KEYS),
+            1 => self.recent_key(Class::New, RECENT_KEYS),
+            _ => None,
+        };
+        cold.or(recent).unwrap_or_else(|| self.hot_key())
+    }
+
+    fn recent_key(&mut self, class: Class, among: u64) -> Option<Key> {
+        let number = self.keys.count(class).checked_sub(self.rng.u64(1..=among))?;
+        Some(Key { class, number })
+    }
+
+    fn cold_key(&mut self) -> Option<Key> {
+        let count = self.keys.count(Class::Cold);
+        (count > 0).then(|| Key { class: Class::Cold, number: self.rng.u64(..count) })
+    }
+
+    fn hot_key(&mut self) -> Key {
+        let draw = self.rng.f64() * self.hot_weights.last().expect("there are hot keys");
+        let rank = self.hot_weights.partition_point(|weight| *weight < draw);
+        Key { class: Class::Hot, number: rank as u64 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn harbor_values_average_1_7_kb() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let sizes: Vec<_> = (0..200_000).map(|_| Workload::Harbor.draw_bytes(&mut rng)).collect();
+        assert!(sizes.iter().all(|bytes| (200..=65536).contains(bytes)));
+        assert!((sizes.iter().sum::<usize>() / sizes.len()).abs_diff(1700) < 50);
+        assert!((Workload::Harbor.mean_bytes() - 1700.0).abs() < 20.0);
+    }
+}

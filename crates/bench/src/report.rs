@@ -1,0 +1,221 @@
+//! The result of a load: its figures, how they compare with the budget, and their picture.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::{Result, bail, ensure};
+use serde::Serialize;
+
+use crate::chart::{Axis, Chart, Line, Panel};
+use crate::{Percentiles, Workload};
+
+pub(crate) const COMMIT_P99_MS: f64 = 5.0;
+const PLOT_POINTS_MAX: usize = 600;
+
+/// Everything that a load measured.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    /// The sizes of the values.
+    pub workload: Workload,
+    /// Writes offered a second, outside bursts.
+    pub rate: u64,
+    /// How long was measured.
+    pub seconds: f64,
+    /// Claims, won or lost, and puts.
+    pub writes: Figures,
+    /// Linearizable reads and scans.
+    pub reads: Figures,
+    /// The highest p99 of the writes that were due in any one second.
+    pub worst_second_p99_ms: f64,
+    /// The longest time in which no write was acknowledged.
+    pub longest_gap_ms: f64,
+    /// The terms that answers carried. More than one means an election.
+    pub terms: Vec<u64>,
+    /// How often each error came.
+    pub errors: BTreeMap<String, u64>,
+    /// Answers that contradict earlier ones or what was written.
+    pub wrong_answers: u64,
+    /// The first few of those.
+    pub wrong_examples: Vec<String>,
+    /// Keys read and checked after the load.
+    pub read_back: u64,
+    /// Why they could not be read, if so.
+    pub read_back_error: Option<String>,
+    /// How late the load itself sent its requests. This is part of every latency.
+    pub lateness: Percentiles,
+    /// The CPU that the load itself used.
+    pub sender_cores: f64,
+    /// What was done to the cluster meanwhile.
+    pub events: Vec<Event>,
+    /// A point for each 100 ms.
+    pub timeline: Vec<Point>,
+}
+
+/// What became of one kind of request.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Figures {
+    /// All that were due.
+    pub offered: u64,
+    /// Those that succeeded.
+    pub answered: u64,
+    /// Those that failed and certainly took no effect.
+    pub refused: u64,
+    /// Those that failed and may have taken effect.
+    pub unknown: u64,
+    /// Answers a second.
+    pub per_second: f64,
+    /// Of all that were due. One that failed counts as having taken the whole timeout.
+    #[serde(flatten)]
+    pub latency: Percentiles,
+    /// Of those that succeeded.
+    pub answered_latency: Percentiles,
+    /// How long the others took to fail.
+    pub failed_latency: Percentiles,
+}
+
+/// One stretch of time.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Point {
+    /// When it begins.
+    pub at_s: f64,
+    /// Of the writes that were due in it.
+    pub writes: Percentiles,
+    /// Of the reads that were due in it.
+    pub read_p99_ms: f64,
+    /// Writes acknowledged in it.
+    pub acknowledged_per_second: f64,
+    /// Writes due in it that failed.
+    pub failed_per_second: f64,
+}
+
+/// Something that happened during a load.
+#[derive(Clone, Debug, Serialize)]
+pub struct Event {
+    /// Seconds since the measurement began.
+    pub at_s: f64,
+    /// What it was.
+    pub label: String,
+}
+
+/// A figure and the most that it may be.
+#[derive(Clone, Debug, Serialize)]
+pub struct Check {
+    /// What was measured, with its unit.
+    pub name: String,
+    /// The measurement.
+    pub value: f64,
+    /// The target.
+    pub limit: f64,
+}
+
+impl Check {
+    /// A figure that should not exceed `limit`.
+    pub fn at_most(name: impl Into<String>, value: f64, limit: f64) -> Self {
+        Self { name: name.into(), value, limit }
+    }
+
+    /// Whether the figure is within its limit.
+    pub fn is_met(&self) -> bool {
+        self.value <= self.limit
+    }
+}
+
+impl Report {
+    /// The figures of Harborline's budget for a cluster without faults.
+    pub fn budget(&self) -> Vec<Check> {
+        vec![
+            Check::at_most("commit p99, ms", self.writes.latency.p99_ms, COMMIT_P99_MS),
+            Check::at_most("commit p99.9, ms", self.writes.latency.p999_ms, 20.0),
+            Check::at_most("worst second's p99, ms", self.worst_second_p99_ms, 25.0),
+            Check::at_most("read p99, ms", self.reads.latency.p99_ms, 5.0),
+            Check::at_most("longest gap between acknowledgements, ms", self.longest_gap_ms, 100.0),
+            Check::at_most("elections", self.terms.len().saturating_sub(1) as f64, 0.0),
+        ]
+    }
+
+    /// Fails unless the cluster answered, and every answer was right. Slowness is no failure.
+    pub fn ensure_right(&self) -> Result<()> {
+        if let Some(first) = self.wrong_examples.first() {
+            bail!("{} answers were wrong. The first: {first}", self.wrong_answers);
+        }
+        if let Some(error) = &self.read_back_error {
+            bail!("what was written could not be read back: {error}");
+        }
+        ensure!(self.writes.answered > 0, "no write was acknowledged: {:?}", self.errors);
+        Ok(())
+    }
+
+    /// Latency and throughput over time, with the events marked, as SVG.
+    pub fn plot(&self, title: &str) -> String {
+        // Where points must be merged, the worst is drawn.
+        let merged = self.timeline.len().div_ceil(PLOT_POINTS_MAX).max(1);
+        let line = |name: &str, worse: fn(f64, f64) -> f64, figure: fn(&Point) -> f64| {
+            let point = |points: &[Point]| {
+                (points[0].at_s, points.iter().map(figure).reduce(worse).unwrap_or_default())
+            };
+            Line { name: name.into(), points: self.timeline.chunks(merged).map(point).collect() }
+        };
+        let latency = Panel {
+            y: Axis::log("latency, ms"),
+            lines: vec![
+                line("write p99", f64::max, |point| point.writes.p99_ms),
+                line("write p50", f64::max, |point| point.writes.p50_ms),
+                line("read p99", f64::max, |point| point.read_p99_ms),
+                line("slowest write", f64::max, |point| point.writes.max_ms),
+            ],
+            limit: Some(COMMIT_P99_MS),
+        };
+        let throughput = Panel {
+            y: Axis::linear("writes a second"),
+            lines: vec![
+                line("acknowledged", f64::min, |point| point.acknowledged_per_second),
+                line("failed", f64::max, |point| point.failed_per_second),
+            ],
+            limit: None,
+        };
+        Chart {
+            title: title.into(),
+            caption: format!("{}. Writes: {}", self.heading(), self.writes.latency),
+            x: Axis::linear("seconds"),
+            panels: vec![latency, throughput],
+            marks: self.events.iter().map(|event| (event.at_s, event.label.clone())).collect(),
+        }
+        .to_string()
+    }
+
+    fn heading(&self) -> String {
+        format!("{} at {} writes/s for {:.0} s", self.workload, self.rate, self.seconds)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}", self.heading())?;
+        for (name, figures) in [("writes", &self.writes), ("reads", &self.reads)] {
+            let Figures { offered, refused, unknown, per_second, latency, .. } = figures;
+            writeln!(f, "  {name:<8} {per_second:>7.0}/s  {latency}")?;
+            if figures.answered < *offered {
+                writeln!(f, "    of {offered}, {refused} were refused and {unknown} are unknown")?;
+                writeln!(f, "    answered after   {}", figures.answered_latency)?;
+                writeln!(f, "    failed after     {}", figures.failed_latency)?;
+            }
+        }
+        for (error, count) in &self.errors {
+            writeln!(f, "  error    {count} times: {error}")?;
+        }
+        writeln!(f, "  sender   {:.1} cores, late by {}", self.sender_cores, self.lateness)?;
+        for example in &self.wrong_examples {
+            writeln!(f, "  WRONG    {example}")?;
+        }
+        let Self { wrong_answers, read_back, terms, .. } = self;
+        write!(f, "  checked  {wrong_answers} wrong answers, {read_back} keys read back, ")?;
+        write!(f, "terms {terms:?}")
+    }
+}
+
+impl fmt::Display for Check {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let verdict = if self.is_met() { "met" } else { "MISSED" };
+        write!(f, "  {verdict:<8} {:<44}{:>10.2}  at most {}", self.name, self.value, self.limit)
+    }
+}
