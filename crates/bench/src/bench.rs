@@ -1,5 +1,6 @@
 //! `tidemark bench`: offer a load to a running cluster, and report.
 
+use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -58,11 +59,15 @@ pub fn run(Args { json, plot, plan }: &Args) -> Result<()> {
     let budget = &report.budget();
     if *json {
         let within_budget = budget.iter().all(Check::is_met);
-        println!("{}", serde_json::to_string(&Json { plan, within_budget, budget, report })?);
+        writeln!(
+            stdout(),
+            "{}",
+            serde_json::to_string(&Json { plan, within_budget, budget, report })?
+        )?;
     } else {
-        println!("{report}");
+        writeln!(stdout(), "{report}")?;
         for check in budget {
-            println!("{check}");
+            writeln!(stdout(), "{check}")?;
         }
     }
     if let Some(path) = plot {

@@ -8,6 +8,7 @@ mod status;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use tidemark_bench::{bench, floor, sweep};
 
 /// A replicated ledger that stock etcd v3 clients can use.
 #[derive(Parser)]
@@ -25,6 +26,9 @@ enum Command {
     Dev(dev::Args),
     /// Show each node's role and positions, and what it is waiting for
     Status(status::Args),
+    Bench(Box<bench::Args>),
+    Floor(floor::Args),
+    Sweep(sweep::Args),
 }
 
 fn main() -> ExitCode {
@@ -32,6 +36,9 @@ fn main() -> ExitCode {
         Command::Serve(args) => serve::run(*args),
         Command::Dev(args) => dev::run(&args),
         Command::Status(args) => status::run(&args),
+        Command::Bench(args) => bench::run(&args),
+        Command::Floor(args) => floor::run(&args),
+        Command::Sweep(args) => sweep::run(&args),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

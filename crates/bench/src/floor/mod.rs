@@ -9,7 +9,7 @@ mod peer;
 mod quorum;
 
 use std::fmt;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write, stdout};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -71,7 +71,7 @@ pub fn run(args: &Args) -> Result<()> {
             TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         let file = peer::prewritten_file(&args.data_dir)
             .with_context(|| format!("cannot write a file in {}", args.data_dir.display()))?;
-        println!("{LISTENING}{}", listener.local_addr()?);
+        writeln!(stdout(), "{LISTENING}{}", listener.local_addr()?)?;
         return Ok(peer::serve(&listener, &file)?);
     }
     let length = Duration::from_secs(args.seconds);
@@ -82,9 +82,9 @@ pub fn run(args: &Args) -> Result<()> {
         Floor::measure(&args.peers, args.workload, args.rate, length)?
     };
     if args.json {
-        println!("{}", serde_json::to_string(&floor)?);
+        writeln!(stdout(), "{}", serde_json::to_string(&floor)?)?;
     } else {
-        println!("{} at {} writes/s\n{floor}", args.workload, args.rate);
+        writeln!(stdout(), "{} at {} writes/s\n{floor}", args.workload, args.rate)?;
     }
     Ok(())
 }

@@ -5,6 +5,7 @@
 
 mod cluster;
 
+use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -97,13 +98,14 @@ pub fn run(args: &Args) -> Result<()> {
             let point = measure(args, system, rate)
                 .with_context(|| format!("measuring {name} at {rate} writes/s"))?;
             if args.json {
-                println!("{}", serde_json::to_string(&point)?);
+                writeln!(stdout(), "{}", serde_json::to_string(&point)?)?;
             } else {
                 let Point { served_per_second, p50_ms, p99_ms, .. } = point;
-                println!(
+                writeln!(
+                    stdout(),
                     "{name:<17}{rate:>7}/s offered {served_per_second:>7.0}/s served  \
                      p50 {p50_ms:>7.2}  p99 {p99_ms:>7.2} ms"
-                );
+                )?;
             }
             points.push(point);
             std::fs::write(&args.plot, chart(args, &points).to_string())
