@@ -9,7 +9,8 @@ use std::time::Duration;
 use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidemark_etcd::{CallError, Client};
-use tokio::runtime::Runtime;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
 
 const REDIAL_PERIOD: Duration = Duration::from_millis(100);
@@ -17,7 +18,13 @@ const REDIAL_PERIOD: Duration = Duration::from_millis(100);
 const REQUESTS_A_THREAD: f64 = 15_000.0;
 
 pub(crate) struct Crew {
-    threads: Vec<(Runtime, Arc<Balancer>)>,
+    threads: Vec<Thread>,
+}
+
+struct Thread {
+    runtime: Handle,
+    balancer: Arc<Balancer>,
+    _ends_when_dropped: oneshot::Sender<()>,
 }
 
 /// Takes turns over the connections that are up, as a stock client's balancer does.
@@ -43,9 +50,16 @@ impl Crew {
         for thread in 0..count {
             let share = thread * clients.len() / count..(thread + 1) * clients.len() / count;
             let balancer = Balancer { clients: clients[share].to_vec(), turn: thread.into() };
-            let mut runtime = tokio::runtime::Builder::new_multi_thread();
-            let runtime = runtime.worker_threads(1).thread_name("load").enable_all().build()?;
-            threads.push((runtime, Arc::new(balancer)));
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let (end, ended) = oneshot::channel();
+            threads.push(Thread {
+                runtime: runtime.handle().clone(),
+                balancer: Arc::new(balancer),
+                _ends_when_dropped: end,
+            });
+            std::thread::Builder::new()
+                .name("load".into())
+                .spawn(move || runtime.block_on(ended))?;
         }
         let crew = Self { threads };
         let dialled = crew.wait(crew.spawn(|_, balancer| balancer.dial()))?;
@@ -73,11 +87,11 @@ impl Crew {
         F: Future<Output: Send> + Send + 'static,
     {
         let threads = self.threads.iter().enumerate();
-        threads.map(|(at, (runtime, own))| runtime.spawn(task(at, Arc::clone(own)))).collect()
+        threads.map(|(at, it)| it.runtime.spawn(task(at, Arc::clone(&it.balancer)))).collect()
     }
 
     pub(crate) fn wait<T>(&self, tasks: Vec<JoinHandle<T>>) -> Result<Vec<T>> {
-        tasks.into_iter().map(|task| Ok(self.threads[0].0.block_on(task)?)).collect()
+        tasks.into_iter().map(|task| Ok(self.threads[0].runtime.block_on(task)?)).collect()
     }
 }
 
