@@ -22,9 +22,6 @@ use crate::pace::{pace, schedule};
 
 /// Bounds memory when the cluster stops answering. What is due beyond this fails unsent.
 const IN_FLIGHT_MAX: u32 = 200_000;
-/// Late requests share a connection, and so their system calls, which lets the sender catch up.
-const LATE: Duration = Duration::from_micros(100);
-const LATE_SHARING_MAX: u32 = 8;
 const UNTIMED_IN_FLIGHT_A_THREAD: usize = 128;
 /// How long an untimed request is tried again, so that a cluster has time to recover.
 const UNTIMED_PATIENCE: Duration = Duration::from_secs(30);
@@ -72,15 +69,13 @@ impl Session {
         let schedule = schedule(plan.request_rate() / threads as f64, plan.traffic.burst, length);
         let places = IN_FLIGHT_MAX / threads as u32;
         let in_flight = Arc::new(Semaphore::new(places as usize));
-        let (mut connection, mut sharing) = (0, 0);
-        let fire = |due: Instant| {
+        let mut connection = 0;
+        let fire = |due| {
             if self.stopped.load(Relaxed) {
                 return ControlFlow::Break(());
             }
-            sharing += 1;
-            let is_late = due.elapsed() > LATE && sharing < LATE_SHARING_MAX;
-            if !(is_late || generator.is_behind_big()) {
-                (connection, sharing) = (balancer.pick(), 0);
+            if !generator.is_behind_big() {
+                connection = balancer.pick();
             }
             let request = generator.request();
             let place = Arc::clone(&in_flight).try_acquire_owned();
