@@ -1,0 +1,160 @@
+//! The seam on Linux.
+
+use std::fs;
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use rustix::fs::{Advice, OFlags};
+
+use crate::{BLOCK, Disk, File, Lock, Mode, Stat};
+
+/// The machine's own file system.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RealDisk;
+
+#[derive(Debug)]
+struct RealFile {
+    file: fs::File,
+    direct: bool,
+}
+
+#[derive(Debug)]
+struct RealLock(fs::File);
+
+impl Lock for RealLock {}
+
+impl Drop for RealLock {
+    fn drop(&mut self) {
+        // Closing is not enough: a child between fork and exec shares the descriptor.
+        let _ = self.0.unlock();
+    }
+}
+
+impl Disk for RealDisk {
+    fn open(&self, path: &Path, mode: Mode) -> io::Result<Arc<dyn File>> {
+        let mut options = fs::OpenOptions::new();
+        options.read(true).write(!matches!(mode, Mode::Read | Mode::ReadDirect));
+        options.create(mode == Mode::Create);
+        if matches!(mode, Mode::ReadDirect | Mode::WriteDirect) {
+            match options.clone().custom_flags(OFlags::DIRECT.bits().cast_signed()).open(path) {
+                // This file system has no direct I/O.
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+                opened => return Ok(Arc::new(RealFile { file: opened?, direct: true })),
+            }
+        }
+        Ok(Arc::new(RealFile { file: options.open(path)?, direct: false }))
+    }
+
+    fn stat(&self, path: &Path) -> io::Result<Stat> {
+        fs::metadata(path).map(|metadata| stat(&metadata))
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        let mut names = fs::read_dir(dir)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn create_dir(&self, path: &Path) -> io::Result<()> {
+        fs::create_dir(path)
+    }
+
+    fn remove_dir(&self, path: &Path) -> io::Result<()> {
+        fs::remove_dir(path)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(from, to)
+    }
+
+    fn hard_link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::hard_link(from, to)
+    }
+
+    fn flush_dir(&self, dir: &Path) -> io::Result<()> {
+        fs::File::open(dir)?.sync_all()
+    }
+
+    fn lock(&self, dir: &Path) -> io::Result<Box<dyn Lock>> {
+        let file = fs::File::open(dir)?;
+        file.try_lock()?;
+        Ok(Box::new(RealLock(file)))
+    }
+
+    fn nonce(&self) -> u64 {
+        // The standard library keys each of these from the system's random source.
+        RandomState::new().hash_one(0)
+    }
+
+    fn boot_id(&self) -> u64 {
+        let text = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        u128::from_str_radix(&text.trim().replace('-', ""), 16).unwrap_or(0) as u64
+    }
+
+    fn remove_all(&self, path: &Path) -> io::Result<()> {
+        // Unlike the provided method, this never follows a symbolic link.
+        match fs::symlink_metadata(path) {
+            Ok(metadata) if metadata.is_dir() => fs::remove_dir_all(path),
+            Ok(_) => fs::remove_file(path),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+impl File for RealFile {
+    fn read_at(&self, offset: u64, buf: &mut [u8]) -> io::Result<usize> {
+        let mut filled = 0;
+        // A direct read that stops inside a block has met the end, and cannot go on from there.
+        while filled < buf.len() && (!self.direct || filled.is_multiple_of(BLOCK)) {
+            match self.file.read_at(&mut buf[filled..], offset + filled as u64) {
+                Ok(0) => break,
+                Ok(len) => filled += len,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(filled)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)
+    }
+
+    fn flush(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    fn set_len(&self, len: u64) -> io::Result<()> {
+        self.file.set_len(len)
+    }
+
+    fn stat(&self) -> io::Result<Stat> {
+        self.file.metadata().map(|metadata| stat(&metadata))
+    }
+
+    fn evict(&self) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
+    }
+}
+
+fn stat(metadata: &fs::Metadata) -> Stat {
+    let birth = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Stat {
+        is_dir: metadata.is_dir(),
+        len: metadata.len(),
+        inode: metadata.ino(),
+        birth_ns: birth.map(|since| since.as_nanos() as u64).filter(|&ns| ns != 0),
+        links: metadata.nlink() as u32,
+    }
+}

@@ -1,0 +1,128 @@
+//! What the log asks of a file system.
+//!
+//! Nothing is durable until it is flushed: a file's bytes and length by [`File::flush`], and its
+//! name by [`Disk::flush_dir`] on the directory that holds it.
+
+use std::fmt::Debug;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+/// How to open a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// Read an existing file.
+    Read,
+    /// Read and write an existing file.
+    Write,
+    /// Read and write a file, which is created if it is missing and never truncated.
+    Create,
+    /// As `Read`, past the page cache where the file system can. Offsets, lengths and addresses
+    /// must be multiples of [`BLOCK`](crate::BLOCK).
+    ReadDirect,
+    /// As `Write`, with the rules of `ReadDirect`. Writes still need a flush.
+    WriteDirect,
+}
+
+/// What is known of a file or directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stat {
+    /// Whether it is a directory.
+    pub is_dir: bool,
+    /// Its length in bytes.
+    pub len: u64,
+    /// Its inode number.
+    pub inode: u64,
+    /// When it was created, in nanoseconds since 1970, if the file system says.
+    pub birth_ns: Option<u64>,
+    /// How many names it has.
+    pub links: u32,
+}
+
+/// An exclusive lock, released when it is dropped or its process dies.
+pub trait Lock: Debug + Send + Sync {}
+
+/// An open file.
+pub trait File: Debug + Send + Sync {
+    /// Fills `buf` from `offset`, and returns how much it read: less only at the end of the file.
+    fn read_at(&self, offset: u64, buf: &mut [u8]) -> io::Result<usize>;
+    /// Writes all of `bytes` at `offset`. After an error, any part of them may have been written.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Makes the file's bytes and length durable. After an error the page cache may hold bytes
+    /// that will never reach the disk, even if a later flush succeeds.
+    #[track_caller]
+    fn flush(&self) -> io::Result<()>;
+    /// Truncates the file, or extends it with a hole.
+    fn set_len(&self, len: u64) -> io::Result<()>;
+    /// Describes the file, even if it has no name any more.
+    fn stat(&self) -> io::Result<Stat>;
+    /// Drops the file's clean pages from the page cache.
+    fn evict(&self) -> io::Result<()>;
+}
+
+/// A file system, and the machine's two other sources of surprise: randomness and reboots.
+pub trait Disk: Debug + Send + Sync {
+    /// Opens a file.
+    fn open(&self, path: &Path, mode: Mode) -> io::Result<Arc<dyn File>>;
+    /// Describes a file or directory.
+    fn stat(&self, path: &Path) -> io::Result<Stat>;
+    /// The names in a directory, sorted.
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>>;
+    /// Creates a directory whose parent exists.
+    fn create_dir(&self, path: &Path) -> io::Result<()>;
+    /// Removes an empty directory.
+    fn remove_dir(&self, path: &Path) -> io::Result<()>;
+    /// Removes one name of a file. Open handles keep working.
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+    /// Renames a file or directory atomically, replacing a file or an empty directory at `to`.
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+    /// Gives the file at `from` a second name.
+    fn hard_link(&self, from: &Path, to: &Path) -> io::Result<()>;
+    /// Makes the names in a directory durable.
+    #[track_caller]
+    fn flush_dir(&self, dir: &Path) -> io::Result<()>;
+    /// Locks a directory, or fails with [`io::ErrorKind::WouldBlock`].
+    fn lock(&self, dir: &Path) -> io::Result<Box<dyn Lock>>;
+    /// A number that nobody can predict.
+    fn nonce(&self) -> u64;
+    /// A number that changes when the machine restarts.
+    fn boot_id(&self) -> u64;
+
+    /// Creates a directory and its missing parents, flushing none of them.
+    fn create_dir_all(&self, path: &Path) -> io::Result<()> {
+        if path.as_os_str().is_empty() || self.stat(path).is_ok_and(|stat| stat.is_dir) {
+            return Ok(());
+        }
+        if let Some(parent) = path.parent() {
+            self.create_dir_all(parent)?;
+        }
+        match self.create_dir(path) {
+            Err(_) if self.stat(path).is_ok_and(|stat| stat.is_dir) => Ok(()),
+            created => created,
+        }
+    }
+
+    /// Removes a file, or a directory with all that it holds. A missing one is no error.
+    fn remove_all(&self, path: &Path) -> io::Result<()> {
+        match self.stat(path) {
+            Ok(stat) if stat.is_dir => {
+                for name in self.list(path)? {
+                    self.remove_all(&path.join(name))?;
+                }
+                self.remove_dir(path)
+            }
+            Ok(_) => self.remove_file(path),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Reads a whole file.
+    fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
+        let file = self.open(path, Mode::Read)?;
+        let mut bytes = vec![0; file.stat()?.len as usize];
+        let len = file.read_at(0, &mut bytes)?;
+        bytes.truncate(len);
+        Ok(bytes)
+    }
+}
