@@ -1,0 +1,108 @@
+//! Settings, with their defaults and limits. Any of them may change between opens.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::format::{BLOCK, SEGMENT_SIZE_MAX, record};
+use crate::{Error, Result};
+
+/// When the host may acknowledge an entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+#[cfg_attr(feature = "serde", serde(rename_all = "lowercase"))]
+pub enum Tier {
+    /// Once it is durable. It then survives a power loss.
+    #[default]
+    Strict,
+    /// Once it is written. It then survives the process, and is flushed soon after.
+    Relaxed,
+}
+
+impl std::fmt::Display for Tier {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(match self {
+            Self::Strict => "strict",
+            Self::Relaxed => "relaxed",
+        })
+    }
+}
+
+/// How a log is run. Start from [`Config::new`].
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The log's own directory. It is created if it is missing.
+    pub dir: PathBuf,
+    /// A directory that outlasts the process and not the machine, such as one under `/run`. It is
+    /// created if it is missing, and logs may share it.
+    pub runtime_dir: PathBuf,
+    /// Default: strict.
+    pub tier: Tier,
+    /// The room for entries in a segment, from 4 KiB to 1 GiB. Default: 64 MiB.
+    pub segment_size: u64,
+    /// A batch takes no further operation once it is this large. Default: 4 MiB.
+    pub batch_bytes_max: u64,
+    /// Appends are refused with [`Error::Busy`] while this much is queued. Default: 1 GiB.
+    pub queue_bytes_max: u64,
+    /// Relaxed: how long an entry may stay unflushed. A flush begins at half of this, and of the
+    /// next two, so that a healthy disk has finished before any is reached. Default: 100 ms.
+    pub unflushed_time_max: Duration,
+    /// Relaxed: how many entries may be unflushed. Default: 4,096.
+    pub unflushed_entries_max: u64,
+    /// Relaxed: how many bytes may be unflushed. Default: 8 MiB.
+    pub unflushed_bytes_max: u64,
+    /// The fastest pace at which a new segment is filled with zeroes before use, which makes its
+    /// flushes cheaper. 0 turns that off. Default: 256 MiB.
+    pub prepare_bytes_per_second: u64,
+    /// How many trimmed segments wait to be used again. The rest are deleted. Default: 8.
+    pub recycled_segments_max: usize,
+    /// How many sealed segments are left in the page cache for readers. Default: 2.
+    pub cached_segments_max: usize,
+    /// Whether appends bypass the page cache. Default: no.
+    pub direct_writes: bool,
+}
+
+impl Config {
+    /// The defaults, in these directories.
+    pub fn new(dir: impl Into<PathBuf>, runtime_dir: impl Into<PathBuf>) -> Self {
+        Self {
+            dir: dir.into(),
+            runtime_dir: runtime_dir.into(),
+            tier: Tier::Strict,
+            segment_size: 64 << 20,
+            batch_bytes_max: 4 << 20,
+            queue_bytes_max: 1 << 30,
+            unflushed_time_max: Duration::from_millis(100),
+            unflushed_entries_max: 4096,
+            unflushed_bytes_max: 8 << 20,
+            prepare_bytes_per_second: 256 << 20,
+            recycled_segments_max: 8,
+            cached_segments_max: 2,
+            direct_writes: false,
+        }
+    }
+
+    /// The largest payload that an entry may have: it must fit one segment.
+    pub fn payload_bytes_max(&self) -> usize {
+        (self.segment_size as usize).saturating_sub(record::HEADER)
+    }
+
+    /// The length of a whole segment file.
+    pub(crate) fn file_len(&self) -> u64 {
+        crate::format::head::LEN + self.segment_size.next_multiple_of(BLOCK)
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        let problem = if !(BLOCK..=SEGMENT_SIZE_MAX).contains(&self.segment_size) {
+            "the segment size must be from 4 KiB to 1 GiB"
+        } else if self.batch_bytes_max == 0 || self.queue_bytes_max == 0 {
+            "the limits of a batch and of the queue must be above 0"
+        } else if self.unflushed_time_max > Duration::from_hours(1) {
+            "entries must be flushed within an hour"
+        } else if self.runtime_dir.starts_with(&self.dir) {
+            "the runtime directory must be outside the log's directory"
+        } else {
+            return Ok(());
+        };
+        Err(Error::Config(problem))
+    }
+}

@@ -1,0 +1,115 @@
+//! Which segment holds what: the list of segments as it is in memory, ahead of the one on disk.
+//!
+//! A segment goes from `spares` to `open` to `sealed`. To the list on disk the first two are the
+//! same, so the writer moves on to a new segment without any I/O.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::spare::{SegmentFile, Spare};
+use crate::format::head::{Point, Points};
+use crate::format::list::{List, Segment};
+use crate::{Error, Index, Position, Result, Stats, Terms, Tier};
+
+#[derive(Debug)]
+pub(crate) struct Catalog {
+    pub epoch: u64,
+    /// What is written.
+    pub terms: Terms,
+    pub(super) durable: Position,
+    pub sealed: VecDeque<Segment>,
+    /// Segments with written entries, the last of which may still grow.
+    pub(super) open: VecDeque<OpenSegment>,
+    /// Listed on disk, and still empty.
+    pub(super) spares: VecDeque<Arc<Spare>>,
+    /// The latest wish to trim: through which entry, and how many bytes to retain.
+    pub(super) trim: Option<(Index, u64)>,
+    /// The size of the files that are in no list.
+    pub(super) free_bytes: u64,
+    pub(super) calls_keeper: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct OpenSegment {
+    pub segment: Segment,
+    pub points: Points,
+    pub file: Arc<SegmentFile>,
+    /// How much of the file had been written before it was taken into use.
+    pub prepared: u64,
+}
+
+/// A segment and, if it is open, where in it to read.
+type Location = (Segment, Option<(Point, Option<u64>)>);
+
+impl Catalog {
+    /// The sealed segments of `list`.
+    pub fn new(list: List) -> Self {
+        Self {
+            epoch: list.epoch,
+            durable: list.terms.last(),
+            terms: list.terms,
+            sealed: list.sealed.into(),
+            open: VecDeque::new(),
+            spares: VecDeque::new(),
+            trim: None,
+            free_bytes: 0,
+            calls_keeper: false,
+        }
+    }
+
+    pub fn locate(&self, index: Index, through: Index) -> Result<Location> {
+        let base = self.terms.base();
+        if index <= base.index {
+            return Err(Error::Trimmed { index, base });
+        }
+        if let Some(&sealed) = self.sealed.get(self.sealed.partition_point(|s| s.last < index)) {
+            return Ok((sealed, None));
+        }
+        match self.open.iter().find(|open| index <= open.segment.last) {
+            Some(open) => Ok((open.segment, Some(open.points.span(index, through)))),
+            None => Err(Error::NotThere { index, last: self.terms.last().index }),
+        }
+    }
+
+    pub(super) fn to_list(&self, tier: Tier) -> List {
+        let mut terms = self.terms.clone();
+        terms.cut(self.sealed.back().map_or(terms.base().index, |segment| segment.last) + 1);
+        let open = self.open.iter().map(|open| open.segment.id);
+        List {
+            epoch: self.epoch,
+            tier,
+            closed: false,
+            mark: self.durable,
+            terms,
+            sealed: self.sealed.iter().copied().collect(),
+            open: open.chain(self.spares.iter().map(|spare| spare.file.id)).collect(),
+        }
+    }
+
+    /// How many open segments can be sealed. A later entry must be durable, and not only their
+    /// own: then the flusher has moved its mark on, and will never touch these files again.
+    pub(super) fn sealable(&self) -> usize {
+        self.open.iter().take_while(|open| open.segment.last < self.durable.index).count()
+    }
+
+    /// How many sealed segments the wish to trim lets go.
+    pub(super) fn trimmable(&self) -> usize {
+        let Some((through, retain_bytes)) = self.trim else { return 0 };
+        let mut count = self.sealed.partition_point(|segment| segment.last <= through);
+        let mut retained = 0;
+        while count > 0 && retained < retain_bytes {
+            count -= 1;
+            retained += self.sealed[count].end - crate::format::head::LEN;
+        }
+        count
+    }
+
+    pub(super) fn measure(&self, stats: &mut Stats, file_len: u64) {
+        let sealed_bytes: u64 = self.sealed.iter().map(|segment| segment.end).sum();
+        let open_bytes: u64 = self.open.iter().map(|open| open.segment.end).sum();
+        let unsealed = (self.open.len() + self.spares.len()) as u64;
+        stats.segments = (self.sealed.len() + self.open.len()) as u64;
+        stats.log_bytes = sealed_bytes + open_bytes;
+        stats.disk_bytes = sealed_bytes + unsealed * file_len + self.free_bytes;
+    }
+}

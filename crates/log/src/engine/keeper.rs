@@ -1,0 +1,243 @@
+//! The work that appends should not wait for. The keeper alone changes the list on disk.
+//!
+//! - A segment is listed before its first entry is written.
+//! - It is sealed only when it is durable.
+//! - A file is shortened, used again or deleted only when both copies of the list allow it.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_disk::{AlignedBuf, Disk, Mode};
+
+use super::Engine;
+use super::spare::Spare;
+use crate::error::Context;
+use crate::format::list::Segment;
+use crate::format::{BLOCK, head};
+use crate::twin::Twin;
+use crate::{Config, Notice, Result, Terms, layout};
+
+/// One to move on to, and one more for while the list is being changed.
+const SPARES: usize = 2;
+/// A flush that arrives behind one piece hardly notices it.
+const PIECE_BYTES: u64 = 128 << 10;
+/// The file system's journal gets a rest between two deletions.
+const DELETION_PAUSE: Duration = Duration::from_millis(25);
+
+/// When the keeper wants its next step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Pace {
+    /// When it is called.
+    Idle,
+    /// This long after the start of the last one.
+    After(Duration),
+}
+
+#[derive(Debug)]
+pub(crate) struct Keeper {
+    list_files: Twin,
+    /// Files that no list names, as (length, number), the longest last.
+    free: Vec<(u64, u64)>,
+    next_number: u64,
+    /// Sealed segments that are still in the page cache, the oldest first.
+    cached: VecDeque<u64>,
+    zeroes: AlignedBuf,
+    closed: bool,
+}
+
+impl Keeper {
+    pub fn new(list_files: Twin, mut free: Vec<(u64, u64)>, next_number: u64) -> Self {
+        free.sort_unstable();
+        let zeroes = AlignedBuf::zeroed(PIECE_BYTES as usize);
+        Self { list_files, free, next_number, cached: VecDeque::new(), zeroes, closed: false }
+    }
+
+    /// Does the most urgent piece of work.
+    pub fn step(&mut self, engine: &Engine) -> Result<Pace> {
+        engine.guarded(|| {
+            let pace = if self.closed {
+                Pace::Idle
+            } else if self.update_list(engine)? || self.evict(engine) {
+                Pace::After(Duration::ZERO)
+            } else if let Some(pause) = self.prepare(engine)? {
+                Pace::After(pause)
+            } else if self.delete(engine)? {
+                Pace::After(DELETION_PAUSE)
+            } else {
+                Pace::Idle
+            };
+            engine.catalog.lock().free_bytes = self.free.iter().map(|(len, _)| len).sum();
+            Ok(pace)
+        })
+    }
+
+    /// Lists a spare for a writer that is waiting, unless one came while it waited for the lock.
+    pub(super) fn provide_spare(&mut self, engine: &Engine) -> Result<()> {
+        if engine.catalog.lock().spares.is_empty() {
+            engine.guarded(|| self.update_list(engine))?;
+        }
+        Ok(())
+    }
+
+    /// Seals every segment, applies a cut or reset to the terms, and drops what they leave out.
+    /// Everything written must be durable.
+    pub(super) fn rewind(
+        &mut self,
+        engine: &Engine,
+        change: impl FnOnce(&mut Terms),
+    ) -> Result<()> {
+        engine.guarded(|| {
+            let open = engine.catalog.lock().open.len();
+            self.seal(engine, open)?;
+            let mut catalog = engine.catalog.lock();
+            change(&mut catalog.terms);
+            let (base, end) = (catalog.terms.base(), catalog.terms.last());
+            let kept = catalog.sealed.partition_point(|s| base != end && s.first <= end.index);
+            let dropped = catalog.sealed.split_off(kept);
+            if let Some(segment) = catalog.sealed.back_mut() {
+                segment.last = end.index;
+            }
+            catalog.durable = end;
+            catalog.epoch += 1;
+            catalog.trim = catalog.trim.map(|(through, bytes)| (through.min(end.index), bytes));
+            let list = catalog.to_list(engine.config.tier);
+            drop(catalog);
+            self.list_files.save(&list.encode())?;
+            self.set_free(&dropped);
+            list.sealed.last().map_or(Ok(()), |last| shorten(&*engine.disk, &engine.config, last))
+        })
+    }
+
+    /// Seals every segment, and records that the mark is exact.
+    pub(super) fn close(&mut self, engine: &Engine) -> Result<()> {
+        engine.guarded(|| {
+            let open = engine.catalog.lock().open.len();
+            self.seal(engine, open)?;
+            let mut list = engine.catalog.lock().to_list(engine.config.tier);
+            (list.closed, self.closed) = (true, true);
+            list.open.clear();
+            self.list_files.save(&list.encode())
+        })
+    }
+
+    /// Seals, trims and lists a spare, as far as each is due, in one change of the list.
+    fn update_list(&mut self, engine: &Engine) -> Result<bool> {
+        let catalog = engine.catalog.lock();
+        let (sealable, spares) = (catalog.sealable(), catalog.spares.len());
+        drop(catalog);
+        let spare = (spares < SPARES).then(|| self.create_spare(engine)).transpose()?;
+        self.seal(engine, sealable)?;
+
+        // The queue's lock keeps a cut from being accepted into what is being trimmed.
+        let mut queue = engine.queue.lock();
+        let mut catalog = engine.catalog.lock();
+        let trimmable = if queue.rewinds == 0 { catalog.trimmable() } else { 0 };
+        let dropped: VecDeque<Segment> = catalog.sealed.drain(..trimmable).collect();
+        if let Some(last) = dropped.back() {
+            catalog.terms.trim(last.last);
+            queue.terms.trim(last.last);
+        }
+        drop(queue);
+        if spare.is_none() && sealable == 0 && dropped.is_empty() {
+            return Ok(false);
+        }
+        let mut list = catalog.to_list(engine.config.tier);
+        drop(catalog);
+        list.open.extend(spare.iter().map(|spare| spare.file.id));
+        self.list_files.save(&list.encode())?;
+
+        engine.catalog.lock().spares.extend(spare.map(Arc::new));
+        if !dropped.is_empty() {
+            engine.notify(Notice::Trimmed { base: list.terms.base() });
+            self.set_free(&dropped);
+        }
+        Ok(true)
+    }
+
+    fn create_spare(&mut self, engine: &Engine) -> Result<Spare> {
+        let number = self.free.pop().map_or(self.next_number, |(_, number)| number);
+        self.next_number = self.next_number.max(number + 1);
+        Spare::create(&*engine.disk, &engine.config, number)
+    }
+
+    /// Writes the indexes of the first `count` open segments, and seals them in memory. An index
+    /// needs no flush: one that a power loss takes is rebuilt.
+    fn seal(&mut self, engine: &Engine, count: usize) -> Result<()> {
+        for _ in 0..count {
+            let open = engine.catalog.lock().open[0].clone();
+            open.file.write(head::INDEX_OFFSET, &open.points.encode(open.file.id.salt))?;
+            self.cached.push_back(open.file.id.number);
+            let mut catalog = engine.catalog.lock();
+            catalog.open.pop_front();
+            catalog.sealed.push_back(open.segment);
+        }
+        Ok(())
+    }
+
+    fn set_free(&mut self, segments: &VecDeque<Segment>) {
+        // The end stands in for the length, which would cost a system call for each file.
+        self.free.extend(segments.iter().map(|segment| (segment.end, segment.id.number)));
+        self.free.sort_unstable();
+    }
+
+    fn evict(&mut self, engine: &Engine) -> bool {
+        let too_many = self.cached.len() > engine.config.cached_segments_max;
+        let Some(number) = self.cached.pop_front_if(|_| too_many) else { return false };
+        // Only advice, and the file may be gone by now.
+        let path = layout::segment_path(&engine.config.dir, number);
+        let _ = engine.disk.open(&path, Mode::Read).and_then(|file| file.evict());
+        true
+    }
+
+    /// Adds a piece to the next spare, and says how long that should have taken.
+    fn prepare(&mut self, engine: &Engine) -> Result<Option<Duration>> {
+        let (config, file_len) = (&engine.config, engine.config.file_len());
+        let catalog = engine.catalog.lock();
+        let spare = catalog.spares.front().filter(|spare| spare.prepared() < file_len).cloned();
+        let (used, growing) = catalog
+            .open
+            .back()
+            .map_or((head::LEN, false), |tail| (tail.segment.end, tail.prepared < file_len));
+        drop(catalog);
+        let Some(spare) = spare.filter(|_| config.prepare_bytes_per_second > 0) else {
+            return Ok(None);
+        };
+        // Appends this fast come in batches too large to gain from it, and need the bandwidth.
+        if used > spare.prepared() + (file_len / 3).max(8 * PIECE_BYTES) {
+            return Ok(None);
+        }
+        spare.prepare(&self.zeroes, file_len)?;
+        // Stay a little ahead of the tail, which spreads the work evenly over a segment's life.
+        let ahead = !growing && spare.prepared() > used + used / 8 + 8 * PIECE_BYTES;
+        let seconds = PIECE_BYTES as f64 / config.prepare_bytes_per_second as f64;
+        Ok(Some(Duration::from_secs_f64(if ahead { 8.0 * seconds } else { seconds })))
+    }
+
+    /// Deletes one file that is not worth keeping. If a power loss undoes that, it is free again.
+    fn delete(&mut self, engine: &Engine) -> Result<bool> {
+        if self.free.len() <= engine.config.recycled_segments_max {
+            return Ok(false);
+        }
+        let path = layout::segment_path(&engine.config.dir, self.free.remove(0).1);
+        ignore_missing(engine.disk.remove_file(&path)).context("delete", &path)?;
+        Ok(true)
+    }
+}
+
+/// Gives back the unused part of a segment that was sealed early. Otherwise every restart and every
+/// cut would hold on to a whole segment's space.
+pub(crate) fn shorten(disk: &dyn Disk, config: &Config, segment: &Segment) -> Result<()> {
+    let path = layout::segment_path(&config.dir, segment.id.number);
+    let len = segment.end.next_multiple_of(BLOCK);
+    let shortened = disk.open(&path, Mode::Write).and_then(|file| {
+        if file.stat()?.len > len + config.segment_size / 8 { file.set_len(len) } else { Ok(()) }
+    });
+    ignore_missing(shortened).context("shorten", &path)
+}
+
+fn ignore_missing(outcome: io::Result<()>) -> io::Result<()> {
+    outcome
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

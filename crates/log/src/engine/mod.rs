@@ -1,0 +1,145 @@
+//! An open log, without threads or a clock.
+//!
+//! The **writer** turns queued operations into written bytes. The **flusher** makes them durable
+//! and keeps the mark. The **keeper** does all that an append should not wait for: it lists,
+//! prepares, seals, trims and deletes segments. Each takes one bounded step at a time.
+//!
+//! Locks are taken in the order of [`Engine`]'s fields. Those of the queue, the catalog and the
+//! statistics are never held across I/O or a notice.
+
+mod catalog;
+mod flusher;
+mod keeper;
+mod queue;
+mod spare;
+mod tail;
+mod writer;
+
+use std::fmt;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use tidemark_disk::Disk;
+
+pub(crate) use catalog::Catalog;
+pub(crate) use flusher::Flusher;
+pub(crate) use keeper::{Keeper, Pace, shorten};
+pub(crate) use writer::Writer;
+
+use crate::runtime::RuntimeFile;
+use crate::{Config, Error, Notice, Op, Reader, Result, Stats, Ticket};
+
+pub(crate) type Listener = Box<dyn FnMut(Notice) + Send>;
+
+pub(crate) struct Engine {
+    pub disk: Arc<dyn Disk>,
+    pub config: Config,
+    pub flusher: Mutex<Flusher>,
+    pub keeper: Mutex<Keeper>,
+    runtime: Mutex<RuntimeFile>,
+    listener: Mutex<Listener>,
+    /// What the writer has handed over and the flusher has not yet taken.
+    handed_over: Mutex<Option<flusher::Batch>>,
+    queue: Mutex<queue::Queue>,
+    catalog: Arc<Mutex<Catalog>>,
+    pub stats: Mutex<Stats>,
+    failure: OnceLock<Error>,
+    pub reader: Reader,
+}
+
+impl Engine {
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        config: Config,
+        catalog: Catalog,
+        keeper: Keeper,
+        runtime: RuntimeFile,
+        listener: Listener,
+    ) -> Self {
+        let queue = queue::Queue::new(catalog.terms.clone());
+        let catalog = Arc::new(Mutex::new(catalog));
+        Self {
+            reader: Reader::new(disk.clone(), config.dir.clone(), catalog.clone()),
+            disk,
+            config,
+            flusher: Mutex::default(),
+            keeper: Mutex::new(keeper),
+            runtime: Mutex::new(runtime),
+            listener: Mutex::new(listener),
+            handed_over: Mutex::default(),
+            queue: Mutex::new(queue),
+            catalog,
+            stats: Mutex::default(),
+            failure: OnceLock::new(),
+        }
+    }
+
+    pub fn submit(&self, op: Op) -> Result<Ticket> {
+        self.check_running()?;
+        self.queue.lock().push(op, &self.config)
+    }
+
+    pub fn has_queued(&self) -> bool {
+        !self.queue.lock().is_empty()
+    }
+
+    pub fn queued_bytes(&self) -> u64 {
+        self.queue.lock().bytes
+    }
+
+    pub fn has_handed_over(&self) -> bool {
+        self.handed_over.lock().is_some()
+    }
+
+    pub fn handed_over_bytes(&self) -> u64 {
+        self.handed_over.lock().as_ref().map_or(0, |batch| batch.bytes)
+    }
+
+    /// Whether the keeper has been given something to look at since this was last asked.
+    pub fn take_keeper_call(&self) -> bool {
+        std::mem::take(&mut self.catalog.lock().calls_keeper)
+    }
+
+    pub fn stats(&self) -> Stats {
+        let mut stats = self.stats.lock().clone();
+        stats.queued_bytes = self.queued_bytes();
+        self.catalog.lock().measure(&mut stats, self.config.file_len());
+        stats
+    }
+
+    /// Runs one step of a worker, unless the log has stopped, and stops the log if it fails.
+    pub fn attempt<T>(&self, step: impl FnOnce() -> Result<T>) -> Option<T> {
+        self.check_running().and_then(|()| step()).map_err(|error| self.fail(error)).ok()
+    }
+
+    pub fn fail(&self, error: Error) {
+        let mut listener = self.listener.lock();
+        if self.failure.set(error.clone()).is_ok() {
+            listener(Notice::Failed(error));
+        }
+    }
+
+    pub fn check_running(&self) -> Result<()> {
+        self.failure.get().map_or(Ok(()), |error| Err(Error::Stopped(Box::new(error.clone()))))
+    }
+
+    /// Runs part of a step under a worker's lock. A failure is recorded before the lock is
+    /// released, so that no other thread can carry on from what it left and report success.
+    fn guarded<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.check_running()?;
+        work().inspect_err(|error| self.fail(error.clone()))
+    }
+
+    fn notify(&self, notice: Notice) {
+        let mut listener = self.listener.lock();
+        if self.failure.get().is_none() {
+            listener(notice);
+        }
+    }
+}
+
+impl fmt::Debug for Engine {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Engine").field("dir", &self.config.dir).finish_non_exhaustive()
+    }
+}

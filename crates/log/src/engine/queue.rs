@@ -1,0 +1,115 @@
+//! Operations that were accepted and are not yet written.
+//!
+//! Each is judged on submission, against the log as it will be when its turn comes. So a bad one
+//! is refused at once and changes nothing, and an accepted one can fail only by the disk.
+
+use std::collections::VecDeque;
+
+use crate::format::record;
+use crate::{Config, Entry, Error, Index, Op, Result, Terms, Ticket};
+
+#[derive(Debug)]
+pub(super) struct Queue {
+    ops: VecDeque<Queued>,
+    /// Of the queued appends, and of those that the writer has taken and not finished.
+    pub bytes: u64,
+    last_ticket: Ticket,
+    /// The log as it will be once the queue is empty.
+    pub terms: Terms,
+    /// Cuts and resets that are not finished. Nothing is trimmed while there is one.
+    pub rewinds: usize,
+}
+
+#[derive(Debug)]
+pub(super) struct Queued {
+    pub op: Op,
+    pub ticket: Ticket,
+    pub bytes: u64,
+}
+
+impl Queued {
+    fn is_barrier(&self) -> bool {
+        matches!(self.op, Op::Cut { .. } | Op::Reset(_) | Op::Save(_))
+    }
+}
+
+impl Queue {
+    pub fn new(terms: Terms) -> Self {
+        Self { ops: VecDeque::new(), bytes: 0, last_ticket: Ticket(0), terms, rewinds: 0 }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ops.is_empty()
+    }
+
+    pub fn push(&mut self, mut op: Op, config: &Config) -> Result<Ticket> {
+        let (base, last) = (self.terms.base(), self.terms.last().index);
+        let mut bytes = 0;
+        match &mut op {
+            Op::Append(entries) => {
+                bytes = self.check_append(entries, config)?;
+                for run in entries.chunk_by(|a, b| a.term == b.term) {
+                    self.terms.push(run[run.len() - 1].position());
+                }
+            }
+            &mut Op::Cut { from: index } if index <= base.index => {
+                return Err(Error::Trimmed { index, base });
+            }
+            &mut Op::Cut { from: index } if index > last + 1 => {
+                return Err(Error::NotThere { index, last });
+            }
+            Op::Cut { from } => {
+                self.terms.cut(*from);
+                self.rewinds += 1;
+            }
+            &mut Op::Reset(base) if base.index > Index::BASE_MAX => {
+                return Err(Error::BaseTooHigh { base });
+            }
+            Op::Reset(base) => {
+                self.terms = Terms::new(*base);
+                self.rewinds += 1;
+            }
+            // The wish stands until the next, and must not cover entries that come after it.
+            Op::Trim { through, .. } => *through = last.min(*through),
+            Op::Save(meta) => meta.validate()?,
+            Op::Flush => {}
+        }
+        self.last_ticket.0 += 1;
+        self.bytes += bytes;
+        self.ops.push_back(Queued { op, ticket: self.last_ticket, bytes });
+        Ok(self.last_ticket)
+    }
+
+    /// The next batch: one barrier alone, or else operations up to one or to `bytes_max`.
+    pub fn take(&mut self, bytes_max: u64, batch: &mut Vec<Queued>) {
+        if let Some(barrier) = self.ops.pop_front_if(|next| next.is_barrier()) {
+            return batch.push(barrier);
+        }
+        let mut bytes = 0;
+        while let Some(next) = self.ops.pop_front_if(|n| bytes < bytes_max && !n.is_barrier()) {
+            bytes += next.bytes;
+            batch.push(next);
+        }
+    }
+
+    fn check_append(&self, entries: &[Entry], config: &Config) -> Result<u64> {
+        if self.bytes >= config.queue_bytes_max {
+            return Err(Error::Busy { queued_bytes: self.bytes });
+        }
+        let (mut last, mut total) = (self.terms.last(), 0);
+        let bytes_max = config.payload_bytes_max();
+        for entry in entries {
+            let (index, bytes) = (entry.index, entry.payload.len());
+            if index != last.index + 1 {
+                return Err(Error::Gap { index, last: last.index });
+            } else if entry.term < last.term {
+                return Err(Error::TermFell { entry: entry.position(), last });
+            } else if bytes > bytes_max {
+                return Err(Error::TooLarge { index, bytes, bytes_max });
+            }
+            last = entry.position();
+            total += record::len(entry) as u64;
+        }
+        Ok(total)
+    }
+}

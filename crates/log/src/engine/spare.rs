@@ -1,0 +1,100 @@
+//! A segment before its first entry.
+//!
+//! A flush is about twice as fast in blocks that have been written before, because the file system
+//! has nothing to record. So a new file is filled with zeroes, and a trimmed one is used again as
+//! it is. The writer may take a spare at any stage of that: it is then slower, never wrong.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use tidemark_disk::{Disk, File, Mode};
+
+use crate::error::Context;
+use crate::format::list::SegmentId;
+use crate::format::{BLOCK, Salt, head};
+use crate::{Config, Position, Result, layout};
+
+/// An open segment's file.
+#[derive(Debug)]
+pub(super) struct SegmentFile {
+    pub id: SegmentId,
+    pub path: PathBuf,
+    pub handle: Arc<dyn File>,
+}
+
+impl SegmentFile {
+    pub fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.handle.write_at(offset, bytes).context("write", &self.path)
+    }
+
+    #[track_caller]
+    pub fn flush(&self) -> Result<()> {
+        self.handle.flush().context("flush", &self.path)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Spare {
+    pub file: Arc<SegmentFile>,
+    prepared: AtomicU64,
+    /// For the zeroes. It is gone once the writer has the file, so none can land on an entry.
+    filler: Mutex<Option<Arc<dyn File>>>,
+}
+
+impl Spare {
+    /// Begins a new use of a file, which no list may name. It is durable on return, with both
+    /// marks valid: a listed segment without a mark has been damaged.
+    pub fn create(disk: &dyn Disk, config: &Config, number: u64) -> Result<Self> {
+        let path = layout::segment_path(&config.dir, number);
+        let is_new = disk.stat(&path).is_err();
+        let mut handle = disk.open(&path, Mode::Create).context("create", &path)?;
+        let filler = disk.open(&path, Mode::WriteDirect).context("open", &path)?;
+        if config.direct_writes {
+            handle = filler.clone();
+        }
+        let len = handle.stat().context("examine", &path)?.len;
+        if len > config.file_len() {
+            handle.set_len(config.file_len()).context("shorten", &path)?;
+        }
+        let file = SegmentFile { id: SegmentId { number, salt: Salt(disk.nonce()) }, path, handle };
+        // The third block is there so that writing the index will need no space.
+        for offset in head::MARK_OFFSETS.into_iter().chain([head::INDEX_OFFSET]) {
+            file.write(offset, &head::encode_mark(file.id.salt, Position::default()))?;
+        }
+        file.flush()?;
+        if is_new {
+            disk.flush_dir(&config.dir).context("flush", &config.dir)?;
+        }
+        let prepared = (len / BLOCK * BLOCK).clamp(head::LEN, config.file_len());
+        let filler = Mutex::new(Some(filler));
+        Ok(Self { file: Arc::new(file), prepared: prepared.into(), filler })
+    }
+
+    /// How much of the file has been written.
+    pub fn prepared(&self) -> u64 {
+        self.prepared.load(Ordering::Relaxed)
+    }
+
+    /// Writes the next piece.
+    pub fn prepare(&self, zeroes: &[u8], file_len: u64) -> Result<()> {
+        let filler = self.filler.lock();
+        let Some(file) = &*filler else { return Ok(()) };
+        let (offset, path) = (self.prepared(), &self.file.path);
+        let end = file_len.min(offset + zeroes.len() as u64);
+        file.write_at(offset, &zeroes[..(end - offset) as usize]).context("prepare", path)?;
+        if end == file_len {
+            // For speed alone: otherwise the first append would pay for recording the length.
+            file.flush().context("prepare", path)?;
+        }
+        self.prepared.store(end, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Ends the preparation, after the piece in progress, and says how far it got.
+    pub fn take(&self) -> u64 {
+        self.filler.lock().take();
+        self.prepared()
+    }
+}

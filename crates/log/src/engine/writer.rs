@@ -1,0 +1,243 @@
+//! Turns queued operations into written bytes, in order.
+//!
+//! The writer also decides what each flush covers, because only it can pad the last block first.
+
+use std::sync::Arc;
+
+use super::Engine;
+use super::flusher::Batch;
+use super::queue::Queued;
+use super::tail::Tail;
+use crate::format::meta::MetaRecord;
+use crate::format::record;
+use crate::twin::Twin;
+use crate::{Entry, Index, Meta, Notice, Op, Position, Result, Terms, Ticket, Tier};
+
+/// A large batch goes out in pieces that stay in the processor's cache between encoding and copying.
+const WRITE_BYTES_MAX: usize = 1 << 20;
+
+#[derive(Debug)]
+pub(crate) struct Writer {
+    meta_files: Twin,
+    meta: MetaRecord,
+    /// None after an open, a cut or a reset: each seals the segment before it.
+    tail: Option<Tail>,
+    /// The last entry of each term among those that readers cannot see yet.
+    unpublished: Vec<Position>,
+    /// What has been written since the last hand-over.
+    unflushed: Option<Batch>,
+    taken: Vec<Queued>,
+}
+
+impl Writer {
+    pub fn new(meta_files: Twin, meta: MetaRecord) -> Self {
+        let (unpublished, taken) = (Vec::new(), Vec::new());
+        Self { meta_files, meta, tail: None, unpublished, unflushed: None, taken }
+    }
+
+    pub fn has_unflushed(&self) -> bool {
+        self.unflushed.is_some()
+    }
+
+    /// Writes the next batch, and hands it over if a flush is due by anything but the time.
+    pub fn step(&mut self, engine: &Engine) -> Result<()> {
+        self.release();
+        let mut taken = std::mem::take(&mut self.taken);
+        engine.queue.lock().take(engine.config.batch_bytes_max, &mut taken);
+        let Some(Queued { op, ticket, .. }) = taken.last() else { return Ok(()) };
+        match op {
+            Op::Cut { from } => self.barrier(engine, *ticket, |w| w.cut(engine, *from))?,
+            Op::Reset(base) => self.barrier(engine, *ticket, |w| w.reset(engine, *base))?,
+            Op::Save(meta) => self.barrier(engine, *ticket, |w| w.save(engine, meta))?,
+            _ => self.write_batch(engine, &taken, *ticket)?,
+        }
+        self.taken = taken;
+        Ok(())
+    }
+
+    /// Frees the payloads of the last batch. It can wait until their flush is done.
+    pub fn release(&mut self) {
+        self.taken.clear();
+    }
+
+    /// Gives the flusher all that is written.
+    pub fn hand_over(&mut self, engine: &Engine) {
+        let Some(batch) = self.unflushed.take() else { return };
+        if let Some(tail) = &mut self.tail {
+            tail.pad();
+        }
+        let mut handed_over = engine.handed_over.lock();
+        match &mut *handed_over {
+            Some(earlier) => earlier.absorb(&batch),
+            None => *handed_over = Some(batch),
+        }
+    }
+
+    /// Makes all that is written durable, seals it, and records that nothing will follow.
+    pub fn close(&mut self, engine: &Engine) -> Result<()> {
+        self.flush(engine)?;
+        engine.keeper.lock().close(engine)
+    }
+
+    fn flush(&mut self, engine: &Engine) -> Result<()> {
+        self.hand_over(engine);
+        engine.flusher.lock().flush(engine)
+    }
+
+    fn write_batch(&mut self, engine: &Engine, ops: &[Queued], ticket: Ticket) -> Result<()> {
+        let config = &engine.config;
+        let bytes = ops.iter().map(|queued| queued.bytes).sum();
+        self.leave_tail_early(engine, bytes)?;
+        let mut flush = config.tier == Tier::Strict;
+        for queued in ops {
+            match &queued.op {
+                Op::Append(entries) => entries.iter().try_for_each(|e| self.append(engine, e))?,
+                &Op::Trim { through, retain_bytes } => {
+                    let mut catalog = engine.catalog.lock();
+                    catalog.trim = Some((through, retain_bytes));
+                    catalog.calls_keeper |= catalog.trimmable() > 0;
+                }
+                Op::Flush => flush = true,
+                Op::Cut { .. } | Op::Reset(_) | Op::Save(_) => unreachable!("a barrier is alone"),
+            }
+        }
+        self.publish(engine)?;
+        let last = engine.catalog.lock().terms.last();
+        if config.tier == Tier::Relaxed {
+            engine.runtime.lock().set_mark(last)?;
+        }
+        engine.queue.lock().bytes -= bytes;
+        engine.notify(Notice::Written { ticket });
+
+        let batch = self.unflushed.get_or_insert_default();
+        (batch.last, batch.ticket) = (last, ticket);
+        if flush
+            || batch.entries == 0
+            || batch.entries >= config.unflushed_entries_max / 2
+            || batch.bytes >= config.unflushed_bytes_max / 2
+        {
+            self.hand_over(engine);
+        }
+        Ok(())
+    }
+
+    /// Moves on between two batches, if that makes flushes cheaper.
+    fn leave_tail_early(&mut self, engine: &Engine, batch_bytes: u64) -> Result<()> {
+        let Some(tail) = self.tail.as_ref().filter(|_| batch_bytes > 0) else { return Ok(()) };
+        let config = &engine.config;
+        // A batch in two files needs two flushes.
+        let straddles = batch_bytes > tail.room() && tail.room() < config.segment_size / 16;
+        let next_is_prepared = || {
+            let catalog = engine.catalog.lock();
+            catalog.spares.front().is_some_and(|spare| spare.prepared() == config.file_len())
+        };
+        if straddles || (tail.is_growing() && next_is_prepared()) {
+            self.roll(engine, tail.open.segment.last + 1)?;
+        }
+        Ok(())
+    }
+
+    fn append(&mut self, engine: &Engine, entry: &Entry) -> Result<()> {
+        let len = record::len(entry) as u64;
+        if self.tail.as_ref().is_none_or(|tail| tail.room() < len) {
+            self.roll(engine, entry.index)?;
+        }
+        let tail = self.tail.as_mut().expect("rolled");
+        tail.push(entry);
+        self.unpublished.pop_if(|last| last.term == entry.term);
+        self.unpublished.push(entry.position());
+        let batch = self.unflushed.get_or_insert_default();
+        batch.entries += 1;
+        batch.bytes += len;
+        if tail.unwritten_bytes() >= WRITE_BYTES_MAX { self.publish(engine) } else { Ok(()) }
+    }
+
+    /// Writes what the tail has gathered, and shows it to readers.
+    fn publish(&mut self, engine: &Engine) -> Result<()> {
+        let Some(tail) = self.tail.as_mut().filter(|tail| tail.unwritten_bytes() > 0) else {
+            return Ok(());
+        };
+        tail.write()?;
+        self.unflushed.get_or_insert_default().add_file(&tail.open.file);
+        let mut catalog = engine.catalog.lock();
+        let open = catalog.open.back_mut().expect("the tail is the last open segment");
+        open.segment = tail.open.segment;
+        open.points.catch_up(&tail.open.points);
+        self.unpublished.drain(..).for_each(|last| catalog.terms.push(last));
+        Ok(())
+    }
+
+    /// Starts the next segment. It is listed already, unless the keeper has fallen behind.
+    fn roll(&mut self, engine: &Engine, first: Index) -> Result<()> {
+        self.publish(engine)?;
+        let next_spare = || engine.catalog.lock().spares.front().map(Arc::clone);
+        if next_spare().is_none() {
+            engine.stats.lock().segment_waits += 1;
+            engine.keeper.lock().provide_spare(engine)?;
+        }
+        let spare = next_spare().expect("only the writer takes spares");
+        let tail = Tail::new(&spare, first, engine.config.file_len(), self.tail.take());
+        if tail.open.prepared < engine.config.file_len() {
+            engine.stats.lock().unprepared_segments += 1;
+        }
+        let mut catalog = engine.catalog.lock();
+        catalog.spares.pop_front();
+        catalog.open.push_back(tail.open.clone());
+        catalog.calls_keeper = true;
+        self.tail = Some(tail);
+        Ok(())
+    }
+
+    fn barrier(
+        &mut self,
+        engine: &Engine,
+        ticket: Ticket,
+        apply: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        self.flush(engine)?;
+        apply(self)?;
+        engine.notify(Notice::Written { ticket });
+        engine.notify(Notice::Durable { ticket });
+        Ok(())
+    }
+
+    fn cut(&mut self, engine: &Engine, from: Index) -> Result<()> {
+        let mut terms = engine.catalog.lock().terms.clone();
+        terms.cut(from);
+        self.rewind(engine, terms.last(), |terms| terms.cut(from))
+    }
+
+    fn reset(&mut self, engine: &Engine, base: Position) -> Result<()> {
+        engine.catalog.lock().trim = None;
+        self.rewind(engine, base, |terms| *terms = Terms::new(base))
+    }
+
+    /// Makes the log end at `last`, by one change of the list. That also lowers the mark on disk,
+    /// because it seals the segments whose marks are too high.
+    fn rewind(
+        &mut self,
+        engine: &Engine,
+        last: Position,
+        change: impl FnOnce(&mut Terms),
+    ) -> Result<()> {
+        self.tail = None;
+        engine.flusher.lock().forget_segment();
+        // Whichever list a crash leaves, the runtime mark must not be beyond its end.
+        if last.index < engine.catalog.lock().durable.index {
+            engine.runtime.lock().set_mark(last)?;
+        }
+        engine.keeper.lock().rewind(engine, change)?;
+        engine.queue.lock().rewinds -= 1;
+        engine.catalog.lock().calls_keeper = true;
+        engine.runtime.lock().set_mark(last)
+    }
+
+    fn save(&mut self, engine: &Engine, meta: &Meta) -> Result<()> {
+        let catalog = engine.catalog.lock();
+        (self.meta.epoch, self.meta.mark) = (catalog.epoch, catalog.durable);
+        drop(catalog);
+        self.meta.meta = meta.clone();
+        self.meta_files.save(&self.meta.encode())?;
+        engine.runtime.lock().set_meta_saves(self.meta_files.saves)
+    }
+}

@@ -1,0 +1,31 @@
+//! What the log holds.
+
+use bytes::Bytes;
+
+use crate::format::record;
+use crate::{Index, Position, Term};
+
+/// One entry of the log.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Entry {
+    /// Its number.
+    pub index: Index,
+    /// The term of the leader that made it.
+    pub term: Term,
+    /// The host's own tag, which the log does not look at.
+    pub kind: u8,
+    /// The host's bytes. They may be empty.
+    pub payload: Bytes,
+}
+
+impl Entry {
+    /// Its term and index.
+    pub fn position(&self) -> Position {
+        Position { term: self.term, index: self.index }
+    }
+
+    /// A CRC-32C of all four fields, which is the same on every node.
+    pub fn checksum(&self) -> u32 {
+        record::checksum(self)
+    }
+}

@@ -1,0 +1,96 @@
+//! What can go wrong, where, and what to do about it.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crate::{Index, Position};
+
+/// The result of most calls.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// An error of the log. An operation that is refused changes nothing.
+#[derive(Clone, Debug, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "each message explains its fields")]
+pub enum Error {
+    /// A setting is out of range.
+    #[error("bad log settings: {0}")]
+    Config(&'static str),
+    /// Another process has the log open.
+    #[error("{dir} is in use by another process: stop that one, or choose another directory")]
+    Locked { dir: PathBuf },
+    /// The directory holds files, and none is a log's.
+    #[error("{dir} holds {name} and is not a Tidemark log: choose an empty directory")]
+    Foreign { dir: PathBuf, name: String },
+    /// A later version wrote this log.
+    #[error("{path} has format {version}, which is newer than this program: upgrade it")]
+    Newer { path: PathBuf, version: u32 },
+    /// Neither copy of the term and vote is readable. See [`Log::set_aside`](crate::Log::set_aside).
+    #[error(
+        "both copies of the term and vote in {dir} are missing or damaged: set the log aside and \
+         rejoin as a new member"
+    )]
+    MetaLost { dir: PathBuf },
+
+    /// An appended entry does not follow the one before it.
+    #[error("entry {index} cannot follow entry {last}: append in order, and cut before replacing")]
+    Gap { index: Index, last: Index },
+    /// An appended entry has a lower term than the one before it.
+    #[error("{entry} cannot follow {last}: terms never fall")]
+    TermFell { entry: Position, last: Position },
+    /// A payload does not fit a segment.
+    #[error("entry {index} has {bytes} bytes and the limit is {bytes_max}: use larger segments")]
+    TooLarge { index: Index, bytes: usize, bytes_max: usize },
+    /// The host's part of the meta record is too large.
+    #[error("the host's record has {bytes} bytes and the limit is {bytes_max}")]
+    MetaTooLarge { bytes: usize, bytes_max: usize },
+    /// A reset to an index above [`Index::BASE_MAX`].
+    #[error("{base} is too high to be the base of a log")]
+    BaseTooHigh { base: Position },
+    /// The queue is full.
+    #[error("{queued_bytes} bytes are waiting for the disk: append again when it has caught up")]
+    Busy { queued_bytes: u64 },
+
+    /// A read or cut below the first entry.
+    #[error("entry {index} has been trimmed: the log starts after {base}")]
+    Trimmed { index: Index, base: Position },
+    /// A read or cut beyond the last entry.
+    #[error("entry {index} is not in the log, which ends at {last}")]
+    NotThere { index: Index, last: Index },
+    /// A segment is missing, or fails its checksums. The rest of the log is unharmed.
+    #[error(
+        "entries {from} to {through} are unreadable ({path}, offset {offset}: {cause}): get past \
+         them with a snapshot, and trim them away"
+    )]
+    Damaged { from: Index, through: Index, path: PathBuf, offset: u64, cause: String },
+
+    /// The disk is full. An open log stops.
+    #[error("the disk is full at {path}: make room, then restart")]
+    Full { path: PathBuf },
+    /// The file system failed. An open log stops, unless it was only reading.
+    #[error("cannot {action} {path}: {cause}")]
+    Io { action: &'static str, path: PathBuf, cause: Arc<io::Error> },
+    /// One of the log's threads, or the host's callback on it, panicked. The log stops.
+    #[error("the log's {thread} thread panicked: restart, and report this")]
+    Panicked { thread: &'static str },
+    /// The log failed earlier, and takes nothing more.
+    #[error("the log has stopped: {0}")]
+    Stopped(Box<Error>),
+}
+
+/// Adds to an I/O error what was being done, and to which file.
+pub(crate) trait Context<T> {
+    fn context(self, action: &'static str, path: &Path) -> Result<T>;
+}
+
+impl<T> Context<T> for io::Result<T> {
+    fn context(self, action: &'static str, path: &Path) -> Result<T> {
+        self.map_err(|cause| match cause.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+                Error::Full { path: path.to_owned() }
+            }
+            _ => Error::Io { action, path: path.to_owned(), cause: Arc::new(cause) },
+        })
+    }
+}

@@ -1,0 +1,117 @@
+//! The list of segments, which alone says what is in the log. A file that it does not name is free.
+//!
+//! ```text
+//! epoch u64 | relaxed u8 | closed u8 | mark 16 | base 16
+//! count u32 | last position of each term 16 ...
+//! count u32 | sealed segment (number u64 | salt u64 | last index u64 | end offset u32) ...
+//! count u32 | open segment (number u64 | salt u64) ...
+//! ```
+
+use std::collections::BTreeSet;
+
+use bytes::BufMut;
+
+use super::frame::{self, Fields};
+use super::{OFFSET_MAX, Salt, head};
+use crate::layout::SEGMENT_NUMBER_MAX;
+use crate::{Index, Position, Terms, Tier};
+
+pub(crate) const MAGIC: frame::Magic = b"TDMKlist";
+
+/// One use of one file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct SegmentId {
+    pub number: u64,
+    pub salt: Salt,
+}
+
+/// A segment with at least one entry.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Segment {
+    pub id: SegmentId,
+    pub first: Index,
+    pub last: Index,
+    /// Its entries lie before this offset. After a cut, so do records that no longer count.
+    pub end: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct List {
+    /// Rises whenever the marks may fall: at every open, cut and reset.
+    pub epoch: u64,
+    /// The tier in which the log was last opened.
+    pub tier: Tier,
+    /// The log was closed cleanly, so that `mark` is exact.
+    pub closed: bool,
+    /// The log was durable this far.
+    pub mark: Position,
+    /// The base, and the terms of the sealed segments.
+    pub terms: Terms,
+    /// Segments that are durable and will never grow.
+    pub sealed: Vec<Segment>,
+    /// The segments that follow, in order. Only a scan can tell how far they were used.
+    pub open: Vec<SegmentId>,
+}
+
+impl List {
+    pub fn encode(&self) -> Vec<u8> {
+        let put_id = |body: &mut Vec<u8>, id: SegmentId| {
+            body.put_u64_le(id.number);
+            body.put_u64_le(id.salt.0);
+        };
+        let mut body = Vec::new();
+        body.put_u64_le(self.epoch);
+        body.put_u8((self.tier == Tier::Relaxed).into());
+        body.put_u8(self.closed.into());
+        frame::put_position(&mut body, self.mark);
+        frame::put_position(&mut body, self.terms.base());
+        body.put_u32_le(self.terms.ends().len() as u32);
+        for &end in self.terms.ends() {
+            frame::put_position(&mut body, end);
+        }
+        body.put_u32_le(self.sealed.len() as u32);
+        for segment in &self.sealed {
+            put_id(&mut body, segment.id);
+            body.put_u64_le(segment.last.0);
+            body.put_u32_le(segment.end as u32);
+        }
+        body.put_u32_le(self.open.len() as u32);
+        for &id in &self.open {
+            put_id(&mut body, id);
+        }
+        body
+    }
+
+    pub fn decode(mut fields: Fields<'_>) -> Option<Self> {
+        let mut numbers = BTreeSet::new();
+        let mut take_id = |fields: &mut Fields<'_>| {
+            let id = SegmentId { number: fields.u64()?, salt: Salt(fields.u64()?) };
+            (id.number <= SEGMENT_NUMBER_MAX && numbers.insert(id.number)).then_some(id)
+        };
+        let epoch = fields.counter()?;
+        let tier = if fields.flag()? { Tier::Relaxed } else { Tier::Strict };
+        let (closed, mark) = (fields.flag()?, fields.position()?);
+        let mut terms = Terms::new(fields.position()?);
+        for _ in 0..fields.u32()? {
+            let last = terms.last();
+            terms.push(fields.position().filter(|end| end.index > last.index && *end > last)?);
+        }
+        let (mut sealed, mut first) = (Vec::new(), terms.base().index + 1);
+        for _ in 0..fields.u32()? {
+            let id = take_id(&mut fields)?;
+            let last = fields.counter().map(Index).filter(|&last| last >= first)?;
+            let end =
+                fields.u32().map(u64::from).filter(|e| (head::LEN..=OFFSET_MAX).contains(e))?;
+            sealed.push(Segment { id, first, last, end });
+            first = last + 1;
+        }
+        let open = (0..fields.u32()?).map(|_| take_id(&mut fields)).collect::<Option<_>>()?;
+        let consistent = first == terms.last().index + 1 && mark.index >= terms.last().index;
+        consistent.then_some(Self { epoch, tier, closed, mark, terms, sealed, open })
+    }
+
+    /// Every file that it names.
+    pub fn numbers(&self) -> impl Iterator<Item = u64> {
+        self.sealed.iter().map(|segment| &segment.id).chain(&self.open).map(|id| id.number)
+    }
+}

@@ -1,0 +1,45 @@
+//! The names in a log's directory.
+
+use std::path::{Path, PathBuf};
+
+/// The two copies of the term, the vote and the host's record.
+pub(crate) const META: [&str; 2] = ["meta.a", "meta.b"];
+/// The two copies of the list of segments.
+pub(crate) const LIST: [&str; 2] = ["list.a", "list.b"];
+/// A directory with what the latest repair of a damaged tail removed.
+pub(crate) const CUT_OFF: &str = "cut-off";
+/// A directory with the latest log that was set aside.
+pub(crate) const ASIDE: &str = "aside";
+/// The same, until everything has been moved into it.
+pub(crate) const ASIDE_UNFINISHED: &str = "aside.new";
+/// A copy of the meta record or list before it gets its name.
+pub(crate) const TEMPORARY: &str = "copy.new";
+
+pub(crate) fn segment_path(dir: &Path, number: u64) -> PathBuf {
+    dir.join(segment_name(number))
+}
+
+pub(crate) fn segment_name(number: u64) -> String {
+    format!("{number:010}.seg")
+}
+
+pub(crate) fn segment_number(name: &str) -> Option<u64> {
+    let number = name.strip_suffix(".seg")?.parse().ok()?;
+    (number <= SEGMENT_NUMBER_MAX && segment_name(number) == name).then_some(number)
+}
+
+/// Low enough that counting on from any number found on disk cannot overflow.
+pub(crate) const SEGMENT_NUMBER_MAX: u64 = 1 << 62;
+
+/// Whether a log has been here, if the directory holds this name.
+pub(crate) fn is_log_file(name: &str) -> bool {
+    META.contains(&name)
+        || LIST.contains(&name)
+        || name == CUT_OFF
+        || segment_number(name).is_some()
+}
+
+/// Whether an otherwise empty directory may hold this name.
+pub(crate) fn is_harmless(name: &str) -> bool {
+    [ASIDE, ASIDE_UNFINISHED, TEMPORARY, "lost+found"].contains(&name) || name.starts_with('.')
+}

@@ -1,0 +1,82 @@
+//! What the host asks of the log, and what it hears back.
+
+use bytes::Bytes;
+
+use crate::{Entry, Error, Index, Position, Result, Term};
+
+/// What a node must never forget. It is kept in two copies, both current before a save is durable.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Meta {
+    /// The highest term that the node has seen.
+    pub term: Term,
+    /// Whom it voted for in that term.
+    pub vote: Option<u64>,
+    /// The host's own record: identity, membership, doubt.
+    pub host: Bytes,
+}
+
+impl Meta {
+    /// The limit of [`host`](Self::host).
+    pub const HOST_BYTES_MAX: usize = 1 << 20;
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        let (bytes, bytes_max) = (self.host.len(), Self::HOST_BYTES_MAX);
+        if bytes > bytes_max { Err(Error::MetaTooLarge { bytes, bytes_max }) } else { Ok(()) }
+    }
+}
+
+/// A change to the log. Changes take effect in the order in which they were submitted.
+///
+/// `Cut`, `Reset` and `Save` are atomic. Each is durable, with everything before it, before
+/// anything after it is written.
+#[derive(Clone, Debug)]
+pub enum Op {
+    /// Adds entries that follow the last one without a gap.
+    Append(Vec<Entry>),
+    /// Removes a suffix, for good.
+    Cut {
+        /// The first entry to go. It must be above the base, and at most one past the last entry.
+        from: Index,
+    },
+    /// Empties the log and gives it a new base, higher or lower.
+    Reset(Position),
+    /// Lets whole segments go, in the background. Its ticket says only that the wish was heard:
+    /// [`Notice::Trimmed`] says what went. It costs next to nothing when nothing can go.
+    Trim {
+        /// The last entry that may go.
+        through: Index,
+        /// How much log to keep at or below `through` all the same.
+        retain_bytes: u64,
+    },
+    /// Replaces the meta record.
+    Save(Meta),
+    /// Begins a flush now. The strict tier does that anyway.
+    Flush,
+}
+
+/// The number of an accepted [`Op`]: 1, 2, 3 and so on since the log was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// News from the log.
+#[derive(Clone, Debug)]
+pub enum Notice {
+    /// These operations survive the process, and readers see them.
+    Written {
+        /// Every operation up to this one.
+        ticket: Ticket,
+    },
+    /// These operations survive a power loss. It comes after their `Written`.
+    Durable {
+        /// Every operation up to this one.
+        ticket: Ticket,
+    },
+    /// Segments are gone, durably. If it arrives between the submission of a `Reset` and its
+    /// `Written`, it speaks of the log before the reset.
+    Trimmed {
+        /// The new base.
+        base: Position,
+    },
+    /// A write or flush failed, and the log has stopped for good. No notice follows.
+    Failed(Error),
+}

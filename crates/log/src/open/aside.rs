@@ -1,0 +1,39 @@
+//! Moving a hopeless log out of the way.
+//!
+//! Creating `aside.new` is the commit point: from then on the directory counts as a fresh log with
+//! a predecessor, whatever is still in it. The next open finishes what a crash interrupts.
+
+use std::path::Path;
+
+use tidemark_disk::Disk;
+
+use crate::error::Context;
+use crate::layout::{self, ASIDE, ASIDE_UNFINISHED};
+use crate::{Config, Result};
+
+pub(crate) fn set_aside(disk: &dyn Disk, config: &Config) -> Result<()> {
+    let dir = &config.dir;
+    let _lock = super::lock(disk, dir)?;
+    let unfinished = dir.join(ASIDE_UNFINISHED);
+    disk.create_dir_all(&unfinished).context("create", &unfinished)?;
+    disk.flush_dir(dir).context("flush", dir)?;
+    finish(disk, dir)
+}
+
+/// Completes a move, if one has begun.
+pub(super) fn finish(disk: &dyn Disk, dir: &Path) -> Result<()> {
+    let names = disk.list(dir).context("list", dir)?;
+    if !names.iter().any(|name| name == ASIDE_UNFINISHED) {
+        return Ok(());
+    }
+    let (unfinished, aside) = (dir.join(ASIDE_UNFINISHED), dir.join(ASIDE));
+    disk.remove_all(&aside).context("delete", &aside)?;
+    for name in names.iter().filter(|name| !layout::is_harmless(name)) {
+        disk.rename(&dir.join(name), &unfinished.join(name)).context("move", &dir.join(name))?;
+    }
+    // No old file may come back once the directory no longer says that it is being emptied,
+    disk.flush_dir(dir).context("flush", dir)?;
+    disk.rename(&unfinished, &aside).context("move", &unfinished)?;
+    // and it must not say so again once a new log is in it.
+    disk.flush_dir(dir).context("flush", dir)
+}

@@ -1,0 +1,164 @@
+//! A log that is locked and examined, and not yet changed.
+
+use std::fmt;
+use std::sync::Arc;
+
+use tidemark_disk::{Disk, Lock};
+
+use super::survey::Survey;
+use super::verdict::{self, Evidence, Verdict};
+use crate::error::Context;
+use crate::format::list;
+use crate::format::meta::{self, MetaRecord};
+use crate::runtime::RuntimeCopy;
+use crate::twin::{Look, Twin};
+use crate::{Config, Error, Log, Meta, Notice, Result, SteppedLog, Terms, layout};
+
+/// A sign that the directory is an old copy, which may have forgotten entries and votes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum Copied {
+    /// Its meta files have other inode numbers or birth times than those that they were written to.
+    OtherFiles,
+    /// The runtime directory remembers a later save or open of this log than the disk does.
+    RuntimeIsAhead,
+}
+
+impl fmt::Display for Copied {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::OtherFiles => "the log's files are copies of the ones that were written",
+            Self::RuntimeIsAhead => "this machine remembers a later state of the log than its disk",
+        })
+    }
+}
+
+/// What [`Log::examine`] found. Dropping it releases the lock, and leaves the log as it was.
+#[derive(Debug)]
+pub struct Found {
+    /// There is no log here yet.
+    pub fresh: bool,
+    /// It is fresh because an earlier one was [set aside](Log::set_aside).
+    pub had_predecessor: bool,
+    /// The last record that was saved, or the default in a fresh log.
+    pub meta: Meta,
+    /// Whether entries may be lost.
+    pub verdict: Verdict,
+    /// The log as it will be once it is accepted.
+    pub terms: Terms,
+    /// Whether it looks like an old copy. The verdict does not take this into account.
+    pub copied: Option<Copied>,
+    pub(super) site: Site,
+}
+
+/// What the repair needs to know.
+#[derive(Debug)]
+pub(super) struct Site {
+    pub disk: Arc<dyn Disk>,
+    pub config: Config,
+    pub lock: Box<dyn Lock>,
+    pub meta_files: Twin,
+    pub record: Option<MetaRecord>,
+    /// The nonce of the runtime copy, if that was trusted.
+    pub trusted_nonce: Option<u64>,
+    pub survey: Survey,
+    /// Bytes that may have been acknowledged are about to be cut off.
+    pub damaged: bool,
+}
+
+impl Found {
+    pub(crate) fn examine(disk: Arc<dyn Disk>, config: Config) -> Result<Self> {
+        config.validate()?;
+        let dir = &config.dir;
+        let lock = super::lock(&*disk, dir)?;
+        // A killed process may have left names that are not durable.
+        disk.flush_dir(dir).context("flush", dir)?;
+        let names = disk.list(dir).context("list", dir)?;
+        let has = |wanted| names.iter().any(|name| name == wanted);
+        if has(layout::ASIDE_UNFINISHED) || !names.iter().any(|name| layout::is_log_file(name)) {
+            let had_predecessor = has(layout::ASIDE_UNFINISHED) || has(layout::ASIDE);
+            return match names.iter().find(|name| !layout::is_harmless(name)) {
+                Some(name) if !had_predecessor => {
+                    Err(Error::Foreign { dir: dir.clone(), name: name.clone() })
+                }
+                _ => Ok(Self::fresh(disk, config, lock, had_predecessor)),
+            };
+        }
+
+        let files = (layout::META, meta::MAGIC);
+        let (mut meta_files, record) =
+            Twin::read(&disk, dir, files, Look::Settle, MetaRecord::decode)?;
+        let record = record.ok_or_else(|| Error::MetaLost { dir: dir.clone() })?;
+        let survey = Survey::take(&disk, dir, Some(&record), Look::Settle)?;
+
+        let runtime = RuntimeCopy::read(&*disk, &config.runtime_dir, record.log_id);
+        let remembered_saves = runtime.map_or(0, |copy| copy.meta_saves);
+        let copied = if meta_files.moved {
+            Some(Copied::OtherFiles)
+        } else {
+            (remembered_saves > meta_files.saves).then_some(Copied::RuntimeIsAhead)
+        };
+        meta_files.saves = meta_files.saves.max(remembered_saves);
+        let trusted = runtime.filter(|copy| {
+            [record.nonce, record.earlier_nonce].contains(&copy.nonce)
+                && copy.boot_id == disk.boot_id()
+        });
+
+        let list = &survey.list;
+        let verdict = verdict::judge(Evidence {
+            last: list.terms.last().index,
+            exact_mark: trusted.map(|copy| copy.mark).or(list.closed.then_some(list.mark)),
+            flushed_mark: list.mark,
+            unreadable: survey.unreadable.clone(),
+            tier: list.tier,
+            tear: survey.tear.clone(),
+        });
+        let damaged = matches!(&verdict,
+            Verdict::PossiblyLost { reason, .. } if *reason != verdict::Loss::CacheLost);
+        let (meta, terms) = (record.meta.clone(), list.terms.clone());
+        let (record, trusted_nonce) = (Some(record), trusted.map(|copy| copy.nonce));
+        let site = Site { disk, config, lock, meta_files, record, trusted_nonce, survey, damaged };
+        Ok(Self { fresh: false, had_predecessor: false, meta, verdict, terms, copied, site })
+    }
+
+    fn fresh(
+        disk: Arc<dyn Disk>,
+        config: Config,
+        lock: Box<dyn Lock>,
+        had_predecessor: bool,
+    ) -> Self {
+        let meta_files = Twin::new(&disk, &config.dir, (layout::META, meta::MAGIC));
+        let survey = Survey::empty(Twin::new(&disk, &config.dir, (layout::LIST, list::MAGIC)));
+        let (record, trusted_nonce, damaged) = (None, None, false);
+        let site = Site { disk, config, lock, meta_files, record, trusted_nonce, survey, damaged };
+        let (meta, terms) = Default::default();
+        Self {
+            fresh: true,
+            had_predecessor,
+            meta,
+            verdict: Verdict::Clean,
+            terms,
+            copied: None,
+            site,
+        }
+    }
+
+    /// Makes `meta` durable, then repairs the log, sets its marks to its end and opens it.
+    ///
+    /// After a crash in here, the next open either finds `meta`, or finds all that this one did.
+    ///
+    /// `on_notice` is called on the log's threads, one call at a time. It may submit and read, but
+    /// the log waits while it runs.
+    pub fn accept(self, meta: Meta, on_notice: impl FnMut(Notice) + Send + 'static) -> Result<Log> {
+        let (engine, writer, lock) = self.site.repair(meta, Box::new(on_notice))?;
+        Log::start(engine, writer, lock)
+    }
+
+    /// As [`accept`](Self::accept), for a log that starts no threads.
+    pub fn accept_stepped(self, meta: Meta) -> Result<SteppedLog> {
+        let (sender, notices) = std::sync::mpsc::channel();
+        let listener = Box::new(move |notice| drop(sender.send(notice)));
+        let (engine, writer, lock) = self.site.repair(meta, listener)?;
+        Ok(SteppedLog::new(engine, writer, lock, notices))
+    }
+}

@@ -1,0 +1,88 @@
+//! A look at a stopped log that takes no lock, changes nothing, and copes with any damage.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidemark_disk::Disk;
+
+use super::survey::{Survey, Tail};
+use super::verdict::{self, Evidence, Verdict};
+use crate::engine::Catalog;
+use crate::error::Context;
+use crate::format::meta::{self, MetaRecord};
+use crate::twin::{Look, Twin};
+use crate::{Entry, Error, Index, Meta, Position, Reader, Result, Terms, Tier, layout};
+
+/// What [`Log::inspect`](crate::Log::inspect) saw.
+#[derive(Debug)]
+#[non_exhaustive]
+pub struct Inspection {
+    /// The term, the vote and the host's record, unless both copies are unreadable.
+    pub meta: Option<Meta>,
+    /// The extent and terms of the correct prefix.
+    pub terms: Terms,
+    /// Where the last entry ends, if there is one.
+    pub tail: Option<Tail>,
+    /// What an open would say if it had no runtime copy.
+    pub verdict: Verdict,
+    /// The log had been flushed at least this far.
+    pub flushed_mark: Position,
+    /// The tier in which it was last opened.
+    pub tier: Tier,
+    /// Whether it was closed cleanly.
+    pub closed: bool,
+    /// How many segments hold entries.
+    pub segments: usize,
+    /// Reads the entries.
+    pub reader: Reader,
+}
+
+impl Inspection {
+    pub(crate) fn take(disk: Arc<dyn Disk>, dir: &Path) -> Result<Self> {
+        let names = disk.list(dir).context("list", dir)?;
+        let files = (layout::META, meta::MAGIC);
+        let (_, record) = Twin::read(&disk, dir, files, Look::Peek, MetaRecord::decode)?;
+        let survey = Survey::take(&disk, dir, record.as_ref(), Look::Peek)?;
+        let tail = survey.tail(dir);
+        let Survey { list, unreadable, tear, .. } = survey;
+        let verdict = verdict::judge(Evidence {
+            last: list.terms.last().index,
+            exact_mark: list.closed.then_some(list.mark),
+            flushed_mark: list.mark,
+            unreadable: unreadable.filter(|_| names.iter().any(|name| layout::is_log_file(name))),
+            tier: list.tier,
+            tear,
+        });
+        Ok(Self {
+            meta: record.map(|record| record.meta),
+            terms: list.terms.clone(),
+            tail,
+            verdict,
+            flushed_mark: list.mark,
+            tier: list.tier,
+            closed: list.closed,
+            segments: list.sealed.len(),
+            reader: Reader::new(disk, dir.to_owned(), Arc::new(Mutex::new(Catalog::new(list)))),
+        })
+    }
+
+    /// Every entry in order. A damaged range yields one error, and then the entries behind it.
+    pub fn entries(&self) -> impl Iterator<Item = Result<Entry>> + use<> {
+        let (reader, last) = (self.reader.bulk(), self.terms.last().index);
+        let mut next: Index = self.terms.base().index + 1;
+        let batches = std::iter::from_fn(move || {
+            let batch = (next <= last).then(|| reader.entries(next, next + 65_535, 4 << 20))?;
+            next = match &batch {
+                Ok(entries) => next + entries.len() as u64,
+                Err(Error::Damaged { through, .. }) => *through + 1,
+                Err(_) => last + 1,
+            };
+            Some(batch)
+        });
+        batches.flat_map(|batch| match batch {
+            Ok(entries) => entries.into_iter().map(Ok).collect(),
+            Err(error) => vec![Err(error)],
+        })
+    }
+}

@@ -1,0 +1,148 @@
+//! Turns what was found into an open log.
+//!
+//! 1. Save the host's meta, with a new nonce. From here on its doubt cannot be forgotten.
+//! 2. Set the runtime mark to the end of the prefix.
+//! 3. Save a list in which the prefix is sealed and nothing is open. Whatever lay behind a tear is
+//!    now outside the log for good, and new entries go to a new segment under a new salt.
+//!
+//! Step 2 comes before 3 because the old list may be the only proof of a clean close.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::Path;
+
+use tidemark_disk::{Disk, Lock, Mode};
+
+use super::aside;
+use super::found::Site;
+use super::survey::Survey;
+use crate::engine::{self, Catalog, Engine, Keeper, Listener, Writer};
+use crate::error::Context;
+use crate::format::head;
+use crate::format::meta::MetaRecord;
+use crate::runtime::{RuntimeCopy, RuntimeFile};
+use crate::{Meta, Result, layout};
+
+/// How much is kept from behind the damage in the last good segment.
+const CUT_OFF_BYTES_MAX: u64 = 64 << 20;
+
+impl Site {
+    pub fn repair(self, meta: Meta, listener: Listener) -> Result<(Engine, Writer, Box<dyn Lock>)> {
+        let Self { disk, config, lock, mut meta_files, record, trusted_nonce, mut survey, damaged } =
+            self;
+        let dir = &config.dir;
+        meta.validate()?;
+        if record.is_none() {
+            aside::finish(&*disk, dir)?;
+            flush_ancestors(&*disk, dir)?;
+        }
+
+        let nonce = disk.nonce();
+        let mut record = MetaRecord {
+            log_id: record.map_or_else(|| disk.nonce(), |record| record.log_id),
+            nonce,
+            earlier_nonce: trusted_nonce.unwrap_or(nonce),
+            epoch: survey.list.epoch,
+            mark: survey.list.mark,
+            meta,
+        };
+        meta_files.save(&record.encode())?;
+
+        let list = &mut survey.list;
+        (list.epoch, list.mark) = (list.epoch + 1, list.terms.last());
+        (list.tier, list.closed) = (config.tier, false);
+        let (log_id, boot_id, meta_saves) = (record.log_id, disk.boot_id(), meta_files.saves);
+        let copy = RuntimeCopy { log_id, nonce, boot_id, meta_saves, mark: list.mark };
+        let mut runtime = RuntimeFile::create(&*disk, &config.runtime_dir, copy)?;
+        record.earlier_nonce = nonce;
+
+        survey.list_files.save(&list.encode())?;
+        if record.epoch == 0 {
+            // From here on, a missing list is a loss.
+            record.epoch = list.epoch;
+            meta_files.save(&record.encode())?;
+            runtime.set_meta_saves(meta_files.saves)?;
+        }
+
+        if damaged {
+            // It is for a person to look at. A full disk must not keep the node down for it.
+            let _ = keep_cut_off(&*disk, dir, &survey);
+        }
+        for (id, points) in &survey.indexes {
+            let path = layout::segment_path(dir, id.number);
+            let file = disk.open(&path, Mode::Write).context("open", &path)?;
+            file.write_at(head::INDEX_OFFSET, &points.encode(id.salt)).context("write", &path)?;
+        }
+        if let Some(last) = survey.list.sealed.last() {
+            engine::shorten(&*disk, &config, last)?;
+        }
+
+        let keeper = keeper(&*disk, dir, survey.list_files, survey.list.numbers().collect())?;
+        let engine =
+            Engine::new(disk, config, Catalog::new(survey.list), keeper, runtime, listener);
+        Ok((engine, Writer::new(meta_files, record), lock))
+    }
+}
+
+/// A keeper that knows every file outside the list as free.
+fn keeper(
+    disk: &dyn Disk,
+    dir: &Path,
+    list_files: crate::twin::Twin,
+    mut numbers: BTreeSet<u64>,
+) -> Result<Keeper> {
+    let mut free = Vec::new();
+    for name in disk.list(dir).context("list", dir)? {
+        if let Some(number) = layout::segment_number(&name).filter(|&n| numbers.insert(n)) {
+            let path = dir.join(name);
+            free.push((disk.stat(&path).context("examine", &path)?.len, number));
+        }
+    }
+    Ok(Keeper::new(list_files, free, numbers.pop_last().map_or(1, |number| number + 1)))
+}
+
+/// Makes the path to a new log durable. We cannot know how much of it a killed process created.
+fn flush_ancestors(disk: &dyn Disk, dir: &Path) -> Result<()> {
+    for ancestor in dir.ancestors().skip(1) {
+        let ancestor = if ancestor.as_os_str().is_empty() { Path::new(".") } else { ancestor };
+        match disk.flush_dir(ancestor) {
+            // We cannot have created anything in there.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::PermissionDenied
+                        | io::ErrorKind::InvalidInput
+                        | io::ErrorKind::ReadOnlyFilesystem
+                ) => {}
+            flushed => flushed.context("flush", ancestor)?,
+        }
+    }
+    Ok(())
+}
+
+/// Moves the dropped segments into a directory, with a copy of what follows the last good record.
+fn keep_cut_off(disk: &dyn Disk, dir: &Path, survey: &Survey) -> io::Result<()> {
+    let kept = dir.join(layout::CUT_OFF);
+    disk.remove_all(&kept)?;
+    disk.create_dir(&kept)?;
+    for name in survey.dropped.iter().map(|&number| layout::segment_name(number)) {
+        if disk.stat(&dir.join(&name)).is_ok() {
+            disk.rename(&dir.join(&name), &kept.join(&name))?;
+        }
+    }
+    let Some(last) = survey.list.sealed.last() else { return Ok(()) };
+    let name = layout::segment_name(last.id.number);
+    let from = disk.open(&dir.join(&name), Mode::Read)?;
+    let path = kept.join(format!("{name}.from-{}", last.end));
+    let to = disk.open(&path, Mode::Create)?;
+    let mut piece = vec![0; from.stat()?.len.clamp(1, 1 << 20) as usize];
+    for offset in (0..CUT_OFF_BYTES_MAX).step_by(piece.len()) {
+        let len = from.read_at(last.end + offset, &mut piece)?;
+        // A piece of zeroes is where the segment was never used.
+        if piece[..len].iter().all(|&byte| byte == 0) {
+            break;
+        }
+        to.write_at(offset, &piece[..len]).or_else(|_| disk.remove_file(&path))?;
+    }
+    Ok(())
+}

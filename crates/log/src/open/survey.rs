@@ -1,0 +1,157 @@
+//! Finds the longest correct prefix of a log, reading its list and its tail only.
+//!
+//! The tail is the open segments. If they hold no entry it is the last sealed one, so that the last
+//! entry of a log has always just been read.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tidemark_disk::{Disk, File};
+
+use super::verdict::{Loss, higher};
+use crate::format::head::{self, Point, Points};
+use crate::format::list::{self, List, Segment, SegmentId};
+use crate::format::meta::MetaRecord;
+use crate::scanner::Scanner;
+use crate::twin::{Look, Twin};
+use crate::{Index, Result, layout};
+
+/// Where a log's bytes end.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tail {
+    /// The segment.
+    pub path: PathBuf,
+    /// The first byte past the last valid record.
+    pub end_offset: u64,
+}
+
+#[derive(Debug)]
+pub(super) struct Survey {
+    pub list_files: Twin,
+    /// The prefix, all of it sealed, with the highest mark that was found on disk.
+    pub list: List,
+    /// The indexes of the segments that were scanned.
+    pub indexes: Vec<(SegmentId, Points)>,
+    /// Listed segments that hold no entry of the prefix.
+    pub dropped: Vec<u64>,
+    /// Why the mark on disk may have been higher.
+    pub unreadable: Option<Loss>,
+    pub tear: Option<Tail>,
+}
+
+struct Surveyor<'a> {
+    disk: &'a dyn Disk,
+    dir: &'a Path,
+    look: Look,
+    survey: Survey,
+}
+
+impl Survey {
+    /// Without a meta record, any list is believed.
+    pub fn take(
+        disk: &Arc<dyn Disk>,
+        dir: &Path,
+        meta: Option<&MetaRecord>,
+        look: Look,
+    ) -> Result<Self> {
+        let names = (layout::LIST, list::MAGIC);
+        let (list_files, list) = Twin::read(disk, dir, names, look, List::decode)?;
+        let mut survey = Self::empty(list_files);
+        let epoch = meta.map(|meta| meta.epoch);
+        match list {
+            // The first open never returned, so nothing was ever appended.
+            _ if epoch == Some(0) => {}
+            // An older list than the meta record has seen could bring back entries that were cut.
+            Some(list) if Some(list.epoch) >= epoch => survey.list = list,
+            _ => {
+                survey.list.epoch = epoch.unwrap_or(0);
+                survey.unreadable = Some(Loss::ListLost);
+                return Ok(survey);
+            }
+        }
+        if let Some(meta) = meta.filter(|meta| meta.epoch == survey.list.epoch) {
+            survey.list.mark = higher(meta.mark, survey.list.mark);
+        }
+        let mut surveyor = Surveyor { disk: &**disk, dir, look, survey };
+        for id in std::mem::take(&mut surveyor.survey.list.open) {
+            surveyor.visit_open(id)?;
+        }
+        while surveyor.survey.indexes.is_empty() {
+            let Some(segment) = surveyor.survey.list.sealed.pop() else { break };
+            surveyor.visit_sealed(segment)?;
+        }
+        Ok(surveyor.survey)
+    }
+
+    pub fn empty(list_files: Twin) -> Self {
+        let (list, indexes, dropped) = Default::default();
+        Self { list_files, list, indexes, dropped, unreadable: None, tear: None }
+    }
+
+    pub fn tail(&self, dir: &Path) -> Option<Tail> {
+        let last = self.list.sealed.last()?;
+        Some(Tail { path: layout::segment_path(dir, last.id.number), end_offset: last.end })
+    }
+}
+
+impl Surveyor<'_> {
+    fn visit_open(&mut self, id: SegmentId) -> Result<()> {
+        let path = layout::segment_path(self.dir, id.number);
+        let file = self.look.open(self.disk, &path)?;
+        let mut bytes = vec![0; head::INDEX_OFFSET as usize];
+        let len = match &file {
+            Some(file) => self.look.read(file.read_at(0, &mut bytes), &path)?,
+            None => 0,
+        };
+        let survey = &mut self.survey;
+        match head::decode_mark(&bytes[..len], id.salt) {
+            Some(mark) => survey.list.mark = higher(mark, survey.list.mark),
+            None => drop(survey.unreadable.get_or_insert(Loss::MarkUnreadable { path })),
+        }
+        self.scan(id, file, Index(u64::MAX))
+    }
+
+    fn visit_sealed(&mut self, segment: Segment) -> Result<()> {
+        let path = layout::segment_path(self.dir, segment.id.number);
+        let file = self.look.open(self.disk, &path)?;
+        self.survey.list.terms.cut(segment.first);
+        self.scan(segment.id, file, segment.last)
+    }
+
+    /// Extends the prefix by the entries that this segment has for it, up to `through`.
+    fn scan(&mut self, id: SegmentId, file: Option<Arc<dyn File>>, through: Index) -> Result<()> {
+        let (look, survey) = (self.look, &mut self.survey);
+        let Some(file) = file else {
+            survey.dropped.push(id.number);
+            return Ok(());
+        };
+        let path = layout::segment_path(self.dir, id.number);
+        let terms = &mut survey.list.terms;
+        let first = terms.last().index + 1;
+        let len = look.read(file.stat().map(|stat| stat.len), &path)?;
+        let mut scanner =
+            Scanner::new(file, id.salt, Point { index: first, offset: head::LEN }, len);
+        let (mut points, mut end) = (Points::new(first), head::LEN);
+        while terms.last().index < through {
+            let record = look.read(scanner.next(), &path)?;
+            let Some(record) = record.filter(|r| r.header.position.term >= terms.last().term)
+            else {
+                if survey.tear.is_none() && look.read(scanner.sees_fragment(), &path)? {
+                    survey.tear = Some(Tail { path, end_offset: end });
+                }
+                break;
+            };
+            terms.push(record.header.position);
+            points.offer(record.point(), len);
+            end = scanner.position().offset;
+        }
+        let last = terms.last().index;
+        if last < first {
+            survey.dropped.push(id.number);
+        } else {
+            survey.list.sealed.push(Segment { id, first, last, end });
+            survey.indexes.push((id, points));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,162 @@
+//! Whether the log still holds everything that may have been acknowledged. A pure function.
+//!
+//! | | exact mark | mark on disk | last tier | verdict |
+//! |---|---|---|---|---|
+//! | A | reached | any | any | nothing lost |
+//! | B | not reached | any | any | possibly lost |
+//! | C | none | not reached | any | possibly lost |
+//! | D | none | unreadable | any | possibly lost |
+//! | E | none | reached | relaxed | possibly lost |
+//! | F | none | reached | strict | nothing lost |
+//!
+//! There is an exact mark after a clean close, or when the runtime copy is trusted. "Nothing lost"
+//! is *torn* if part of a write was found behind the end, and otherwise *clean*.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use super::Tail;
+use crate::{Index, Position, Tier};
+
+/// What an open found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Nothing is missing.
+    Clean,
+    /// A write was cut short, above the mark. It was never acknowledged.
+    Torn {
+        /// The segment with the first bad bytes.
+        path: PathBuf,
+        /// Where the good ones end.
+        offset: u64,
+    },
+    /// The log is a correct prefix, but entries that were acknowledged may be missing from its end.
+    PossiblyLost {
+        /// Why.
+        reason: Loss,
+        /// Nothing beyond this was acknowledged. It is known from a trusted runtime copy, or a
+        /// clean close.
+        exact_mark: Option<Position>,
+        /// The log had been flushed at least this far.
+        flushed_mark: Position,
+        /// The log ends below that, or that mark is itself unreadable and may have been higher.
+        ended_below_flushed_mark: bool,
+    },
+}
+
+/// Why entries may be lost. It displays in plain words.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum Loss {
+    /// The tail is damaged, truncated or missing.
+    EndsBelowMark {
+        /// The last good entry.
+        last: Index,
+        /// The last that may have been acknowledged.
+        mark: Index,
+    },
+    /// A segment that may have held entries is missing, or its mark is damaged.
+    MarkUnreadable {
+        /// That segment.
+        path: PathBuf,
+    },
+    /// Neither copy of the list of segments is usable, so the log is empty.
+    ListLost,
+    /// A relaxed log was not closed, and the page cache may not have survived.
+    CacheLost,
+}
+
+impl fmt::Display for Loss {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::EndsBelowMark { last, mark } => {
+                write!(f, "the log is readable up to entry {last}, but it had reached {mark}")
+            }
+            Self::MarkUnreadable { path } => write!(
+                f,
+                "{} is missing or damaged, so how far the log had reached is unknown",
+                path.display()
+            ),
+            Self::ListLost => f.write_str("both copies of the list of segments are damaged or old"),
+            Self::CacheLost => f.write_str(
+                "the log is relaxed and was not closed, and the machine may have lost power",
+            ),
+        }
+    }
+}
+
+pub(super) struct Evidence {
+    pub last: Index,
+    pub exact_mark: Option<Position>,
+    pub flushed_mark: Position,
+    /// Why the mark on disk may have been higher.
+    pub unreadable: Option<Loss>,
+    pub tier: Tier,
+    pub tear: Option<Tail>,
+}
+
+pub(super) fn judge(evidence: Evidence) -> Verdict {
+    let Evidence { last, exact_mark, flushed_mark, unreadable, tier, tear } = evidence;
+    // During a cut or a repair, the runtime copy is lowered before the mark on disk.
+    let exact_mark = exact_mark.map(|exact| higher(exact, flushed_mark));
+    let mark = exact_mark.unwrap_or(flushed_mark).index;
+    let ended_below_flushed_mark = last < flushed_mark.index || unreadable.is_some();
+    let reason = match unreadable {
+        _ if exact_mark.is_some() && last >= mark => None,
+        Some(Loss::ListLost) => Some(Loss::ListLost),
+        _ if last < mark => Some(Loss::EndsBelowMark { last, mark }),
+        Some(loss) => Some(loss),
+        None => (tier == Tier::Relaxed).then_some(Loss::CacheLost),
+    };
+    match (reason, tear) {
+        (Some(reason), _) => {
+            Verdict::PossiblyLost { reason, exact_mark, flushed_mark, ended_below_flushed_mark }
+        }
+        (None, Some(Tail { path, end_offset })) => Verdict::Torn { path, offset: end_offset },
+        (None, None) => Verdict::Clean,
+    }
+}
+
+/// The further of two marks. A reset can pair a higher term with a lower index, so terms are no guide.
+pub(super) fn higher(a: Position, b: Position) -> Position {
+    if a.index > b.index { a } else { b }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Term;
+
+    #[test]
+    fn every_row_of_the_table_gets_its_verdict() {
+        let at = |index| Position { term: Term(1), index: Index(index) };
+        let (strict, relaxed) = (Tier::Strict, Tier::Relaxed);
+        // The log ends at 10. The last column: lost, and if so, whether below the flushed mark.
+        let rows = [
+            ('A', Some(10), Some(8), relaxed, None),
+            ('A', Some(9), None, strict, None),
+            ('B', Some(11), Some(8), strict, Some(false)),
+            ('B', Some(12), Some(11), relaxed, Some(true)),
+            ('B', Some(10), Some(11), strict, Some(true)),
+            ('C', None, Some(11), strict, Some(true)),
+            ('D', None, None, strict, Some(true)),
+            ('E', None, Some(10), relaxed, Some(false)),
+            ('F', None, Some(10), strict, None),
+        ];
+        for (row, exact, flushed, tier, expected) in rows {
+            let verdict = judge(Evidence {
+                last: Index(10),
+                exact_mark: exact.map(at),
+                flushed_mark: at(flushed.unwrap_or(0)),
+                unreadable: flushed.is_none().then(|| Loss::MarkUnreadable { path: "s".into() }),
+                tier,
+                tear: None,
+            });
+            let got = match verdict {
+                Verdict::PossiblyLost { ended_below_flushed_mark: below, .. } => Some(below),
+                _ => None,
+            };
+            assert_eq!(got, expected, "row {row}");
+        }
+    }
+}

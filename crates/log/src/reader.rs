@@ -1,0 +1,211 @@
+//! Reads, from any thread.
+//!
+//! A reader holds the catalog's lock only to find its segment, so it never delays an append. The
+//! segment may then be trimmed or cut, and its file used again, in the middle of the read. The salt
+//! makes that look like damage, so a reader that finds damage asks the catalog again.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidemark_disk::{AlignedBuf, Disk, File, Mode};
+
+use crate::engine::Catalog;
+use crate::format::head::{self, Point, Points};
+use crate::format::list::{Segment, SegmentId};
+use crate::format::{BLOCK, record};
+use crate::scanner::Scanner;
+use crate::{Entry, Error, Index, Result, Term, Terms, layout};
+
+/// 4 to 8 KiB each.
+const INDEXES_CACHED_MAX: usize = 16;
+
+/// Reads what is written. Clones are cheap.
+#[derive(Clone, Debug)]
+pub struct Reader {
+    source: Arc<Source>,
+    bulk: bool,
+}
+
+#[derive(Debug)]
+struct Source {
+    disk: Arc<dyn Disk>,
+    dir: std::path::PathBuf,
+    catalog: Arc<Mutex<Catalog>>,
+    /// Of sealed segments, the latest used last.
+    indexes: Mutex<VecDeque<(SegmentId, Arc<Points>)>>,
+}
+
+/// A read in progress.
+struct Request {
+    next: Index,
+    through: Index,
+    bytes_left: usize,
+    entries: Vec<Entry>,
+    /// The offset that was reached, for the error.
+    offset: u64,
+}
+
+impl Request {
+    fn is_done(&self) -> bool {
+        self.next > self.through || (self.bytes_left == 0 && !self.entries.is_empty())
+    }
+}
+
+impl Reader {
+    pub(crate) fn new(
+        disk: Arc<dyn Disk>,
+        dir: std::path::PathBuf,
+        catalog: Arc<Mutex<Catalog>>,
+    ) -> Self {
+        let source = Source { disk, dir, catalog, indexes: Mutex::default() };
+        Self { source: Arc::new(source), bulk: false }
+    }
+
+    /// A reader for catching up, which reads sealed segments past the page cache and so evicts
+    /// nothing. The caller sets the pace.
+    #[must_use]
+    pub fn bulk(&self) -> Self {
+        Self { source: self.source.clone(), bulk: true }
+    }
+
+    /// The extent and terms of what is written.
+    pub fn terms(&self) -> Terms {
+        self.source.catalog.lock().terms.clone()
+    }
+
+    /// The term at `index`, from the base to the last written entry. It reads no file.
+    pub fn term(&self, index: Index) -> Option<Term> {
+        self.source.catalog.lock().terms.term(index)
+    }
+
+    /// Entries from `from` to at most `through`, each checked against its checksum.
+    ///
+    /// It returns the first whatever its size, and stops before their payloads add up to more than
+    /// `bytes_max`, at the last written entry, and before damage. If it cannot return the first, it
+    /// fails with [`Error::Trimmed`], [`Error::NotThere`] or [`Error::Damaged`].
+    pub fn entries(&self, from: Index, through: Index, bytes_max: usize) -> Result<Vec<Entry>> {
+        let entries = Vec::new();
+        let mut request =
+            Request { next: from, through, bytes_left: bytes_max, entries, offset: 0 };
+        let mut first_epoch = None;
+        while !request.is_done() {
+            let catalog = self.source.catalog.lock();
+            let (epoch, located) = (catalog.epoch, catalog.locate(request.next, through));
+            drop(catalog);
+            let started = !request.entries.is_empty();
+            // Never join entries from before a cut to entries from after it.
+            if started && (located.is_err() || first_epoch != Some(epoch)) {
+                break;
+            }
+            first_epoch = Some(epoch);
+            let (segment, span) = located?;
+            match self.read(segment, span, &mut request) {
+                Ok(()) => {}
+                Err(_) if !request.entries.is_empty() => break,
+                Err(cause) => self.explain(segment, &request, cause)?,
+            }
+        }
+        Ok(request.entries)
+    }
+
+    /// Checks about `bytes_max` of sealed segments against the disk, from `from` or the first entry
+    /// on. It returns where to go on, or `None` once a pass is complete. After [`Error::Damaged`],
+    /// go on behind the range that it names.
+    pub fn scrub(&self, from: Index, bytes_max: usize) -> Result<Option<Index>> {
+        let catalog = self.source.catalog.lock();
+        let (Some(first), Some(last)) = (catalog.sealed.front(), catalog.sealed.back()) else {
+            return Ok(None);
+        };
+        let (from, through) = (from.max(first.first), last.last);
+        drop(catalog);
+        // Empty entries count for nothing towards `bytes_max`, so bound their number too.
+        let through =
+            through.min(Index(from.0.saturating_add((bytes_max / record::HEADER) as u64)));
+        match self.bulk().entries(from, through, bytes_max) {
+            Ok(entries) => Ok(entries.last().map(|entry| entry.index + 1)),
+            Err(Error::Trimmed { base, .. }) => Ok(Some(base.index + 1)),
+            Err(Error::NotThere { .. }) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Turns a failed read into an error, unless the segment has changed and it is worth another.
+    fn explain(&self, segment: Segment, request: &Request, cause: io::Error) -> Result<()> {
+        let (now, _) = self.source.catalog.lock().locate(request.next, request.through)?;
+        if now.id != segment.id {
+            return Ok(());
+        }
+        let path = layout::segment_path(&self.source.dir, segment.id.number);
+        // Out of descriptors or memory, say: the segment itself may be fine.
+        if matches!(cause.raw_os_error(), Some(12 | 23 | 24)) {
+            return Err(Error::Io { action: "read", path, cause: Arc::new(cause) });
+        }
+        let (from, through, offset) = (request.next, now.last, request.offset);
+        Err(Error::Damaged { from, through, path, offset, cause: cause.to_string() })
+    }
+
+    fn read(
+        &self,
+        segment: Segment,
+        open_span: Option<(Point, Option<u64>)>,
+        request: &mut Request,
+    ) -> io::Result<()> {
+        let mode = if self.bulk && open_span.is_none() { Mode::ReadDirect } else { Mode::Read };
+        let path = layout::segment_path(&self.source.dir, segment.id.number);
+        request.offset = 0;
+        let file = self.source.disk.open(&path, mode)?;
+        let (start, end) = match open_span {
+            Some(span) => span,
+            None => self.index(segment, &file)?.span(request.next, request.through),
+        };
+        let mut scanner = Scanner::new(file, segment.id.salt, start, segment.end);
+        scanner.expect_end(end.unwrap_or(segment.end));
+        let bad_record = || io::Error::other("the record is missing or fails its checksum");
+        let reached = scanner.skip_to(request.next)?;
+        while request.next <= segment.last && !request.is_done() {
+            request.offset = scanner.position().offset;
+            let record = if reached { scanner.next()? } else { None }.ok_or_else(bad_record)?;
+            let len = record.header.len - record::HEADER;
+            if len <= request.bytes_left || request.entries.is_empty() {
+                request.entries.push(scanner.entry(record));
+                request.next = request.next + 1;
+            }
+            request.bytes_left = request.bytes_left.saturating_sub(len);
+        }
+        Ok(())
+    }
+
+    /// The index of a sealed segment: cached, read, or else rebuilt.
+    fn index(&self, segment: Segment, file: &Arc<dyn File>) -> io::Result<Arc<Points>> {
+        let mut indexes = self.source.indexes.lock();
+        if let Some(at) = indexes.iter().position(|(id, _)| *id == segment.id) {
+            indexes.make_contiguous()[at..].rotate_left(1);
+            return Ok(indexes[indexes.len() - 1].1.clone());
+        }
+        drop(indexes);
+        let mut block = AlignedBuf::zeroed(BLOCK as usize);
+        file.read_at(head::INDEX_OFFSET, &mut block)?;
+        let points = Arc::new(match Points::decode(&block, segment.id.salt, segment.first) {
+            Some(points) => points,
+            None => rebuild_index(segment, file.clone())?,
+        });
+        let mut indexes = self.source.indexes.lock();
+        if indexes.len() == INDEXES_CACHED_MAX {
+            indexes.pop_front();
+        }
+        indexes.push_back((segment.id, points.clone()));
+        Ok(points)
+    }
+}
+
+fn rebuild_index(segment: Segment, file: Arc<dyn File>) -> io::Result<Points> {
+    let start = Point { index: segment.first, offset: head::LEN };
+    let mut scanner = Scanner::new(file, segment.id.salt, start, segment.end);
+    let mut points = Points::new(segment.first);
+    while let Some(record) = scanner.next()? {
+        points.offer(record.point(), segment.end);
+    }
+    Ok(points)
+}

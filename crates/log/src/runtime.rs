@@ -1,0 +1,90 @@
+//! The copy of the mark in the runtime directory.
+//!
+//! It is raised before every notice on which the host may acknowledge, so it is exact. It is never
+//! flushed: it lives exactly as long as the page cache does, and that is what it proves.
+//!
+//! ```text
+//! "TDMKrunt": log id u64 | nonce u64 | boot id u64 | meta saves u64 | mark 16
+//! ```
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::BufMut;
+use tidemark_disk::{Disk, File, Mode};
+
+use crate::error::Context;
+use crate::format::frame;
+use crate::{Position, Result};
+
+const MAGIC: frame::Magic = b"TDMKrunt";
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RuntimeCopy {
+    pub log_id: u64,
+    pub nonce: u64,
+    /// Guards against a runtime directory that turns out to survive a reboot, stale.
+    pub boot_id: u64,
+    /// The meta record has been saved at least this often.
+    pub meta_saves: u64,
+    pub mark: Position,
+}
+
+fn path(dir: &Path, log_id: u64) -> PathBuf {
+    dir.join(format!("tidemark-{log_id:016x}.mark"))
+}
+
+impl RuntimeCopy {
+    /// This log's copy. Having none is always safe, so errors count as that.
+    pub fn read(disk: &dyn Disk, dir: &Path, log_id: u64) -> Option<Self> {
+        let mut bytes = [0; 128];
+        disk.open(&path(dir, log_id), Mode::Read).ok()?.read_at(0, &mut bytes).ok()?;
+        let mut fields = frame::decode(MAGIC, &bytes).ok()?;
+        Some(Self {
+            log_id: fields.u64().filter(|&id| id == log_id)?,
+            nonce: fields.u64()?,
+            boot_id: fields.u64()?,
+            meta_saves: fields.counter()?,
+            mark: fields.position()?,
+        })
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct RuntimeFile {
+    path: PathBuf,
+    file: Arc<dyn File>,
+    copy: RuntimeCopy,
+}
+
+impl RuntimeFile {
+    pub fn create(disk: &dyn Disk, dir: &Path, copy: RuntimeCopy) -> Result<Self> {
+        disk.create_dir_all(dir).context("create the runtime directory", dir)?;
+        let path = path(dir, copy.log_id);
+        let file = disk.open(&path, Mode::Create).context("create", &path)?;
+        let runtime = Self { path, file, copy };
+        runtime.write()?;
+        Ok(runtime)
+    }
+
+    pub fn set_mark(&mut self, mark: Position) -> Result<()> {
+        if std::mem::replace(&mut self.copy.mark, mark) == mark { Ok(()) } else { self.write() }
+    }
+
+    pub fn set_meta_saves(&mut self, saves: u64) -> Result<()> {
+        self.copy.meta_saves = saves;
+        self.write()
+    }
+
+    /// One write within one page, which the death of a process cannot tear.
+    fn write(&self) -> Result<()> {
+        let RuntimeCopy { log_id, nonce, boot_id, meta_saves, mark } = self.copy;
+        let bytes = frame::encode(MAGIC, |body| {
+            for field in [log_id, nonce, boot_id, meta_saves] {
+                body.put_u64_le(field);
+            }
+            frame::put_position(body, mark);
+        });
+        self.file.write_at(0, &bytes).context("write", &self.path)
+    }
+}

@@ -1,0 +1,47 @@
+//! Figures for the host's metrics.
+
+/// Counts of values, by powers of two.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Histogram {
+    /// `buckets[n]` counts the values above 2^(n-1), up to 2^n. The last has all larger ones too.
+    pub buckets: [u64; 32],
+    /// How many values there were.
+    pub count: u64,
+    /// Their sum.
+    pub sum: u64,
+}
+
+impl Histogram {
+    pub(crate) fn record(&mut self, value: u64) {
+        self.buckets[value.min(1 << 31).next_power_of_two().ilog2() as usize] += 1;
+        self.count += 1;
+        self.sum += value;
+    }
+}
+
+/// A log's state now, and its work since it was opened.
+#[derive(Clone, Debug, Default)]
+#[non_exhaustive]
+pub struct Stats {
+    /// Bytes that are submitted and not yet written.
+    pub queued_bytes: u64,
+    /// The size of the segments that hold entries, with their padding.
+    pub log_bytes: u64,
+    /// About how much the log takes on disk, with the segments that wait to be used.
+    pub disk_bytes: u64,
+    /// How many segments hold entries.
+    pub segments: u64,
+    /// How long each flush of entries took, in microseconds. A stepped log has no clock, and
+    /// leaves this empty.
+    pub flush_micros: Histogram,
+    /// How many entries each flush made durable.
+    pub flush_entries: Histogram,
+    /// How many bytes each flush made durable.
+    pub flush_bytes: Histogram,
+    /// Flushes for the mark alone, which follow the last entries before a pause.
+    pub mark_flushes: u64,
+    /// Segments that were taken into use before they had been written to their full length.
+    pub unprepared_segments: u64,
+    /// Times that an append had to wait until a segment was listed.
+    pub segment_waits: u64,
+}

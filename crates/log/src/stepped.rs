@@ -1,0 +1,125 @@
+//! The log without threads, for deterministic simulation.
+
+use std::sync::mpsc::Receiver;
+
+use tidemark_disk::Lock;
+
+use crate::engine::{Engine, Pace, Writer};
+use crate::{Config, Notice, Op, Reader, Result, Stats, Ticket};
+
+/// One piece of work that a [`Log`](crate::Log) does on one of its threads. Any order is safe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Writes the next batch, or carries out the next cut, reset or save.
+    Write,
+    /// Flushes what is due or, if nothing is, all that is written. So it also stands for the
+    /// relaxed tier's timer.
+    Flush,
+    /// Flushes the mark, as happens a few milliseconds after the last flush of entries.
+    Mark,
+    /// Lists, seals, trims, prepares or deletes a segment.
+    Background,
+}
+
+/// The same log as [`Log`](crate::Log), which works only when it is told to.
+///
+/// It reads no clock, and takes its randomness from the disk. Dropping it is a crash.
+#[derive(Debug)]
+pub struct SteppedLog {
+    engine: Engine,
+    writer: Writer,
+    notices: Receiver<Notice>,
+    keeper_is_idle: bool,
+    _lock: Box<dyn Lock>,
+}
+
+impl SteppedLog {
+    pub(crate) fn new(
+        engine: Engine,
+        writer: Writer,
+        lock: Box<dyn Lock>,
+        notices: Receiver<Notice>,
+    ) -> Self {
+        Self { engine, writer, notices, keeper_is_idle: false, _lock: lock }
+    }
+
+    /// See [`Log::submit`](crate::Log::submit).
+    pub fn submit(&self, op: Op) -> Result<Ticket> {
+        self.engine.submit(op)
+    }
+
+    /// Whether this step may have something to do.
+    pub fn wants(&self, step: Step) -> bool {
+        self.engine.check_running().is_ok()
+            && match step {
+                Step::Write => self.engine.has_queued(),
+                Step::Flush => self.flush_is_due() || self.writer.has_unflushed(),
+                Step::Mark => self.engine.flusher.lock().owes_mark(),
+                Step::Background => !self.keeper_is_idle,
+            }
+    }
+
+    /// Whether a [`Log`](crate::Log) would begin a flush now, without waiting for its timer.
+    pub fn flush_is_due(&self) -> bool {
+        self.engine.has_handed_over()
+    }
+
+    /// Takes one step, and returns the notices that it gave.
+    pub fn step(&mut self, step: Step) -> Vec<Notice> {
+        let Self { engine, writer, keeper_is_idle, .. } = self;
+        engine.attempt(|| match step {
+            Step::Write => writer.step(engine).map(|()| writer.release()),
+            Step::Flush => {
+                if !engine.has_handed_over() {
+                    writer.hand_over(engine);
+                }
+                engine.flusher.lock().flush(engine)
+            }
+            Step::Mark => engine.flusher.lock().flush_mark(engine),
+            Step::Background => {
+                engine.keeper.lock().step(engine).map(|pace| *keeper_is_idle = pace == Pace::Idle)
+            }
+        });
+        *keeper_is_idle &= !engine.take_keeper_call();
+        self.notices.try_iter().collect()
+    }
+
+    /// Takes steps until none is wanted.
+    pub fn settle(&mut self) -> Vec<Notice> {
+        let mut notices = Vec::new();
+        let steps = [Step::Write, Step::Flush, Step::Mark, Step::Background];
+        while let Some(step) = steps.into_iter().find(|&step| self.wants(step)) {
+            notices.extend(self.step(step));
+        }
+        notices
+    }
+
+    /// See [`Log::reader`](crate::Log::reader).
+    pub fn reader(&self) -> Reader {
+        self.engine.reader.clone()
+    }
+
+    /// The settings that it was opened with.
+    pub fn config(&self) -> &Config {
+        &self.engine.config
+    }
+
+    /// See [`Log::queued_bytes`](crate::Log::queued_bytes).
+    pub fn queued_bytes(&self) -> u64 {
+        self.engine.queued_bytes()
+    }
+
+    /// See [`Log::stats`](crate::Log::stats).
+    pub fn stats(&self) -> Stats {
+        self.engine.stats()
+    }
+
+    /// See [`Log::close`](crate::Log::close). On success, everything submitted is durable.
+    pub fn close(mut self) -> Result<()> {
+        while self.wants(Step::Write) {
+            self.step(Step::Write);
+        }
+        self.engine.check_running()?;
+        self.writer.close(&self.engine)
+    }
+}

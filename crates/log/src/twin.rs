@@ -1,0 +1,190 @@
+//! A record in two files, overwritten in place one after the other.
+//!
+//! - While one copy is being written, the other is durable and the newest. A crash leaves the old
+//!   record or the new one.
+//! - When a save returns, both are current. Damage to one of them forgets nothing.
+//! - A copy gets its name only once it is valid. An invalid one has therefore been torn or damaged,
+//!   and two invalid ones never mean that the log is new.
+//!
+//! Each file holds one frame: `save count u64 | its own inode u64 | its own birth time u64 | record`.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::BufMut;
+use tidemark_disk::{Disk, File, Mode, Stat};
+
+use crate::error::Context;
+use crate::format::BLOCK;
+use crate::format::frame::{self, Fields, Magic, Unreadable};
+use crate::layout::TEMPORARY;
+use crate::{Error, Result};
+
+/// A list of a million segments is smaller. It bounds what damage can make us read.
+const FILE_LEN_MAX: u64 = 64 << 20;
+
+/// How a file that was left by an earlier process is read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Look {
+    /// To trust it. It is flushed, because a killed process leaves bytes that are written and not
+    /// durable. Then it is evicted, because a failed flush leaves bytes that never will be.
+    Settle,
+    /// To describe it. Nothing is touched, and what cannot be read counts as damaged.
+    Peek,
+}
+
+impl Look {
+    /// Opens a file, if it is there.
+    pub fn open(self, disk: &dyn Disk, path: &Path) -> Result<Option<Arc<dyn File>>> {
+        let file = match disk.open(path, Mode::Read) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            Err(_) if self == Self::Peek => return Ok(None),
+            opened => opened.context("open", path)?,
+        };
+        if self == Self::Settle {
+            file.flush().context("flush", path)?;
+            file.evict().context("evict", path)?;
+        }
+        Ok(Some(file))
+    }
+
+    /// Passes on the outcome of a read. An I/O error may pass, so it never justifies a repair.
+    pub fn read<T: Default>(self, outcome: io::Result<T>, path: &Path) -> Result<T> {
+        match self {
+            Self::Settle => outcome.context("read", path),
+            Self::Peek => Ok(outcome.unwrap_or_default()),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Twin {
+    disk: Arc<dyn Disk>,
+    dir: PathBuf,
+    magic: Magic,
+    /// In the order in which they are written.
+    copies: [Side; 2],
+    /// How often the record has been saved.
+    pub saves: u64,
+    /// Some copy is readable, and none is the file that it was written to.
+    pub moved: bool,
+}
+
+#[derive(Debug)]
+struct Side {
+    path: PathBuf,
+    file: Option<(Arc<dyn File>, Stat)>,
+}
+
+struct Reading<T> {
+    saves: u64,
+    same_file: bool,
+    record: T,
+}
+
+impl Twin {
+    /// Reads the newest valid copy, if there is one.
+    pub fn read<T>(
+        disk: &Arc<dyn Disk>,
+        dir: &Path,
+        (names, magic): ([&str; 2], Magic),
+        look: Look,
+        decode: fn(Fields<'_>) -> Option<T>,
+    ) -> Result<(Self, Option<T>)> {
+        let mut twin = Self::new(disk, dir, (names, magic));
+        let read = |side: &Side| read_copy(&**disk, &side.path, magic, look, decode);
+        let mut readings = [read(&twin.copies[0])?, read(&twin.copies[1])?];
+        let saves = readings.each_ref().map(|reading| reading.as_ref().map(|r| r.saves));
+        if saves[0] > saves[1] {
+            twin.copies.reverse();
+            readings.reverse();
+        }
+        twin.moved = readings[1].is_some() && readings.iter().flatten().all(|r| !r.same_file);
+        let [_, newest] = readings;
+        twin.saves = newest.as_ref().map_or(0, |reading| reading.saves);
+        Ok((twin, newest.map(|reading| reading.record)))
+    }
+
+    /// A record that has never been saved.
+    pub fn new(disk: &Arc<dyn Disk>, dir: &Path, (names, magic): ([&str; 2], Magic)) -> Self {
+        let copies = names.map(|name| Side { path: dir.join(name), file: None });
+        Self { disk: disk.clone(), dir: dir.to_owned(), magic, copies, saves: 0, moved: false }
+    }
+
+    /// Makes `record` durable in both copies.
+    pub fn save(&mut self, record: &[u8]) -> Result<()> {
+        self.saves += 1;
+        for side in 0..2 {
+            let path = &self.copies[side].path;
+            let (file, stat) = match &self.copies[side].file {
+                Some(open) => open.clone(),
+                None => match self.open(path, Mode::Write) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                        self.create(path, record)?;
+                        continue;
+                    }
+                    opened => opened.context("open", path)?,
+                },
+            };
+            file.write_at(0, &self.encode(stat, record)).context("write", path)?;
+            file.flush().context("flush", path)?;
+            self.copies[side].file = Some((file, stat));
+        }
+        Ok(())
+    }
+
+    fn create(&self, path: &Path, record: &[u8]) -> Result<()> {
+        let temporary = self.dir.join(TEMPORARY);
+        let (file, stat) = self.open(&temporary, Mode::Create).context("create", &temporary)?;
+        file.write_at(0, &self.encode(stat, record)).context("write", &temporary)?;
+        file.flush().context("flush", &temporary)?;
+        self.disk.rename(&temporary, path).context("create", path)?;
+        self.disk.flush_dir(&self.dir).context("flush", &self.dir)
+    }
+
+    fn open(&self, path: &Path, mode: Mode) -> io::Result<(Arc<dyn File>, Stat)> {
+        let file = self.disk.open(path, mode)?;
+        let stat = file.stat()?;
+        Ok((file, stat))
+    }
+
+    fn encode(&self, stat: Stat, record: &[u8]) -> Vec<u8> {
+        let mut bytes = frame::encode(self.magic, |body| {
+            body.put_u64_le(self.saves);
+            body.put_u64_le(stat.inode);
+            body.put_u64_le(stat.birth_ns.unwrap_or(0));
+            body.put_slice(record);
+        });
+        // The length then seldom changes, and a flush need not wait for the file system's journal.
+        bytes.resize(bytes.len().next_multiple_of(BLOCK as usize), 0);
+        bytes
+    }
+}
+
+fn read_copy<T>(
+    disk: &dyn Disk,
+    path: &Path,
+    magic: Magic,
+    look: Look,
+    decode: fn(Fields<'_>) -> Option<T>,
+) -> Result<Option<Reading<T>>> {
+    let Some(file) = look.open(disk, path)? else { return Ok(None) };
+    let Some(stat) = look.read(file.stat().map(Some), path)? else { return Ok(None) };
+    let mut bytes = vec![0; stat.len.min(FILE_LEN_MAX) as usize];
+    let len = look.read(file.read_at(0, &mut bytes), path)?;
+    let reading = |mut fields: Fields<'_>| {
+        let (saves, inode, birth_ns) = (fields.counter()?, fields.u64()?, fields.u64()?);
+        let same_birth = birth_ns == 0 || stat.birth_ns.is_none_or(|now| now == birth_ns);
+        Some(Reading {
+            saves,
+            same_file: inode == stat.inode && same_birth,
+            record: decode(fields)?,
+        })
+    };
+    match frame::decode(magic, &bytes[..len]) {
+        Ok(fields) => Ok(reading(fields)),
+        Err(Unreadable::Damaged) => Ok(None),
+        Err(Unreadable::Newer(version)) => Err(Error::Newer { path: path.to_owned(), version }),
+    }
+}
