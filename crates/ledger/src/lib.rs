@@ -1,12 +1,47 @@
 //! Tidemark's state machine: requests to effects, effects to RocksDB, checkpoints.
+//!
+//! **The leader evaluates; the log holds effects.** A write travels like this:
+//!
+//! 1. [`Request::validate`], where it enters the cluster.
+//! 2. [`Sequencer::begin`] on the leader, then [`prefetch`] on any thread, from a [`View`].
+//! 3. [`Sequencer::evaluate`] gives its [`Response`] and its [`Effects`], the payload of an entry.
+//! 4. Once that is committed, every node applies it, reading nothing.
+//!
+//! A request that cannot write needs only [`read`] and a view, on any node. A write's revision is
+//! its log index. Apart from that, the answers are those of etcd 3.4.
 
+mod compare;
+mod effects;
+mod evaluate;
+pub mod kind;
+mod layer;
+mod memory;
+mod prefetch;
+mod progress;
+mod range;
 mod refusal;
 mod request;
 mod response;
+pub mod sabotage;
+mod sequencer;
 mod span;
+mod store;
 mod validate;
+mod view;
 
+pub use effects::{Effect, Effects, UnreadableEffects, revision};
+pub use evaluate::read;
+pub use memory::MemoryState;
+pub use prefetch::{Prefetched, prefetch};
+pub use progress::{HASH_INTERVAL, Membership, Progress};
+pub use range::RESPONSE_BYTES_MAX;
 pub use refusal::Refusal;
 pub use request::Request;
 pub use response::Response;
+pub use sequencer::{Outcome, ReadTicket, Sequencer};
 pub use span::Span;
+pub use store::{
+    CheckedFile, Checkpoint, FileInfo, FlushGate, Incoming, IncomingFile, Listing, PIECE_BYTES,
+    Scrub, Staged, Store, StoreConfig, StoreError, StoreStats, StoreView,
+};
+pub use view::{Keys, Meta, Row, View, Visitor};

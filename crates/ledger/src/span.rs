@@ -23,6 +23,12 @@ impl<'a> Span<'a> {
         }
     }
 
+    /// The lowest key that the set could hold.
+    pub fn start(self) -> &'a [u8] {
+        let (Self::Key(start) | Self::Between(start, _) | Self::From(start)) = self;
+        start
+    }
+
     /// Whether `key` is in the set.
     pub fn contains(self, key: &[u8]) -> bool {
         match self {

@@ -1,0 +1,47 @@
+//! Judges one condition of a transaction.
+
+use std::cmp::Ordering;
+
+use tidemark_etcd::pb::Compare;
+use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
+
+use crate::{Keys, Meta, Refusal, Span};
+
+/// Whether `compare` holds for every key of its span. An empty span counts as one key whose
+/// numbers are all zero and for whose value nothing holds.
+pub(crate) fn holds(keys: &impl Keys, compare: &Compare) -> Result<bool, Refusal> {
+    let on_value = compare.target() == CompareTarget::Value;
+    let (mut any, mut all) = (false, true);
+    keys.scan(Span::new(&compare.key, &compare.range_end), &mut |row| {
+        any = true;
+        if all {
+            let value = if on_value { row.load(keys)? } else { bytes::Bytes::new() };
+            all = accepts(compare, row.meta, &value);
+        }
+        Ok(())
+    })?;
+    Ok(if any { all } else { !on_value && accepts(compare, Meta::default(), &[]) })
+}
+
+fn accepts(compare: &Compare, meta: Meta, value: &[u8]) -> bool {
+    use {CompareTarget as Target, TargetUnion as Operand};
+    // An operand that is missing, or meant for another target, counts as zero.
+    let ordering = match (compare.target(), &compare.target_union) {
+        (Target::Version, Some(Operand::Version(operand))) => meta.version.cmp(operand),
+        (Target::Version, _) => meta.version.cmp(&0),
+        (Target::Create, Some(Operand::CreateRevision(operand))) => meta.create_revision.cmp(operand),
+        (Target::Create, _) => meta.create_revision.cmp(&0),
+        (Target::Mod, Some(Operand::ModRevision(operand))) => meta.mod_revision.cmp(operand),
+        (Target::Mod, _) => meta.mod_revision.cmp(&0),
+        (Target::Value, Some(Operand::Value(operand))) => value.cmp(operand),
+        (Target::Value, _) => value.cmp(&[]),
+        (Target::Lease, Some(Operand::Lease(operand))) => 0.cmp(operand),
+        (Target::Lease, _) => Ordering::Equal,
+    };
+    match compare.result() {
+        CompareResult::Equal => ordering.is_eq(),
+        CompareResult::NotEqual => ordering.is_ne(),
+        CompareResult::Greater => ordering.is_gt(),
+        CompareResult::Less => ordering.is_lt(),
+    }
+}

@@ -1,0 +1,140 @@
+//! What a write changes, as the payload of its log entry.
+//!
+//! Effects stand alone: applying them reads nothing, and they are a complete change feed.
+//!
+//! ```text
+//! effects = effect*
+//! effect  = 0x01 key replaced_len create_revision version value     a put
+//!         | 0x02 key replaced_len                                   a delete
+//! ```
+//!
+//! Numbers are LEB128, and a key or a value follows its length. A put's `mod_revision` is the
+//! entry's index. A key may appear twice; the later effect wins.
+
+use bytes::{Buf, Bytes};
+use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
+use tidemark_etcd::pb::event::EventType;
+use tidemark_etcd::pb::{Event, KeyValue};
+use tidemark_log::{Entry, Index};
+
+use crate::{Meta, kind};
+
+const PUT: u8 = 1;
+const DELETE: u8 = 2;
+
+/// The change to one key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Effect {
+    /// The key.
+    pub key: Bytes,
+    /// What it holds from now on, or `None` if it is deleted.
+    pub content: Option<(Meta, Bytes)>,
+    /// The length of the value that it held, or 0. It tells the store, without a read, whether
+    /// there is a large value to remove.
+    pub replaced_len: usize,
+}
+
+impl Effect {
+    pub(crate) fn encoded_len(&self) -> usize {
+        let sized = |bytes: &Bytes| encoded_len_varint(bytes.len() as u64) + bytes.len();
+        let content = self.content.as_ref().map_or(0, |(meta, value)| {
+            encoded_len_varint(meta.create_revision as u64)
+                + encoded_len_varint(meta.version as u64)
+                + sized(value)
+        });
+        1 + sized(&self.key) + encoded_len_varint(self.replaced_len as u64) + content
+    }
+
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        out.push(if self.content.is_some() { PUT } else { DELETE });
+        encode_varint(self.key.len() as u64, out);
+        out.extend_from_slice(&self.key);
+        encode_varint(self.replaced_len as u64, out);
+        if let Some((meta, value)) = &self.content {
+            encode_varint(meta.create_revision as u64, out);
+            encode_varint(meta.version as u64, out);
+            encode_varint(value.len() as u64, out);
+            out.extend_from_slice(value);
+        }
+    }
+}
+
+/// An entry that passed its checksum but holds no effects that this version understands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("entry {} holds effects that this version cannot read; upgrade this node", .0.0)]
+pub struct UnreadableEffects(pub Index);
+
+/// The effects of one entry, in order. Keys and values share the entry's memory.
+#[derive(Clone, Debug)]
+pub struct Effects {
+    index: Index,
+    rest: Bytes,
+}
+
+impl Effects {
+    /// The effects of `entry`. Only a [`kind::EFFECTS`] entry has any.
+    pub fn of(entry: &Entry) -> Self {
+        let payload = if entry.kind == kind::EFFECTS { entry.payload.clone() } else { Bytes::new() };
+        Self::new(entry.index, payload)
+    }
+
+    pub(crate) fn new(index: Index, payload: Bytes) -> Self {
+        Self { index, rest: payload }
+    }
+
+    /// The effects as etcd's Watch shows them. The log holds no previous values.
+    pub fn events(self) -> impl Iterator<Item = Result<Event, UnreadableEffects>> {
+        let mod_revision = revision(self.index);
+        self.map(move |effect| {
+            let Effect { key, content, .. } = effect?;
+            let (kind, kv) = match content {
+                Some((meta, value)) => (EventType::Put, meta.key_value(key, value)),
+                None => (EventType::Delete, KeyValue { key, mod_revision, ..KeyValue::default() }),
+            };
+            Ok(Event { r#type: kind.into(), kv: Some(kv), prev_kv: None })
+        })
+    }
+
+    fn effect(&mut self, tag: u8) -> Option<Effect> {
+        let key = self.sized()?;
+        let replaced_len = self.number()?;
+        let content = match tag {
+            PUT => {
+                let (create_revision, version) = (self.number()?, self.number()?);
+                let value = self.sized()?;
+                let mod_revision = revision(self.index);
+                Some((Meta { create_revision, mod_revision, version, value_len: value.len() }, value))
+            }
+            DELETE => None,
+            _ => return None,
+        };
+        Some(Effect { key, content, replaced_len })
+    }
+
+    fn number<T: TryFrom<u64>>(&mut self) -> Option<T> {
+        decode_varint(&mut self.rest).ok()?.try_into().ok()
+    }
+
+    fn sized(&mut self) -> Option<Bytes> {
+        let len = self.number()?;
+        (len <= self.rest.len()).then(|| self.rest.split_to(len))
+    }
+}
+
+impl Iterator for Effects {
+    type Item = Result<Effect, UnreadableEffects>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let tag = self.rest.try_get_u8().ok()?;
+        let effect = self.effect(tag);
+        if effect.is_none() {
+            self.rest.clear();
+        }
+        Some(effect.ok_or(UnreadableEffects(self.index)))
+    }
+}
+
+/// A log index as an etcd revision.
+pub fn revision(index: Index) -> i64 {
+    index.0.cast_signed()
+}

@@ -1,0 +1,234 @@
+//! Judges one request against a set of keys, giving its response and its effects.
+//!
+//! This is the only place that knows what a request means. Followers answering reads, the leader
+//! and the simulator all run it. It changes nothing, so a refusal at any point wrote nothing.
+
+use bytes::Bytes;
+use tidemark_etcd::pb::request_op::Request as Op;
+use tidemark_etcd::pb::response_op::Response as OpResponse;
+use tidemark_etcd::pb::{
+    DeleteRangeRequest, DeleteRangeResponse, PutRequest, PutResponse, RangeRequest, RangeResponse,
+    RequestOp, ResponseHeader, ResponseOp, TxnRequest, TxnResponse,
+};
+use tidemark_log::Index;
+
+use crate::layer::{Latest, Layer, Layered};
+use crate::range::{self, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES, Room};
+use crate::request::ops;
+use crate::{Effect, Keys, Meta, Refusal, Request, Response, Span, View, compare, revision};
+
+/// Answers a validated, read-only request. The header's revision names the state shown.
+pub fn read(view: &impl View, request: &Request) -> Result<Response, Refusal> {
+    assert!(request.is_read_only(), "only the leader's sequencer may evaluate a write");
+    evaluate(view, view.applied().index, request).map(|(response, _)| response)
+}
+
+/// Evaluates `request` against `keys`, the state at `at`. Its effects belong to the next index.
+pub(crate) fn evaluate(
+    keys: &impl Keys,
+    at: Index,
+    request: &Request,
+) -> Result<(Response, Vec<Effect>), Refusal> {
+    let mut evaluation = Evaluation {
+        before: keys,
+        at,
+        effects: Vec::new(),
+        own: Layer::new(),
+        own_effects: 0,
+        room: Room(RESPONSE_BYTES_MAX),
+    };
+    let response = match request {
+        Request::Range(range) => Response::Range(evaluation.range(range)?),
+        Request::Put(put) => Response::Put(evaluation.put(put)?),
+        Request::DeleteRange(delete) => Response::DeleteRange(evaluation.delete(delete)?),
+        Request::Txn(txn) => Response::Txn(evaluation.txn(txn)?),
+    };
+    Ok((response, evaluation.effects))
+}
+
+struct Evaluation<'a, K> {
+    /// The keys before this request.
+    before: &'a K,
+    at: Index,
+    effects: Vec<Effect>,
+    /// The first `own_effects` effects, by key. Most requests never read after they write, so it
+    /// is filled only when one does.
+    own: Layer,
+    own_effects: usize,
+    room: Room,
+}
+
+impl<K: Keys> Evaluation<'_, K> {
+    fn next_index(&self) -> Index {
+        Index(self.at.0 + 1)
+    }
+
+    /// Names the state so far: the revision rises with the request's first effect.
+    fn header(&self) -> ResponseHeader {
+        let index = if self.effects.is_empty() { self.at } else { self.next_index() };
+        ResponseHeader { revision: revision(index), ..ResponseHeader::default() }
+    }
+
+    /// The keys as the operations so far have left them.
+    fn now(&mut self) -> (Layered<'_, K>, &mut Room) {
+        let index = self.next_index();
+        for effect in &self.effects[self.own_effects..] {
+            self.own.insert(effect.key.clone(), Latest { index, content: effect.content.clone() });
+        }
+        self.own_effects = self.effects.len();
+        (Layered { above: &self.own, below: self.before }, &mut self.room)
+    }
+
+    fn range(&mut self, request: &RangeRequest) -> Result<RangeResponse, Refusal> {
+        self.check_revision(request)?;
+        let response = if request.revision > 0 {
+            range::answer(self.before, request, &mut self.room)?
+        } else {
+            let (keys, room) = self.now();
+            range::answer(&keys, request, room)?
+        };
+        Ok(RangeResponse { header: Some(self.header()), ..response })
+    }
+
+    fn check_revision(&self, request: &RangeRequest) -> Result<(), Refusal> {
+        match request.revision {
+            asked if asked > revision(self.at) => Err(Refusal::FutureRevision),
+            asked if asked > 0 && asked < revision(self.at) => Err(Refusal::PastRevision),
+            _ => Ok(()),
+        }
+    }
+
+    fn put(&mut self, request: &PutRequest) -> Result<PutResponse, Refusal> {
+        if request.lease != 0 {
+            return Err(Refusal::LeaseNotFound);
+        }
+        let mod_revision = revision(self.next_index());
+        let key = &request.key;
+        let (keys, room) = self.now();
+        let old = meta(&keys, key)?;
+        if old.is_none() && (request.ignore_value || request.ignore_lease) {
+            return Err(Refusal::KeyNotFound);
+        }
+        let mut prev_kv = None;
+        if let Some(old) = old.filter(|_| request.prev_kv) {
+            room.take(ROW_OVERHEAD_BYTES + key.len() + old.value_len)?;
+            prev_kv = Some(old.key_value(key.clone(), keys.value(key)?));
+        }
+        let value = if request.ignore_value { keys.value(key)? } else { request.value.clone() };
+        let meta = Meta {
+            create_revision: old.map_or(mod_revision, |old| old.create_revision),
+            mod_revision,
+            version: old.map_or(1, |old| old.version + 1),
+            value_len: value.len(),
+        };
+        let replaced_len = old.map_or(0, |old| old.value_len);
+        self.effects.push(Effect { key: key.clone(), content: Some((meta, value)), replaced_len });
+        Ok(PutResponse { header: Some(self.header()), prev_kv })
+    }
+
+    fn delete(&mut self, request: &DeleteRangeRequest) -> Result<DeleteRangeResponse, Refusal> {
+        let (mut effects, mut prev_kvs) = (Vec::new(), Vec::new());
+        let (keys, room) = self.now();
+        keys.scan(Span::new(&request.key, &request.range_end), &mut |row| {
+            let key = Bytes::copy_from_slice(row.key);
+            if request.prev_kv {
+                room.take(ROW_OVERHEAD_BYTES + key.len() + row.meta.value_len)?;
+                prev_kvs.push(row.meta.key_value(key.clone(), row.load(&keys)?));
+            }
+            effects.push(Effect { key, content: None, replaced_len: row.meta.value_len });
+            Ok(())
+        })?;
+        let deleted = effects.len().cast_signed() as i64;
+        self.effects.append(&mut effects);
+        Ok(DeleteRangeResponse { header: Some(self.header()), deleted, prev_kvs })
+    }
+
+    fn txn(&mut self, txn: &TxnRequest) -> Result<TxnResponse, Refusal> {
+        let mut plan = Plan::default();
+        let succeeded = self.plan(txn, &mut plan)?;
+        if let Some(refusal) = plan.bad_put.or(plan.bad_range) {
+            return Err(refusal);
+        }
+        let response = self.branch(txn, succeeded, &mut plan.nested.into_iter())?;
+        Ok(TxnResponse { header: Some(self.header()), ..response })
+    }
+
+    /// Chooses every branch before any operation runs: in etcd even a nested transaction's
+    /// compares see the state before the outer one.
+    fn plan(&self, txn: &TxnRequest, plan: &mut Plan) -> Result<bool, Refusal> {
+        let mut succeeded = true;
+        for compare in &txn.compare {
+            succeeded = succeeded && compare::holds(self.before, compare)?;
+        }
+        for op in ops(taken(txn, succeeded)) {
+            match op {
+                Op::RequestPut(put) => {
+                    let needs_key = put.ignore_value || put.ignore_lease;
+                    if needs_key && meta(self.before, &put.key)?.is_none() {
+                        plan.bad_put.get_or_insert(Refusal::KeyNotFound);
+                    } else if put.lease != 0 {
+                        plan.bad_put.get_or_insert(Refusal::LeaseNotFound);
+                    }
+                }
+                Op::RequestRange(range) => {
+                    plan.bad_range = plan.bad_range.or(self.check_revision(range).err());
+                }
+                Op::RequestTxn(inner) => {
+                    let slot = plan.nested.len();
+                    plan.nested.push(false);
+                    plan.nested[slot] = self.plan(inner, plan)?;
+                }
+                Op::RequestDeleteRange(_) => {}
+            }
+        }
+        Ok(succeeded)
+    }
+
+    fn branch(
+        &mut self,
+        txn: &TxnRequest,
+        succeeded: bool,
+        nested: &mut std::vec::IntoIter<bool>,
+    ) -> Result<TxnResponse, Refusal> {
+        let branch = taken(txn, succeeded);
+        let mut responses = Vec::with_capacity(branch.len());
+        for op in ops(branch) {
+            let response = match op {
+                Op::RequestRange(range) => OpResponse::ResponseRange(self.range(range)?),
+                Op::RequestPut(put) => OpResponse::ResponsePut(self.put(put)?),
+                Op::RequestDeleteRange(delete) => {
+                    OpResponse::ResponseDeleteRange(self.delete(delete)?)
+                }
+                Op::RequestTxn(inner) => {
+                    let succeeded = nested.next().expect("every nested transaction was planned");
+                    OpResponse::ResponseTxn(self.branch(inner, succeeded, nested)?)
+                }
+            };
+            responses.push(ResponseOp { response: Some(response) });
+        }
+        // etcd leaves a nested transaction's header empty.
+        Ok(TxnResponse { header: Some(ResponseHeader::default()), succeeded, responses })
+    }
+}
+
+/// What is known about a transaction before it runs. etcd reports a bad put before a bad range.
+#[derive(Default)]
+struct Plan {
+    /// Whether each nested transaction succeeds, in the order in which they start.
+    nested: Vec<bool>,
+    bad_put: Option<Refusal>,
+    bad_range: Option<Refusal>,
+}
+
+fn taken(txn: &TxnRequest, succeeded: bool) -> &[RequestOp] {
+    if succeeded { &txn.success } else { &txn.failure }
+}
+
+fn meta(keys: &impl Keys, key: &[u8]) -> Result<Option<Meta>, Refusal> {
+    let mut found = None;
+    keys.scan(Span::Key(key), &mut |row| {
+        found = Some(row.meta);
+        Ok(())
+    })?;
+    Ok(found)
+}

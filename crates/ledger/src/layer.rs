@@ -1,0 +1,62 @@
+//! Changes laid over keys that do not have them yet.
+//!
+//! The leader stacks two layers on what it read: the entries that are not yet applied, and a
+//! transaction's own earlier writes. The merge happens row by row beneath the evaluation, so
+//! limits, counts and sorting see one set of keys and need not know.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidemark_log::Index;
+
+use crate::{Keys, Meta, Refusal, Row, Span, Visitor};
+
+/// The latest change to one key.
+#[derive(Clone, Debug)]
+pub(crate) struct Latest {
+    /// The entry that made it.
+    pub index: Index,
+    /// What the key holds since, or `None` if it was deleted.
+    pub content: Option<(Meta, Bytes)>,
+}
+
+pub(crate) type Layer = BTreeMap<Bytes, Latest>;
+
+/// `below`, as `above` changes it.
+pub(crate) struct Layered<'a, K> {
+    pub above: &'a Layer,
+    pub below: &'a K,
+}
+
+impl<K: Keys> Keys for Layered<'_, K> {
+    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        if let Span::Key(key) = span {
+            return match self.above.get(key) {
+                Some(latest) => show(key, latest, visit),
+                None => self.below.scan(span, visit),
+            };
+        }
+        let mut above = self.above.range::<[u8], _>(span.bounds()).peekable();
+        self.below.scan(span, &mut |row| {
+            while let Some((key, latest)) = above.next_if(|(key, _)| key[..] <= *row.key) {
+                show(key, latest, visit)?;
+                if key == row.key {
+                    return Ok(());
+                }
+            }
+            visit(row)
+        })?;
+        above.try_for_each(|(key, latest)| show(key, latest, visit))
+    }
+
+    fn value(&self, key: &[u8]) -> Result<Bytes, Refusal> {
+        match self.above.get(key).and_then(|latest| latest.content.as_ref()) {
+            Some((_, value)) => Ok(value.clone()),
+            None => self.below.value(key),
+        }
+    }
+}
+
+fn show(key: &[u8], latest: &Latest, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+    latest.content.as_ref().map_or(Ok(()), |&(meta, _)| visit(Row { key, meta, value: None }))
+}

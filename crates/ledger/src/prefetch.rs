@@ -1,0 +1,143 @@
+//! Reads, ahead of its turn, everything that a write could need from the state.
+//!
+//! At 2 TB most reads go to the disk. Done here, on any number of threads, they overlap; the one
+//! thread that orders writes then finds all it needs in memory. Both branches of a transaction
+//! are covered, since entries that are still on their way decide which one runs.
+
+use bytes::Bytes;
+use tidemark_etcd::pb::compare::CompareTarget;
+use tidemark_etcd::pb::request_op::Request as Op;
+use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
+use tidemark_log::Index;
+
+use crate::range::{self, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES, Room};
+use crate::request::ops;
+use crate::{Keys, Meta, Refusal, Request, Row, Span, View, Visitor};
+
+/// Bounds the keys that one write may touch, and so the time for which it holds the sequencer.
+const KEY_BYTES_MAX: usize = RESPONSE_BYTES_MAX / 2;
+/// Values beyond this are left out. That refuses only a request that turns out to need one.
+const VALUE_BYTES_MAX: usize = RESPONSE_BYTES_MAX / 2;
+
+/// The part of a view that one request can touch.
+#[derive(Debug)]
+pub struct Prefetched {
+    /// The index of the view.
+    pub(crate) at: Index,
+    pub(crate) rows: Result<Rows, Refusal>,
+}
+
+impl Prefetched {
+    /// The memory that it holds.
+    pub fn bytes(&self) -> usize {
+        let bytes = |row: &Fetched| {
+            ROW_OVERHEAD_BYTES + row.key.len() + row.value.as_ref().map_or(0, Bytes::len)
+        };
+        self.rows.as_ref().map_or(0, |rows| rows.0.iter().map(bytes).sum())
+    }
+}
+
+/// Reads what `request` could need. Take `view` after [`Sequencer::begin`](crate::Sequencer::begin).
+///
+/// A failure travels inside the result, and comes out of the sequencer as a refusal.
+pub fn prefetch(view: &impl View, request: &Request) -> Prefetched {
+    let mut needs = Needs(Vec::new());
+    match request {
+        Request::Range(range) => needs.range(range),
+        Request::Put(put) => needs.put(put),
+        Request::DeleteRange(delete) => needs.delete(delete),
+        Request::Txn(txn) => needs.txn(txn),
+    }
+    Prefetched { at: view.applied().index, rows: needs.fetch(view) }
+}
+
+/// The spans that a request names, and whether it may look at their values.
+struct Needs<'a>(Vec<(Span<'a>, bool)>);
+
+impl<'a> Needs<'a> {
+    fn add(&mut self, key: &'a [u8], range_end: &'a [u8], values: bool) {
+        // A claim names its slot two or three times in a row, and reads it once. Only single
+        // keys are merged: each use of a range is work for the sequencer, and must count.
+        match (Span::new(key, range_end), self.0.last_mut()) {
+            (span @ Span::Key(_), Some((last, last_values))) if span == *last => {
+                *last_values |= values;
+            }
+            (span, _) => self.0.push((span, values)),
+        }
+    }
+
+    fn range(&mut self, range: &'a RangeRequest) {
+        self.add(&range.key, &range.range_end, range::reads_values(range));
+    }
+
+    fn put(&mut self, put: &'a PutRequest) {
+        self.add(&put.key, &[], put.prev_kv || put.ignore_value);
+    }
+
+    fn delete(&mut self, delete: &'a DeleteRangeRequest) {
+        self.add(&delete.key, &delete.range_end, delete.prev_kv);
+    }
+
+    fn txn(&mut self, txn: &'a TxnRequest) {
+        for compare in &txn.compare {
+            self.add(&compare.key, &compare.range_end, compare.target() == CompareTarget::Value);
+        }
+        for op in ops(&txn.success).chain(ops(&txn.failure)) {
+            match op {
+                Op::RequestRange(range) => self.range(range),
+                Op::RequestPut(put) => self.put(put),
+                Op::RequestDeleteRange(delete) => self.delete(delete),
+                Op::RequestTxn(inner) => self.txn(inner),
+            }
+        }
+    }
+
+    fn fetch(self, view: &impl View) -> Result<Rows, Refusal> {
+        let mut rows = Vec::new();
+        let (mut key_room, mut value_room) = (Room(KEY_BYTES_MAX), Room(VALUE_BYTES_MAX));
+        for (span, values) in self.0 {
+            view.scan(span, &mut |row| {
+                key_room.take(ROW_OVERHEAD_BYTES + row.key.len())?;
+                let load = values && value_room.take(row.meta.value_len).is_ok();
+                let value = load.then(|| row.load(view)).transpose()?;
+                rows.push(Fetched { key: Bytes::copy_from_slice(row.key), meta: row.meta, value });
+                Ok(())
+            })?;
+        }
+        // Of two copies of a row, the one with its value sorts first and stays.
+        rows.sort_by(|a, b| (&a.key, a.value.is_none()).cmp(&(&b.key, b.value.is_none())));
+        rows.dedup_by(|later, first| later.key == first.key);
+        Ok(Rows(rows))
+    }
+}
+
+#[derive(Debug)]
+struct Fetched {
+    key: Bytes,
+    meta: Meta,
+    value: Option<Bytes>,
+}
+
+/// Every row of every span that the request names, in key order.
+#[derive(Debug)]
+pub(crate) struct Rows(Vec<Fetched>);
+
+impl Rows {
+    fn from(&self, key: &[u8]) -> &[Fetched] {
+        &self.0[self.0.partition_point(|row| row.key[..] < *key)..]
+    }
+}
+
+impl Keys for Rows {
+    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        self.from(span.start())
+            .iter()
+            .take_while(|row| span.contains(&row.key))
+            .try_for_each(|row| visit(Row { key: &row.key, meta: row.meta, value: None }))
+    }
+
+    fn value(&self, key: &[u8]) -> Result<Bytes, Refusal> {
+        let row = self.from(key).first().filter(|row| row.key == key);
+        row.and_then(|row| row.value.clone()).ok_or(Refusal::RangeTooLarge)
+    }
+}

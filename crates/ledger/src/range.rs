@@ -1,0 +1,167 @@
+//! Answers one `Range`, holding no more than it may return.
+
+use std::cmp::Ordering;
+
+use bytes::Bytes;
+use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
+use tidemark_etcd::pb::{KeyValue, RangeRequest, RangeResponse};
+
+use crate::{Keys, Meta, Refusal, Row, Span};
+
+/// The most that one response may hold, counting keys, values and [`ROW_OVERHEAD_BYTES`] a key.
+pub const RESPONSE_BYTES_MAX: usize = 32 << 20;
+
+/// What a key costs in memory besides its own bytes and its value's.
+pub(crate) const ROW_OVERHEAD_BYTES: usize = size_of::<KeyValue>();
+
+/// How many more bytes a response may take.
+pub(crate) struct Room(pub usize);
+
+impl Room {
+    pub fn take(&mut self, bytes: usize) -> Result<(), Refusal> {
+        self.0 = self.0.checked_sub(bytes).ok_or(Refusal::RangeTooLarge)?;
+        Ok(())
+    }
+}
+
+/// The response to `request`, without its header.
+///
+/// As in etcd, `count` is the number of keys in the span whatever the limit and the filters, so
+/// every key of the span is visited. Large values are read only for the keys returned.
+pub(crate) fn answer(
+    keys: &impl Keys,
+    request: &RangeRequest,
+    room: &mut Room,
+) -> Result<RangeResponse, Refusal> {
+    let mut selection = Selection::new(request, room.0);
+    let mut count = 0;
+    keys.scan(Span::new(&request.key, &request.range_end), &mut |row| {
+        count += 1;
+        if request.count_only { Ok(()) } else { selection.offer(keys, row) }
+    })?;
+    selection.keep_best();
+
+    let mut kvs = Vec::with_capacity(selection.hits.len());
+    for Hit { key, meta, value } in selection.hits {
+        let value_len = if request.keys_only { 0 } else { meta.value_len };
+        room.take(ROW_OVERHEAD_BYTES + key.len() + value_len)?;
+        let value = match value {
+            _ if request.keys_only => Bytes::new(),
+            Some(value) => value,
+            None => keys.value(&key)?,
+        };
+        kvs.push(meta.key_value(key, value));
+    }
+    Ok(RangeResponse { header: None, kvs, more: selection.matched > selection.limit, count })
+}
+
+/// Whether answering `request` looks at values.
+pub(crate) fn reads_values(request: &RangeRequest) -> bool {
+    !request.count_only && (!request.keys_only || request.sort_target() == SortTarget::Value)
+}
+
+struct Hit {
+    key: Bytes,
+    meta: Meta,
+    value: Option<Bytes>,
+}
+
+impl Hit {
+    fn bytes(&self) -> usize {
+        ROW_OVERHEAD_BYTES + self.key.len() + self.value.as_ref().map_or(0, Bytes::len)
+    }
+}
+
+/// The best `limit` rows so far, and some that have not been compared with them yet.
+struct Selection<'a> {
+    request: &'a RangeRequest,
+    limit: usize,
+    /// Rows that match after this many cannot be among the best.
+    candidates_max: usize,
+    /// Whether rows arrive in the order asked for.
+    in_order: bool,
+    matched: usize,
+    hits: Vec<Hit>,
+    bytes: usize,
+    bytes_max: usize,
+}
+
+impl<'a> Selection<'a> {
+    fn new(request: &'a RangeRequest, bytes_max: usize) -> Self {
+        let limit = if request.limit > 0 { request.limit as usize } else { usize::MAX };
+        let order = request.sort_order();
+        let in_order = request.sort_target() == SortTarget::Key && order != SortOrder::Descend;
+        let filters = [
+            request.min_mod_revision,
+            request.max_mod_revision,
+            request.min_create_revision,
+            request.max_create_revision,
+        ];
+        let candidates_max = if in_order {
+            limit
+        } else if order == SortOrder::None && filters == [0; 4] {
+            // Given a sort target but no order, etcd sorts only one key more than the limit.
+            limit.saturating_add(1)
+        } else {
+            usize::MAX
+        };
+        let hits = Vec::new();
+        Self { request, limit, candidates_max, in_order, matched: 0, hits, bytes: 0, bytes_max }
+    }
+
+    fn offer(&mut self, keys: &impl Keys, row: Row<'_>) -> Result<(), Refusal> {
+        let request = self.request;
+        let within = |value, min, max| (min == 0 || value >= min) && (max == 0 || value <= max);
+        let Meta { create_revision, mod_revision, .. } = row.meta;
+        if !within(mod_revision, request.min_mod_revision, request.max_mod_revision)
+            || !within(create_revision, request.min_create_revision, request.max_create_revision)
+        {
+            return Ok(());
+        }
+        self.matched += 1;
+        if self.matched > self.candidates_max {
+            return Ok(());
+        }
+
+        let will_return = !request.keys_only && (self.in_order || request.limit <= 0);
+        let value = if request.sort_target() == SortTarget::Value {
+            Some(row.load(keys)?)
+        } else {
+            row.value.filter(|_| will_return).map(Bytes::copy_from_slice)
+        };
+        let hit = Hit { key: Bytes::copy_from_slice(row.key), meta: row.meta, value };
+        self.bytes += hit.bytes();
+        self.hits.push(hit);
+
+        // The slack keeps a selection that only just fits from being sorted again at every row.
+        if self.hits.len() / 2 > self.limit || self.bytes > self.bytes_max + self.bytes_max / 4 {
+            self.keep_best();
+            Room(self.bytes_max).take(self.bytes)?;
+        }
+        Ok(())
+    }
+
+    /// The sort is stable, so ties stay in key order. etcd does the same for up to twelve keys,
+    /// and leaves their order open beyond that.
+    fn keep_best(&mut self) {
+        if self.in_order {
+            return;
+        }
+        let (target, order) = (self.request.sort_target(), self.request.sort_order());
+        self.hits.sort_by(|a, b| {
+            if order == SortOrder::Descend { ascending(target, b, a) } else { ascending(target, a, b) }
+        });
+        self.hits.truncate(self.limit);
+        self.bytes = self.hits.iter().map(Hit::bytes).sum();
+    }
+}
+
+fn ascending(target: SortTarget, a: &Hit, b: &Hit) -> Ordering {
+    match target {
+        SortTarget::Key => a.key.cmp(&b.key),
+        SortTarget::Version => a.meta.version.cmp(&b.meta.version),
+        SortTarget::Create => a.meta.create_revision.cmp(&b.meta.create_revision),
+        SortTarget::Mod => a.meta.mod_revision.cmp(&b.meta.mod_revision),
+        SortTarget::Value => a.value.cmp(&b.value),
+    }
+}

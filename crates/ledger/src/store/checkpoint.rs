@@ -1,0 +1,126 @@
+//! The sender's side of a state transfer: hard links to the files of one flush.
+//!
+//! A checkpoint costs no space until compaction replaces the files that it links to. It outlives
+//! a restart, so that a transfer can go on, and its `LISTING` is written last: a directory
+//! without a good one is rubbish.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use rust_rocksdb::DB;
+
+use super::database::flushed_progress;
+use super::directory::{self, list};
+use super::error::At;
+use super::file::crc32c;
+use super::listing::LiveFiles;
+use super::{CheckedFile, FileInfo, Listing, Store, StoreError};
+use crate::Progress;
+
+pub(super) const LISTING: &str = "LISTING";
+
+/// A copy of the state that no longer changes.
+#[derive(Debug)]
+pub struct Checkpoint {
+    path: PathBuf,
+    listing: Listing,
+}
+
+impl Checkpoint {
+    /// Its position and its files.
+    pub fn listing(&self) -> &Listing {
+        &self.listing
+    }
+
+    /// Starts reading one of its files.
+    pub fn open(&self, file: &FileInfo) -> Result<CheckedFile, StoreError> {
+        CheckedFile::open(&self.path, file)
+    }
+
+    /// Notes that it is in use, which puts off its expiry.
+    pub fn touch(&self) -> Result<(), StoreError> {
+        let path = self.path.join(LISTING);
+        let file = File::options().write(true).open(&path);
+        file.and_then(|file| file.set_modified(SystemTime::now())).at(&path)
+    }
+}
+
+impl Store {
+    /// Flushes, and links the files of the result. Blocks for as long as the flush takes.
+    pub fn checkpoint(&self) -> Result<Checkpoint, StoreError> {
+        let database = self.database();
+        database.flush(true)?;
+        let _not_rubbish_yet = self.outgoing.lock();
+        let id = fastrand::u64(1..);
+        let path = self.checkpoint_path(id);
+        fs::create_dir(&path).at(&path)?;
+
+        let files = LiveFiles::pinned(&database, |live| {
+            let mut files = live.data;
+            for file in &files {
+                let original = database.path.join(&file.name);
+                fs::hard_link(&original, path.join(&file.name)).at(&original)?;
+            }
+            let current = format!("{}\n", live.manifest_name).into_bytes();
+            for (name, bytes) in [(live.manifest_name, live.manifest), ("CURRENT".into(), current)] {
+                directory::write(&path.join(&name), &bytes)?;
+                files.push(FileInfo { name, size: bytes.len() as u64, crc: crc32c(&bytes) });
+            }
+            Ok(files)
+        })?;
+        // Applying went on meanwhile, so only the files themselves know their position.
+        let progress = self.progress_of(&path).map_err(|error| {
+            if error.is_damage() { database.fail(error) } else { error }
+        })?;
+        let listing = Listing { id, source: database.source, progress, files };
+        directory::sync(&path)?;
+        directory::write(&path.join(LISTING), &listing.encode())?;
+        directory::sync(&path)?;
+        directory::sync(&self.directory.outgoing())?;
+        Ok(Checkpoint { path, listing })
+    }
+
+    /// A checkpoint made earlier, if it is still there and the state has not been replaced since.
+    pub fn find_checkpoint(&self, id: u64) -> Option<Checkpoint> {
+        let path = self.checkpoint_path(id);
+        let listing = Listing::decode(&fs::read(path.join(LISTING)).ok()?)?;
+        (listing.source == self.database().source).then_some(Checkpoint { path, listing })
+    }
+
+    /// Lets go of a checkpoint's files.
+    pub fn release_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), StoreError> {
+        self.throw_away(&checkpoint.path)
+    }
+
+    /// Releases the checkpoints that nobody has touched for `idle_max`, and the least recently
+    /// touched beyond `count_max`. Returns how many are left.
+    pub fn expire_checkpoints(
+        &self,
+        idle_max: Duration,
+        count_max: usize,
+    ) -> Result<usize, StoreError> {
+        let _none_half_made = self.outgoing.lock();
+        let idle = |path: &Path| {
+            let touched = fs::metadata(path.join(LISTING)).and_then(|file| file.modified());
+            // A clock that was set back must not keep a checkpoint for ever.
+            touched.map_or(Duration::MAX, |at| at.elapsed().unwrap_or_else(|ahead| ahead.duration()))
+        };
+        let paths = list(&self.directory.outgoing())?;
+        let mut checkpoints: Vec<_> = paths.into_iter().map(|path| (idle(&path), path)).collect();
+        checkpoints.sort();
+        let kept = checkpoints.partition_point(|(idle, _)| *idle < idle_max).min(count_max);
+        checkpoints[kept..].iter().try_for_each(|(_, path)| self.throw_away(path))?;
+        Ok(kept)
+    }
+
+    /// The progress of a database that nobody has open. It changes nothing there.
+    pub(super) fn progress_of(&self, path: &Path) -> Result<Progress, StoreError> {
+        let options = self.config.read_options(&self.cache);
+        flushed_progress(&DB::open_for_read_only(&options, path, false).at(path)?, path)
+    }
+
+    fn checkpoint_path(&self, id: u64) -> PathBuf {
+        self.directory.outgoing().join(format!("{id:016x}"))
+    }
+}

@@ -1,0 +1,162 @@
+//! One open RocksDB database, and what its background threads report.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+
+use rust_rocksdb::event_listener::{
+    BackgroundErrorStatus, CompactionJobInfo, DBBackgroundErrorReason, EventListener, FlushJobInfo,
+    MutableStatus,
+};
+use rust_rocksdb::{
+    DB, FileType, FlushOptions, LiveFilesStorageInfo, LiveFilesStorageInfoOptions, Options,
+    ReadOptions, ReadTier,
+};
+use tidemark_log::Index;
+
+use super::error::At;
+use super::{StoreError, layout};
+use crate::Progress;
+
+/// Is called before a flush makes entries up to the given index durable in the state, on one of
+/// RocksDB's threads. It may block until the log is durable that far; applying goes on meanwhile,
+/// as long as there are memtables. If it returns `false`, nothing is flushed again.
+pub type FlushGate = Arc<dyn Fn(Index) -> bool + Send + Sync>;
+
+pub(super) struct Database {
+    pub db: Arc<DB>,
+    pub path: PathBuf,
+    /// Tells this database's files from files of the same names anywhere else.
+    pub source: u64,
+    pub signals: Arc<Signals>,
+}
+
+#[derive(Default)]
+pub(super) struct Signals {
+    /// No memtable holds a later entry. It is raised before each write.
+    pub applying: AtomicU64,
+    /// Set after each flush.
+    pub flushed: AtomicBool,
+    pub compacted_bytes: AtomicU64,
+    /// The first failure. The database takes no writes after it.
+    pub fault: OnceLock<StoreError>,
+    db: OnceLock<Weak<DB>>,
+}
+
+impl Database {
+    /// Opens an existing database, and makes sure that all of its files are there.
+    pub fn open(
+        path: PathBuf,
+        source: u64,
+        mut options: Options,
+        gate: FlushGate,
+    ) -> Result<Self, StoreError> {
+        let signals = Arc::new(Signals::default());
+        options.add_event_listener(Listener { path: path.clone(), signals: signals.clone(), gate });
+        let db = Arc::new(DB::open(&options, &path).at(&path)?);
+        signals.db.get_or_init(|| Arc::downgrade(&db));
+        let database = Self { db, path, source, signals };
+
+        // With a bound on open files, RocksDB would notice a missing one only when it is read.
+        for file in &database.live_files()? {
+            if matches!(file.file_type(), FileType::TableFile | FileType::BlobFile) {
+                let path = database.path.join(&*file.relative_filename_lossy());
+                let (found, expected) = (fs::metadata(&path).at(&path)?.len(), file.size());
+                if found != expected {
+                    return Err(StoreError::damaged(&path, format!("{found} of {expected} bytes")));
+                }
+            }
+        }
+        Ok(database)
+    }
+
+    /// The files of the state as last flushed.
+    pub fn live_files(&self) -> Result<LiveFilesStorageInfo, StoreError> {
+        let mut options = LiveFilesStorageInfoOptions::new();
+        options.set_wal_size_for_flush(u64::MAX);
+        self.db.get_livefiles_storage_info(&options).at(&self.path)
+    }
+
+    pub fn flush(&self, wait: bool) -> Result<(), StoreError> {
+        let mut options = FlushOptions::new();
+        options.set_wait(wait);
+        // Otherwise even a flush that does not wait waits, for compaction to catch up.
+        options.set_allow_write_stall(true);
+        self.check()?;
+        self.db.flush_opt(&options).at(&self.path).map_err(|error| self.fail(error))
+    }
+
+    pub fn check(&self) -> Result<(), StoreError> {
+        self.signals.fault.get().map_or(Ok(()), |fault| Err(fault.clone()))
+    }
+
+    /// Records a failure, and returns the first one.
+    pub fn fail(&self, error: StoreError) -> StoreError {
+        self.signals.fault.get_or_init(|| error).clone()
+    }
+}
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        // The listener borrows the database for a moment. It must never be the one to close it.
+        self.db.cancel_all_background_work(true);
+    }
+}
+
+/// The progress that would survive a crash now.
+pub(super) fn flushed_progress(db: &DB, path: &Path) -> Result<Progress, StoreError> {
+    let mut options = ReadOptions::default();
+    options.set_read_tier(ReadTier::Persisted);
+    match db.get_pinned_opt(layout::PROGRESS_KEY, &options).at(path)? {
+        Some(bytes) => layout::decode_progress(&bytes)
+            .ok_or_else(|| StoreError::damaged(path, "the applied position is unreadable")),
+        None if db.live_files().at(path)?.is_empty() => Ok(Progress::default()),
+        None => Err(StoreError::damaged(path, "there are keys but no applied position")),
+    }
+}
+
+struct Listener {
+    path: PathBuf,
+    signals: Arc<Signals>,
+    gate: FlushGate,
+}
+
+impl EventListener for Listener {
+    fn on_flush_begin(&self, _: &FlushJobInfo) {
+        // The memtables of this flush are sealed, so they hold nothing above this.
+        if (self.gate)(Index(self.signals.applying.load(Ordering::Acquire))) {
+            return;
+        }
+        let detail = "the log beneath it cannot be made durable".to_owned();
+        self.signals.fault.get_or_init(|| StoreError::Io { path: self.path.clone(), detail });
+        // A listener cannot fail a flush, but a database that is shutting down commits none.
+        if let Some(db) = self.signals.db.get().and_then(Weak::upgrade) {
+            db.cancel_all_background_work(false);
+        }
+    }
+
+    fn on_flush_completed(&self, _: &FlushJobInfo) {
+        self.signals.flushed.store(true, Ordering::Release);
+    }
+
+    fn on_compaction_completed(&self, info: &CompactionJobInfo) {
+        self.signals.compacted_bytes.fetch_add(info.total_output_bytes(), Ordering::Relaxed);
+    }
+
+    fn on_background_error(&self, _: DBBackgroundErrorReason, status: MutableStatus) {
+        if let Err(error) = status.result() {
+            self.signals.fault.get_or_init(|| StoreError::rocks(&self.path, error));
+        }
+    }
+
+    /// After a failed flush nobody knows what is on the disk, so it is never retried.
+    fn on_error_recovery_begin(
+        &self,
+        _: DBBackgroundErrorReason,
+        _: &BackgroundErrorStatus,
+        recover: &mut bool,
+    ) {
+        *recover = false;
+    }
+}

@@ -1,0 +1,110 @@
+//! The state's directory, and the one rename that changes which database is live.
+//!
+//! ```text
+//! db-<generation>-<source>/   a database. The highest generation is the state
+//! new/                        an empty database in the making
+//! incoming/                   a checkpoint being received
+//! outgoing/<id>/              checkpoints being sent
+//! damaged/                    a database that would not open, until a replacement is under way
+//! trash/                      being deleted, slowly
+//! ```
+//!
+//! A database is complete and durable before it gets a `db-` name, and loses that name before
+//! any of it is deleted. So after a crash the highest generation is the old state or the new one,
+//! and if it does not open, it is damaged.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use super::StoreError;
+use super::error::At;
+
+/// A database that has been live.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Generation {
+    number: u64,
+    pub source: u64,
+    pub path: PathBuf,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Directory(pub PathBuf);
+
+impl Directory {
+    pub fn create(root: &Path) -> Result<Self, StoreError> {
+        let directory = Self(root.to_owned());
+        for path in [directory.outgoing(), directory.trash()] {
+            fs::create_dir_all(&path).at(&path)?;
+        }
+        sync(root)?;
+        sync(&root.join(".."))?;
+        Ok(directory)
+    }
+
+    pub fn new_database(&self) -> PathBuf {
+        self.0.join("new")
+    }
+
+    pub fn incoming(&self) -> PathBuf {
+        self.0.join("incoming")
+    }
+
+    pub fn outgoing(&self) -> PathBuf {
+        self.0.join("outgoing")
+    }
+
+    pub fn damaged(&self) -> PathBuf {
+        self.0.join("damaged")
+    }
+
+    pub fn trash(&self) -> PathBuf {
+        self.0.join("trash")
+    }
+
+    /// Oldest first.
+    pub fn generations(&self) -> Result<Vec<Generation>, StoreError> {
+        let parse = |path: PathBuf| {
+            let (number, source) = path.file_name()?.to_str()?.strip_prefix("db-")?.split_once('-')?;
+            let (number, source) = (number.parse().ok()?, u64::from_str_radix(source, 16).ok()?);
+            Some(Generation { number, source, path })
+        };
+        let mut generations: Vec<_> = list(&self.0)?.into_iter().filter_map(parse).collect();
+        generations.sort();
+        Ok(generations)
+    }
+
+    /// The commit point: makes the database at `from`, whose files are durable, the state.
+    pub fn commit(&self, from: &Path) -> Result<Generation, StoreError> {
+        let number = self.generations()?.last().map_or(1, |last| last.number + 1);
+        let source = fastrand::u64(..);
+        let path = self.0.join(format!("db-{number}-{source:016x}"));
+        sync(from)?;
+        fs::rename(from, &path).at(from)?;
+        sync(&self.0)?;
+        Ok(Generation { number, source, path })
+    }
+
+    /// Moves `path`, if it is there, to the trash.
+    pub fn throw_away(&self, path: &Path) -> Result<(), StoreError> {
+        match fs::rename(path, self.trash().join(format!("{:016x}", fastrand::u64(..)))) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            moved => moved.at(path).and_then(|()| sync(path.parent().unwrap_or(&self.0))),
+        }
+    }
+}
+
+pub(super) fn list(directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
+    let paths = fs::read_dir(directory).at(directory)?.map(|entry| Ok(entry?.path()));
+    paths.collect::<std::io::Result<_>>().at(directory)
+}
+
+pub(super) fn sync(directory: &Path) -> Result<(), StoreError> {
+    File::open(directory).and_then(|file| file.sync_all()).at(directory)
+}
+
+/// Writes a file and flushes it. Its name is durable once its directory is synced.
+pub(super) fn write(path: &Path, bytes: &[u8]) -> Result<(), StoreError> {
+    let mut file = File::create(path).at(path)?;
+    file.write_all(bytes).and_then(|()| file.sync_all()).at(path)
+}

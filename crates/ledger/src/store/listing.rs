@@ -1,0 +1,125 @@
+//! What a checkpoint consists of. It is sent first, and both ends keep it on disk.
+//!
+//! ```text
+//! listing = id source term index hash count (name_len size crc name)* crc32c
+//! ```
+//!
+//! Numbers are LEB128, except the last: four little-endian bytes over all that comes before.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::io::Read;
+
+use prost::encoding::encode_varint;
+use rust_rocksdb::FileType;
+use tidemark_log::{Index, Position, Term};
+
+use super::database::Database;
+use super::error::At;
+use super::file::crc32c;
+use super::layout::numbers;
+use super::{FileInfo, StoreError, manifest};
+use crate::Progress;
+
+/// The files of one checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listing {
+    /// Names the checkpoint.
+    pub id: u64,
+    /// Names the database that it was taken from. Files of different sources are never mixed,
+    /// whatever their names: two copies of one database go on to use the same ones.
+    pub source: u64,
+    /// What the checkpoint has applied.
+    pub progress: Progress,
+    /// Its files.
+    pub files: Vec<FileInfo>,
+}
+
+impl Listing {
+    /// The size of all files together.
+    pub fn bytes(&self) -> u64 {
+        self.files.iter().fold(0, |sum, file| sum.saturating_add(file.size))
+    }
+
+    /// The listing as it is sent and stored.
+    pub fn encode(&self) -> Vec<u8> {
+        let Progress { position: Position { term, index }, hash } = self.progress;
+        let mut out = Vec::new();
+        for number in [self.id, self.source, term.0, index.0, hash, self.files.len() as u64] {
+            encode_varint(number, &mut out);
+        }
+        for file in &self.files {
+            for number in [file.name.len() as u64, file.size, file.crc.into()] {
+                encode_varint(number, &mut out);
+            }
+            out.extend_from_slice(file.name.as_bytes());
+        }
+        out.extend_from_slice(&crc32c(&out).to_le_bytes());
+        out
+    }
+
+    /// Reads a listing from anyone. Its names are distinct and safe to use as paths.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (mut bytes, crc) = bytes.split_last_chunk()?;
+        if crc32c(bytes) != u32::from_le_bytes(*crc) {
+            return None;
+        }
+        let [id, source, term, index, hash, count] = numbers(&mut bytes)?;
+        let (mut files, mut names) = (Vec::new(), HashSet::new());
+        for _ in 0..count {
+            let [name_len, size, crc] = numbers(&mut bytes)?;
+            let name = str::from_utf8(bytes.split_off(..name_len as usize)?).ok()?;
+            if !FileInfo::is_valid_name(name) || !names.insert(name) {
+                return None;
+            }
+            files.push(FileInfo { name: name.to_owned(), size, crc: crc.try_into().ok()? });
+        }
+        let position = Position { term: Term(term), index: Index(index) };
+        bytes.is_empty().then_some(Self { id, source, progress: Progress { position, hash }, files })
+    }
+}
+
+/// The files of a database as last flushed.
+pub(super) struct LiveFiles {
+    /// Tables and blob files, which never change.
+    pub data: Vec<FileInfo>,
+    pub manifest_name: String,
+    /// The MANIFEST, as far as it describes `data`.
+    pub manifest: Vec<u8>,
+}
+
+impl LiveFiles {
+    /// The caller keeps RocksDB from deleting files meanwhile.
+    fn read(database: &Database) -> Result<Self, StoreError> {
+        let files = database.live_files()?;
+        let bad_manifest = || StoreError::damaged(&database.path, "the MANIFEST is unreadable");
+        let descriptor = files.iter().find(|file| file.file_type() == FileType::DescriptorFile);
+        let descriptor = descriptor.ok_or_else(bad_manifest)?;
+        let manifest_name = descriptor.relative_filename_lossy().into_owned();
+        let path = database.path.join(&manifest_name);
+        let mut manifest = vec![0; descriptor.size() as usize];
+        File::open(&path).and_then(|mut file| file.read_exact(&mut manifest)).at(&path)?;
+
+        let checksums = manifest::file_checksums(&manifest).ok_or_else(bad_manifest)?;
+        let mut data = Vec::new();
+        for file in &files {
+            if matches!(file.file_type(), FileType::TableFile | FileType::BlobFile) {
+                let crc = *checksums.get(&file.file_number()).ok_or_else(bad_manifest)?;
+                let name = file.relative_filename_lossy().into_owned();
+                data.push(FileInfo { name, size: file.size(), crc });
+            }
+        }
+        Ok(Self { data, manifest_name, manifest })
+    }
+
+    /// Runs `task` on the live files, none of which is deleted before it returns.
+    pub fn pinned<T>(
+        database: &Database,
+        task: impl FnOnce(Self) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        database.db.disable_file_deletions().at(&database.path)?;
+        let result = Self::read(database).and_then(task);
+        database.db.enable_file_deletions().at(&database.path)?;
+        result.map_err(|error| if error.is_damage() { database.fail(error) } else { error })
+    }
+}

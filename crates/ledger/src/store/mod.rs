@@ -1,0 +1,324 @@
+//! The state on disk: RocksDB without its own write-ahead log.
+//!
+//! Invariants:
+//! - The progress is in the same atomic write as the effects, and flushes keep the order of
+//!   writes. So whatever survives a crash is the state at some index, and says which.
+//! - Nothing is flushed before the [`FlushGate`] has passed an index at least that high.
+//! - A state that is unreadable or incomplete is reported, never taken for a smaller one.
+//! - After the first failure a database takes no more writes. Installing or discarding replaces it.
+
+mod checkpoint;
+mod config;
+mod database;
+mod directory;
+mod error;
+mod file;
+mod incoming;
+mod janitor;
+mod layout;
+mod listing;
+mod manifest;
+mod scrub;
+mod view;
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::{Mutex, RwLock};
+use rust_rocksdb::{Cache, DB, WriteOptions, properties};
+use tidemark_log::{Entry, Position};
+
+pub use self::checkpoint::Checkpoint;
+pub use self::config::StoreConfig;
+pub use self::database::FlushGate;
+use self::database::{Database, flushed_progress};
+use self::directory::{Directory, Generation};
+use self::error::At;
+pub use self::error::StoreError;
+pub use self::file::{CheckedFile, FileInfo, PIECE_BYTES};
+pub use self::incoming::{Incoming, IncomingFile, Staged};
+use self::janitor::Janitor;
+use self::layout::Batch;
+pub use self::listing::Listing;
+pub use self::scrub::Scrub;
+pub use self::view::StoreView;
+use crate::{Effects, Membership, Progress, View, kind};
+
+/// How the state is doing, as of the last [`Store::poll`].
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct StoreStats {
+    /// What would survive a crash. The log is needed from the next entry on.
+    pub flushed: Position,
+    /// 0 while flushes and compaction keep up, rising evenly to 1 shortly before RocksDB would
+    /// stall the apply thread. Slow the clients by this much.
+    pub pressure: f32,
+    /// The size of the live files.
+    pub disk_bytes: u64,
+    /// What memtables and the cache hold.
+    pub memory_bytes: u64,
+    /// What compaction has yet to rewrite, by RocksDB's estimate.
+    pub compaction_debt_bytes: u64,
+    /// What compaction has written since this database was opened.
+    pub compacted_bytes: u64,
+}
+
+/// A node's state. One thread applies, installs and polls; any thread reads.
+///
+/// Dropping it does not flush: to the state, that is a crash.
+pub struct Store {
+    view: RwLock<StoreView>,
+    stats: Mutex<StoreStats>,
+    /// Held by whoever changes the state or replaces it.
+    writer: Mutex<Batch>,
+    /// Held while checkpoints are made or expired.
+    outgoing: Mutex<()>,
+    receiving: Arc<AtomicBool>,
+    directory: Directory,
+    config: StoreConfig,
+    cache: Cache,
+    gate: FlushGate,
+    janitor: Janitor,
+}
+
+impl Store {
+    /// Opens the state in `path`, a node's `DIR/state`. If there is none, it is empty at index 0.
+    pub fn open(path: &Path, config: StoreConfig, gate: FlushGate) -> Result<Self, StoreError> {
+        let (directory, cache) = (Directory::create(path)?, config.cache());
+        let mut generations = directory.generations()?;
+        let live = generations.pop().map_or_else(|| create_empty(&directory, &config, &cache), Ok)?;
+        let view = open_generation(live, &config, &cache, &gate)?;
+        generations.iter().try_for_each(|replaced| directory.throw_away(&replaced.path))?;
+
+        let janitor = Janitor::start(directory.clone(), config.write_bytes_per_sec)?;
+        janitor.empty_trash();
+        let store = Self {
+            stats: Mutex::new(StoreStats { flushed: view.applied(), ..StoreStats::default() }),
+            view: RwLock::new(view),
+            writer: Mutex::default(),
+            outgoing: Mutex::new(()),
+            receiving: Arc::default(),
+            directory,
+            config,
+            cache,
+            gate,
+            janitor,
+        };
+        Ok(store)
+    }
+
+    /// Like [`Self::open`], but replaces a damaged state by an empty one and says what was wrong.
+    ///
+    /// The damaged files stay in `damaged/` until the log or a peer starts to rebuild the state:
+    /// if neither can, they are all that an operator has left.
+    pub fn open_or_discard(
+        path: &Path,
+        config: StoreConfig,
+        gate: FlushGate,
+    ) -> Result<(Self, Option<StoreError>), StoreError> {
+        let damage = match Self::open(path, config.clone(), gate.clone()) {
+            Err(error) if error.is_damage() => error,
+            opened => return Ok((opened?, None)),
+        };
+        let directory = Directory::create(path)?;
+        let damaged = directory.generations()?.pop();
+        create_empty(&directory, &config, &config.cache())?;
+        if let Some(damaged) = damaged {
+            directory.throw_away(&directory.damaged())?;
+            fs::rename(&damaged.path, directory.damaged()).at(&damaged.path)?;
+        }
+        Ok((Self::open(path, config, gate)?, Some(damage)))
+    }
+
+    /// The state as of the last [`Self::apply`]. This only counts a reference.
+    pub fn view(&self) -> StoreView {
+        self.view.read().clone()
+    }
+
+    /// The last entry applied and the running hash.
+    pub fn progress(&self) -> Progress {
+        self.view.read().progress()
+    }
+
+    /// The latest membership entry applied.
+    pub fn membership(&self) -> Result<Option<Membership>, StoreError> {
+        self.view().membership()
+    }
+
+    /// What would survive a crash, as of the last [`Self::poll`].
+    pub fn flushed(&self) -> Position {
+        self.stats().flushed
+    }
+
+    /// The figures of the last [`Self::poll`]. This never waits for the disk.
+    pub fn stats(&self) -> StoreStats {
+        *self.stats.lock()
+    }
+
+    /// Applies the entries that follow the last one applied, all or none, reading nothing.
+    /// Returns the milestones among them.
+    pub fn apply(&self, entries: &[Entry]) -> Result<Vec<Progress>, StoreError> {
+        let mut batch = self.writer.lock();
+        let (database, mut progress) = (self.database(), self.progress());
+        let mut milestones = Vec::new();
+        database.check()?;
+        batch.rocks.clear();
+        for entry in entries {
+            for effect in Effects::of(entry) {
+                batch.effect(&effect?);
+            }
+            if entry.kind == kind::MEMBERSHIP {
+                batch.membership(entry.index, &entry.payload);
+            }
+            progress.advance(entry);
+            if progress.is_milestone() {
+                batch.milestone(progress);
+                milestones.push(progress);
+            }
+        }
+        batch.progress(progress);
+
+        let mut options = WriteOptions::new();
+        options.disable_wal(true);
+        database.signals.applying.store(progress.position.index.0, Ordering::Release);
+        let written = database.db.write_opt(&batch.rocks, &options).at(&database.path);
+        written.map_err(|error| database.fail(error))?;
+        self.publish(StoreView::new(database, progress));
+        Ok(milestones)
+    }
+
+    /// Starts a flush of everything applied. [`Self::poll`] shows when it is done.
+    pub fn flush(&self) -> Result<(), StoreError> {
+        self.database().flush(false)
+    }
+
+    /// Flushes everything applied, and returns its position once it is durable.
+    pub fn flush_and_wait(&self) -> Result<Position, StoreError> {
+        let database = self.database();
+        database.flush(true)?;
+        // RocksDB may wake us before it tells the listener.
+        database.signals.flushed.store(true, Ordering::Release);
+        Ok(self.poll()?.flushed)
+    }
+
+    /// Refreshes the figures, or returns the first failure that any thread has met.
+    pub fn poll(&self) -> Result<StoreStats, StoreError> {
+        let _not_replaced_meanwhile = self.writer.lock();
+        let database = self.database();
+        database.check()?;
+        let mut flushed = self.flushed();
+        if database.signals.flushed.swap(false, Ordering::Acquire) {
+            let progress = flushed_progress(&database.db, &database.path);
+            flushed = progress.map_err(|error| database.fail(error))?.position;
+            self.throw_away(&self.directory.damaged())?;
+        }
+
+        let number = |name: &properties::PropName| {
+            database.db.property_int_value(name).ok().flatten().unwrap_or(0)
+        };
+        let memtables = number(properties::CUR_SIZE_ALL_MEM_TABLES);
+        let level_0_files = number(&properties::num_files_at_level(0));
+        let debt = number(properties::ESTIMATE_PENDING_COMPACTION_BYTES);
+        let mut stats = StoreStats {
+            flushed,
+            pressure: self.config.pressure(memtables, level_0_files, debt),
+            memory_bytes: memtables + self.cache.get_usage() as u64,
+            compaction_debt_bytes: debt,
+            compacted_bytes: database.signals.compacted_bytes.load(Ordering::Relaxed),
+            ..self.stats()
+        };
+        // Adding up the files takes time in proportion to the state, so it is not done every time.
+        let before = self.stats();
+        if before.disk_bytes == 0
+            || (before.flushed, before.compacted_bytes) != (flushed, stats.compacted_bytes)
+        {
+            stats.disk_bytes =
+                number(properties::LIVE_SST_FILES_SIZE) + number(properties::LIVE_BLOB_FILE_SIZE);
+        }
+        *self.stats.lock() = stats;
+        Ok(stats)
+    }
+
+    /// Makes `staged` the state, unless that would go backwards. Says whether it did.
+    ///
+    /// A database that has failed is replaced by any checkpoint that is as new as its last flush:
+    /// a restart would have come back no further than that.
+    pub fn install(&self, staged: Staged) -> Result<bool, StoreError> {
+        let _writer = self.writer.lock();
+        let offered = staged.progress().position.index;
+        let wanted = match self.database().check() {
+            Ok(()) => offered > self.progress().position.index,
+            Err(_) => offered >= self.flushed().index,
+        };
+        if wanted {
+            self.replace(self.directory.commit(&staged.files))?;
+        }
+        self.throw_away(&self.directory.incoming())?;
+        drop(staged);
+        Ok(wanted)
+    }
+
+    /// Replaces the state by an empty one at index 0. A crash leaves the one or the other.
+    pub fn discard(&self) -> Result<(), StoreError> {
+        let _writer = self.writer.lock();
+        self.replace(create_empty(&self.directory, &self.config, &self.cache))
+    }
+
+    /// If this fails, a restart may find either database, so the old one is not written again.
+    fn replace(&self, committed: Result<Generation, StoreError>) -> Result<(), StoreError> {
+        let old = self.database();
+        let opened =
+            committed.and_then(|live| open_generation(live, &self.config, &self.cache, &self.gate));
+        let view = opened.inspect_err(|error| drop(old.fail(error.clone())))?;
+        *self.stats.lock() = StoreStats { flushed: view.applied(), ..StoreStats::default() };
+        self.publish(view);
+        self.janitor.retire(old);
+        Ok(())
+    }
+
+    fn publish(&self, view: StoreView) {
+        // Releasing a snapshot takes RocksDB's mutex, which readers must not wait for.
+        let previous = std::mem::replace(&mut *self.view.write(), view);
+        drop(previous);
+    }
+
+    fn database(&self) -> Arc<Database> {
+        self.view.read().database().clone()
+    }
+
+    fn throw_away(&self, path: &Path) -> Result<(), StoreError> {
+        if path.exists() {
+            self.directory.throw_away(path)?;
+            self.janitor.empty_trash();
+        }
+        Ok(())
+    }
+}
+
+fn create_empty(
+    directory: &Directory,
+    config: &StoreConfig,
+    cache: &Cache,
+) -> Result<Generation, StoreError> {
+    let path = directory.new_database();
+    directory.throw_away(&path)?;
+    let mut options = config.write_options(cache).at(&path)?;
+    options.create_if_missing(true);
+    drop(DB::open(&options, &path).at(&path)?);
+    directory.commit(&path)
+}
+
+fn open_generation(
+    Generation { path, source, .. }: Generation,
+    config: &StoreConfig,
+    cache: &Cache,
+    gate: &FlushGate,
+) -> Result<StoreView, StoreError> {
+    let options = config.write_options(cache).at(&path)?;
+    let database = Database::open(path, source, options, gate.clone())?;
+    let progress = flushed_progress(&database.db, &database.path)?;
+    let view = StoreView::new(Arc::new(database), progress);
+    view.membership()?;
+    Ok(view)
+}

@@ -1,0 +1,130 @@
+//! A RocksDB snapshot as a [`View`].
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rust_rocksdb::{DBPinnableSlice, ReadOptions, Snapshot};
+use tidemark_log::{Index, Position};
+
+use super::database::Database;
+use super::error::At;
+use super::layout::{self, ROW, VALUE, prefixed};
+use super::StoreError;
+use crate::{Keys, Membership, Progress, Refusal, Row, Span, View, Visitor};
+
+self_cell::self_cell!(
+    struct Pinned {
+        owner: Arc<Database>,
+        #[covariant]
+        dependent: Snapshot,
+    }
+);
+
+/// The state at one applied position. It stays readable after the store has moved on or been
+/// replaced, and keeps old versions alive meanwhile, so hold it for a request and no longer.
+///
+/// A read that fails is refused as [`Refusal::StateUnreadable`], and the cause comes out of
+/// [`Store::poll`](super::Store::poll).
+#[derive(Clone)]
+pub struct StoreView(Arc<Inner>);
+
+struct Inner {
+    options: ReadOptions,
+    pinned: Pinned,
+    progress: Progress,
+}
+
+impl StoreView {
+    /// The caller is the only writer, and `progress` is what it wrote last.
+    pub(super) fn new(database: Arc<Database>, progress: Progress) -> Self {
+        let pinned = Pinned::new(database, |database| database.db.snapshot());
+        let mut options = ReadOptions::default();
+        options.set_snapshot(pinned.borrow_dependent());
+        Self(Arc::new(Inner { options, pinned, progress }))
+    }
+
+    /// The last entry applied and the running hash.
+    pub fn progress(&self) -> Progress {
+        self.0.progress
+    }
+
+    /// The latest membership entry applied.
+    pub fn membership(&self) -> Result<Option<Membership>, StoreError> {
+        let bytes = self.get(layout::MEMBERSHIP_KEY)?;
+        let decode = |bytes: &[u8]| layout::decode_membership(bytes).ok_or_else(|| self.garbled());
+        bytes.as_deref().map(decode).transpose()
+    }
+
+    /// The running hash at `index`, if that is one of the last 256 milestones.
+    pub fn hash_at(&self, index: Index) -> Result<Option<u64>, StoreError> {
+        let Some(bytes) = self.get(&layout::milestone_key(index))? else { return Ok(None) };
+        let (found, hash) = layout::decode_milestone(&bytes).ok_or_else(|| self.garbled())?;
+        Ok((found == index).then_some(hash))
+    }
+
+    pub(super) fn database(&self) -> &Arc<Database> {
+        self.0.pinned.borrow_owner()
+    }
+
+    fn get(&self, key: &[u8]) -> Result<Option<DBPinnableSlice<'_>>, StoreError> {
+        let database = self.database();
+        let found = database.db.get_pinned_opt(key, &self.0.options);
+        found.at(&database.path).map_err(|error| database.fail(error))
+    }
+
+    fn row<'a>(&self, key: &'a [u8], bytes: &'a [u8]) -> Result<Row<'a>, StoreError> {
+        layout::decode_row(key, bytes).ok_or_else(|| self.garbled())
+    }
+
+    fn garbled(&self) -> StoreError {
+        let database = self.database();
+        database.fail(StoreError::damaged(&database.path, "a record is garbled or incomplete"))
+    }
+}
+
+impl From<StoreError> for Refusal {
+    fn from(_: StoreError) -> Self {
+        Self::StateUnreadable
+    }
+}
+
+impl Keys for StoreView {
+    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        let end = match span {
+            Span::Key(key) => {
+                let Some(bytes) = self.get(&prefixed(ROW, key))? else { return Ok(()) };
+                return visit(self.row(key, &bytes)?);
+            }
+            Span::Between(_, end) => prefixed(ROW, end),
+            Span::From(_) => vec![ROW + 1],
+        };
+        let mut options = ReadOptions::default();
+        options.set_iterate_upper_bound(end);
+        let mut rows = self.0.pinned.borrow_dependent().raw_iterator_opt(options);
+        rows.seek(prefixed(ROW, span.start()));
+        while let Some((key, bytes)) = rows.item() {
+            visit(self.row(&key[1..], bytes)?)?;
+            rows.next();
+        }
+        // A damaged block ends the iteration just as the last key does.
+        let database = self.database();
+        Ok(rows.status().at(&database.path).map_err(|error| database.fail(error))?)
+    }
+
+    fn value(&self, key: &[u8]) -> Result<Bytes, Refusal> {
+        let bytes = self.get(&prefixed(ROW, key))?.ok_or(Refusal::KeyNotFound)?;
+        let row = self.row(key, &bytes)?;
+        if let Some(value) = row.value {
+            return Ok(Bytes::copy_from_slice(value));
+        }
+        let value = self.get(&prefixed(VALUE, key))?;
+        let value = value.filter(|value| value.len() == row.meta.value_len);
+        Ok(Bytes::copy_from_slice(&value.ok_or_else(|| self.garbled())?))
+    }
+}
+
+impl View for StoreView {
+    fn applied(&self) -> Position {
+        self.0.progress.position
+    }
+}
