@@ -242,15 +242,11 @@ impl Store {
 
     /// Makes `staged` the state, unless that would go backwards. Says whether it did.
     ///
-    /// A database that has failed is replaced by any checkpoint that is as new as its last flush:
-    /// a restart would have come back no further than that.
+    /// A checkpoint at the same index replaces only a database that has failed.
     pub fn install(&self, staged: Staged) -> Result<bool, StoreError> {
         let _writer = self.writer.lock();
-        let offered = staged.progress().position.index;
-        let wanted = match self.database().check() {
-            Ok(()) => offered > self.progress().position.index,
-            Err(_) => offered >= self.flushed().index,
-        };
+        let (offered, applied) = (staged.progress().position.index, self.progress().position.index);
+        let wanted = offered > applied || (offered == applied && self.database().check().is_err());
         if wanted {
             self.replace(self.directory.commit(&staged.files))?;
         }

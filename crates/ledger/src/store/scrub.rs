@@ -21,10 +21,12 @@ impl Store {
         Ok(Scrub { database: Arc::downgrade(&database), files, current: None })
     }
 
-    /// Reports that a checkpoint's `file` could not be read. If the state still has that very
-    /// file, it shares the fault, which then comes out of [`Store::poll`].
-    pub fn suspect(&self, file: &FileInfo, error: StoreError) {
-        let _ = blame(&self.database(), file, error);
+    /// Checks the state's own link to a `file` that a checkpoint could not read, if it still has
+    /// one. Rot comes out of [`Store::poll`].
+    pub fn suspect(&self, file: &FileInfo) {
+        let database = Arc::downgrade(&self.database());
+        let mut scrub = Scrub { database, files: vec![file.clone()], current: None };
+        while let Ok(Some(_)) = scrub.step() {}
     }
 }
 

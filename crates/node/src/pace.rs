@@ -1,0 +1,205 @@
+//! The one budget that all background I/O shares, so that appends come first.
+//!
+//! Catch-up reads, state transfer and the scrub call [`Pace::take`] (or [`Pace::take_async`])
+//! for each piece. Whoever sees a commit or a log flush finish calls [`Pace::observe`]. When more
+//! than one in a hundred is slow, the budget is cut by a third; while they are not, it climbs
+//! back. It never falls below a floor, because a catch-up slower than the writes never ends.
+//!
+//! Compaction cannot be made to wait here without slowing clients in turn. It has a fixed limit
+//! of its own, and what it writes is [charged](Pace::charge): the others get what is left.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// How often the budget is adjusted.
+const WINDOW: Duration = Duration::from_millis(100);
+/// How long it takes to climb from nothing to the ceiling.
+const RECOVERY: Duration = Duration::from_secs(2);
+/// Compaction is charged in lumps, as each job ends, and averaged over this long.
+const CHARGE_SPREAD: Duration = Duration::from_secs(2);
+/// Unused time that may be made up for. Timers fire up to this late, which must not cost rate.
+const CREDIT_MAX: Duration = Duration::from_millis(2);
+
+/// The bounds of the budget.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PaceConfig {
+    /// What background work always gets. Keep it well above the rate at which the log grows.
+    pub floor_bytes_per_sec: u64,
+    /// What it gets while nothing is slow.
+    pub ceiling_bytes_per_sec: u64,
+    /// A commit or a flush that takes longer than this is slow.
+    pub latency_target: Duration,
+}
+
+impl Default for PaceConfig {
+    fn default() -> Self {
+        Self {
+            floor_bytes_per_sec: 128 << 20,
+            ceiling_bytes_per_sec: 512 << 20,
+            latency_target: Duration::from_millis(3),
+        }
+    }
+}
+
+/// A node's budget for background I/O.
+#[derive(Debug)]
+pub struct Pace {
+    latency_target: Duration,
+    observed: AtomicU64,
+    slow: AtomicU64,
+    charged: AtomicU64,
+    /// `None` if pacing is off.
+    budget: Option<Mutex<Budget>>,
+}
+
+impl Pace {
+    /// Starts at the ceiling.
+    pub fn new(config: PaceConfig) -> Self {
+        let budget = Some(Mutex::new(Budget::new(config, Instant::now())));
+        Self { latency_target: config.latency_target, budget, ..Self::off() }
+    }
+
+    /// Never makes anyone wait. This is for measuring what pacing is worth.
+    pub fn off() -> Self {
+        let zero = || AtomicU64::new(0);
+        Self { latency_target: Duration::MAX, observed: zero(), slow: zero(), charged: zero(), budget: None }
+    }
+
+    /// Reports how long a commit or a log flush took. It takes no lock.
+    pub fn observe(&self, latency: Duration) {
+        self.observed.fetch_add(1, Ordering::Relaxed);
+        if latency > self.latency_target {
+            self.slow.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    /// Counts background I/O that has already happened and did not wait.
+    pub fn charge(&self, bytes: u64) {
+        self.charged.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    /// Blocks until it is the turn of `bytes`. Keep pieces to a megabyte or less.
+    pub fn take(&self, bytes: usize) {
+        std::thread::sleep(self.reserve(bytes));
+    }
+
+    /// Like [`Self::take`], on a runtime.
+    pub async fn take_async(&self, bytes: usize) {
+        let wait = self.reserve(bytes);
+        if !wait.is_zero() {
+            tokio::time::sleep(wait).await;
+        }
+    }
+
+    /// Books `bytes`, and says how long to wait before using them.
+    pub fn reserve(&self, bytes: usize) -> Duration {
+        let Some(budget) = &self.budget else { return Duration::ZERO };
+        let (mut budget, now) = (budget.lock(), Instant::now());
+        if now >= budget.adjusted + WINDOW {
+            let drain = |counter: &AtomicU64| counter.swap(0, Ordering::Relaxed);
+            budget.adjust(now, drain(&self.observed), drain(&self.slow), drain(&self.charged));
+        }
+        budget.reserve(now, bytes)
+    }
+
+    /// What callers of [`Self::take`] got when one last asked, or `None` if pacing is off.
+    pub fn bytes_per_sec(&self) -> Option<u64> {
+        self.budget.as_ref().map(|budget| budget.lock().available() as u64)
+    }
+}
+
+/// The arithmetic, with time as an argument. Rates are in bytes a second.
+#[derive(Debug)]
+struct Budget {
+    floor: f64,
+    ceiling: f64,
+    rate: f64,
+    charged_rate: f64,
+    adjusted: Instant,
+    /// When everything booked so far has had its time.
+    free_at: Instant,
+}
+
+impl Budget {
+    fn new(config: PaceConfig, now: Instant) -> Self {
+        let floor = config.floor_bytes_per_sec.max(1) as f64;
+        let ceiling = (config.ceiling_bytes_per_sec as f64).max(floor);
+        Self { floor, ceiling, rate: ceiling, charged_rate: 0.0, adjusted: now, free_at: now }
+    }
+
+    fn adjust(&mut self, now: Instant, observed: u64, slow: u64, charged: u64) {
+        let elapsed = now - std::mem::replace(&mut self.adjusted, now);
+        self.rate = if slow * 100 > observed {
+            self.rate * 2.0 / 3.0
+        } else {
+            self.rate + self.ceiling * elapsed.div_duration_f64(RECOVERY)
+        }
+        .clamp(self.floor, self.ceiling);
+        let weight = elapsed.div_duration_f64(CHARGE_SPREAD).min(1.0);
+        self.charged_rate += weight * (charged as f64 / elapsed.as_secs_f64() - self.charged_rate);
+    }
+
+    fn available(&self) -> f64 {
+        (self.rate - self.charged_rate).max(self.floor)
+    }
+
+    fn reserve(&mut self, now: Instant, bytes: usize) -> Duration {
+        let start = self.free_at.max(now.checked_sub(CREDIT_MAX).unwrap_or(now));
+        self.free_at = start + Duration::from_secs_f64(bytes as f64 / self.available());
+        start.saturating_duration_since(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    /// The MiB that a greedy reader gets in each second, while `slow` of 1,000 commits a window
+    /// are slow and compaction writes `charged_mib` a second.
+    fn run(phases: &[(u64, u64)]) -> Vec<u64> {
+        let mut now = Instant::now();
+        let mut budget = Budget::new(PaceConfig::default(), now);
+        let mut second = |&(slow, charged_mib): &(u64, u64)| {
+            let (end, mut taken) = (now + Duration::from_secs(1), 0);
+            while now < end {
+                if now >= budget.adjusted + WINDOW {
+                    budget.adjust(now, 1000, slow, charged_mib * MIB / 10);
+                }
+                now += budget.reserve(now, MIB as usize / 4);
+                taken += MIB / 4;
+            }
+            taken / MIB
+        };
+        phases.iter().map(&mut second).collect()
+    }
+
+    #[test]
+    fn yields_to_slow_commits_down_to_the_floor_and_recovers() {
+        let mib = run(&[(0, 0), (50, 0), (50, 0), (0, 0), (0, 0), (0, 0)]);
+        assert!(mib[0].abs_diff(512) <= 2, "{mib:?}");
+        assert!(mib[1] < 256, "{mib:?}");
+        assert!(mib[2].abs_diff(128) <= 2, "{mib:?}");
+        assert!(mib[5].abs_diff(512) <= 2, "{mib:?}");
+    }
+
+    #[test]
+    fn a_rare_slow_commit_costs_nothing() {
+        assert!(run(&[(10, 0); 3])[2].abs_diff(512) <= 2);
+    }
+
+    #[test]
+    fn compaction_is_charged_but_cannot_starve_the_rest() {
+        assert!(run(&[(0, 200); 12])[11].abs_diff(312) <= 5);
+        assert!(run(&[(0, 2000); 12])[11].abs_diff(128) <= 2);
+    }
+
+    #[test]
+    fn switched_off_it_never_waits() {
+        let pace = Pace::off();
+        assert_eq!([pace.reserve(1 << 40), pace.reserve(1 << 40)], [Duration::ZERO; 2]);
+    }
+}

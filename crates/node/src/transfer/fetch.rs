@@ -1,0 +1,101 @@
+//! The receiver's half of a transfer.
+
+use std::time::Instant;
+
+use tidemark_ledger::{IncomingFile, Listing, Staged};
+use tidemark_log::Index;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use super::wire::{Kind, Wire};
+use super::{Fetching, Transfer, TransferError};
+
+impl Transfer {
+    /// Pulls a checkpoint that has applied `at_least` from the member `donor`, at the other end
+    /// of `stream`.
+    pub async fn fetch(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        donor: u64,
+        at_least: Index,
+    ) -> Result<Staged, TransferError> {
+        let _running = Running(self);
+        let mut wire = Wire::new(stream, self.config.silence_max);
+        let listing = self.ask(&mut wire, at_least).await?;
+        let incoming = wire.busy(self.on_disk(move |store| store.receive(donor, listing))).await?;
+
+        let (listing, missing) = (incoming.listing(), incoming.missing().to_vec());
+        let (index, total_bytes) = (listing.progress.position.index, listing.bytes());
+        let (mut wanted, mut done_bytes) = (vec![0; listing.files.len().div_ceil(8)], total_bytes);
+        for &number in &missing {
+            wanted[number / 8] |= 1 << (number % 8);
+            done_bytes = done_bytes.saturating_sub(listing.files[number].size);
+        }
+        tracing::info!(donor, index = index.0, done_bytes, total_bytes, "receiving a peer's state");
+        self.progress.lock().fetching = Some(Fetching { donor, index, done_bytes, total_bytes });
+        wire.send(Kind::Want, &wanted).await?;
+
+        let mut incoming = incoming;
+        for number in missing {
+            let size = incoming.listing().files[number].size;
+            let file;
+            (file, incoming) = self.on_disk(move |_| Ok((incoming.create(number)?, incoming))).await?;
+            self.receive_file(&mut wire, file, size).await?;
+        }
+        let staged = self.on_disk(move |store| store.stage(incoming)).await?;
+        // If the donor does not hear this, its checkpoint expires.
+        let _ = wire.send(Kind::Done, &[]).await;
+        Ok(staged)
+    }
+
+    async fn ask(
+        &self,
+        wire: &mut Wire<impl AsyncRead + AsyncWrite + Unpin>,
+        at_least: Index,
+    ) -> Result<Listing, TransferError> {
+        let unfinished = self.on_disk(|store| Ok(store.unfinished_transfer())).await?;
+        let resume = unfinished.map_or(0, |(_, listing)| listing.id);
+        wire.send(Kind::Ask, [at_least.0, resume].map(u64::to_le_bytes).as_flattened()).await?;
+
+        let listing = Listing::decode(&wire.receive(Kind::Listing).await?);
+        let listing = listing.ok_or(TransferError::Protocol("a bad list of files"))?;
+        if listing.progress.position.index < at_least {
+            return Err(TransferError::Protocol("an older checkpoint than was asked for"));
+        }
+        Ok(listing)
+    }
+
+    async fn receive_file(
+        &self,
+        wire: &mut Wire<impl AsyncRead + AsyncWrite + Unpin>,
+        mut file: IncomingFile,
+        mut left_bytes: u64,
+    ) -> Result<(), TransferError> {
+        while left_bytes > 0 {
+            let piece = wire.receive(Kind::Piece).await?;
+            let bytes = piece.len() as u64;
+            if !(1..=left_bytes).contains(&bytes) {
+                return Err(TransferError::Protocol("a piece that does not fit its file"));
+            }
+            self.pace.take_async(piece.len()).await;
+            file = self.on_disk(move |_| file.write(&piece).map(|()| file)).await?;
+            left_bytes -= bytes;
+
+            let mut progress = self.progress.lock();
+            progress.received_bytes += bytes;
+            if let Some(fetching) = &mut progress.fetching {
+                fetching.done_bytes += bytes;
+            }
+        }
+        self.on_disk(move |_| file.finish()).await
+    }
+}
+
+/// Notes the end of a fetch, however it ends.
+struct Running<'a>(&'a Transfer);
+
+impl Drop for Running<'_> {
+    fn drop(&mut self) {
+        self.0.progress.lock().fetching = None;
+        *self.0.last_fetch.lock() = Instant::now();
+    }
+}
