@@ -29,7 +29,9 @@ fn accepts(compare: &Compare, meta: Meta, value: &[u8]) -> bool {
     let ordering = match (compare.target(), &compare.target_union) {
         (Target::Version, Some(Operand::Version(operand))) => meta.version.cmp(operand),
         (Target::Version, _) => meta.version.cmp(&0),
-        (Target::Create, Some(Operand::CreateRevision(operand))) => meta.create_revision.cmp(operand),
+        (Target::Create, Some(Operand::CreateRevision(operand))) => {
+            meta.create_revision.cmp(operand)
+        }
         (Target::Create, _) => meta.create_revision.cmp(&0),
         (Target::Mod, Some(Operand::ModRevision(operand))) => meta.mod_revision.cmp(operand),
         (Target::Mod, _) => meta.mod_revision.cmp(&0),

@@ -74,7 +74,8 @@ pub struct Effects {
 impl Effects {
     /// The effects of `entry`. Only a [`kind::EFFECTS`] entry has any.
     pub fn of(entry: &Entry) -> Self {
-        let payload = if entry.kind == kind::EFFECTS { entry.payload.clone() } else { Bytes::new() };
+        let payload =
+            if entry.kind == kind::EFFECTS { entry.payload.clone() } else { Bytes::new() };
         Self::new(entry.index, payload)
     }
 
@@ -103,7 +104,10 @@ impl Effects {
                 let (create_revision, version) = (self.number()?, self.number()?);
                 let value = self.sized()?;
                 let mod_revision = revision(self.index);
-                Some((Meta { create_revision, mod_revision, version, value_len: value.len() }, value))
+                Some((
+                    Meta { create_revision, mod_revision, version, value_len: value.len() },
+                    value,
+                ))
             }
             DELETE => None,
             _ => return None,

@@ -26,6 +26,8 @@ pub mod sabotage;
 mod sequencer;
 mod span;
 mod store;
+#[cfg(test)]
+mod tests;
 mod validate;
 mod view;
 

@@ -21,7 +21,8 @@ impl Progress {
     /// Takes in the next entry.
     pub(crate) fn advance(&mut self, entry: &Entry) {
         assert_eq!(entry.index.0, self.position.index.0 + 1, "entries are applied without gaps");
-        let head = [self.hash, entry.index.0, entry.term.0, entry.kind.into()].map(u64::to_le_bytes);
+        let head =
+            [self.hash, entry.index.0, entry.term.0, entry.kind.into()].map(u64::to_le_bytes);
         self.hash = xxh3_64_with_seed(&entry.payload, xxh3_64(head.as_flattened()));
         self.position = Position { term: entry.term, index: entry.index };
     }

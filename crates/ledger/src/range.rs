@@ -149,7 +149,11 @@ impl<'a> Selection<'a> {
         }
         let (target, order) = (self.request.sort_target(), self.request.sort_order());
         self.hits.sort_by(|a, b| {
-            if order == SortOrder::Descend { ascending(target, b, a) } else { ascending(target, a, b) }
+            if order == SortOrder::Descend {
+                ascending(target, b, a)
+            } else {
+                ascending(target, a, b)
+            }
         });
         self.hits.truncate(self.limit);
         self.bytes = self.hits.iter().map(Hit::bytes).sum();

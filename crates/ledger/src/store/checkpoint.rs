@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use rust_rocksdb::DB;
 
-use super::database::flushed_progress;
+use super::database::{check_files, flushed_progress};
 use super::directory::{self, list};
 use super::error::At;
 use super::file::crc32c;
@@ -63,16 +63,17 @@ impl Store {
                 fs::hard_link(&original, path.join(&file.name)).at(&original)?;
             }
             let current = format!("{}\n", live.manifest_name).into_bytes();
-            for (name, bytes) in [(live.manifest_name, live.manifest), ("CURRENT".into(), current)] {
+            for (name, bytes) in [(live.manifest_name, live.manifest), ("CURRENT".into(), current)]
+            {
                 directory::write(&path.join(&name), &bytes)?;
                 files.push(FileInfo { name, size: bytes.len() as u64, crc: crc32c(&bytes) });
             }
             Ok(files)
         })?;
         // Applying went on meanwhile, so only the files themselves know their position.
-        let progress = self.progress_of(&path).map_err(|error| {
-            if error.is_damage() { database.fail(error) } else { error }
-        })?;
+        let progress = self
+            .progress_of(&path)
+            .map_err(|error| if error.is_damage() { database.fail(error) } else { error })?;
         let listing = Listing { id, source: database.source, progress, files };
         directory::sync(&path)?;
         directory::write(&path.join(LISTING), &listing.encode())?;
@@ -104,7 +105,8 @@ impl Store {
         let idle = |path: &Path| {
             let touched = fs::metadata(path.join(LISTING)).and_then(|file| file.modified());
             // A clock that was set back must not keep a checkpoint for ever.
-            touched.map_or(Duration::MAX, |at| at.elapsed().unwrap_or_else(|ahead| ahead.duration()))
+            touched
+                .map_or(Duration::MAX, |at| at.elapsed().unwrap_or_else(|ahead| ahead.duration()))
         };
         let paths = list(&self.directory.outgoing())?;
         let mut checkpoints: Vec<_> = paths.into_iter().map(|path| (idle(&path), path)).collect();
@@ -117,7 +119,9 @@ impl Store {
     /// The progress of a database that nobody has open. It changes nothing there.
     pub(super) fn progress_of(&self, path: &Path) -> Result<Progress, StoreError> {
         let options = self.config.read_options(&self.cache);
-        flushed_progress(&DB::open_for_read_only(&options, path, false).at(path)?, path)
+        let db = DB::open_for_read_only(&options, path, false).at(path)?;
+        check_files(&db, path)?;
+        flushed_progress(&db, path)
     }
 
     fn checkpoint_path(&self, id: u64) -> PathBuf {

@@ -161,8 +161,8 @@ impl StoreConfig {
         let mut env = Env::new()?;
         env.lower_thread_pool_cpu_priority();
         options.set_env(&env);
-        options.set_max_background_compactions(int(self.compaction_threads));
-        options.set_max_background_flushes(1);
+        // RocksDB gives a quarter of these, and at least one, to flushes.
+        options.set_max_background_jobs(int(self.compaction_threads + 1));
         options.set_avoid_unnecessary_blocking_io(true);
 
         let rate = self.write_bytes_per_sec.cast_signed();

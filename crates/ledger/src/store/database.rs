@@ -57,25 +57,11 @@ impl Database {
         let db = Arc::new(DB::open(&options, &path).at(&path)?);
         signals.db.get_or_init(|| Arc::downgrade(&db));
         let database = Self { db, path, source, signals };
-
-        // With a bound on open files, RocksDB would notice a missing one only when it is read.
-        for file in &database.live_files()? {
-            if matches!(file.file_type(), FileType::TableFile | FileType::BlobFile) {
-                let path = database.path.join(&*file.relative_filename_lossy());
-                let (found, expected) = (fs::metadata(&path).at(&path)?.len(), file.size());
-                if found != expected {
-                    return Err(StoreError::damaged(&path, format!("{found} of {expected} bytes")));
-                }
-            }
-        }
+        // A compaction may have started, and must not delete what is being looked for.
+        database.db.disable_file_deletions().at(&database.path)?;
+        check_files(&database.db, &database.path)?;
+        database.db.enable_file_deletions().at(&database.path)?;
         Ok(database)
-    }
-
-    /// The files of the state as last flushed.
-    pub fn live_files(&self) -> Result<LiveFilesStorageInfo, StoreError> {
-        let mut options = LiveFilesStorageInfoOptions::new();
-        options.set_wal_size_for_flush(u64::MAX);
-        self.db.get_livefiles_storage_info(&options).at(&self.path)
     }
 
     pub fn flush(&self, wait: bool) -> Result<(), StoreError> {
@@ -102,6 +88,27 @@ impl Drop for Database {
         // The listener borrows the database for a moment. It must never be the one to close it.
         self.db.cancel_all_background_work(true);
     }
+}
+
+/// The files of the state as last flushed.
+pub(super) fn live_files(db: &DB, path: &Path) -> Result<LiveFilesStorageInfo, StoreError> {
+    let mut options = LiveFilesStorageInfoOptions::new();
+    options.set_wal_size_for_flush(u64::MAX);
+    db.get_livefiles_storage_info(&options).at(path)
+}
+
+/// With a bound on open files, RocksDB would notice a missing one only when it is read.
+pub(super) fn check_files(db: &DB, path: &Path) -> Result<(), StoreError> {
+    for file in &live_files(db, path)? {
+        if matches!(file.file_type(), FileType::TableFile | FileType::BlobFile) {
+            let path = path.join(&*file.relative_filename_lossy());
+            let (found, expected) = (fs::metadata(&path).at(&path)?.len(), file.size());
+            if found != expected {
+                return Err(StoreError::damaged(&path, format!("{found} of {expected} bytes")));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The progress that would survive a crash now.

@@ -65,7 +65,8 @@ impl Directory {
     /// Oldest first.
     pub fn generations(&self) -> Result<Vec<Generation>, StoreError> {
         let parse = |path: PathBuf| {
-            let (number, source) = path.file_name()?.to_str()?.strip_prefix("db-")?.split_once('-')?;
+            let (number, source) =
+                path.file_name()?.to_str()?.strip_prefix("db-")?.split_once('-')?;
             let (number, source) = (number.parse().ok()?, u64::from_str_radix(source, 16).ok()?);
             Some(Generation { number, source, path })
         };

@@ -13,7 +13,9 @@ use crate::UnreadableEffects;
 #[expect(missing_docs, reason = "each variant's message describes its fields")]
 pub enum StoreError {
     /// The bytes are wrong or gone. The disk may be fine: discard or replace the state.
-    #[error("the state in {path} is damaged ({detail}); it has to be rebuilt from the log or a peer")]
+    #[error(
+        "the state in {path} is damaged ({detail}); it has to be rebuilt from the log or a peer"
+    )]
     Damaged { path: PathBuf, detail: String },
     /// The disk is full. What was flushed is intact.
     #[error("there is no room for the state in {path} ({detail}); free some space and restart")]

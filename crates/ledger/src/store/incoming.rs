@@ -98,7 +98,8 @@ impl Store {
         let (mut kept, mut missing) = (HashSet::new(), Vec::new());
         for (number, file) in listing.files.iter().enumerate() {
             let path = files.join(&file.name);
-            if before.contains(file) && fs::metadata(&path).is_ok_and(|had| had.len() == file.size) {
+            if before.contains(file) && fs::metadata(&path).is_ok_and(|had| had.len() == file.size)
+            {
                 kept.insert(path);
             } else {
                 missing.push(number);
@@ -126,9 +127,6 @@ impl Store {
         let checked = self.progress_of(&files).and_then(|progress| {
             if progress != listing.progress {
                 return Err(StoreError::damaged(&files, "it is not at the position announced"));
-            }
-            if let Some(file) = listing.files.iter().find(|file| !files.join(&file.name).exists()) {
-                return Err(StoreError::damaged(&files, format!("{} is missing", file.name)));
             }
             Ok(progress)
         });

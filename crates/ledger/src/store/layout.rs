@@ -85,7 +85,8 @@ impl Batch {
         self.key.extend_from_slice(&effect.key);
         let mut apart = None;
         if let Some((meta, value)) = &effect.content {
-            let head = [meta.create_revision, meta.mod_revision, meta.version].map(i64::cast_unsigned);
+            let head =
+                [meta.create_revision, meta.mod_revision, meta.version].map(i64::cast_unsigned);
             apart = Some(value).filter(|value| value.len() > INLINE_BYTES_MAX);
             let inline = if apart.is_some() { &[] } else { &value[..] };
             self.fill(&[head[0], head[1], head[2], value.len() as u64], inline);

@@ -14,7 +14,7 @@ use prost::encoding::encode_varint;
 use rust_rocksdb::FileType;
 use tidemark_log::{Index, Position, Term};
 
-use super::database::Database;
+use super::database::{Database, live_files};
 use super::error::At;
 use super::file::crc32c;
 use super::layout::numbers;
@@ -75,7 +75,12 @@ impl Listing {
             files.push(FileInfo { name: name.to_owned(), size, crc: crc.try_into().ok()? });
         }
         let position = Position { term: Term(term), index: Index(index) };
-        bytes.is_empty().then_some(Self { id, source, progress: Progress { position, hash }, files })
+        bytes.is_empty().then_some(Self {
+            id,
+            source,
+            progress: Progress { position, hash },
+            files,
+        })
     }
 }
 
@@ -91,7 +96,7 @@ pub(super) struct LiveFiles {
 impl LiveFiles {
     /// The caller keeps RocksDB from deleting files meanwhile.
     fn read(database: &Database) -> Result<Self, StoreError> {
-        let files = database.live_files()?;
+        let files = live_files(&database.db, &database.path)?;
         let bad_manifest = || StoreError::damaged(&database.path, "the MANIFEST is unreadable");
         let descriptor = files.iter().find(|file| file.file_type() == FileType::DescriptorFile);
         let descriptor = descriptor.ok_or_else(bad_manifest)?;

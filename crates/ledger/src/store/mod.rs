@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, RwLock};
-use rust_rocksdb::{Cache, DB, WriteOptions, properties};
+use rust_rocksdb::{Cache, DB, WriteOptions};
 use tidemark_log::{Entry, Position};
 
 pub use self::checkpoint::Checkpoint;
@@ -87,7 +87,8 @@ impl Store {
     pub fn open(path: &Path, config: StoreConfig, gate: FlushGate) -> Result<Self, StoreError> {
         let (directory, cache) = (Directory::create(path)?, config.cache());
         let mut generations = directory.generations()?;
-        let live = generations.pop().map_or_else(|| create_empty(&directory, &config, &cache), Ok)?;
+        let live =
+            generations.pop().map_or_else(|| create_empty(&directory, &config, &cache), Ok)?;
         let view = open_generation(live, &config, &cache, &gate)?;
         generations.iter().try_for_each(|replaced| directory.throw_away(&replaced.path))?;
 
@@ -214,12 +215,10 @@ impl Store {
             self.throw_away(&self.directory.damaged())?;
         }
 
-        let number = |name: &properties::PropName| {
-            database.db.property_int_value(name).ok().flatten().unwrap_or(0)
-        };
-        let memtables = number(properties::CUR_SIZE_ALL_MEM_TABLES);
-        let level_0_files = number(&properties::num_files_at_level(0));
-        let debt = number(properties::ESTIMATE_PENDING_COMPACTION_BYTES);
+        let number = |name: &str| database.db.property_int_value(name).ok().flatten().unwrap_or(0);
+        let memtables = number("rocksdb.cur-size-all-mem-tables");
+        let level_0_files = number("rocksdb.num-files-at-level0");
+        let debt = number("rocksdb.estimate-pending-compaction-bytes");
         let mut stats = StoreStats {
             flushed,
             pressure: self.config.pressure(memtables, level_0_files, debt),
@@ -234,7 +233,7 @@ impl Store {
             || (before.flushed, before.compacted_bytes) != (flushed, stats.compacted_bytes)
         {
             stats.disk_bytes =
-                number(properties::LIVE_SST_FILES_SIZE) + number(properties::LIVE_BLOB_FILE_SIZE);
+                number("rocksdb.live-sst-files-size") + number("rocksdb.live-blob-file-size");
         }
         *self.stats.lock() = stats;
         Ok(stats)

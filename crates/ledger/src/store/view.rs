@@ -6,10 +6,10 @@ use bytes::Bytes;
 use rust_rocksdb::{DBPinnableSlice, ReadOptions, Snapshot};
 use tidemark_log::{Index, Position};
 
+use super::StoreError;
 use super::database::Database;
 use super::error::At;
 use super::layout::{self, ROW, VALUE, prefixed};
-use super::StoreError;
 use crate::{Keys, Membership, Progress, Refusal, Row, Span, View, Visitor};
 
 self_cell::self_cell!(

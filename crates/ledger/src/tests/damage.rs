@@ -1,0 +1,134 @@
+//! Whatever happens to the state's files, it is right at the position it claims or reported.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use tempfile::TempDir;
+use tidemark_etcd::pb::RangeRequest;
+
+use super::{Serial, contents, copy, everything, files, files_named, flip, open, put};
+use crate::{Refusal, Request, Store, StoreConfig, StoreError, prefetch, read};
+
+/// A stopped state of three flushes, too few for a compaction.
+fn stopped_state() -> (Serial, TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut model, mut rng, store) = (Serial::default(), Rng::with_seed(1), open(dir.path()));
+    for _ in 0..3 {
+        store.apply(&model.fill(&mut rng, 100)).unwrap();
+        store.flush_and_wait().unwrap();
+    }
+    (model, dir)
+}
+
+fn scrub(store: &Store) -> Result<u64, StoreError> {
+    let (mut scrub, mut total) = (store.scrub()?, 0);
+    while let Some(bytes) = scrub.step()? {
+        total += bytes as u64;
+    }
+    Ok(total)
+}
+
+/// The index at which a harmed copy of the state is sound, or `None` if the harm is reported.
+fn after(model: &Serial, state: &Path, file: &Path, harm: impl FnOnce(&Path)) -> Option<u64> {
+    let dir = tempfile::tempdir().unwrap();
+    copy(state, dir.path());
+    harm(&dir.path().join(file.strip_prefix(state).unwrap()));
+    let (store, damage) =
+        Store::open_or_discard(dir.path(), StoreConfig::small(), Arc::new(|_| true)).unwrap();
+    if damage.is_some() {
+        assert_eq!(model.assert_prefix(&store), 0);
+        assert!(!files(&dir.path().join("damaged")).is_empty(), "the damaged files are kept");
+        return None;
+    }
+    let index = match contents(&store.view()) {
+        Ok(_) => Some(model.assert_prefix(&store)),
+        Err(refusal) => {
+            assert_eq!(refusal, Refusal::StateUnreadable);
+            assert!(store.poll().unwrap_err().is_damage(), "{:?}", store.poll());
+            None
+        }
+    };
+    scrub(&store).inspect_err(|error| assert!(error.is_damage(), "{error}")).ok().and(index)
+}
+
+fn cut(file: &Path, length: u64) {
+    fs::File::options().write(true).open(file).unwrap().set_len(length).unwrap();
+}
+
+#[test]
+fn a_missing_short_or_rotten_file_is_reported() {
+    let (model, dir) = stopped_state();
+    let mut rng = Rng::with_seed(2);
+    for file in files(dir.path()) {
+        let (name, length) =
+            (file.file_name().unwrap().to_str().unwrap(), file.metadata().unwrap().len());
+        let holds_data = name.contains(".sst") || name.contains(".blob");
+        let essential = holds_data || name == "CURRENT" || name.starts_with("MANIFEST");
+        let removed = after(&model, dir.path(), &file, |file| fs::remove_file(file).unwrap());
+        assert_eq!(removed, (!essential).then_some(300), "{name}");
+        if length == 0 {
+            continue;
+        }
+        for offset in [0, length - 1, rng.u64(..length), rng.u64(..length)] {
+            let flipped = after(&model, dir.path(), &file, |file| flip(file, offset));
+            let short = after(&model, dir.path(), &file, |file| cut(file, offset));
+            assert!(!holds_data || (flipped, short) == (None, None), "{name} at {offset}");
+        }
+    }
+}
+
+#[test]
+fn a_state_that_lost_its_newest_flushes_is_sound_at_an_older_position() {
+    let (model, dir) = stopped_state();
+    let [manifest] = &files_named(dir.path(), "MANIFEST")[..] else { panic!() };
+    let lengths = (0..manifest.metadata().unwrap().len()).step_by(13);
+    let mut outcomes: Vec<_> = lengths
+        .map(|length| after(&model, dir.path(), manifest, |file| cut(file, length)))
+        .collect();
+    outcomes.dedup();
+    assert_eq!(outcomes, [None, Some(0), Some(100), Some(200)]);
+}
+
+#[test]
+fn a_deleted_directory_is_an_empty_state() {
+    let (model, dir) = stopped_state();
+    fs::remove_dir_all(dir.path()).unwrap();
+    assert_eq!(model.assert_prefix(&open(dir.path())), 0);
+}
+
+#[test]
+fn puts_and_counts_never_read_a_large_value() {
+    let (model, dir) = stopped_state();
+    for blobs in files_named(dir.path(), ".blob") {
+        fs::write(&blobs, vec![0; blobs.metadata().unwrap().len() as usize]).unwrap();
+    }
+    let store = open(dir.path());
+    for kv in contents(&model.state).unwrap() {
+        assert!(prefetch(&store.view(), &put(kv.key, "new")).rows.is_ok());
+    }
+    let keys = Request::Range(RangeRequest { keys_only: true, ..everything() });
+    assert_eq!(read(&store.view(), &keys), read(&model.state, &keys));
+    assert_eq!(contents(&store.view()), Err(Refusal::StateUnreadable));
+}
+
+#[test]
+fn the_scrub_reads_every_byte_and_blames_nobody_for_compaction() {
+    let (mut model, dir) = stopped_state();
+    let (store, mut rng) = (open(dir.path()), Rng::with_seed(3));
+    let data = [files_named(dir.path(), ".sst"), files_named(dir.path(), ".blob")].concat();
+    assert_eq!(scrub(&store), Ok(data.iter().map(|file| file.metadata().unwrap().len()).sum()));
+
+    // Enough flushes for the MANIFEST's records to cross its 32 KiB blocks.
+    let mut pass = store.scrub().unwrap();
+    for _ in 0..150 {
+        store.apply(&model.fill(&mut rng, 50)).unwrap();
+        store.flush_and_wait().unwrap();
+        scrub(&store).unwrap();
+    }
+    assert!(data.iter().any(|file| !file.exists()));
+    while pass.step().unwrap().is_some() {}
+    assert!(files_named(dir.path(), "MANIFEST")[0].metadata().unwrap().len() > 32 << 10);
+    store.poll().unwrap();
+}
