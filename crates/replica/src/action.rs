@@ -1,0 +1,57 @@
+//! What the replica asks of its host.
+
+use tidemark_log::{Entry, Index, Op};
+
+use crate::{DiskId, Message, Name};
+
+/// One thing for the host to do. None of them may block the thread that runs the replica.
+#[derive(Debug)]
+pub enum Action {
+    /// Submit this to the log. Its notices go to `Replica::handle_notice`.
+    Log(Op),
+    /// Send a message to whoever answers at this name's address.
+    Send(Name, Message),
+    /// Apply the log up to `through`, which is committed.
+    Apply {
+        /// The last index to apply.
+        through: Index,
+        /// The end of the new range, as far as it is still in memory. The rest is in the log.
+        entries: Vec<Entry>,
+    },
+    /// Read old entries for a follower, and pass them to `Replica::handle_log_read`.
+    ReadLog {
+        /// The first index wanted.
+        from: Index,
+        /// The last index wanted. Fewer entries will do.
+        through: Index,
+    },
+    /// Flush the state, so that the log under it can go.
+    FlushState,
+    /// Pull a checkpoint from a peer and install it, then call `Replica::handle_fetch_ended`.
+    FetchState {
+        /// The donor.
+        from: Name,
+        /// The disk that must answer there.
+        disk: DiskId,
+        /// The index that the checkpoint must have reached.
+        at_least: Index,
+    },
+    /// Close everything and start again: the disk now says what the next boot must do.
+    Restart,
+    /// This node can never take part as it is configured. Say why and exit.
+    Quit(String),
+}
+
+/// What an entry holds: the meaning of `Entry::kind`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Kind {
+    /// A leader's first entry.
+    Empty = 0,
+    /// The effects of one write.
+    Effects = 1,
+    /// A whole new membership.
+    Membership = 2,
+    /// Fills an index that a lost write may have had (rule 5).
+    Void = 3,
+}

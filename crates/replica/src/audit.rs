@@ -1,0 +1,61 @@
+//! The comparison of running hashes: a replica whose state differs from a majority's finds out.
+
+use std::collections::BTreeMap;
+
+use tidemark_log::Index;
+
+use crate::{DiskId, Membership};
+
+/// Enough for a few seconds at the highest rate, or for a peer that is as far ahead.
+const INDEXES_MAX: usize = 256;
+const TOLD_MAX: usize = 3;
+
+#[derive(Default)]
+pub(crate) struct Audit {
+    /// This node's hash at the regular indexes, which every replica records.
+    regular: BTreeMap<Index, u64>,
+    /// And where it stands now, which is where the others stand once the cluster is quiet.
+    current: Option<(Index, u64)>,
+    claims: BTreeMap<Index, BTreeMap<DiskId, u64>>,
+}
+
+impl Audit {
+    pub fn note_regular(&mut self, index: Index, hash: u64) {
+        self.regular.insert(index, hash);
+        if self.regular.len() > INDEXES_MAX {
+            self.regular.pop_first();
+        }
+    }
+
+    pub fn note_current(&mut self, index: Index, hash: u64) {
+        self.current = Some((index, hash));
+    }
+
+    pub fn to_tell(&self) -> Vec<(Index, u64)> {
+        let regular = self.regular.iter().rev().take(TOLD_MAX).map(|(index, hash)| (*index, *hash));
+        regular.chain(self.current).collect()
+    }
+
+    pub fn note_claims(&mut self, peer: DiskId, hashes: &[(Index, u64)]) {
+        for (index, hash) in hashes.iter().take(TOLD_MAX + 1) {
+            self.claims.entry(*index).or_default().insert(peer, *hash);
+            if self.claims.len() > INDEXES_MAX {
+                self.claims.pop_first();
+            }
+        }
+    }
+
+    /// An index at which a majority of the voters agree on a hash that is not ours. They must
+    /// agree: if everybody differed from everybody, nobody's state should be thrown away.
+    pub fn outvoted_at(&self, membership: &Membership) -> Option<Index> {
+        self.claims.iter().find_map(|(index, claims)| {
+            let current = self.current.filter(|(at, _)| at == index).map(|(_, hash)| hash);
+            let own = self.regular.get(index).copied().or(current)?;
+            let backers = |hash: u64| {
+                membership.voters().filter(|voter| claims.get(&voter.disk) == Some(&hash)).count()
+            };
+            let outvotes = |hash: &u64| *hash != own && backers(*hash) >= membership.majority();
+            claims.values().any(outvotes).then_some(*index)
+        })
+    }
+}

@@ -1,0 +1,145 @@
+//! What a starting node makes of its disk. A pure function, between examining the log and
+//! accepting it, so that a doubt is flushed before any repair hides its cause (rule 1).
+//!
+//! | The disk | Its id | In doubt |
+//! |---|---|---|
+//! | Is empty, or its log was set aside | new | no: it has promised nothing |
+//! | Is a copy, or was told that it is | new; the data stays | no |
+//! | Was told that its history is wrong | new, after a wipe | no |
+//! | Has a log that is possibly lost | the same | yes |
+//! | Was in doubt when it stopped | the same | still |
+//! | Has a clean or torn log | the same | no |
+
+use bytes::Bytes;
+use tidemark_log::{Found, Meta, Position, Term, Tier, Verdict};
+
+use crate::election::end_of;
+use crate::{Config, DiskId, Identity, Membership, Name, Renewal, Rule};
+
+/// What the host found in the state directory.
+#[derive(Clone, Debug, Default)]
+pub struct StateFound {
+    /// The last entry applied.
+    pub applied: Position,
+    /// The payload of the last membership entry applied.
+    pub membership: Option<Bytes>,
+}
+
+/// What the host does next.
+#[derive(Debug)]
+pub enum Boot {
+    /// Accept the log with [`Start::meta`], and make the replica.
+    Start(Box<Start>),
+    /// Discard the state, and boot again.
+    DiscardState,
+    /// Discard the state, then set the log aside, and boot again.
+    Wipe,
+}
+
+/// What a replica starts from.
+#[derive(Debug)]
+pub struct Start {
+    /// Who this disk now is.
+    pub identity: Identity,
+    pub(crate) term: Term,
+    pub(crate) vote: Option<u64>,
+    pub(crate) state: StateFound,
+}
+
+impl Start {
+    /// What must be durable before the log is repaired.
+    pub fn meta(&self) -> Meta {
+        Meta { term: self.term, vote: self.vote, host: self.identity.encode() }
+    }
+}
+
+/// The command line contradicts the disk. Nothing has been changed.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum BootError {
+    #[error("this data directory belongs to {0}: start it with --name {0}, or change --data-dir")]
+    OtherName(Name),
+    #[error("this data directory belongs to a {0} cluster: start it with --durability {0}")]
+    OtherTier(Tier),
+    #[error("this node's identity was written by a later version ({0}): upgrade the program")]
+    Unreadable(#[from] serde_json::Error),
+}
+
+/// Decides who this disk is and what it doubts.
+pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, BootError> {
+    // Not the replica's own stream, or the id would be the first number that it draws.
+    let new_id = DiskId::random(&mut fastrand::Rng::with_seed(!config.seed));
+    let Meta { term, mut vote, ref host } = found.meta;
+    let mut identity = if host.is_empty() {
+        let used = found.had_predecessor || state.applied != Position::default();
+        Identity::blank(config.name.clone(), new_id, used)
+    } else {
+        Identity::decode(host)?
+    };
+    let copied = found.copied.as_ref().filter(|_| config.keeps(Rule::CopySign));
+
+    if identity.name != config.name && copied.is_none() {
+        return Err(BootError::OtherName(identity.name));
+    }
+    if let Some(tier) = identity.tier().filter(|tier| *tier != config.tier) {
+        return Err(BootError::OtherTier(tier));
+    }
+    if identity.renewal == Some(Renewal::Wipe) {
+        return Ok(Boot::Wipe);
+    }
+    if belongs_elsewhere(&state, &identity.membership) {
+        tracing::error!("the state directory belongs to another cluster; discarding it");
+        return Ok(Boot::DiscardState);
+    }
+
+    if let Some(why) = copied {
+        tracing::warn!("this disk may be an old copy ({why}); rejoining under a new id");
+    }
+    note_verdict(config, found, &mut identity);
+    if copied.is_some() || identity.renewal == Some(Renewal::NewId) {
+        identity.take_new_id(config.name.clone(), new_id, vote.take());
+    }
+    identity.opens += 1;
+    Ok(Boot::Start(Box::new(Start { identity, term, vote, state })))
+}
+
+fn belongs_elsewhere(state: &StateFound, ours: &Membership) -> bool {
+    let theirs = state.membership.as_deref().and_then(|bytes| Membership::decode(bytes).ok());
+    ours.charter.is_some()
+        && theirs.is_some_and(|it| (it.charter, it.era) != (ours.charter, ours.era))
+}
+
+fn note_verdict(config: &Config, found: &Found, identity: &mut Identity) {
+    if !config.keeps(Rule::KeepDoubt) {
+        identity.doubt = None;
+    }
+    let (reason, exact_mark, flushed_mark, ended_below) = match &found.verdict {
+        Verdict::Clean => return,
+        Verdict::Torn { path, offset } => {
+            let path = path.display();
+            return tracing::info!("cutting an unacknowledged write from {path} at {offset}");
+        }
+        Verdict::PossiblyLost { reason, exact_mark, flushed_mark, ended_below_flushed_mark } => {
+            (reason, *exact_mark, *flushed_mark, *ended_below_flushed_mark)
+        }
+    };
+    if !config.keeps(Rule::EnterDoubt) {
+        return;
+    }
+    // A strict mark must cover all that was acknowledged (rule 3), and a relaxed one all that was
+    // flushed (rule 4). The mark on disk trails the flush that it records, so once the log is
+    // known to be damaged it covers neither.
+    let mark = if (config.tier == Tier::Relaxed && !ended_below) || !config.keeps(Rule::UnknownMark)
+    {
+        flushed_mark
+    } else {
+        exact_mark.unwrap_or(end_of(found.meta.term))
+    };
+    // An id that has never been a member has acknowledged nothing, but the one before it may have.
+    if identity.seated {
+        tracing::warn!("in doubt: {reason}. This node's vote is limited until it has caught up");
+        identity.doubt = identity.doubt.max(Some(mark));
+    } else if let Some(former) = &mut identity.former {
+        former.doubt = former.doubt.max(Some(mark));
+    }
+}

@@ -1,0 +1,160 @@
+//! What a disk knows about itself. It is saved with the term and vote, as `Meta::host`.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_log::{Index, Position, Term, Tier};
+
+use crate::Membership;
+use crate::report::Standing;
+
+/// A seat in the cluster: it stays with the address, while disks come and go.
+pub type Name = Arc<str>;
+
+/// A member's id. It belongs to the disk (rule 7), is random, and is never zero.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DiskId(pub u64);
+
+impl DiskId {
+    /// An id that no other disk has.
+    pub fn random(rng: &mut fastrand::Rng) -> Self {
+        Self(rng.u64(1..))
+    }
+}
+
+impl fmt::Display for DiskId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:x}", self.0)
+    }
+}
+
+impl fmt::Debug for DiskId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// What the next boot must do before the node can take part again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Renewal {
+    /// Take a new id and keep the data: it is right, but the disk may have forgotten promises.
+    NewId,
+    /// Discard the log and the state as well: they are not this cluster's history.
+    Wipe,
+}
+
+/// Writes that a relaxed cluster acknowledged and may have lost to a majority's power loss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Loss {
+    /// The term in which the cluster went on.
+    pub term: Term,
+    /// The first revision that may be gone.
+    pub from: Index,
+    /// The last one. No write will ever have a revision in this range again.
+    pub through: Index,
+}
+
+impl fmt::Display for Loss {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "a majority lost unflushed writes before term {}: any write acknowledged with a \
+             revision from {} to {} is gone, and those revisions are void",
+            self.term, self.from, self.through
+        )
+    }
+}
+
+/// What `recover --adopt` gives back to a directory that was moved on purpose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Former {
+    /// Its id.
+    pub disk: DiskId,
+    /// Its vote, in the term that is still on the disk.
+    pub vote: Option<u64>,
+    /// Its doubt.
+    pub doubt: Option<Position>,
+}
+
+/// A disk's record of who it is, whom it belongs with, and what it doubts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// The seat that this disk was started for.
+    pub name: Name,
+    /// This disk's id.
+    pub disk: DiskId,
+    /// Who it was until it was taken for a copy, for as long as the new id has not joined.
+    pub former: Option<Former>,
+    /// How often it has been opened. Peers ignore what an earlier open sent.
+    pub opens: u64,
+    /// Whether it has ever held anything. A used disk never founds a cluster.
+    pub used: bool,
+    /// Whether this id has ever been a member. An id joins only once.
+    pub seated: bool,
+    /// The newest membership known to be committed; empty until the cluster is found.
+    pub membership: Membership,
+    /// Memberships in the log that are not yet known to be committed. With them here, a restart
+    /// never has to search the log.
+    pub pending: Vec<Membership>,
+    /// The mark, while in doubt (rule 1).
+    pub doubt: Option<Position>,
+    /// How far along each other member has been seen (rule 8).
+    pub(crate) witnessed: BTreeMap<DiskId, Standing>,
+    /// The latest loss that the cluster has reported.
+    pub loss: Option<Loss>,
+    /// Whom the state is being fetched from, so that a restart resumes with the same donor.
+    pub donor: Option<Name>,
+    /// What the next boot must do.
+    pub renewal: Option<Renewal>,
+}
+
+impl Identity {
+    /// The identity of a disk that belongs to no cluster yet.
+    pub fn blank(name: Name, disk: DiskId, used: bool) -> Self {
+        Self {
+            name,
+            disk,
+            former: None,
+            opens: 0,
+            used,
+            seated: false,
+            membership: Membership::default(),
+            pending: Vec::new(),
+            doubt: None,
+            witnessed: BTreeMap::new(),
+            loss: None,
+            donor: None,
+            renewal: None,
+        }
+    }
+
+    /// Becomes a disk that has promised nothing, with the same data (rule 8).
+    pub(crate) fn take_new_id(&mut self, name: Name, disk: DiskId, vote: Option<u64>) {
+        let doubt = self.doubt.take();
+        if name != self.name {
+            self.former = None;
+        } else if self.seated {
+            self.former = Some(Former { disk: self.disk, vote, doubt });
+        }
+        (self.name, self.disk) = (name, disk);
+        (self.used, self.seated, self.renewal) = (true, false, None);
+    }
+
+    /// The cluster's tier, once there is a cluster.
+    pub fn tier(&self) -> Option<Tier> {
+        self.membership.charter.map(|charter| charter.tier)
+    }
+
+    /// JSON, so that a person can read it and a later version can add to it.
+    pub fn encode(&self) -> Bytes {
+        serde_json::to_vec(self).expect("an identity has no value that JSON lacks").into()
+    }
+
+    /// The reverse of [`Identity::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, serde_json::Error> {
+        serde_json::from_slice(bytes)
+    }
+}

@@ -1,0 +1,51 @@
+//! One member of a Tidemark cluster: raft-rs, plus the rules for a disk that forgot.
+//!
+//! The replica does no I/O and reads no clock. Its host calls `handle_*` and [`Replica::tick`],
+//! then [`Replica::poll`], and carries out the [`Action`]s in order. The rules are numbered as in
+//! `docs/doubt.md`.
+//!
+//! | Module | What it holds |
+//! |---|---|
+//! | `boot` | What a starting node makes of its disk (rules 1, 7 and 8) |
+//! | `identity`, `membership` | What is kept beside the term and vote |
+//! | `election` | Whose votes count (rules 3 and 4) |
+//! | `durability` | What may be acknowledged (rule 5) |
+//! | `report`, `peers` | What members keep telling each other, and what they have heard |
+//! | `audit` | The comparison of running hashes |
+//! | `storage` | The log as raft-rs sees it |
+//! | `message`, `wire` | What goes between members, and its bytes |
+//! | `replica` | The state machine that ties them together |
+//!
+//! # The host's duties
+//!
+//! - Submit every [`Action::Log`] to the log, in order, and nothing else: the replica counts
+//!   tickets as the log does.
+//! - Make the log durable up to an index before the state at that index is flushed.
+//! - Send to a name only at that name's address. Messages may be lost, repeated or reordered.
+//! - On [`Action::Restart`], close everything and go through [`boot`] again.
+
+mod action;
+mod audit;
+mod boot;
+mod config;
+mod durability;
+mod election;
+mod identity;
+mod membership;
+mod message;
+mod peers;
+mod replica;
+mod report;
+mod storage;
+mod waiting;
+mod wire;
+
+pub use action::{Action, Kind};
+pub use boot::{Boot, BootError, Start, StateFound, boot};
+pub use config::{Config, ELECTION_TICKS, Rule, WINDOW_DEFAULT};
+pub use identity::{DiskId, Former, Identity, Loss, Name, Renewal};
+pub use membership::{Charter, Era, Member, Membership, Role};
+pub use message::Message;
+pub use replica::{Change, ChangeError, Progress, Replica, Round};
+pub use waiting::Waiting;
+pub use wire::WireError;

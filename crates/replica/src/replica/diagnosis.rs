@@ -1,0 +1,88 @@
+//! Whether this node may answer clients, and if it cannot serve, why not.
+
+use tidemark_log::Position;
+
+use super::Replica;
+use crate::election::{Ballot, Outcome, judge};
+use crate::{Member, Name, Role, Waiting};
+
+impl Replica {
+    /// Whether this node may answer clients at all. A disk that replaces another does not until
+    /// it has been swapped in (rule 7), nor any node before it has been vetted (rule 8).
+    pub fn may_answer(&self) -> bool {
+        self.takes_part() && self.me().is_some_and(|me| me.role == Role::Voter || !me.promote)
+    }
+
+    /// What stands between this node and serving from its own state, if anything.
+    pub fn waiting(&self) -> Option<Waiting> {
+        let stranger = || self.gossip.stranger.clone().map(|(why, _)| Waiting::Stranger(why));
+        if self.identity.renewal.is_some() {
+            return Some(Waiting::Renewing);
+        }
+        if self.membership().charter.is_none() {
+            return stranger().or(Some(match self.founding_names() {
+                Some(_) => Waiting::Founding { missing: self.not_new() },
+                None => Waiting::Orphaned,
+            }));
+        }
+        let names_us = |it: &Member| it.is_seat_of(&self.config.name, self.peer_address());
+        if !self.membership().members.iter().any(names_us) {
+            return Some(Waiting::Removed);
+        }
+        if self.leader().is_none() {
+            return Some(match self.why_no_leader() {
+                waiting @ Waiting::NoMajority { .. } => stranger().unwrap_or(waiting),
+                Waiting::Election if !self.may_answer() => Waiting::Joining,
+                waiting => waiting,
+            });
+        }
+        if !self.is_whole() {
+            let donor = self.identity.donor.clone();
+            return Some(Waiting::Fetching { at_least: self.needed(), donor });
+        }
+        if !self.may_answer() {
+            return Some(Waiting::Joining);
+        }
+        let voters_min = self.membership().voters_min;
+        (voters_min > 0).then_some(Waiting::Regrowing { voters_min })
+    }
+
+    /// Holds the election on paper, for the longest log, among the voters that answer.
+    fn why_no_leader(&self) -> Waiting {
+        let mut best: (Position, Name) = (self.last(), self.config.name.clone());
+        let mut longest = Position::default();
+        let (mut ballots, mut silent, mut gone) = (Vec::new(), Vec::new(), Vec::new());
+        for voter in self.membership().voters() {
+            let answer = match self.peers.occupant(&voter.name, self.now) {
+                Some(report) => Some((report.stamp.disk, report.last, report.doubt)),
+                None => (voter.name == self.config.name)
+                    .then(|| (self.identity.disk, self.last(), self.identity.doubt)),
+            };
+            let Some((disk, last, doubt)) = answer else {
+                silent.push(voter.name.clone());
+                ballots.push(Ballot::Missing);
+                continue;
+            };
+            best = best.max((last, voter.name.clone()));
+            if disk == voter.disk {
+                longest = longest.max(last);
+                ballots.push(Ballot::granted(doubt));
+            } else {
+                gone.push(voter.name.clone());
+                ballots.push(Ballot::Gone);
+            }
+        }
+        let (best, majority) = (best.1, self.membership().majority());
+        if judge(&self.config, longest, &ballots) != Outcome::NotWon {
+            Waiting::Election
+        } else if ballots.len() - gone.len() < majority {
+            Waiting::DisksGone { gone, best }
+        } else if ballots.len() - gone.len() - silent.len() < majority {
+            Waiting::NoMajority { silent }
+        } else if silent.is_empty() {
+            Waiting::PossibleLoss { best }
+        } else {
+            Waiting::DoubtNeedsOthers { silent, best }
+        }
+    }
+}

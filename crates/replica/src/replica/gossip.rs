@@ -1,0 +1,325 @@
+//! Reports: founding a cluster (rule 7), vetting and witnesses (rule 8), and the leader's orders.
+
+use std::collections::BTreeMap;
+
+use tidemark_log::{Index, Position, Term};
+
+use super::Replica;
+use super::persist::Unsaved;
+use crate::config::ELECTION_TICKS;
+use crate::message::Body;
+use crate::report::{Orders, Report, Stamp, Standing};
+use crate::{Action, Charter, Member, Membership, Message, Name, Renewal, Role, Rule, Start};
+
+const CALLERS_MAX: usize = 16;
+/// How long a caller, or a stranger, is remembered after its last report.
+const MEMORY_TICKS: u64 = 10 * ELECTION_TICKS;
+
+pub(super) struct Gossip {
+    /// Names this process.
+    boot: u64,
+    /// The furthest that an earlier process can have been, if this disk is the one that it left.
+    at_start: Standing,
+    /// Whether a majority has been heard, none of which remembers this disk further along.
+    pub vetted: bool,
+    /// Whether there is something that the others should hear before the next round of reports.
+    pub news: bool,
+    /// Where the doubt ends, for as long as that term lasts (rule 2).
+    pub target: Option<(Term, Position)>,
+    /// Nodes with no seat under their name that should be answered, with when they last called.
+    callers: BTreeMap<Name, (String, u64)>,
+    /// Why the last peer that was refused was refused, and when.
+    pub stranger: Option<(String, u64)>,
+}
+
+impl Gossip {
+    pub fn new(boot: u64, start: &Start, last: Position) -> Self {
+        // A doubt already covers whatever lay between the log's end and the mark.
+        let mark = start.identity.doubt.map_or(Index(0), |mark| mark.index);
+        let at_start = Standing {
+            boot,
+            opens: start.identity.opens - 1,
+            ballot: (start.term, start.vote.is_some()),
+            settled: last.index.max(mark),
+        };
+        let callers = BTreeMap::new();
+        Self { boot, at_start, vetted: false, news: false, target: None, callers, stranger: None }
+    }
+
+    pub fn callers(&self) -> impl Iterator<Item = (Name, String)> {
+        self.callers.iter().map(|(name, (address, _))| (name.clone(), address.clone()))
+    }
+}
+
+impl Replica {
+    /// Tells the replica that a connection to this name is up, so that it need not wait a tick.
+    pub fn handle_link_up(&mut self, name: &Name) {
+        self.send_report(name);
+    }
+
+    pub(super) fn tick_gossip(&mut self) {
+        let now = self.now;
+        self.gossip.callers.retain(|_, (_, called)| now < *called + MEMORY_TICKS);
+        self.gossip.stranger.take_if(|(_, heard)| now >= *heard + MEMORY_TICKS);
+        self.found_if_all_new();
+        self.vet();
+        self.gossip.news = true;
+    }
+
+    pub(super) fn poll_gossip(&mut self) {
+        if std::mem::take(&mut self.gossip.news) {
+            for name in self.addresses().keys() {
+                self.send_report(name);
+            }
+        }
+    }
+
+    fn send_report(&mut self, to: &Name) {
+        if self.identity.renewal.is_some() {
+            return;
+        }
+        // A target must lie past everything proposed so far.
+        self.settle();
+        let echo = self.peers.stamp(to);
+        // A committed membership is a fact whether or not we have saved it. A founding one is
+        // not: a founder that forgot it would found again.
+        let founding_unsaved =
+            self.membership().position == Position::default() && self.durability.is_saving();
+        let report = Report {
+            stamp: Stamp { disk: self.identity.disk, boot: self.gossip.boot, tick: self.now },
+            echo,
+            remembered: echo.and_then(|echo| self.identity.witnessed.get(&echo.disk).copied()),
+            tier: self.config.tier,
+            peer_address: self.peer_address().to_owned(),
+            client_address: self.config.client_address.clone(),
+            founding: self.founding_names(),
+            seeking: !self.identity.seated,
+            membership: if founding_unsaved {
+                Membership::default()
+            } else {
+                self.membership().clone()
+            },
+            standing: Standing {
+                boot: self.gossip.boot,
+                opens: self.identity.opens,
+                ballot: self.durability.ballot(),
+                settled: self.settled(),
+            },
+            vetted: self.gossip.vetted,
+            term: self.term(),
+            last: self.last(),
+            doubt: self.identity.doubt,
+            applied: self.state.applied,
+            whole: self.is_whole(),
+            hashes: self.state.audit.to_tell(),
+            loss: self.identity.loss,
+            orders: echo.and_then(|echo| self.orders_for(echo.disk)),
+        };
+        self.actions.push(Action::Send(to.clone(), Message(Body::Report(Box::new(report)))));
+    }
+
+    pub(super) fn peer_address(&self) -> &str {
+        self.config.initial_cluster.get(&self.config.name).map_or("", String::as_str)
+    }
+
+    pub(super) fn handle_report(&mut self, from: &Name, report: Box<Report>) {
+        if self.identity.renewal.is_some() || *from == self.config.name {
+            return;
+        }
+        if let Some(why) = self.refusal_of(from, &report) {
+            if self.gossip.stranger.is_none() {
+                tracing::error!("{why}");
+            }
+            self.gossip.stranger = Some((why, self.now));
+            return;
+        }
+        if !self.should_answer(from, &report) {
+            return;
+        }
+        let mut reply = self.peers.note_stamp(from, report.stamp);
+        let echo = report.echo.filter(|echo| echo.boot == self.gossip.boot);
+        if echo.is_some() && self.is_old_copy(report.remembered) {
+            let why = format!("this disk is an old copy: {from} remembers it further along");
+            return self.renew(Renewal::NewId, &why);
+        }
+        // A blank disk joins a cluster only on the word of a node at one of its own addresses.
+        if echo.is_some() || self.membership().charter.is_some() {
+            self.learn_membership(&report.membership);
+        }
+        if self.shares_history(&report) {
+            self.learn_from_member(&report, echo.is_some());
+        }
+        if let Some(echo) = echo {
+            reply |= self.peers.note_answer(from, echo.tick, report);
+            self.found_if_all_new();
+            self.vet();
+        }
+        if reply {
+            self.send_report(from);
+        }
+    }
+
+    fn shares_history(&self, report: &Report) -> bool {
+        let (ours, theirs) = (self.membership(), &report.membership);
+        ours.charter.is_some() && (ours.charter, ours.era) == (theirs.charter, theirs.era)
+    }
+
+    fn learn_from_member(&mut self, report: &Report, echoes: bool) {
+        let disk = report.stamp.disk;
+        if !self.note_opens(disk, report.standing.opens) {
+            return;
+        }
+        let witnessed = self.identity.witnessed.get(&disk);
+        if witnessed.is_none_or(|it| *it != report.standing && report.standing.covers(it)) {
+            self.identity.witnessed.insert(disk, report.standing);
+            self.note_unsaved(Unsaved::Lazy);
+        }
+        self.note_loss(report.loss);
+        self.state.audit.note_claims(disk, &report.hashes);
+        if let Some(orders) = report.orders
+            && echoes
+            && self.takes_part()
+            && (report.term, disk.0) == (self.term(), self.raft.leader_id)
+            && orders.opens == self.identity.opens
+        {
+            self.obey(orders);
+        }
+    }
+
+    /// Why this peer is not one of ours, if it is not.
+    fn refusal_of(&mut self, from: &Name, report: &Report) -> Option<String> {
+        let (ours, theirs) = (self.membership().charter, report.membership.charter);
+        if let (Some(ours), Some(theirs)) = (ours, theirs)
+            && ours.cluster_id != theirs.cluster_id
+        {
+            return Some(format!(
+                "refusing {from}: it belongs to cluster {:x} and this node to {:x}. Check \
+                 --initial-cluster, or empty the data directory that is in the wrong cluster",
+                theirs.cluster_id, ours.cluster_id
+            ));
+        }
+        let (tier, other) = (self.config.tier, report.tier);
+        if tier == other {
+            return None;
+        }
+        let names_us = |it: &Member| it.is_seat_of(&self.config.name, self.peer_address());
+        if ours.is_none()
+            && self.config.initial_cluster.contains_key(from)
+            && report.membership.members.iter().any(names_us)
+        {
+            self.actions.push(Action::Quit(format!(
+                "this node was started as {tier} but its cluster is {other}: start it with \
+                 --durability {other}"
+            )));
+        }
+        Some(format!(
+            "refusing {from}: its durability is {other} and this node's is {tier}. Start every \
+             node with the same --durability"
+        ))
+    }
+
+    /// Whether to listen to this name at all. Beyond the members, that is a node that claims a
+    /// vacant seat, and one of ours that has yet to learn that it was removed.
+    fn should_answer(&mut self, from: &Name, report: &Report) -> bool {
+        let members = &self.membership().members;
+        if self.config.initial_cluster.contains_key(from)
+            || members.iter().any(|it| it.name == *from)
+        {
+            return true;
+        }
+        let welcome = members.iter().any(|it| it.is_seat_of(from, &report.peer_address))
+            || (self.membership().charter.is_some() && report.membership.charter.is_some());
+        let room =
+            self.gossip.callers.len() < CALLERS_MAX || self.gossip.callers.contains_key(from);
+        if welcome && room {
+            self.gossip.callers.insert(from.clone(), (report.peer_address.clone(), self.now));
+        }
+        welcome && room
+    }
+
+    fn is_old_copy(&self, remembered: Option<Standing>) -> bool {
+        remembered
+            .is_some_and(|it| it.boot != self.gossip.boot && !self.gossip.at_start.covers(&it))
+            && self.config.keeps(Rule::Witness)
+    }
+
+    fn vet(&mut self) {
+        if self.gossip.vetted || self.membership().charter.is_none() {
+            return;
+        }
+        let heard = |it: &&Member| it.disk == self.identity.disk || self.peers.latest(it).is_some();
+        self.gossip.vetted = self.membership().voters().filter(heard).count()
+            >= self.membership().majority()
+            || !self.config.keeps(Rule::Vetting);
+    }
+
+    /// The names that this node would found a cluster with, if it may.
+    pub(super) fn founding_names(&self) -> Option<Vec<Name>> {
+        let new = self.membership().charter.is_none() && !self.identity.used && !self.config.join;
+        new.then(|| self.config.initial_cluster.keys().cloned().collect())
+    }
+
+    /// The initial members that do not answer as new members of the same list.
+    pub(super) fn not_new(&self) -> Vec<Name> {
+        let names = self.founding_names();
+        let is_new = |name: &Name| {
+            *name == self.config.name
+                || self.peers.occupant(name, self.now).is_some_and(|it| it.founding == names)
+        };
+        self.config.initial_cluster.keys().filter(|name| !is_new(name)).cloned().collect()
+    }
+
+    /// Only the first name founds, so that there is one list of disks and not several.
+    fn found_if_all_new(&mut self) {
+        let Some(names) = self.founding_names() else { return };
+        let excused = if self.config.keeps(Rule::AllNew) { 0 } else { (names.len() - 1) / 2 };
+        let not_new = self.not_new();
+        if names[0] != self.config.name || not_new.len() > excused {
+            return;
+        }
+        let seat = |(name, peer_address): (&Name, &String)| {
+            let (disk, client_address) = match self.peers.occupant(name, self.now) {
+                Some(report) => (report.stamp.disk, report.client_address.clone()),
+                None => (self.identity.disk, self.config.client_address.clone()),
+            };
+            let (name, peer_address) = (name.clone(), peer_address.clone());
+            let (role, promote) = (Role::Voter, false);
+            Member { disk, alias: None, name, peer_address, client_address, role, promote }
+        };
+        let new = self.config.initial_cluster.iter().filter(|(name, _)| !not_new.contains(name));
+        let members = new.map(seat).collect();
+        let (tier, window) = (self.config.tier, self.config.window);
+        let charter = Some(Charter { cluster_id: self.rng.u64(1..), tier, window });
+        self.learn_membership(&Membership { charter, members, ..Membership::default() });
+    }
+
+    fn obey(&mut self, orders: Orders) {
+        if orders.diverged && self.config.keeps(Rule::DiscardDiverged) {
+            let why = "what this node holds as committed contradicts the leader's log";
+            return self.renew(Renewal::Wipe, why);
+        }
+        self.gossip.target = Some((self.term(), orders.target));
+        self.end_doubt_if_caught_up();
+        if let Some(floor) = orders.behind {
+            self.handle_behind(floor, orders.skip_to);
+        }
+    }
+
+    /// Rule 2. Everything that this node acknowledged and that can ever commit was in the
+    /// leader's log when it heard of this open, so holding that much again makes the node sure.
+    pub(super) fn end_doubt_if_caught_up(&mut self) {
+        let Some((term, target)) = self.gossip.target else { return };
+        if self.identity.doubt.is_none() || term != self.term() {
+            return;
+        }
+        let storage = self.storage();
+        let held = storage.holds(target) || storage.terms.base().index > target.index;
+        let durable = self.durability.durable() >= target.index
+            || !self.config.keeps(Rule::DoubtTargetDurable);
+        if (held && durable) || !self.config.keeps(Rule::DoubtTarget) {
+            tracing::info!("no longer in doubt: the log has caught up with the leader's");
+            self.identity.doubt = None;
+            self.note_unsaved(Unsaved::Prompt);
+        }
+    }
+}

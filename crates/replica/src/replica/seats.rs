@@ -1,0 +1,296 @@
+//! Membership: adopting a committed one, and the leader's changes to it.
+//!
+//! A disk that answers at a seat's address is admitted as a learner. Once it has caught up, the
+//! seat's old voter is removed and then it is promoted (rule 7). The old voter is dead, so neither
+//! step makes a majority harder to find.
+
+use raft::StateRole;
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use tidemark_log::{Position, Tier};
+
+use super::Replica;
+use super::persist::Unsaved;
+use crate::{DiskId, Kind, Member, Membership, Renewal, Role, Rule};
+
+/// The identity, which holds the membership more than once, must fit beside the vote.
+const MEMBERS_MAX: usize = 16;
+
+/// An operator's change to the membership. Ids are those of [`Member::public_id`].
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Change {
+    /// A new seat. It never counts towards a majority before its node has caught up.
+    Add {
+        /// Where its node will answer.
+        peer_address: String,
+        /// Whether it stays a learner until it is promoted.
+        learner: bool,
+    },
+    /// Make a learner a voter.
+    Promote(DiskId),
+    /// Remove a seat.
+    Remove(DiskId),
+}
+
+/// Why a change was refused. It did not happen.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum ChangeError {
+    #[error("another membership change or an election is under way; try again")]
+    Busy,
+    #[error("member not found")]
+    NotFound,
+    #[error("a member with that peer address exists already")]
+    AddressExists,
+    #[error("a cluster has at most {MEMBERS_MAX} members")]
+    TooMany,
+    #[error("can only promote a learner member")]
+    NotLearner,
+    #[error("can only promote a learner member which is in sync with leader")]
+    NotCaughtUp,
+    #[error("the members that would be left and that answer are not a majority")]
+    WouldLoseMajority,
+}
+
+impl Replica {
+    /// Proposes a change, and returns where it is in the log and the membership that it makes.
+    pub fn change_membership(&mut self, change: Change) -> Result<Membership, ChangeError> {
+        if !self.may_change_membership() {
+            return Err(ChangeError::Busy);
+        }
+        let mut next = self.membership().clone();
+        let find = |id: DiskId| {
+            let found = self.membership().members.iter().position(|it| it.public_id() == id);
+            found.ok_or(ChangeError::NotFound)
+        };
+        match change {
+            Change::Add { peer_address, learner } => {
+                if next.members.iter().any(|member| member.peer_address == peer_address) {
+                    return Err(ChangeError::AddressExists);
+                }
+                if next.members.len() >= MEMBERS_MAX {
+                    return Err(ChangeError::TooMany);
+                }
+                let disk = DiskId::random(&mut self.rng);
+                next.members.push(Member::vacant(disk, "".into(), peer_address, !learner));
+            }
+            Change::Promote(id) => {
+                let at = find(id)?;
+                let learner = &next.members[at];
+                if learner.role == Role::Voter {
+                    return Err(ChangeError::NotLearner);
+                }
+                if !self.has_caught_up(learner) || self.voter_in_seat_of(learner).is_some() {
+                    return Err(ChangeError::NotCaughtUp);
+                }
+                promote(&mut next, at);
+            }
+            Change::Remove(id) => {
+                let removed = next.members.remove(find(id)?);
+                if removed.role == Role::Voter {
+                    next.members.retain(|member| member.name != removed.name);
+                }
+                let answers = |it: &&Member| {
+                    it.disk == self.identity.disk || self.peers.present(it, self.now).is_some()
+                };
+                if next.voters().filter(answers).count() < next.majority() {
+                    return Err(ChangeError::WouldLoseMajority);
+                }
+            }
+        }
+        Ok(self.propose_membership(next))
+    }
+
+    /// One change at a time, and none before the leader has committed in its term: only then
+    /// does any majority of the new membership meet any majority that can still decide.
+    fn may_change_membership(&self) -> bool {
+        let committed = self.committed().index;
+        self.leading.as_ref().is_some_and(|leading| committed >= leading.opening)
+            && self.raft.lead_transferee.is_none()
+            && !self.identity.pending.iter().any(|it| self.storage().holds(it.position))
+    }
+
+    fn propose_membership(&mut self, mut next: Membership) -> Membership {
+        next.position = Position { term: self.term(), index: self.next_index() };
+        self.append_as_leader(Kind::Membership, next.encode());
+        self.settle();
+        next
+    }
+
+    /// Makes the next change that the disks at the seats call for, if any.
+    pub(super) fn tend_seats(&mut self) {
+        if !self.may_change_membership() {
+            return;
+        }
+        let members = 0..self.membership().members.len();
+        let next = members.into_iter().find_map(|at| self.tended(at));
+        // The founding membership goes into the log too, so that a state names its cluster.
+        let founding = self.membership().position == Position::default();
+        if let Some(next) = next.or_else(|| founding.then(|| self.membership().clone())) {
+            self.propose_membership(next);
+        }
+    }
+
+    /// The membership with the change that one member calls for.
+    fn tended(&self, at: usize) -> Option<Membership> {
+        let mut next = self.membership().clone();
+        let member = &self.membership().members[at];
+        if member.disk == self.identity.disk {
+            next.members[at].client_address.clone_from(&self.config.client_address);
+            return (next != *self.membership()).then_some(next);
+        }
+        let (name, report) = (self.peers.occupants(self.now))
+            .find(|(name, report)| member.is_seat_of(name, &report.peer_address))?;
+        let disk = report.stamp.disk;
+
+        if disk == member.disk {
+            if member.promote && self.has_caught_up(member) {
+                match self.voter_in_seat_of(member) {
+                    Some(old) => drop(next.members.remove(old)),
+                    None => promote(&mut next, at),
+                }
+            } else {
+                next.members[at].client_address.clone_from(&report.client_address);
+            }
+        } else if self.membership().member(disk).is_some() {
+            // The seat's own disk is back, so its stand-in is not needed.
+            next.members.retain(|it| it.disk != member.disk || it.role == Role::Voter);
+        } else if report.seeking && report.membership.era == next.era {
+            let named = |it: &Member| it.name == *name;
+            if member.name.is_empty() && next.members.iter().any(named) {
+                return None;
+            }
+            next.members
+                .retain(|it| it.role == Role::Voter || !(named(it) || it.disk == member.disk));
+            next.members.push(Member {
+                disk,
+                alias: (member.role == Role::Vacant).then_some(member.disk),
+                name: name.clone(),
+                peer_address: member.peer_address.clone(),
+                client_address: report.client_address.clone(),
+                role: Role::Learner,
+                promote: member.promote || member.role == Role::Voter,
+            });
+        }
+        (next != *self.membership()).then_some(next)
+    }
+
+    fn voter_in_seat_of(&self, learner: &Member) -> Option<usize> {
+        let members = &self.membership().members;
+        members.iter().position(|it| it.role == Role::Voter && it.name == learner.name)
+    }
+
+    fn has_caught_up(&self, learner: &Member) -> bool {
+        let needed = (self.raft.raft_log.committed.saturating_sub(self.config.lag_entries_max))
+            .max(self.membership().position.index.0);
+        let matched = self.raft.prs().get(learner.disk.0).map_or(0, |progress| progress.matched);
+        self.peers.present(learner, self.now).is_some_and(|report| {
+            report.vetted
+                && report.whole
+                && report.doubt.is_none()
+                && matched.min(report.applied.0) >= needed
+        })
+    }
+
+    /// Takes a committed membership of this cluster from a peer or from the state.
+    pub(super) fn learn_membership(&mut self, membership: &Membership) {
+        let known = self.membership();
+        if membership.charter.is_none() || self.identity.renewal.is_some() {
+            return;
+        }
+        if known.charter.is_none() {
+            if self.state.applied.0 > 0 {
+                return self.renew(Renewal::Wipe, "the state has lost the log that it belongs to");
+            }
+        } else if !membership.supersedes(known) {
+            return;
+        } else if membership.era != known.era {
+            return self.renew(Renewal::Wipe, "the cluster was recovered from another node's disk");
+        } else if self.storage().holds(membership.position) {
+            self.raft.raft_log.commit_to(membership.position.index.0);
+        } else if self.is_leader() {
+            self.step_down();
+        }
+        self.adopt(membership.clone());
+    }
+
+    pub(super) fn adopt_committed_membership(&mut self) {
+        while let Some(at) = self.identity.pending.iter().position(|pending| {
+            pending.position.index.0 <= self.raft.raft_log.committed
+                && self.storage().holds(pending.position)
+        }) {
+            let membership = self.identity.pending.remove(at);
+            if membership.supersedes(self.membership()) {
+                self.adopt(membership);
+            }
+        }
+    }
+
+    fn adopt(&mut self, membership: Membership) {
+        let disk = self.identity.disk;
+        if self.raft.state != StateRole::Follower
+            && !(self.is_leader() && membership.is_voter(disk))
+        {
+            self.step_down();
+        }
+        let led = self.leader().is_some();
+        let previous = std::mem::replace(&mut self.identity.membership, membership);
+        let membership = &self.identity.membership;
+        let members: Vec<String> = membership
+            .members
+            .iter()
+            .map(|it| format!("{}={}/{:?}", it.name, it.disk, it.role))
+            .collect();
+        tracing::info!(index = membership.position.index.0, "members: {}", members.join(" "));
+
+        self.identity.witnessed.retain(|disk, _| membership.member(*disk).is_some());
+        self.identity.used = true;
+        self.note_unsaved(Unsaved::Binding);
+        self.reconfigure_raft(&previous);
+        if led && self.leader().is_none() {
+            self.lose_leader();
+        }
+
+        let names_us = |it: &Member| it.is_seat_of(&self.config.name, self.peer_address());
+        if self.me().is_some() {
+            self.identity.seated = true;
+            self.identity.former = None;
+        } else if self.identity.seated && self.membership().members.iter().any(names_us) {
+            self.renew(Renewal::NewId, "this disk's seat has been given to another");
+        }
+        self.gossip.news = true;
+    }
+
+    /// Tells raft-rs how the membership differs from `previous`. For a leader that is one step.
+    pub(super) fn reconfigure_raft(&mut self, previous: &Membership) {
+        let membership = &self.identity.membership;
+        if self.config.tier == Tier::Relaxed {
+            let window = if self.config.keeps(Rule::Window) { self.window() } else { u64::MAX };
+            self.durability.set_window(window);
+        }
+        let changed = |role: Role| {
+            let is_news = move |it: &&Member| {
+                it.role == role && previous.member(it.disk).is_none_or(|old| old.role != role)
+            };
+            membership.members.iter().filter(is_news)
+        };
+        let removed = previous.members.iter().filter(|it| membership.member(it.disk).is_none());
+        // Voters first: raft-rs refuses any step that leaves none.
+        let steps = (changed(Role::Voter).map(|it| (ConfChangeType::AddNode, it)))
+            .chain(changed(Role::Learner).map(|it| (ConfChangeType::AddLearnerNode, it)))
+            .chain(removed.map(|it| (ConfChangeType::RemoveNode, it)));
+        for (change_type, member) in steps {
+            let step =
+                ConfChangeSingle { change_type, node_id: member.disk.0, ..Default::default() };
+            let change = ConfChangeV2 { changes: vec![step].into(), ..Default::default() };
+            self.raft.apply_conf_change(&change).expect("one step, and a voter remains");
+        }
+    }
+}
+
+fn promote(membership: &mut Membership, at: usize) {
+    membership.members[at].role = Role::Voter;
+    membership.members[at].promote = false;
+    if membership.voters().count() >= membership.voters_min {
+        membership.voters_min = 0;
+    }
+}

@@ -1,0 +1,287 @@
+//! The state's side of the log: what to apply, what to trim, and when to fetch a checkpoint.
+//!
+//! A node is *whole* when its log takes up where its state ends. One that is not still follows,
+//! acknowledges and votes, since its log is sound, and meanwhile pulls a checkpoint from a peer.
+//! That one path serves a lost state directory, rot in the log, and a follower that fell behind.
+
+use tidemark_log::{Index, Op, Position};
+
+use super::Replica;
+use super::persist::Unsaved;
+use crate::audit::Audit;
+use crate::config::ELECTION_TICKS;
+use crate::{Action, DiskId, Member, Membership, Name, Renewal, Rule};
+
+/// Failed fetches in a row after which another donor is tried.
+const FAILURES_MAX: u32 = 3;
+/// A silent donor is awaited for as long as it has been sending, within these bounds: a new one
+/// would have to start over.
+const DONOR_WAIT_TICKS: (u64, u64) = (6 * ELECTION_TICKS, 1000 * ELECTION_TICKS);
+
+pub(super) struct State {
+    pub applied: Index,
+    pub flushed: Index,
+    /// The last index that the host has been told to apply.
+    handed: Index,
+    /// The index that the state must reach by other means than this node's log.
+    needed: Index,
+    /// The state has failed a checksum, and only a checkpoint will do.
+    damaged: bool,
+    /// The last index of the log that is known to be unreadable.
+    pub rot: Index,
+    /// Since when the leader has called this node behind, without letting it skip.
+    behind_since: Option<u64>,
+    fetch: Fetch,
+    pub audit: Audit,
+}
+
+#[derive(Default)]
+struct Fetch {
+    running: bool,
+    /// When the current donor was first asked, and when it last failed.
+    began: u64,
+    failed: Option<u64>,
+    failures: u32,
+}
+
+impl State {
+    pub fn new(applied: Index) -> Self {
+        Self {
+            applied,
+            flushed: applied,
+            handed: applied,
+            needed: Index(0),
+            damaged: false,
+            rot: Index(0),
+            behind_since: None,
+            fetch: Fetch::default(),
+            audit: Audit::default(),
+        }
+    }
+}
+
+impl Replica {
+    /// The state has been applied up to `index`, where its running hash is `hash`.
+    pub fn handle_applied(&mut self, index: Index, hash: u64) {
+        self.state.applied = self.state.applied.max(index);
+        self.state.audit.note_current(index, hash);
+    }
+
+    /// The running hash at one of the regular indexes at which every replica records it.
+    pub fn handle_hash(&mut self, index: Index, hash: u64) {
+        self.state.audit.note_regular(index, hash);
+    }
+
+    /// The state is durable up to `index`.
+    pub fn handle_state_flushed(&mut self, index: Index) {
+        self.state.flushed = self.state.flushed.max(index);
+    }
+
+    /// Part of the log, ending at `through`, fails its checksums or is missing.
+    pub fn handle_rot(&mut self, through: Index) {
+        let through = through.min(self.last().index);
+        if through > self.state.rot.max(self.storage().terms.base().index) {
+            tracing::error!("the log is damaged up to index {through}; replacing that part");
+            self.state.rot = through;
+        }
+    }
+
+    /// Applying cannot go on from this node's log: it needs a checkpoint that reaches `needed`.
+    pub fn handle_apply_blocked(&mut self, needed: Index) {
+        self.state.needed = self.state.needed.max(needed);
+    }
+
+    /// The state has failed a checksum. It stays where it is until a checkpoint replaces it.
+    pub fn handle_state_damaged(&mut self) {
+        self.state.damaged = true;
+        self.state.needed = self.state.needed.max(self.state.applied);
+    }
+
+    /// A checkpoint has been installed, with the last membership entry that it had applied.
+    pub fn handle_installed(&mut self, position: Position, membership: Option<&[u8]>) {
+        self.settle();
+        tracing::info!(index = position.index.0, "installed a checkpoint");
+        self.state.applied = self.state.applied.max(position.index);
+        self.state.handed = self.state.handed.max(position.index);
+        self.state.damaged = false;
+        self.handle_state_flushed(position.index);
+        self.take_up_state(position, membership);
+        if self.raft.leader_id != raft::INVALID_ID && !self.is_leader() {
+            self.owe(self.raft.leader_id, self.committed().index);
+        }
+    }
+
+    /// The fetch that [`Action::FetchState`] asked for is over.
+    pub fn handle_fetch_ended(&mut self, installed: bool) {
+        let fetch = &mut self.state.fetch;
+        fetch.running = false;
+        fetch.failed = (!installed).then_some(self.now);
+        fetch.failures = if installed { 0 } else { fetch.failures + 1 };
+    }
+
+    /// The leader has said that `position` is committed. Returns whether this log has it.
+    pub fn handle_commit(&mut self, position: Position) -> bool {
+        let held = self.storage().holds(position);
+        if held {
+            self.raft.raft_log.commit_to(position.index.0);
+        }
+        held || position.index < self.storage().terms.base().index
+    }
+
+    /// Whether the log takes up where the state ends.
+    pub fn is_whole(&self) -> bool {
+        self.state.applied >= self.needed() && !self.state.damaged
+    }
+
+    /// Whether clients are better served by the leader's state than by waiting for this one.
+    pub fn is_far_behind(&self) -> bool {
+        let reported = self.leader().and_then(|leader| self.peers.latest(leader));
+        let known = reported.map_or(Index(0), |it| it.applied).max(self.committed().index);
+        !self.is_whole() || self.state.applied + self.config.lag_entries_max < known
+    }
+
+    /// Whether that voter answers, and could serve much sooner than this node.
+    pub(super) fn is_far_ahead(&self, voter: &Member) -> bool {
+        self.peers.present(voter, self.now).is_some_and(|report| {
+            let ahead = report.applied > self.state.applied + self.config.lag_entries_max;
+            report.whole && (ahead || !self.is_whole())
+        })
+    }
+
+    pub(super) fn needed(&self) -> Index {
+        self.state.needed.max(self.storage().terms.base().index)
+    }
+
+    /// Rule 6: what the state has applied is committed, whatever the log says.
+    pub(super) fn take_up_state(&mut self, applied: Position, membership: Option<&[u8]>) {
+        // The memberships in the part of the log that is skipped must not be missed.
+        if let Some(membership) = membership.and_then(|bytes| Membership::decode(bytes).ok())
+            && (membership.charter, membership.era)
+                == (self.membership().charter, self.membership().era)
+        {
+            self.learn_membership(&membership);
+        }
+        if self.handle_commit(applied) || !self.config.keeps(Rule::StateIsSnapshot) {
+            return;
+        }
+        if applied.index > self.committed().index {
+            self.restart_log(applied);
+        } else {
+            self.renew(Renewal::Wipe, "the state contradicts what the log holds as committed");
+        }
+    }
+
+    /// The leader's log starts after `floor`, and it has no sign that ours reaches that far.
+    pub(super) fn handle_behind(&mut self, floor: Position, skip_to: Option<Position>) {
+        if !self.handle_commit(floor) && floor.index > self.committed().index {
+            let Some(skip_to) = skip_to else {
+                // The log must stay until a checkpoint replaces it. The leader usually allows
+                // the skip within a report or two, so give it time.
+                let since = *self.state.behind_since.get_or_insert(self.now);
+                if self.now >= since + ELECTION_TICKS {
+                    self.handle_apply_blocked(floor.index);
+                }
+                return;
+            };
+            // Following the live log while the checkpoint comes means that a transfer finishes
+            // however long it takes.
+            tracing::info!(index = skip_to.index.0, "behind the leader's log; following from here");
+            self.restart_log(skip_to);
+        }
+        self.state.behind_since = None;
+        self.owe(self.raft.leader_id, self.committed().index);
+    }
+
+    pub(super) fn poll_state(&mut self) {
+        let committed = self.committed().index;
+        // Until the log has carried out a cut, a read could return an entry that was replaced.
+        let through = self.durability.readable_limit().map_or(committed, |it| it.min(committed));
+        if through > self.state.handed && self.identity.renewal.is_none() {
+            let entries = self.storage().recent(self.state.handed + 1, through).cloned().collect();
+            self.state.handed = through;
+            self.actions.push(Action::Apply { through, entries });
+        }
+    }
+
+    pub(super) fn tick_state(&mut self) {
+        if self.me().is_none() || self.identity.renewal.is_some() {
+            return;
+        }
+        if let Some(index) = self.state.audit.outvoted_at(self.membership()) {
+            let why = format!("this node's state differs from a majority's at index {index}");
+            return self.renew(Renewal::Wipe, &why);
+        }
+        self.trim();
+        self.fetch_if_needed();
+    }
+
+    fn trim(&mut self) {
+        let base = self.storage().terms.base().index;
+        let through = self.state.flushed.min(self.settled());
+        let rotten = self.state.rot > base;
+        if rotten
+            && self.state.applied > self.state.flushed.max(self.state.rot - 1)
+            && self.now.is_multiple_of(4 * ELECTION_TICKS)
+        {
+            self.actions.push(Action::FlushState);
+        }
+        if through <= base || self.saved.stuck_ticks >= ELECTION_TICKS {
+            return;
+        }
+        // The state has everything that rotten entries held, so dropping them is the repair.
+        let retain_bytes = if rotten { 0 } else { self.config.retain_bytes };
+        match self.pinned().filter(|pinned| *pinned < through && !rotten) {
+            None => drop(self.submit(Op::Trim { through, retain_bytes })),
+            Some(pinned) => {
+                self.submit(Op::Trim { through: pinned, retain_bytes });
+                let retain_bytes = retain_bytes.saturating_add(self.config.pin_bytes_max);
+                self.submit(Op::Trim { through, retain_bytes });
+            }
+        }
+    }
+
+    fn fetch_if_needed(&mut self) {
+        let fetch = &self.state.fetch;
+        if fetch.running || fetch.failed.is_some_and(|at| self.now < at + ELECTION_TICKS) {
+            return;
+        }
+        let donor = if self.is_whole() { None } else { self.choose_donor() };
+        let name = donor.as_ref().map(|(name, _)| name.clone());
+        if (donor.is_some() || self.is_whole()) && name != self.identity.donor {
+            self.identity.donor = name;
+            self.note_unsaved(Unsaved::Prompt);
+            self.state.fetch = Fetch { began: self.now, ..Fetch::default() };
+        }
+        if let Some((from, disk)) = donor {
+            self.state.fetch.running = true;
+            self.actions.push(Action::FetchState { from, disk, at_least: self.needed() });
+        }
+    }
+
+    /// Only a voter may give: what it has flushed is in every later leader's log.
+    fn choose_donor(&self) -> Option<(Name, DiskId)> {
+        let able = |voter: &&Member| {
+            self.peers.present(voter, self.now).is_some_and(|report| {
+                report.whole && report.applied + self.config.lag_entries_max >= self.needed()
+            })
+        };
+        let mut donors: Vec<&Member> = self.membership().voters().filter(able).collect();
+        donors.sort_by_key(|voter| (voter.disk.0 == self.raft.leader_id, &voter.name));
+
+        let fetch = &self.state.fetch;
+        let current = self.identity.donor.as_ref();
+        let chosen = match donors.iter().position(|voter| Some(&voter.name) == current) {
+            Some(at) if fetch.failures < FAILURES_MAX => at,
+            Some(at) => (at + 1) % donors.len(),
+            None => {
+                let failed = fetch.failed.unwrap_or(fetch.began);
+                let wait = (failed - fetch.began).clamp(DONOR_WAIT_TICKS.0, DONOR_WAIT_TICKS.1);
+                if current.is_some() && self.now < failed + wait {
+                    return None;
+                }
+                0
+            }
+        };
+        donors.get(chosen).map(|voter| (voter.name.clone(), voter.disk))
+    }
+}

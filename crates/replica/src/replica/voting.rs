@@ -1,0 +1,190 @@
+//! When to campaign, whom to refuse, and the grants that are held back until they win.
+//!
+//! raft-rs draws its election timeouts from the thread's generator. To stay deterministic we never
+//! tick it as a follower: we count the ticks, and tell it when to campaign.
+
+use std::collections::BTreeMap;
+
+use raft::StateRole;
+use raft::eraftpb::{self, MessageType};
+use tidemark_log::{Position, Tier};
+
+use super::Replica;
+use super::consensus::position;
+use crate::config::ELECTION_TICKS;
+use crate::election::{Ballot, Outcome, judge};
+use crate::{DiskId, Member, Rule};
+
+/// On disks so slow that a vote outlasts the timeout, each failure doubles it, up to this often.
+const BACKOFFS_MAX: u32 = 4;
+
+pub(super) struct Voting {
+    /// Ticks of silence after which this node campaigns.
+    patience: u64,
+    /// Candidacies that have timed out since a leader was last known.
+    failures: u32,
+    /// The campaign that `grants` belong to.
+    campaign: (StateRole, u64),
+    grants: BTreeMap<DiskId, (eraftpb::Message, Option<Position>)>,
+    /// Whether the last election won needed votes in doubt.
+    pub won_in_doubt: bool,
+}
+
+impl Voting {
+    pub fn new(rng: &mut fastrand::Rng) -> Self {
+        Self {
+            // There is no leader to wait for yet, and a pre-vote cannot disturb one.
+            patience: rng.u64(1..=ELECTION_TICKS / 2),
+            failures: 0,
+            campaign: (StateRole::Follower, 0),
+            grants: BTreeMap::new(),
+            won_in_doubt: false,
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn tick_voting(&mut self) {
+        if self.raft.leader_id != raft::INVALID_ID
+            && (self.voting.failures > 0 || self.voting.patience < ELECTION_TICKS)
+        {
+            self.voting.failures = 0;
+            self.draw_patience();
+        }
+        // Time spent on our own disk is not the others' silence.
+        if self.durability.is_saving() {
+            return;
+        }
+        self.raft.election_elapsed += 1;
+        let silence = self.raft.election_elapsed as u64;
+        if silence < self.voting.patience {
+            return;
+        }
+        self.raft.leader_id = raft::INVALID_ID;
+        let deference = if self.another_should_lead() { 2 * ELECTION_TICKS } else { 0 };
+        if silence < self.voting.patience + deference || !self.may_campaign() {
+            return;
+        }
+        if self.raft.state == StateRole::Candidate {
+            self.voting.failures = BACKOFFS_MAX.min(self.voting.failures + 1);
+        }
+        self.draw_patience();
+        self.raft.election_elapsed = 0;
+        self.voting.grants.clear();
+        self.step(eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() });
+    }
+
+    /// The leader is known to be gone. The voters campaign a tick apart, in the order of their
+    /// ids, rather than wait out the timeout.
+    pub(super) fn lose_leader(&mut self) {
+        let leader = DiskId(std::mem::replace(&mut self.raft.leader_id, raft::INVALID_ID));
+        let ahead = |voter: &&Member| voter.disk < self.identity.disk && voter.disk != leader;
+        let turn = self.membership().voters().filter(ahead).count() as u64 + 1;
+        self.raft.election_elapsed = self.voting.patience.saturating_sub(turn) as usize;
+    }
+
+    pub(super) fn step_down(&mut self) {
+        let term = self.raft.term;
+        self.raft.become_follower(term, raft::INVALID_ID);
+        self.leading = None;
+    }
+
+    pub(super) fn handle_vote_message(
+        &mut self,
+        message: eraftpb::Message,
+        doubt: Option<Position>,
+    ) {
+        match message.msg_type {
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
+                // Rule 3. This node acknowledged an entry and lost it; with two that never had
+                // it, it would elect a leader that lacks a committed write.
+                let below_mark =
+                    Some(position(message.log_term, message.index)) < self.identity.doubt;
+                if !(below_mark
+                    && self.config.tier == Tier::Strict
+                    && self.config.keeps(Rule::VoteAboveMark))
+                {
+                    self.step(message);
+                }
+            }
+            MessageType::MsgTimeoutNow if self.may_campaign() => self.step(message),
+            MessageType::MsgTimeoutNow => {}
+            _ if message.reject => self.step(message),
+            _ => self.hold_grant(message, doubt),
+        }
+    }
+
+    fn hold_grant(&mut self, grant: eraftpb::Message, doubt: Option<Position>) {
+        let campaign = (self.raft.state, self.raft.term);
+        let expected = match self.raft.state {
+            StateRole::PreCandidate => (MessageType::MsgRequestPreVoteResponse, campaign.1 + 1),
+            StateRole::Candidate => (MessageType::MsgRequestVoteResponse, campaign.1),
+            StateRole::Follower | StateRole::Leader => return,
+        };
+        if (grant.msg_type, grant.term) != expected {
+            return;
+        }
+        if std::mem::replace(&mut self.voting.campaign, campaign) != campaign {
+            self.voting.grants.clear();
+        }
+        self.voting.grants.insert(DiskId(grant.from), (grant, doubt));
+
+        let outcome = self.tally();
+        if outcome == Outcome::NotWon {
+            return;
+        }
+        self.voting.won_in_doubt = outcome == Outcome::WonInDoubt;
+        for (grant, _) in std::mem::take(&mut self.voting.grants).into_values() {
+            if (self.raft.state, self.raft.term) == campaign {
+                self.step(grant);
+            }
+        }
+    }
+
+    fn tally(&self) -> Outcome {
+        let ballot = |voter: &Member| match self.voting.grants.get(&voter.disk) {
+            // The voter has held the log against its mark; ours is compared in `judge`.
+            Some(_) if self.config.tier == Tier::Strict => Ballot::Sure,
+            Some((_, doubt)) => Ballot::granted(*doubt),
+            None if voter.disk != self.identity.disk => self.ballot_of_silent(voter),
+            None if self.config.keeps(Rule::OwnVoteAboveMark) => {
+                Ballot::granted(self.identity.doubt)
+            }
+            None => Ballot::Sure,
+        };
+        let ballots: Vec<Ballot> = self.membership().voters().map(ballot).collect();
+        judge(&self.config, self.last(), &ballots)
+    }
+
+    pub(super) fn ballot_of_silent(&self, voter: &Member) -> Ballot {
+        let gone = self.peers.is_gone(voter, self.now)
+            || (!self.config.keeps(Rule::SilenceIsNotGone)
+                && self.peers.present(voter, self.now).is_none());
+        if gone { Ballot::Gone } else { Ballot::Missing }
+    }
+
+    fn may_campaign(&mut self) -> bool {
+        if !self.membership().is_voter(self.identity.disk)
+            || self.saved.stuck_ticks >= ELECTION_TICKS
+        {
+            return false;
+        }
+        if self.membership().majority() > 1 {
+            return true;
+        }
+        // A sole voter wins inside raft-rs at once, so it is judged beforehand.
+        let outcome = self.tally();
+        self.voting.won_in_doubt = outcome == Outcome::WonInDoubt;
+        outcome != Outcome::NotWon && self.durability.acknowledgeable() == self.last().index
+    }
+
+    fn draw_patience(&mut self) {
+        let ticks = self.rng.u64(ELECTION_TICKS + 1..=ELECTION_TICKS * 3 / 2);
+        self.voting.patience = ticks << self.voting.failures;
+    }
+
+    /// Whether a voter that answers could serve much sooner than this node.
+    fn another_should_lead(&self) -> bool {
+        self.membership().voters().any(|voter| self.is_far_ahead(voter))
+    }
+}

@@ -1,0 +1,142 @@
+//! Why a node cannot serve, in words for the operator.
+
+use std::fmt;
+
+use tidemark_log::Index;
+
+use crate::Name;
+
+/// What a node is waiting for. Each says what, if anything, an operator can do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Waiting {
+    /// A new disk, with no cluster yet.
+    Founding {
+        /// The initial members that do not answer as new.
+        missing: Vec<Name>,
+    },
+    /// A used disk that has lost its identity, with no cluster in sight.
+    Orphaned,
+    /// A peer belongs to another cluster, or is configured for one.
+    Stranger(String),
+    /// It has no seat in the cluster.
+    Removed,
+    /// Too few of the voters answer.
+    NoMajority {
+        /// The voters that are silent.
+        silent: Vec<Name>,
+    },
+    /// Too few of the voters' disks still exist.
+    DisksGone {
+        /// The seats that have another disk now.
+        gone: Vec<Name>,
+        /// The node that answers with the longest log.
+        best: Name,
+    },
+    /// Those who answer are a majority, but in doubt: the others are needed too.
+    DoubtNeedsOthers {
+        /// The voters that are silent.
+        silent: Vec<Name>,
+        /// The node that answers with the longest log.
+        best: Name,
+    },
+    /// Everybody answers and nobody can win: a committed entry may exist nowhere.
+    PossibleLoss {
+        /// The node with the longest log.
+        best: Name,
+    },
+    /// An election is under way.
+    Election,
+    /// It replaces another disk, and has yet to be swapped in.
+    Joining,
+    /// Its state does not reach its log.
+    Fetching {
+        /// The index that the state must reach.
+        at_least: Index,
+        /// Who is sending it.
+        donor: Option<Name>,
+    },
+    /// A new era has too few voters to take writes.
+    Regrowing {
+        /// How many it needs.
+        voters_min: usize,
+    },
+    /// It is about to start again under a new id.
+    Renewing,
+}
+
+fn accept_loss(best: &str) -> String {
+    format!(
+        "stop {best}, which has the longest log, and run `tidemark recover --accept-loss` on its \
+         data directory"
+    )
+}
+
+impl fmt::Display for Waiting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Founding { missing } => write!(
+                f,
+                "this disk is empty and no cluster has been found. A new one forms only when all \
+                 initial members are present and new: start {}",
+                missing.join(", ")
+            ),
+            Self::Orphaned => f.write_str(
+                "this node has no identity of its own and waits to join the cluster: start its \
+                 peers. If none has its data, stop this node and run `tidemark recover` on it",
+            ),
+            Self::Stranger(why) => f.write_str(why),
+            Self::Removed => f.write_str(
+                "this node is not a member of the cluster: stop it, or add it with `etcdctl \
+                 member add`",
+            ),
+            Self::NoMajority { silent } => write!(
+                f,
+                "no majority of the voters answers: start or reconnect {}",
+                silent.join(", ")
+            ),
+            Self::DisksGone { gone, best } => write!(
+                f,
+                "no majority is left: the disks of {} are empty or copies. If they were moved on \
+                 purpose, stop each and run `tidemark recover --adopt`. If they are lost, {}",
+                gone.join(", "),
+                accept_loss(best)
+            ),
+            Self::DoubtNeedsOthers { silent, best } => write!(
+                f,
+                "some voters may have lost acknowledged writes, so no leader can be elected \
+                 without hearing more of them: start {}. If they are lost for good, {}",
+                silent.join(", "),
+                accept_loss(best)
+            ),
+            Self::PossibleLoss { best } => write!(
+                f,
+                "an acknowledged write may exist on no disk any more, so no leader can be \
+                 elected. To go on without it, {}",
+                accept_loss(best)
+            ),
+            Self::Election => f.write_str("a leader is being elected; no action is needed"),
+            Self::Joining => f.write_str(
+                "this disk is new to the cluster and is catching up before it votes or answers; \
+                 no action is needed",
+            ),
+            Self::Fetching { at_least, donor: Some(donor) } => write!(
+                f,
+                "the state is being fetched from {donor}, up to revision {at_least} or later; no \
+                 action is needed"
+            ),
+            Self::Fetching { at_least, donor: None } => write!(
+                f,
+                "this node needs the state as of revision {at_least}, and no voter that answers \
+                 has it yet: start the others. If none has it, restore a backup"
+            ),
+            Self::Regrowing { voters_min } => write!(
+                f,
+                "the cluster was recovered from one node, and takes writes once {voters_min} \
+                 have caught up: start the others with their usual command lines"
+            ),
+            Self::Renewing => {
+                f.write_str("this node is starting again under a new id; no action is needed")
+            }
+        }
+    }
+}
