@@ -2,6 +2,7 @@
 
 mod dev;
 mod endpoints;
+mod inspect;
 mod serve;
 mod status;
 
@@ -26,6 +27,8 @@ enum Command {
     Dev(dev::Args),
     /// Show each node's role and positions, and what it is waiting for
     Status(status::Args),
+    /// Show what is in a stopped node's log, damaged or not
+    Inspect(inspect::Args),
     Bench(Box<bench::Args>),
     Floor(floor::Args),
     Sweep(sweep::Args),
@@ -36,6 +39,7 @@ fn main() -> ExitCode {
         Command::Serve(args) => serve::run(*args),
         Command::Dev(args) => dev::run(&args),
         Command::Status(args) => status::run(&args),
+        Command::Inspect(args) => inspect::run(&args),
         Command::Bench(args) => bench::run(&args),
         Command::Floor(args) => floor::run(&args),
         Command::Sweep(args) => sweep::run(&args),
