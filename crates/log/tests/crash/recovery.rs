@@ -1,0 +1,137 @@
+//! Crashes a copy of the machine, opens its log, and checks that. Then crashes the recovery too.
+
+use std::sync::Arc;
+
+use fastrand::Rng;
+use tidemark_log::{Config, FaultDisk, Found, Log, Meta, SteppedLog, Term, Verdict};
+
+use crate::model::{Checked, Crash, Model, State};
+use crate::require;
+
+pub struct Examiner {
+    pub rng: Rng,
+    pub config: Config,
+    /// How many crashes have been checked.
+    pub points: u64,
+}
+
+pub fn words(error: impl std::fmt::Display) -> String {
+    error.to_string()
+}
+
+fn is_lost(verdict: &Verdict) -> bool {
+    matches!(verdict, Verdict::PossiblyLost { .. })
+}
+
+impl Examiner {
+    /// Checks a kill and a power loss at this point. `at_rest`: no step is under way.
+    pub fn try_crashes(&mut self, machine: &FaultDisk, model: &Model, at_rest: bool) -> Checked {
+        for cache_kept in [true, false] {
+            let disk = machine.fork();
+            disk.set_capacity(None);
+            crash(&disk, cache_kept);
+            let tail_damaged = self.rng.u8(..4) == 0 && self.damage_tail(&disk);
+            // In the middle of a save, one copy may be torn already.
+            if at_rest && self.rng.bool() {
+                let name = self.rng.choice(["meta.a", "meta.b", "list.a", "list.b"]).unwrap();
+                disk.delete(&self.config.dir.join(name)).map_err(words)?;
+            }
+            let crash = Crash { cache_kept, tail_damaged };
+            if self.rng.u8(..12) == 0 {
+                self.reopen(&disk, model, crash)?;
+            } else {
+                let (found, got) = self.examine(&disk)?;
+                model.check(crash, &found, &got)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Opens the log of a crashed machine, and checks a second crash at every point of that.
+    pub fn reopen(
+        &mut self,
+        disk: &FaultDisk,
+        model: &Model,
+        first: Crash,
+    ) -> Checked<(SteppedLog, State)> {
+        disk.record_forks(true);
+        let (found, mut got) = self.examine(disk)?;
+        model.check(first, &found, &got)?;
+        for machine in disk.take_forks() {
+            let cache_kept = self.rng.bool();
+            crash(&machine, cache_kept);
+            let (found, got) = self.examine(&machine)?;
+            model.check(
+                Crash { cache_kept: cache_kept && first.cache_kept, ..first },
+                &found,
+                &got,
+            )?;
+        }
+
+        let was_lost = is_lost(&found.verdict);
+        let meta = Meta { term: Term(self.rng.u64(..)), vote: None, host: "doubt".into() };
+        let log = found.accept_stepped(meta.clone()).map_err(words)?;
+        let machines = disk.take_forks();
+        for (machine, cache_kept) in
+            machines.iter().flat_map(|m| [(m.fork(), true), (m.fork(), false)])
+        {
+            crash(&machine, cache_kept);
+            let (found, again) = self.examine(&machine)?;
+            let lost = is_lost(&found.verdict);
+            // The host has seen the log, and may have told others.
+            require!(
+                (again.base, &again.entries) == (got.base, &got.entries),
+                "the repair changed the log"
+            );
+            require!([&meta, &got.meta].contains(&&again.meta), "the repair lost the meta record");
+            require!(lost || !was_lost || again.meta == meta, "the repair hid a loss");
+            let excused = was_lost || first.tail_damaged;
+            let may_lose_cache = !cache_kept && (model.relaxed || self.is_relaxed());
+            require!(
+                !lost || excused || may_lose_cache,
+                "needless {:?} after repair",
+                found.verdict
+            );
+            require!(found.copied.is_none(), "the repair made it look like a copy");
+        }
+        got.meta = meta;
+        Ok((log, got))
+    }
+
+    pub fn is_relaxed(&self) -> bool {
+        self.config.tier == tidemark_log::Tier::Relaxed
+    }
+
+    fn examine(&mut self, disk: &FaultDisk) -> Checked<(Found, State)> {
+        self.points += 1;
+        let found = Log::examine(Arc::new(disk.clone()), self.config.clone()).map_err(words)?;
+        let (base, meta) = (found.terms.base(), found.meta.clone());
+        let seen = Log::inspect(Arc::new(disk.clone()), &self.config.dir).map_err(words)?;
+        require!(seen.terms == found.terms, "an inspection disagrees with an open");
+        let entries: Vec<_> = seen.entries().collect::<Result<_, _>>().map_err(words)?;
+        let agrees = entries.iter().all(|entry| found.terms.term(entry.index) == Some(entry.term));
+        let state = State { base, entries, meta };
+        require!(agrees && state.last() == found.terms.last(), "the terms are not the entries'");
+        Ok((found, state))
+    }
+
+    /// Harms the segment with the last entry, mostly near the end of its records.
+    fn damage_tail(&mut self, disk: &FaultDisk) -> bool {
+        let seen = Log::inspect(Arc::new(disk.clone()), &self.config.dir);
+        let Some(tail) = seen.ok().and_then(|seen| seen.tail) else { return false };
+        let reach = self.rng.choice([30, 3000, 9000]).unwrap();
+        let at = tail.end_offset - self.rng.u64(1..reach);
+        match self.rng.u8(..5) {
+            0 => disk.delete(&tail.path),
+            1 => disk.truncate(&tail.path, self.rng.u64(..tail.end_offset)),
+            2 => disk.truncate(&tail.path, at),
+            3 => disk.overwrite(&tail.path, at, &vec![0; reach as usize]),
+            _ => disk.flip_bit(&tail.path, at),
+        }
+        .is_ok()
+    }
+}
+
+pub fn crash(disk: &FaultDisk, cache_kept: bool) {
+    if cache_kept { disk.crash() } else { disk.power_loss() }
+}
