@@ -5,6 +5,7 @@ use tidemark_log::{Entry, Found, Index, Meta, Notice, Op, Position, Verdict};
 /// A broken promise, in words.
 pub type Checked<T = ()> = Result<T, String>;
 
+/// Returns a broken promise unless the condition holds.
 #[macro_export]
 macro_rules! require {
     ($condition:expr, $($message:tt)+) => {

@@ -69,6 +69,11 @@ impl Examiner {
         }
 
         let was_lost = is_lost(&found.verdict);
+        let disk_shows_loss = matches!(
+            found.verdict,
+            Verdict::PossiblyLost { exact_mark: None, .. }
+                | Verdict::PossiblyLost { ended_below_flushed_mark: true, .. }
+        );
         let meta = Meta { term: Term(self.rng.u64(..)), vote: None, host: "doubt".into() };
         let log = found.accept_stepped(meta.clone()).map_err(words)?;
         let machines = disk.take_forks();
@@ -84,7 +89,16 @@ impl Examiner {
                 "the repair changed the log"
             );
             require!([&meta, &got.meta].contains(&&again.meta), "the repair lost the meta record");
-            require!(lost || !was_lost || again.meta == meta, "the repair hid a loss");
+            if again.meta != meta {
+                // Damage to the very last flush is known to the runtime copy alone. A power loss
+                // before the doubt is durable takes that, as one before the open would have.
+                require!(
+                    lost || !was_lost || !(cache_kept || disk_shows_loss),
+                    "the repair hid a loss"
+                );
+                let both = Crash { cache_kept: cache_kept && first.cache_kept, ..first };
+                model.check(both, &found, &again)?;
+            }
             let excused = was_lost || first.tail_damaged;
             let may_lose_cache = !cache_kept && (model.relaxed || self.is_relaxed());
             require!(
