@@ -64,7 +64,13 @@ impl Pace {
     /// Never makes anyone wait. This is for measuring what pacing is worth.
     pub fn off() -> Self {
         let zero = || AtomicU64::new(0);
-        Self { latency_target: Duration::MAX, observed: zero(), slow: zero(), charged: zero(), budget: None }
+        Self {
+            latency_target: Duration::MAX,
+            observed: zero(),
+            slow: zero(),
+            charged: zero(),
+            budget: None,
+        }
     }
 
     /// Reports how long a commit or a log flush took. It takes no lock.

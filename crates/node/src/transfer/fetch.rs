@@ -38,7 +38,8 @@ impl Transfer {
         for number in missing {
             let size = incoming.listing().files[number].size;
             let file;
-            (file, incoming) = self.on_disk(move |_| Ok((incoming.create(number)?, incoming))).await?;
+            (file, incoming) =
+                self.on_disk(move |_| Ok((incoming.create(number)?, incoming))).await?;
             self.receive_file(&mut wire, file, size).await?;
         }
         let staged = self.on_disk(move |store| store.stage(incoming)).await?;

@@ -70,9 +70,8 @@ impl Transfer {
 
     /// The checkpoint that the receiver has begun, if that will still do, or else a new one.
     async fn checkpoint(&self, at_least: Index, resume: u64) -> Result<Checkpoint, TransferError> {
-        let suits = move |checkpoint: &Checkpoint| {
-            checkpoint.listing().progress.position.index >= at_least
-        };
+        let suits =
+            move |checkpoint: &Checkpoint| checkpoint.listing().progress.position.index >= at_least;
         let begun = self.on_disk(move |store| match store.find_checkpoint(resume) {
             Some(begun) if suits(&begun) => begun.touch().map(|()| Some(begun)),
             Some(too_old) => store.release_checkpoint(&too_old).map(|()| None),
@@ -110,7 +109,8 @@ impl Transfer {
         info: &FileInfo,
     ) -> Result<(), TransferError> {
         let (checkpoint, info) = (checkpoint.clone(), info.clone());
-        let opened = self.on_disk(move |_| checkpoint.touch().and_then(|()| checkpoint.open(&info)));
+        let opened =
+            self.on_disk(move |_| checkpoint.touch().and_then(|()| checkpoint.open(&info)));
         let mut file = opened.await?;
         loop {
             let piece;

@@ -104,7 +104,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
         let mut header = [0; 5];
         self.stream.read_exact(&mut header).await?;
         let [byte, length @ ..] = header;
-        let kind = [expected, Kind::Wait, Kind::Decline].into_iter().find(|&kind| kind as u8 == byte);
+        let kind =
+            [expected, Kind::Wait, Kind::Decline].into_iter().find(|&kind| kind as u8 == byte);
         let kind = kind.ok_or(TransferError::Protocol("an unexpected frame"))?;
         let length = u32::from_le_bytes(length) as usize;
         if length > kind.body_bytes_max() {
