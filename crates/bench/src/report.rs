@@ -129,8 +129,13 @@ impl Report {
             Check::at_most("worst second's p99, ms", self.worst_second_p99_ms, 25.0),
             Check::at_most("read p99, ms", self.reads.latency.p99_ms, 5.0),
             Check::at_most("longest gap between acknowledgements, ms", self.longest_gap_ms, 100.0),
-            Check::at_most("elections", self.terms.len().saturating_sub(1) as f64, 0.0),
+            Check::at_most("elections", self.elections() as f64, 0.0),
         ]
+    }
+
+    /// How many times the answers showed a new term.
+    pub fn elections(&self) -> usize {
+        self.terms.len().saturating_sub(1)
     }
 
     /// Fails unless the cluster answered, and every answer was right. Slowness is no failure.

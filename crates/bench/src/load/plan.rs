@@ -15,6 +15,7 @@ use super::Traffic;
 pub struct Plan {
     /// The nodes' client addresses.
     #[arg(long, value_delimiter = ',', default_value = "127.0.0.1:2379", value_name = "A,B,...")]
+    #[arg(action = clap::ArgAction::Set)]
     pub endpoints: Vec<String>,
     /// Writes a second. Reads come on top.
     #[arg(long, default_value_t = 40_000, value_name = "N", value_parser = value_parser!(u64).range(1..))]
