@@ -1,6 +1,7 @@
 //! The `tidemark-lab` binary: parses the command line and hands over to one module.
 
 use clap::{Parser, Subcommand};
+use tidemark_lab::scenario;
 
 /// Fault runs, simulations and benchmarks for Tidemark.
 #[derive(Parser)]
@@ -11,8 +12,12 @@ struct Cli {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    Scenario(scenario::Args),
+}
 
 fn main() -> anyhow::Result<()> {
-    match Cli::parse().command {}
+    match Cli::parse().command {
+        Command::Scenario(args) => scenario::run(&args),
+    }
 }

@@ -25,7 +25,8 @@ pub(super) fn prewritten_file(dir: &Path) -> io::Result<File> {
     let mut noise = vec![0; FILL_BYTES];
     fastrand::fill(&mut noise);
     (0..FILE_BYTES).step_by(FILL_BYTES).try_for_each(|_| file.write_all(&noise))?;
-    file.sync_all()?;
+    // The whole file system: what an earlier run left to write would make the floor look higher.
+    rustix::fs::syncfs(&file)?;
     Ok(file)
 }
 

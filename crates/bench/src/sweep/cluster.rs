@@ -27,6 +27,8 @@ impl Cluster {
     /// Returns once every node serves a linearizable read.
     pub(super) fn start(system: System, etcd: &Path, parent: &Path) -> Result<Self> {
         let dir = TempDir::with_prefix_in("sweep-", parent)?;
+        // No system pays for what the one before it left to write.
+        rustix::fs::syncfs(File::open(parent)?)?;
         let runtime_dir = TempDir::with_prefix_in("tidemark-sweep-", "/dev/shm")?;
         let subnet = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
         let scheme = if system == System::Etcd { "http://" } else { "" };

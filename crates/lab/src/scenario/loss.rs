@@ -178,7 +178,8 @@ pub(super) fn restart_all(stage: &mut Stage) -> Result<()> {
 pub(super) fn catch_up(stage: &mut Stage) -> Result<()> {
     stage.floor()?;
     for (label, pacing) in [("paced", ""), ("unpaced", "--background-rate 0")] {
-        let mut nodes = stage.running_cluster(&format!("{} {pacing}", stage.retaining(RETAIN_S)))?;
+        let mut nodes =
+            stage.running_cluster(&format!("{} {pacing}", stage.retaining(RETAIN_S)))?;
         let (mut by_log_s, mut by_snapshot_s) = (0.0, 0.0);
         let report = stage.measure(&mut nodes, label, &stage.bounded_keys(), |nodes, load| {
             nodes.sleep(SETTLE)?;
@@ -195,7 +196,8 @@ pub(super) fn catch_up(stage: &mut Stage) -> Result<()> {
             std::fs::rename(data_dir, data_dir.with_extension("old"))?;
             start(nodes, load, away)?;
             start(nodes, load, wiped)?;
-            by_snapshot_s = await_catch_up(nodes, load, away)? + await_catch_up(nodes, load, wiped)?;
+            by_snapshot_s =
+                await_catch_up(nodes, load, away)? + await_catch_up(nodes, load, wiped)?;
             nodes.sleep(SETTLE)
         })?;
         stage.results.note("catch-up by log, s", by_log_s);

@@ -19,9 +19,9 @@ use crate::runtime::runtime;
 
 pub(super) const NODES: usize = 5;
 /// For what should take a second or two.
-pub(super) const SOON: Duration = Duration::from_secs(60);
+pub(super) const SOON: Duration = Duration::from_mins(1);
 /// For what takes as long as its size.
-pub(super) const EVENTUALLY: Duration = Duration::from_secs(3600);
+pub(super) const EVENTUALLY: Duration = Duration::from_hours(1);
 
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 const METER_PERIOD: Duration = Duration::from_millis(250);

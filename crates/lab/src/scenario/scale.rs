@@ -44,19 +44,24 @@ pub(super) fn trimming(stage: &mut Stage) -> Result<()> {
     let cycle_s = entries as f64 / stage.rate as f64;
     let mut nodes = stage.running_cluster(&stage.retaining(cycle_s / 4.0))?;
     let mut disk_bytes = Vec::new();
-    let report = stage.measure(&mut nodes, "two cycles", &stage.bounded_keys(), |nodes, load| {
-        for cycle in 1..=2 {
-            // In quarters, so that no single wait runs out of patience.
-            for quarter in 1..=4 {
-                nodes.wait_trimmed_past((cycle - 1) * entries + quarter * entries / 4)?;
+    let report =
+        stage.measure(&mut nodes, "two cycles", &stage.bounded_keys(), |nodes, load| {
+            for cycle in 1..=2 {
+                // In quarters, so that no single wait runs out of patience.
+                for quarter in 1..=4 {
+                    nodes.wait_trimmed_past((cycle - 1) * entries + quarter * entries / 4)?;
+                }
+                load.mark(format!("{} trimmed", cycle * entries));
+                disk_bytes.push(nodes.meter.usage(1.0, 1).peak_disk_bytes as f64);
             }
-            load.mark(format!("{} trimmed", cycle * entries));
-            disk_bytes.push(nodes.meter.usage(1.0, 1).peak_disk_bytes as f64);
-        }
-        Ok(())
-    })?;
+            Ok(())
+        })?;
     stage.results.budget(&report);
-    stage.results.at_most("peak disk, second cycle over first", disk_bytes[1] / disk_bytes[0], 1.25);
+    stage.results.at_most(
+        "peak disk, second cycle over first",
+        disk_bytes[1] / disk_bytes[0],
+        1.25,
+    );
     Ok(())
 }
 
@@ -82,7 +87,8 @@ pub(super) fn transfer(stage: &mut Stage) -> Result<()> {
         kill(nodes, load, receiver);
         nodes.cluster.wipe(receiver)?;
         nodes.sleep(3 * SETTLE)?;
-        figures.push(("leader's log beside a dead node, MB", log_bytes(nodes, leader) as f64 / 1e6));
+        figures
+            .push(("leader's log beside a dead node, MB", log_bytes(nodes, leader) as f64 / 1e6));
         let began = load.elapsed();
         start(nodes, load, receiver)?;
 
@@ -92,7 +98,8 @@ pub(super) fn transfer(stage: &mut Stage) -> Result<()> {
         refetched.push(("receiver", before, received(nodes, receiver, 0.0)?));
 
         let before = received(nodes, receiver, 0.6)?;
-        let is_sender = |node: &usize| nodes.status(*node).is_some_and(|it| it.member_id == before.from);
+        let is_sender =
+            |node: &usize| nodes.status(*node).is_some_and(|it| it.member_id == before.from);
         let sender = (0..NODES).find(is_sender).context("the sender is no member")?;
         figures.push(("the sender is the leader", f64::from(sender == leader)));
         kill(nodes, load, sender);
@@ -102,7 +109,8 @@ pub(super) fn transfer(stage: &mut Stage) -> Result<()> {
         start(nodes, load, sender)?;
         let after = nodes.wait_for("the transfer to go on", EVENTUALLY, |nodes| {
             let status = nodes.status(receiver)?;
-            let moved = status.transfer.filter(|it| it.bytes_done > 0 && Some(it) != stalled.as_ref());
+            let moved =
+                status.transfer.filter(|it| it.bytes_done > 0 && Some(it) != stalled.as_ref());
             moved.or_else(|| status.ready.then(|| before.clone()))
         })?;
         refetched.push(("sender", before, after));
@@ -218,7 +226,8 @@ pub(super) fn large_state(stage: &mut Stage) -> Result<()> {
         let keys = keys_in(stage, bytes);
         let preload = keys - std::mem::replace(&mut preloaded, keys);
         let flags = format!("{} --cold-keys {keys} --preload {preload}", stage.bounded_keys());
-        let report = stage.measure_calm(&mut nodes, &format!("{} MB", bytes / 1_000_000), &flags)?;
+        let report =
+            stage.measure_calm(&mut nodes, &format!("{} MB", bytes / 1_000_000), &flags)?;
         let usage = nodes.meter.usage(report.seconds, report.writes.answered);
         let (_, leader) = nodes.leader_now().context("there is no leader")?;
         stage.results.note("state over memory", leader.state_bytes as f64 / memory as f64);

@@ -70,8 +70,13 @@ impl Stage {
     /// Measures the floor for the present load. Do this while no cluster runs.
     pub(super) fn floor(&mut self) -> Result<Floor> {
         let length = self.length().min(FLOOR_LENGTH_MAX);
-        let floor =
-            Floor::measure_locally(&self.binary, self.dir.path(), self.workload, self.rate, length)?;
+        let floor = Floor::measure_locally(
+            &self.binary,
+            self.dir.path(),
+            self.workload,
+            self.rate,
+            length,
+        )?;
         println!("{floor}");
         self.results.floors.push(floor);
         Ok(floor)
@@ -85,6 +90,8 @@ impl Stage {
     /// Five nodes that are not started yet. The last cluster, whose data goes, must be dropped.
     pub(super) fn cluster(&mut self, flags: &str) -> Result<Nodes> {
         self.clear()?;
+        // No cluster pays for what the one before it left to write.
+        rustix::fs::syncfs(fs::File::open(self.dir.path())?)?;
         self.clusters_made += 1;
         let spec = Spec::new(System::Tidemark, self.dir.path().join("cluster"));
         let spec = Spec { binary: self.binary.clone(), arguments: self.arguments(flags), ..spec };

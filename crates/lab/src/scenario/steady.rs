@@ -70,7 +70,8 @@ pub(super) fn overload(stage: &mut Stage) -> Result<()> {
     loop {
         let mut nodes = stage.running_cluster(&retention)?;
         let label = format!("{} offered", stage.rate);
-        let step = stage.measure(&mut nodes, &label, &keys, |it, _| it.sleep(CAPACITY_STEP_LENGTH))?;
+        let step =
+            stage.measure(&mut nodes, &label, &keys, |it, _| it.sleep(CAPACITY_STEP_LENGTH))?;
         capacity = capacity.max(step.writes.per_second);
         if step.writes.per_second < 0.95 * stage.rate as f64 {
             break;

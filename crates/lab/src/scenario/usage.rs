@@ -77,7 +77,8 @@ impl Meter {
     pub(super) fn usage(&self, seconds: f64, writes: u64) -> Usage {
         let all = || self.processes.values();
         let cpu_s: f64 = all().map(|(first, last)| last.cpu_s - first.cpu_s).sum();
-        let written: u64 = all().map(|(first, last)| last.written_bytes - first.written_bytes).sum();
+        let written: u64 =
+            all().map(|(first, last)| last.written_bytes - first.written_bytes).sum();
         Usage {
             cores: cpu_s / seconds,
             cpu_us_per_write: cpu_s * 1e6 / writes.max(1) as f64,
@@ -117,6 +118,8 @@ pub(super) fn each_file(dir: &Path, visit: &mut impl FnMut(&fs::DirEntry)) {
 pub(super) fn dir_bytes(dir: &Path) -> u64 {
     use std::os::unix::fs::MetadataExt;
     let mut files = BTreeMap::new();
-    each_file(dir, &mut |file| files.extend(file.metadata().map(|it| (it.ino(), it.blocks() * 512))));
+    each_file(dir, &mut |file| {
+        files.extend(file.metadata().map(|it| (it.ino(), it.blocks() * 512)));
+    });
     files.values().sum()
 }
