@@ -17,7 +17,7 @@ scenario-%: build
 
 scenarios: build
 	$(SCENARIO) main harbor small quiet untuned overload tls leader-kill leader-silent \
-	  follower-loss rolling-restart restart-all catch-up memory $(ARGS)
+	  follower-loss slow-disk rolling-restart restart-all catch-up memory $(ARGS)
 
 # These take over an hour, and `restart` needs 75 GB of disk.
 scenarios-large: build

@@ -1,31 +1,55 @@
-//! A memory limit that counts the page cache, so that a small state can stand for a huge one.
+//! Limits that the kernel puts on a node, in either version of cgroups.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use rustix::fs::{major, minor};
 
-const ADVICE: &str = "run as root, or name a delegated memory cgroup with --cgroup";
+const ADVICE: &str = "run as root, or name a delegated cgroup with --cgroup";
 
 /// A cgroup of our own. Drop it after its processes have ended.
+///
+/// Without a `parent`, it is made below this process's own cgroup, whose limits so still hold.
 pub(super) struct Cgroup(PathBuf);
 
 impl Cgroup {
-    /// Made below this process's own cgroup by default, so that any limit on that still holds.
-    pub(super) fn new(parent: Option<&Path>, name: &str, limit_bytes: u64) -> Result<Self> {
-        let parent = parent.map_or_else(own_cgroup, |parent| Ok(parent.into()))?;
-        let dir = parent.join(format!("tidemark-{}-{name}", std::process::id()));
-        let context = || format!("cannot limit memory under {}: {ADVICE}", parent.display());
-        fs::create_dir(&dir).with_context(context)?;
-        let cgroup = Self(dir);
-        let version_1 = cgroup.0.join("memory.limit_in_bytes");
-        let limit = if version_1.exists() { version_1 } else { cgroup.0.join("memory.max") };
-        fs::write(limit, limit_bytes.to_string()).with_context(context)?;
-        Ok(cgroup)
+    /// Counts the page cache too, so that a small state can stand for a huge one.
+    pub(super) fn limiting_memory(parent: Option<&Path>, bytes: u64) -> Result<Self> {
+        let bytes = bytes.to_string();
+        Self::new(parent, "memory", [("memory.limit_in_bytes", &bytes), ("memory.max", &bytes)])
+    }
+
+    /// Allows so many writes a second to the disk that holds `dir`.
+    pub(super) fn limiting_writes(parent: Option<&Path>, dir: &Path, writes: u64) -> Result<Self> {
+        let device = fs::metadata(dir)?.dev();
+        let mut device =
+            PathBuf::from(format!("/sys/dev/block/{}:{}", major(device), minor(device)));
+        if device.join("partition").exists() {
+            device.push("..");
+        }
+        let disk = fs::read_to_string(device.join("dev")).context("--data-dir is not on a disk")?;
+        let disk = disk.trim();
+        let (old, new) = (format!("{disk} {writes}"), format!("{disk} wiops={writes}"));
+        Self::new(parent, "blkio", [("blkio.throttle.write_iops_device", &old), ("io.max", &new)])
     }
 
     pub(super) fn admit(&self, pid: u32) -> Result<()> {
         fs::write(self.0.join("cgroup.procs"), pid.to_string()).context(ADVICE)
+    }
+
+    /// `settings` has a file and its contents for each version.
+    fn new(parent: Option<&Path>, controller: &str, settings: [(&str, &str); 2]) -> Result<Self> {
+        let parent = parent.map_or_else(|| own_cgroup(controller), |parent| Ok(parent.into()))?;
+        let dir = parent.join(format!("tidemark-{:08x}", fastrand::u32(..)));
+        let context = || format!("cannot limit {controller} under {}: {ADVICE}", parent.display());
+        fs::create_dir(&dir).with_context(context)?;
+        let cgroup = Self(dir);
+        let offered = settings.iter().find(|(file, _)| cgroup.0.join(file).exists());
+        let (file, contents) = offered.with_context(context)?;
+        fs::write(cgroup.0.join(file), contents).with_context(context)?;
+        Ok(cgroup)
     }
 }
 
@@ -37,12 +61,12 @@ impl Drop for Cgroup {
     }
 }
 
-fn own_cgroup() -> Result<PathBuf> {
+fn own_cgroup(controller: &str) -> Result<PathBuf> {
     let memberships = fs::read_to_string("/proc/self/cgroup")?;
-    let under = |mark: &str, root: &str| {
-        let path = memberships.lines().find_map(|line| line.split_once(mark))?.1;
-        Some(Path::new(root).join(path))
+    // Version 2 has one hierarchy, which has no name.
+    let in_hierarchy = |name: &str| {
+        let path = memberships.lines().find_map(|line| line.split_once(&format!(":{name}:/")))?.1;
+        Some(Path::new("/sys/fs/cgroup").join(name).join(path))
     };
-    let version_1 = under(":memory:/", "/sys/fs/cgroup/memory");
-    version_1.or_else(|| under("::/", "/sys/fs/cgroup")).context(ADVICE)
+    in_hierarchy(controller).or_else(|| in_hierarchy("")).context(ADVICE)
 }

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use tidemark_bench::{Load, Report};
 
+use super::cgroup::Cgroup;
 use super::nodes::{NODES, Nodes, SOON};
 use super::stage::Stage;
 use crate::cluster::node_name;
@@ -19,6 +20,7 @@ const SETTLE: Duration = Duration::from_secs(3);
 /// A follower that is away for this long finds its entries still in the log.
 const AWAY: Duration = Duration::from_secs(10);
 const RETAIN_S: f64 = 20.0;
+const SLOW_DISK_WRITES_A_SECOND: u64 = 50;
 /// After a crash, every key is read back.
 const READ_ALL: &str = "--read-back 100000000";
 
@@ -131,6 +133,21 @@ pub(super) fn follower_loss(stage: &mut Stage) -> Result<()> {
         nodes.cluster.resume(frozen);
         await_catch_up(nodes, load, frozen)?;
         nodes.sleep(SETTLE)
+    })?;
+    stage.results.budget(&report);
+    Ok(())
+}
+
+/// The follower keeps its clients, who should not notice either.
+pub(super) fn slow_disk(stage: &mut Stage) -> Result<()> {
+    let (length, parent) = (stage.length(), stage.args.cgroup.as_deref());
+    let slow = Cgroup::limiting_writes(parent, &stage.args.data_dir, SLOW_DISK_WRITES_A_SECOND)?;
+    let report = play(stage, "", |nodes, load| {
+        nodes.sleep(SETTLE)?;
+        let [_, follower, ..] = nodes.leader_first()?;
+        load.mark(format!("{}'s disk slows", node_name(follower)));
+        slow.admit(nodes.pid(follower)?)?;
+        nodes.sleep(length)
     })?;
     stage.results.budget(&report);
     Ok(())

@@ -37,6 +37,7 @@ const SCENARIOS: &[Scenario] = &[
     Scenario("leader-kill", loss::leader_kill, "the leader is killed, three times"),
     Scenario("leader-silent", loss::leader_silent, "the leader is frozen, three times"),
     Scenario("follower-loss", loss::follower_loss, "one follower is killed and another frozen"),
+    Scenario("slow-disk", loss::slow_disk, "a follower's disk drops to 50 writes a second"),
     Scenario("rolling-restart", loss::rolling_restart, "each node in turn is stopped and started"),
     Scenario("restart-all", loss::restart_all, "all five are killed at once"),
     Scenario("catch-up", loss::catch_up, "by log, by snapshot and from an empty disk; paced and not"),
@@ -81,7 +82,7 @@ pub struct Args {
     /// What a node of `large-state` may use, page cache included.
     #[arg(long, default_value = "512MiB", value_name = "SIZE")]
     memory: ByteSize,
-    /// The memory cgroup under which `large-state` makes its own [default: this process's].
+    /// The cgroup under which `large-state` and `slow-disk` make theirs [default: this process's].
     #[arg(long, value_name = "DIR")]
     cgroup: Option<PathBuf>,
     /// More flags for `tidemark serve`, which override the scenario's.

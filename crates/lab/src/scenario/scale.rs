@@ -209,7 +209,7 @@ pub(super) fn restart(stage: &mut Stage) -> Result<()> {
 pub(super) fn large_state(stage: &mut Stage) -> Result<()> {
     stage.floor()?;
     let memory = stage.args.memory.as_u64();
-    let limit = |node| Cgroup::new(stage.args.cgroup.as_deref(), &node_name(node), memory);
+    let limit = |_| Cgroup::limiting_memory(stage.args.cgroup.as_deref(), memory);
     let cgroups = (0..NODES).map(limit).collect::<Result<Vec<_>>>()?;
     let start_limited = |nodes: &mut Nodes, node: usize| {
         nodes.cluster.start(node)?;
