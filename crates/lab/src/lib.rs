@@ -2,6 +2,10 @@
 //!
 //! Each subcommand of `tidemark-lab` is a module with an `Args` and a `run`.
 
+pub mod check;
 pub mod cluster;
+pub mod history;
+pub mod load;
 pub mod runtime;
 pub mod scenario;
+pub mod mount;

@@ -1,0 +1,57 @@
+//! Checks a [`History`] against the promises. It knows nothing of how a server works.
+//!
+//! Every answer names a revision, so the server itself proposes the order of operations, and
+//! checking that one order takes a sort rather than a search:
+//!
+//! - [`order`]: revisions agree with real time, and nobody answers who may not.
+//! - [`replay`]: every answer shows exactly what the writes up to its revision left.
+//! - [`blackout`]: what a relaxed cluster may lose is set aside first, and nothing else.
+//! - [`registers`]: porcupine searches for an order of its own on some keys, ignoring revisions,
+//!   as a second opinion that shares no code with the first.
+
+mod blackout;
+mod order;
+mod registers;
+mod replay;
+#[cfg(test)]
+mod tests;
+mod violation;
+
+use std::ops::Range;
+
+pub use self::violation::{Promise, Violation, Violations};
+use crate::history::{History, Key, Operation};
+
+/// What a check found.
+#[derive(Debug)]
+pub struct Verdict {
+    /// Empty if every promise was kept.
+    pub violations: Violations,
+    /// For each blackout, how many acknowledged writes it took.
+    pub writes_lost: Vec<usize>,
+    /// How many operations porcupine put in order.
+    pub searched: usize,
+}
+
+/// Checks everything. `registers` are keys that are never deleted, for porcupine.
+pub fn check(history: &History, registers: Range<Key>) -> Verdict {
+    let mut violations = Violations::default();
+    // These hold across a blackout too: a revision that was lost is never handed out again.
+    order::check_writes(&history.operations, &mut violations);
+    order::check_isolations(history, &mut violations);
+
+    let mut check_all = |operations: &[Operation]| {
+        order::check_reads(operations, &history.amnesias, &mut violations);
+        replay::check(operations, &mut violations);
+        registers::check(operations, registers.clone(), &mut violations)
+    };
+    let mut operations = history.operations.clone();
+    let mut writes_lost = Vec::new();
+    for &blackout in &history.blackouts {
+        // What is about to be forgiven still had to be right when it was said.
+        check_all(&blackout::before(&operations, blackout));
+        writes_lost.push(blackout::forgive(&mut operations, blackout));
+    }
+    let searched = check_all(&operations);
+    Verdict { violations, writes_lost, searched }
+}

@@ -1,0 +1,69 @@
+//! Values that name their writer, and whose every byte can be checked from that name alone.
+
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+const NAME_BYTES: usize = 4;
+const OFFSETS: usize = 1 << 20;
+const VALUE_BYTES_MAX: usize = 64 << 10;
+
+/// Values are slices of this, so that making and checking one is a copy and a comparison.
+static NOISE: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let mut noise = vec![0; OFFSETS + VALUE_BYTES_MAX];
+    fastrand::Rng::with_seed(0).fill(&mut noise);
+    noise
+});
+
+/// How large values are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Sizes {
+    /// 200 B to 64 KB, with a mean near 450 B, so that a long run fits in memory.
+    Light,
+    /// 200 B to 64 KB, with a mean of 1.7 KB, as in the `harbor` benchmark.
+    Harbor,
+}
+
+impl Sizes {
+    /// The value that the operation with this id writes.
+    pub(super) fn value(self, id: u32) -> Bytes {
+        [&id.to_be_bytes(), self.body(id)].concat().into()
+    }
+
+    /// Whose value this is, if it is exactly what was sent.
+    pub(super) fn writer(self, value: &[u8]) -> Option<u32> {
+        let (name, body) = value.split_first_chunk::<NAME_BYTES>()?;
+        Some(u32::from_be_bytes(*name)).filter(|&id| body == self.body(id))
+    }
+
+    fn body(self, id: u32) -> &'static [u8] {
+        let mut rng = fastrand::Rng::with_seed(id.into());
+        let (low, high) = match (self, rng.u32(..1000)) {
+            (Self::Light, ..960) => (200.0, 300.0),
+            (Self::Harbor, ..800) => (200.0, 1024.0),
+            (Self::Light, ..998) | (Self::Harbor, ..975) => (1024.0, 8192.0),
+            _ => (8192.0_f64, VALUE_BYTES_MAX as f64),
+        };
+        let length = (low * (high / low).powf(rng.f64())) as usize;
+        &NOISE[rng.usize(..OFFSETS)..][..length - NAME_BYTES]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_with_any_bit_flipped_or_byte_missing_has_no_writer() {
+        let value = Sizes::Light.value(7);
+        assert_eq!(Sizes::Light.writer(&value), Some(7));
+        for position in 0..value.len() {
+            let mut damaged = value.to_vec();
+            damaged[position] ^= 1;
+            assert_eq!(Sizes::Light.writer(&damaged), None);
+            assert_eq!(Sizes::Light.writer(&value[..position]), None);
+        }
+    }
+}

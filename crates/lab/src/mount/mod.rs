@@ -1,0 +1,156 @@
+//! A [`FaultDisk`] mounted with FUSE, so that an unchanged server runs on it, RocksDB and all.
+//!
+//! A power cut is: [`Mount::hang`], signal the process, [`Mount::fail_waiting`], reap the process,
+//! [`Mount::power_cycle`]. In that order no flush completes after the cut, and the process never
+//! sees an error to act on.
+
+mod filesystem;
+mod gate;
+mod inodes;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::{BackgroundSession, Config, MountOption};
+use tidemark_disk::FaultDisk;
+
+use self::filesystem::DiskFilesystem;
+pub use self::gate::{Access, Tripwire};
+use self::gate::{Gate, Position};
+
+/// A flush sleeps on one of these, and a node has a few under way at once.
+const THREADS: usize = 4;
+
+/// One node's disk. Dropping it unmounts it, and its files are gone.
+pub struct Mount {
+    path: PathBuf,
+    disk: FaultDisk,
+    gate: Arc<Gate>,
+    session: Option<BackgroundSession>,
+}
+
+impl Mount {
+    /// Mounts an empty disk on an existing directory.
+    pub fn new(path: &Path, seed: u64) -> io::Result<Self> {
+        let (path, disk) = (path.to_owned(), FaultDisk::new(seed));
+        let mut mount = Self { path, disk, gate: Arc::default(), session: None };
+        mount.attach()?;
+        Ok(mount)
+    }
+
+    /// Finds out whether this machine lets us mount, and if not, why.
+    pub fn probe() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        Self::new(dir.path(), 0).map(drop)
+    }
+
+    /// The disk, to make it full, failing or dishonest. Change its files only through the mount.
+    pub fn disk(&self) -> &FaultDisk {
+        &self.disk
+    }
+
+    /// How long each flush takes.
+    pub fn set_flush_time(&self, flush_time: Duration) {
+        self.gate.set_flush_time(flush_time);
+    }
+
+    /// Makes every operation wait. A process cannot die while one of its own does.
+    pub fn hang(&self) {
+        self.gate.set_position(Position::Hung);
+    }
+
+    /// Hangs the disk at a chosen operation.
+    pub fn set_tripwire(&self, tripwire: Tripwire) {
+        self.gate.set_tripwire(tripwire);
+    }
+
+    /// Whether operations are waiting, or would.
+    pub fn is_hung(&self) -> bool {
+        self.gate.position() == Position::Hung
+    }
+
+    /// Fails, without effect, the operations that are waiting and all later ones.
+    pub fn fail_waiting(&self) {
+        self.gate.set_position(Position::Dead);
+    }
+
+    /// Lets operations through again, and takes away the tripwire.
+    pub fn release(&self) {
+        self.gate.set_position(Position::Open);
+    }
+
+    /// Loses what was not flushed, and mounts what is left afresh. Nothing may be using it.
+    pub fn power_cycle(&mut self) -> io::Result<()> {
+        self.detach()?;
+        self.disk.power_loss();
+        self.release();
+        self.attach()
+    }
+
+    fn attach(&mut self) -> io::Result<()> {
+        let mut config = Config::default();
+        config.mount_options = vec![MountOption::FSName("tidemark-lab".to_owned())];
+        config.n_threads = Some(THREADS);
+        let filesystem = DiskFilesystem::new(self.disk.clone(), Arc::clone(&self.gate));
+        self.session = Some(fuser::spawn_mount(filesystem, &self.path, &config)?);
+        Ok(())
+    }
+
+    fn detach(&mut self) -> io::Result<()> {
+        self.fail_waiting();
+        self.session.take().map_or(Ok(()), BackgroundSession::umount_and_join)
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        let _ = self.detach();
+    }
+}
+
+/// Unmounts what a runner that was killed left on `path`, if anything.
+pub fn clear_stale(path: &Path) {
+    let dead = |error: io::Error| error.kind() == io::ErrorKind::NotConnected;
+    if std::fs::read_dir(path).is_err_and(dead) {
+        let _ = rustix::mount::unmount(path, rustix::mount::UnmountFlags::DETACH);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, File};
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    #[test]
+    fn a_power_cut_keeps_what_was_flushed_and_can_take_the_rest() -> io::Result<()> {
+        if let Err(error) = Mount::probe() {
+            eprintln!("NOT RUN: FUSE cannot be mounted here: {error}");
+            return Ok(());
+        }
+        let dir = tempfile::tempdir()?;
+        let (kept, exposed) = (dir.path().join("kept"), dir.path().join("exposed"));
+        let mut losses = 0;
+        for seed in 0..10 {
+            let mut mount = Mount::new(dir.path(), seed)?;
+            fs::write(&exposed, "flushed")?;
+            File::open(&exposed)?.sync_all()?;
+            fs::hard_link(&exposed, &kept)?;
+            fs::remove_file(&exposed)?;
+            File::open(dir.path())?.sync_all()?;
+            fs::write(&exposed, "not flushed")?;
+            let identity = |file: fs::Metadata| (file.ino(), file.created().ok());
+            let before = identity(fs::metadata(&kept)?);
+
+            mount.power_cycle()?;
+            assert_eq!(fs::read_to_string(&kept)?, "flushed");
+            assert_eq!(identity(fs::metadata(&kept)?), before);
+            losses += usize::from(!fs::read(&exposed).is_ok_and(|left| left == b"not flushed"));
+        }
+        assert!(losses > 0);
+        Ok(())
+    }
+}
