@@ -3,7 +3,9 @@
 //! The newest write that anybody saw afterwards marks where the suffix begins. Only what lies
 //! beyond both that and the tidemark is forgiven, so a hole further down is still a lost write.
 
-use crate::history::{Blackout, Operation, Outcome};
+use std::collections::HashSet;
+
+use crate::history::{Blackout, Key, Operation, Outcome, Request};
 
 /// The history as it stood at the blackout.
 pub(super) fn before(operations: &[Operation], blackout: Blackout) -> Vec<Operation> {
@@ -15,22 +17,30 @@ pub(super) fn before(operations: &[Operation], blackout: Blackout) -> Vec<Operat
     earlier
 }
 
-/// Takes back the answers that the blackout may have undone, and counts the writes among them.
-pub(super) fn forgive(operations: &mut [Operation], blackout: Blackout) -> usize {
+/// Takes back the answers that the blackout may have undone. Returns the revisions of the writes
+/// among them that are certainly gone: the first claim of a slot, and all after it.
+pub(super) fn forgive(operations: &mut [Operation], blackout: Blackout) -> Vec<i64> {
     let ended = |operation: &Operation| operation.returned < blackout.at;
     let answered = operations.iter().filter(|op| ended(op)).filter_map(Operation::answer);
     let newest = answered.map(|answer| answer.revision).max().unwrap_or(0);
-    let seen_later =
-        operations.iter().filter(|op| op.sent > blackout.at).filter_map(Operation::answer);
-    let survivors = seen_later.flat_map(|answer| &answer.found).map(|found| found.revision);
+    let later = operations.iter().filter(|op| op.sent > blackout.at).filter_map(Operation::answer);
+    let survivors = later.flat_map(|answer| &answer.found).map(|found| found.revision);
     let kept = survivors.filter(|&revision| revision <= newest).fold(blackout.tidemark, i64::max);
 
-    let mut lost = 0;
+    let mut doubtful = Vec::new();
     for operation in operations.iter_mut().filter(|operation| ended(operation)) {
-        if let Some(answer) = operation.answer().filter(|answer| answer.revision > kept) {
-            lost += usize::from(answer.wrote);
+        if operation.answer().is_some_and(|answer| answer.revision > kept) {
+            doubtful.extend(operation.written_at().map(|at| (at, operation.request.clone())));
             operation.outcome = Outcome::Unknown;
         }
     }
-    lost
+    // A write that was overwritten unseen may have survived. One whose key nothing else can
+    // change would have been seen.
+    let overwritten: HashSet<Key> = (operations.iter().map(|operation| &operation.request))
+        .filter(|request| request.may_write() && !matches!(request, Request::Swap(_, 0)))
+        .flat_map(Request::keys)
+        .collect();
+    doubtful.sort_by_key(|&(revision, _)| revision);
+    let gone = doubtful.iter().skip_while(|(_, request)| overwritten.contains(&request.keys().start));
+    gone.map(|&(revision, _)| revision).collect()
 }

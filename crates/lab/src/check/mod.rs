@@ -27,8 +27,8 @@ use crate::history::{History, Key, Operation};
 pub struct Verdict {
     /// Empty if every promise was kept.
     pub violations: Violations,
-    /// For each blackout, how many acknowledged writes it took.
-    pub writes_lost: Vec<usize>,
+    /// For each blackout, the revisions of the acknowledged writes that it took, in order.
+    pub writes_lost: Vec<Vec<i64>>,
     /// How many operations porcupine put in order.
     pub searched: usize,
 }

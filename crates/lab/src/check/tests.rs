@@ -29,7 +29,7 @@ impl Story {
 
     /// An acknowledged first write of a key, as later answers should show it.
     fn create(&mut self, key: Key, revision: i64) -> Found {
-        found(key, self.answer(Put(key), revision, true, &[]), revision, 1)
+        found(key, self.answer(Swap(key, 0), revision, true, &[]), revision, 1)
     }
 
     fn read(&mut self, keys: Range<Key>, revision: i64, found: &[Found]) {
@@ -225,7 +225,7 @@ fn blackout_story(tidemark: i64, survivors: &[usize]) -> Story {
 fn a_blackout_may_take_a_suffix_above_the_tidemark() {
     let story = blackout_story(5, &[0]);
     assert_eq!(story.broken(), []);
-    assert_eq!(check(&story.0, 0..0).writes_lost, [2]);
+    assert_eq!(check(&story.0, 0..0).writes_lost, [[6, 7]]);
 }
 
 #[test]

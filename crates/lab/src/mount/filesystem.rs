@@ -124,13 +124,13 @@ impl Filesystem for DiskFilesystem {
         &self,
         _: &Request,
         number: INodeNo,
-        changes: SetAttr,
+        wanted: SetAttr,
         _: Option<FileHandle>,
         _: bool,
         reply: ReplyAttr,
     ) {
         let resize = |len| self.inode(Access::Write, number)?.file()?.set_len(len);
-        let changed = changes.size.map_or(Ok(()), resize);
+        let changed = wanted.size.map_or(Ok(()), resize);
         let changed = changed.and_then(|()| self.inodes.attributes(number));
         answer!(reply, changed, |changed| reply.attr(&TTL, &changed));
     }
@@ -259,7 +259,8 @@ impl Filesystem for DiskFilesystem {
 
     fn fsync(&self, _: &Request, number: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         let inode = self.inodes.get(number);
-        let flushed = inode.and_then(|inode| self.gate.flush(&inode.path, || inode.file()?.flush()));
+        let flushed =
+            inode.and_then(|inode| self.gate.flush(&inode.path, || inode.file()?.flush()));
         answer!(reply, flushed, |()| reply.ok());
     }
 
@@ -295,7 +296,14 @@ impl Filesystem for DiskFilesystem {
         reply.ok();
     }
 
-    fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+    fn releasedir(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        reply: ReplyEmpty,
+    ) {
         self.listings.lock().remove(&handle);
         reply.ok();
     }

@@ -87,7 +87,8 @@ impl Gate {
                 && path.to_string_lossy().contains(tripwire.path_part);
             if state.armed {
                 let left = tripwire.changes_allowed.checked_sub(1);
-                state.tripwire = left.map(|changes_allowed| Tripwire { changes_allowed, ..tripwire });
+                state.tripwire =
+                    left.map(|changes_allowed| Tripwire { changes_allowed, ..tripwire });
                 if left.is_none() {
                     state.position = Position::Hung;
                 }
@@ -102,7 +103,11 @@ impl Gate {
 
     /// A flush takes time, and takes effect at some moment within it. A cut before that moment
     /// finds an early acknowledgement; a write after it finds one that trusted the wrong flush.
-    pub(super) fn flush(&self, path: &Path, flush: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    pub(super) fn flush(
+        &self,
+        path: &Path,
+        flush: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
         let flush_time = self.state.lock().flush_time;
         let before = flush_time.mul_f64(fastrand::f64());
         std::thread::sleep(before);

@@ -1,0 +1,218 @@
+//! What rot and careless operators do to a node's files.
+//!
+//! It all goes through the ordinary file system, so it works the same on a mounted disk and on a
+//! plain directory. It is flushed, so that no power cut can undo it.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+
+use super::stage::Stage;
+use crate::cluster::remove_dir_if_present;
+use crate::history::Amnesia;
+
+/// The most that is damaged of a tail, as a power of two.
+const TAIL_BYTES_LOG2_MAX: u32 = 20;
+
+/// What a stopped node may find when it starts again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Damage {
+    TornTail,
+    TruncatedTail,
+    ZeroedTail,
+    FlippedTail,
+    MissingTail,
+    LostState,
+    EmptyDisk,
+    OldCopy,
+    OldCopyInPlace,
+    RottenSegment,
+    RottenState,
+    RottenMeta,
+}
+
+impl Damage {
+    pub const TAILS: [Self; 5] =
+        [Self::TornTail, Self::TruncatedTail, Self::ZeroedTail, Self::FlippedTail, Self::MissingTail];
+    pub const DISKS: [Self; 3] = [Self::EmptyDisk, Self::OldCopy, Self::OldCopyInPlace];
+
+    pub fn needs_backup(self) -> bool {
+        matches!(self, Self::OldCopy | Self::OldCopyInPlace)
+    }
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::TornTail => "tail torn",
+            Self::TruncatedTail => "tail truncated",
+            Self::ZeroedTail => "tail zeroed",
+            Self::FlippedTail => "tail with a flipped bit",
+            Self::MissingTail => "tail segment deleted",
+            Self::LostState => "state directory lost",
+            Self::EmptyDisk => "empty disk",
+            Self::OldCopy => "old copy",
+            Self::OldCopyInPlace => "old copy, restored in place",
+            Self::RottenSegment => "rot in an older segment",
+            Self::RottenState => "rot in the state",
+            Self::RottenMeta => "rot in one copy of the vote",
+        }
+    }
+}
+
+/// A copy of a data directory: each path's bytes, or `None` for a directory. Parents sort first.
+#[derive(Default)]
+pub(super) struct Backup(BTreeMap<PathBuf, Option<Vec<u8>>>);
+
+impl Stage {
+    /// Copies the files of a node that is stopped or paused.
+    pub fn back_up(&mut self, node: usize) -> Result<Backup> {
+        let mut backup = Backup::default();
+        for path in walk(self.data_dir(node))? {
+            let bytes = path.is_file().then(|| fs::read(&path)).transpose()?;
+            backup.0.insert(path, bytes);
+        }
+        Ok(backup)
+    }
+
+    /// Damages a node, which must be stopped unless the damage is rot. Damage that finds nothing
+    /// to strike, such as an older segment in a young log, is not counted.
+    pub fn damage(&mut self, node: usize, damage: Damage, backup: &Backup) -> Result<()> {
+        let dir = self.data_dir(node).to_owned();
+        let detail = match damage {
+            Damage::LostState => Some(remove(&dir.join("state"))?),
+            Damage::EmptyDisk => Some(remove(&dir)?),
+            Damage::OldCopy => Some(remove(&dir)? + &restore(&dir, backup)?),
+            Damage::OldCopyInPlace => Some(restore(&dir, backup)?),
+            Damage::RottenSegment => {
+                let mut segments = files(&dir.join("log"), |name| name.contains(".seg"))?;
+                segments.pop();
+                self.rot_one_of(&segments)?
+            }
+            Damage::RottenState => {
+                let holds_data = |name: &str| [".sst", ".blob"].iter().any(|end| name.ends_with(end));
+                self.rot_one_of(&files(&dir.join("state"), holds_data)?)?
+            }
+            Damage::RottenMeta => {
+                self.rot_one_of(&files(&dir.join("log"), |name| name.contains("meta"))?)?
+            }
+            _ => self.damage_tail(node, damage)?,
+        };
+        if Damage::DISKS.contains(&damage) {
+            let term = self.trial.monitor.accounts().views.iter().map(|view| view.term).max();
+            self.inspections.absolve(node, term.unwrap_or(0));
+            self.trial.monitor.absolve(node);
+            self.trial.history.amnesias.push(Amnesia { node, at: self.trial.clock.now() });
+        }
+        if let Some(detail) = detail {
+            self.record(damage.name(), &[node], &detail);
+        }
+        Ok(())
+    }
+
+    /// Empties a stopped node's runtime directory, which takes the exact mark with it.
+    pub fn lose_runtime_dir(&mut self, node: usize) -> Result<()> {
+        self.machines.cluster.clear_runtime_dir(node)?;
+        self.record("runtime directory lost", &[node], "");
+        Ok(())
+    }
+
+    fn damage_tail(&mut self, node: usize, damage: Damage) -> Result<Option<String>> {
+        let scale = 1 << self.rng.u32(..TAIL_BYTES_LOG2_MAX);
+        let (length, mut noise) = (self.rng.u64(scale..2 * scale), self.rng.fork());
+        let tail = self.survey(node)?.tail.filter(|tail| tail.end_offset > 0);
+        let Some(tail) = tail else { return Ok(None) };
+        let (path, end) = (self.data_dir(node).join(tail.path), tail.end_offset);
+        if damage == Damage::MissingTail {
+            fs::remove_file(&path)?;
+            flush_parent(&path)?;
+            return Ok(Some(path.display().to_string()));
+        }
+        let start = end.saturating_sub(length);
+        let file = OpenOptions::new().read(true).write(true).open(&path)?;
+        let mut bytes = vec![0; (end - start) as usize];
+        match damage {
+            Damage::TruncatedTail => file.set_len(start)?,
+            Damage::FlippedTail => flip(&file, start, noise.u8(..8))?,
+            Damage::ZeroedTail => file.write_all_at(&bytes, start)?,
+            _ => {
+                noise.fill(&mut bytes);
+                file.write_all_at(&bytes, start)?;
+            }
+        }
+        file.sync_all()?;
+        Ok(Some(format!("at {start} of {end} in {}", path.display())))
+    }
+
+    /// Flips one bit among the bytes in use. A running node may delete the file first.
+    fn rot_one_of(&mut self, paths: &[PathBuf]) -> io::Result<Option<String>> {
+        let mut rng = self.rng.fork();
+        let Some(path) = rng.choice(paths) else { return Ok(None) };
+        let file = match OpenOptions::new().read(true).write(true).open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        let bytes = fs::read(path).unwrap_or_default();
+        let Some(last) = bytes.iter().rposition(|&byte| byte != 0) else { return Ok(None) };
+        let offset = rng.usize(..=last);
+        flip(&file, offset as u64, rng.u8(..8))?;
+        file.sync_all()?;
+        Ok(Some(format!("at {offset} in {}", path.display())))
+    }
+}
+
+fn flip(file: &File, offset: u64, bit: u8) -> io::Result<()> {
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset)?;
+    file.write_all_at(&[byte[0] ^ (1 << bit)], offset)
+}
+
+fn remove(dir: &Path) -> io::Result<String> {
+    remove_dir_if_present(dir)?;
+    flush_parent(dir)?;
+    Ok(String::new())
+}
+
+/// Makes `dir` hold exactly the backup. Files that are there keep their inodes.
+fn restore(dir: &Path, backup: &Backup) -> io::Result<String> {
+    for path in walk(dir)?.iter().rev().filter(|&path| !backup.0.contains_key(path)) {
+        if path.is_dir() { fs::remove_dir(path) } else { fs::remove_file(path) }?;
+    }
+    for (path, bytes) in &backup.0 {
+        match bytes {
+            Some(bytes) => fs::write(path, bytes)?,
+            None => fs::create_dir_all(path)?,
+        }
+    }
+    backup.0.keys().try_for_each(|path| File::open(path)?.sync_all())?;
+    flush_parent(dir)?;
+    Ok(format!("{} files and directories", backup.0.len()))
+}
+
+fn flush_parent(path: &Path) -> io::Result<()> {
+    path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
+}
+
+/// The files under `dir` whose names are `wanted`, in order.
+fn files(dir: &Path, wanted: impl Fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
+    let is_wanted = |path: &PathBuf| path.file_name().is_some_and(|n| wanted(&n.to_string_lossy()));
+    Ok(walk(dir)?.into_iter().filter(is_wanted).filter(|path| path.is_file()).collect())
+}
+
+/// `root` and everything under it, in order.
+fn walk(root: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    let mut unread = Vec::from_iter(root.exists().then(|| root.to_owned()));
+    while let Some(path) = unread.pop() {
+        match fs::read_dir(&path) {
+            Ok(entries) => unread.extend(entries.filter_map(|entry| Some(entry.ok()?.path()))),
+            Err(error) if path.is_dir() => return Err(error),
+            Err(_) => {}
+        }
+        paths.push(path);
+    }
+    paths.sort();
+    Ok(paths)
+}

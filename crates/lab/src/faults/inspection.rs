@@ -1,0 +1,168 @@
+//! What `tidemark inspect` finds on stopped nodes, held against what is known of them.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+use super::stage::{ALL, MAJORITY, NODES, Stage};
+use crate::check::Promise;
+use crate::cluster::node_name;
+
+/// The part of `inspect --json` that the promises speak of.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Survey {
+    term: Option<u64>,
+    vote: Option<u64>,
+    /// The segment that the log ends in.
+    pub tail: Option<Tail>,
+}
+
+/// Where a log ends.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Tail {
+    /// The file.
+    pub path: PathBuf,
+    /// The first byte past the last valid record.
+    pub end_offset: u64,
+}
+
+/// One line of `inspect --entries`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize)]
+pub struct Entry {
+    /// Its index.
+    pub index: u64,
+    /// Its term.
+    pub term: u64,
+    /// The same on every node.
+    pub checksum: u64,
+}
+
+/// The entries in a stopped node's log.
+pub fn entries(binary: &Path, data_dir: &Path) -> Result<Vec<Entry>> {
+    let lines = inspect(binary, data_dir, "--entries")?;
+    Ok(serde_json::Deserializer::from_slice(&lines).into_iter().collect::<Result<_, _>>()?)
+}
+
+fn inspect(binary: &Path, data_dir: &Path, flag: &str) -> Result<Vec<u8>> {
+    let output = Command::new(binary).arg("inspect").arg(data_dir).arg(flag).output()?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "inspect {flag} ended with {}: {complaint}", output.status);
+    Ok(output.stdout)
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Ballot {
+    term: u64,
+    vote: Option<u64>,
+}
+
+/// What earlier inspections found.
+#[derive(Default)]
+pub(super) struct Inspections {
+    /// By node: a ballot that was durable. One seen after a kill may only have been written.
+    ballots: [Ballot; NODES],
+    all_is_durable: [bool; NODES],
+    /// By node: the highest term of the cluster when its disk was last changed for another.
+    amnesia_terms: [u64; NODES],
+    /// Committed entries by index, and who held them.
+    committed: HashMap<u64, (Entry, usize)>,
+}
+
+impl Inspections {
+    pub fn all_is_durable(&mut self, node: usize) {
+        self.all_is_durable[node] = true;
+    }
+
+    pub fn absolve(&mut self, node: usize, term: u64) {
+        (self.ballots[node], self.amnesia_terms[node]) = (Ballot::default(), term);
+        self.all_is_durable[node] = false;
+    }
+
+    pub fn forget_entries_above(&mut self, index: u64) {
+        self.committed.retain(|&committed, _| committed <= index);
+    }
+}
+
+impl Stage {
+    /// Surveys a stopped node. That must work whatever was done to its files.
+    pub fn survey(&mut self, node: usize) -> Result<Survey> {
+        let json = inspect(&self.machines.cluster.spec().binary, self.data_dir(node), "--json");
+        let survey = json.and_then(|json| serde_json::from_slice(&json).context("inspect --json"));
+        survey.map_err(|error| {
+            self.convict(Promise::StaysUp, &format!("on {}, {error:#}", node_name(node)))
+        })
+    }
+
+    /// A stopped node's disk must hold the term that it reported, and any vote that it held.
+    pub fn inspect_ballot(&mut self, node: usize) -> Result<()> {
+        let durable = std::mem::take(&mut self.inspections.all_is_durable[node]);
+        let reported = self.trial.monitor.accounts().views[node].term;
+        let before = self.inspections.ballots[node];
+        if !self.is_tidemark() || reported.max(before.term) == 0 {
+            return Ok(());
+        }
+        let now = self.ballot(node)?;
+        let changed_its_vote = before.vote.is_some_and(|vote| now.vote != Some(vote));
+        if now.term < reported.max(before.term) || now.term == before.term && changed_its_vote {
+            let name = node_name(node);
+            let story = format!("{name} held {before:?}, reported term {reported}, and holds {now:?}");
+            return Err(self.convict(Promise::VotesStay, &story));
+        }
+        if durable {
+            self.inspections.ballots[node] = now;
+        }
+        Ok(())
+    }
+
+    /// With every node stopped: the votes that made the last leader must be on a majority's disks.
+    pub fn inspect_mandate(&mut self) -> Result<()> {
+        let last = self.trial.monitor.accounts().leaders.clone().into_iter().max();
+        let Some((term, leader)) = last.filter(|_| self.is_tidemark()) else { return Ok(()) };
+        let ballots: Vec<_> = ALL.into_iter().map(|node| self.ballot(node)).collect::<Result<_>>()?;
+        let may_have_voted = |&node: &usize| {
+            let Ballot { term: held, vote } = ballots[node];
+            held > term
+                || (held, vote) == (term, Some(leader))
+                || self.inspections.amnesia_terms[node] >= term
+        };
+        if ALL.into_iter().filter(may_have_voted).count() < MAJORITY {
+            let story = format!("member {leader} led term {term}, but the disks hold {ballots:?}");
+            return Err(self.convict(Promise::VotesStay, &story));
+        }
+        Ok(())
+    }
+
+    /// What a killed node had applied must be the entries that any other held at those indexes.
+    pub fn inspect_entries(&mut self, node: usize) -> Result<()> {
+        if !self.is_tidemark() {
+            return Ok(());
+        }
+        let applied = self.trial.monitor.accounts().views[node].applied;
+        let held = entries(&self.machines.cluster.spec().binary, self.data_dir(node));
+        let held = held.map_err(|error| self.convict(Promise::StaysUp, &format!("{error:#}")))?;
+        let mut compared = 0;
+        for entry in held.into_iter().filter(|entry| entry.index <= applied) {
+            let Some((known, holder)) = self.inspections.committed.insert(entry.index, (entry, node))
+            else {
+                continue;
+            };
+            compared += 1;
+            if known != entry {
+                let (a, b) = (node_name(holder), node_name(node));
+                let story = format!("{a} applied {known:?}, and {b} applied {entry:?}");
+                return Err(self.convict(Promise::SameEntries, &story));
+            }
+        }
+        let name = node_name(node);
+        self.trial.timeline.note(format!("  {compared} entries of {name} match those seen before"));
+        Ok(())
+    }
+
+    fn ballot(&mut self, node: usize) -> Result<Ballot> {
+        let Survey { term, vote, .. } = self.survey(node)?;
+        Ok(Ballot { term: term.unwrap_or(0), vote })
+    }
+}

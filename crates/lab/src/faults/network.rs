@@ -1,0 +1,87 @@
+//! Partitions, and the record of who could reach no majority when.
+//!
+//! That record errs on the cluster's side. A node counts as isolated only if too few live nodes
+//! are joined to it by any chain of links, in any direction; and only from after a fault is in
+//! force until before anything is lifted.
+
+use super::stage::{ALL, Life, MAJORITY, Stage, names};
+use crate::history::Isolation;
+
+impl Stage {
+    /// Holds everything between these nodes and those, in both directions.
+    pub fn separate(&mut self, kind: &str, these: &[usize], those: &[usize]) {
+        self.cut_links(those, these);
+        self.cut_links(these, those);
+        self.record(kind, these, &format!("| {}", names(those)));
+    }
+
+    /// Holds everything that `from` send to `to`, and nothing that comes back.
+    pub fn silence(&mut self, from: &[usize], to: &[usize]) {
+        self.cut_links(from, to);
+        self.record("partition, one-way", from, &format!("cannot reach {}", names(to)));
+    }
+
+    /// Mends every link. What was held arrives late or, half of the time, never.
+    pub fn mend(&mut self) {
+        let (links, reset) = (self.machines.cluster.links(), self.rng.bool());
+        let is_cut = |&node: &usize| ALL.into_iter().any(|to| links.is_cut(node, to));
+        let cut: Vec<_> = ALL.into_iter().filter(is_cut).collect();
+        if cut.is_empty() {
+            return;
+        }
+        self.end_isolations();
+        let links = self.machines.cluster.links();
+        cut.into_iter().filter(|_| reset).for_each(|node| links.reset(node));
+        links.mend_all();
+        self.begin_isolations();
+        let held = if reset { "is lost" } else { "arrives late" };
+        self.trial.timeline.note(format!("  the network is mended; what it held {held}"));
+    }
+
+    /// Breaks every connection between this node and its peers.
+    pub fn reset_connections(&mut self, node: usize) {
+        self.machines.cluster.links().reset(node);
+        self.record("connections reset", &[node], "");
+    }
+
+    /// Call after any fault has come into force.
+    pub fn begin_isolations(&mut self) {
+        let now = self.trial.clock.now();
+        for node in ALL {
+            if self.reach(node) < MAJORITY {
+                self.isolated_since[node].get_or_insert(now);
+            }
+        }
+    }
+
+    /// Call before any fault is lifted.
+    pub fn end_isolations(&mut self) {
+        let now = self.trial.clock.now();
+        for node in ALL {
+            if let Some(since) = self.isolated_since[node].take() {
+                self.trial.history.isolations.push(Isolation { node, during: since..now });
+            }
+        }
+    }
+
+    fn cut_links(&mut self, from: &[usize], to: &[usize]) {
+        for &from in from {
+            to.iter().for_each(|&to| self.machines.cluster.links().cut(from, to));
+        }
+        self.begin_isolations();
+    }
+
+    /// How many live nodes are joined to this one, itself included.
+    fn reach(&self, node: usize) -> usize {
+        let links = self.machines.cluster.links();
+        let is_live = |node: usize| matches!(self.lives[node], Life::Running | Life::Pausing);
+        let joined = |a, b| is_live(a) && is_live(b) && !(links.is_cut(a, b) && links.is_cut(b, a));
+        let mut reached = vec![node];
+        while let Some(next) = ALL.into_iter().find(|other| {
+            !reached.contains(other) && reached.iter().any(|&known| joined(known, *other))
+        }) {
+            reached.push(next);
+        }
+        reached.len()
+    }
+}

@@ -1,0 +1,159 @@
+//! Disks forget, rot and fail.
+
+use std::time::Duration;
+
+use anyhow::Result;
+
+use crate::check::Promise;
+use crate::cluster::node_name;
+use crate::faults::damage::{Backup, Damage};
+use crate::faults::stage::{MAJORITY, Stage};
+use crate::trial::RECOVERY_LIMIT;
+
+/// A full, failing or hung disk costs that node only, and a leader with one gives way.
+pub(super) fn bad_disk(stage: &mut Stage) -> Result<()> {
+    let (victims, _) = stage.minority();
+    victims.iter().for_each(|&node| stage.spoil_disk(node));
+    stage.wait(1000..3000)?;
+    stage.expect_service()?;
+    // Bytes that a failed flush dropped may look fine until the next power cut.
+    if stage.rng.bool() {
+        stage.heal()?;
+        stage.cut_power(&victims)?;
+    }
+    Ok(())
+}
+
+/// A minority comes back with damaged tails, or without its state.
+pub(super) fn damaged_tail(stage: &mut Stage) -> Result<()> {
+    let (victims, _) = stage.minority();
+    stage.strike(&victims)?;
+    for &node in &victims {
+        let tail = stage.pick(&Damage::TAILS);
+        let choices: [&[_]; 4] = [&[tail], &[tail], &[Damage::LostState], &[tail, Damage::LostState]];
+        for &damage in stage.pick(&choices) {
+            stage.damage(node, damage, &Backup::default())?;
+        }
+    }
+    rejoin(stage, &victims)
+}
+
+/// Most disks are damaged, but the leader's is whole, and that is enough.
+pub(super) fn three_damaged_tails(stage: &mut Stage) -> Result<()> {
+    let [_, _, a, b, c] = stage.leader_first();
+    stage.kill(&[a, b, c])?;
+    for node in [a, b, c] {
+        let damage = stage.pick(&Damage::TAILS);
+        stage.damage(node, damage, &Backup::default())?;
+    }
+    stage.wait(0..1000)
+}
+
+/// A minority comes back with empty disks or old copies, and is swapped in for its old self.
+pub(super) fn changed_disk(stage: &mut Stage) -> Result<()> {
+    let (mut victims, _) = stage.minority();
+    let damage = stage.pick(&Damage::DISKS);
+    // Only a peer's memory reveals a rollback in place, and two of them could outnumber it.
+    victims.truncate(if damage == Damage::OldCopyInPlace { 1 } else { 2 });
+    let backups: Vec<_> =
+        victims.iter().map(|&node| backup_for(stage, node, damage)).collect::<Result<_>>()?;
+    stage.strike(&victims)?;
+    for (&node, backup) in victims.iter().zip(&backups) {
+        stage.damage(node, damage, backup)?;
+    }
+    rejoin(stage, &victims)
+}
+
+/// One bit rots where it will be read. It is repaired from a peer, and never served.
+pub(super) fn rot(stage: &mut Stage) -> Result<()> {
+    let [node, laggard, ..] = stage.cast();
+    let damage = stage.pick(&[Damage::RottenSegment, Damage::RottenState, Damage::RottenMeta]);
+    if damage == Damage::RottenSegment {
+        // Whoever catches up will ask for the older segments.
+        stage.kill(&[laggard])?;
+        stage.wait(300..1500)?;
+    }
+    if damage == Damage::RottenMeta || stage.rng.bool() {
+        stage.strike(&[node])?;
+    }
+    stage.damage(node, damage, &Backup::default())?;
+    if damage == Damage::RottenState {
+        // Rot that lay in wait would add up, story after story, until no peer had a good copy.
+        stage.start(&[node])?;
+        if let Err(error) = stage.trial.load.scan(node, true, RECOVERY_LIMIT) {
+            let story = format!("{} cannot be read after rot: {error}", node_name(node));
+            return Err(stage.convict(Promise::Heals, &story));
+        }
+    }
+    Ok(())
+}
+
+/// The story that loses writes in plain Raft: see [`forgetful_meets_two_behind`].
+pub(super) fn short_log_meets_two_behind(stage: &mut Stage) -> Result<()> {
+    let damage = stage.pick(&Damage::TAILS);
+    forgetful_meets_two_behind(stage, damage)
+}
+
+/// The same with an empty disk or an old copy.
+pub(super) fn changed_disk_meets_two_behind(stage: &mut Stage) -> Result<()> {
+    let damage = stage.pick(&Damage::DISKS);
+    forgetful_meets_two_behind(stage, damage)
+}
+
+/// Three nodes acknowledge writes that two never see. One of the three forgets some of them and
+/// meets those two, and together they are a majority. They must not carry on without the writes.
+fn forgetful_meets_two_behind(stage: &mut Stage, damage: Damage) -> Result<()> {
+    let mut nodes = stage.leader_first();
+    stage.rng.shuffle(&mut nodes[..MAJORITY]);
+    let [forgetful, a, b, behind @ ..] = nodes;
+    let backup = backup_for(stage, forgetful, damage)?;
+    stage.separate("partition", &behind, &[forgetful, a, b]);
+    stage.expect_service()?;
+    stage.wait(200..800)?;
+    if stage.rng.bool() {
+        stage.kill(&[a, b, forgetful])?;
+    } else {
+        // A power cut together with damage to only the very last flush cannot be detected, and is
+        // not promised. A moment's quiet takes that case away.
+        stage.kill(&[a, b])?;
+        stage.wait(500..600)?;
+        stage.kill(&[forgetful])?;
+        stage.lose_runtime_dir(forgetful)?;
+    }
+    stage.damage(forgetful, damage, &backup)?;
+    // The held bytes would bring the two up to date.
+    behind.into_iter().for_each(|node| stage.reset_connections(node));
+    stage.mend();
+    stage.start(&[forgetful])?;
+    stage.wait(2000..3000)
+}
+
+/// Copies the node's disk if the damage calls for that, and lets every peer see it move on.
+fn backup_for(stage: &mut Stage, node: usize, damage: Damage) -> Result<Backup> {
+    if !damage.needs_backup() {
+        return Ok(Backup::default());
+    }
+    match stage.rng.u8(..3) {
+        0 => stage.terminate(node)?,
+        1 => stage.kill(&[node])?,
+        _ => stage.pause(&[node]),
+    }
+    let backup = stage.back_up(node)?;
+    stage.heal()?;
+    stage.wait(1000..1500)?;
+    Ok(backup)
+}
+
+/// Starts the damaged nodes, and perhaps strikes them or the leader before they have recovered.
+fn rejoin(stage: &mut Stage, victims: &[usize]) -> Result<()> {
+    stage.expect_service()?;
+    stage.start(victims)?;
+    let patience = Duration::from_millis(1 << stage.rng.u8(3..11));
+    stage.until(patience, |_| false)?;
+    let leader = stage.leader_first()[0];
+    match stage.rng.u8(..4) {
+        0 => stage.strike(victims),
+        1 => stage.kill(&[leader]),
+        _ => Ok(()),
+    }
+}

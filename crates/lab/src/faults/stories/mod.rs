@@ -1,0 +1,80 @@
+//! The stories. Each begins with a healthy cluster under load and may leave any fault in force;
+//! the runner then lifts them all, and the cluster must heal.
+//!
+//! A story stays within what is promised. It damages no more disks than a majority can make good,
+//! and cuts the power of a relaxed majority only after telling the checker.
+
+mod disks;
+mod moments;
+mod partitions;
+mod power;
+mod processes;
+
+use anyhow::Result;
+
+use super::stage::Stage;
+
+/// What a story cannot do without.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Needs {
+    Nothing,
+    /// Disks mounted with FUSE.
+    Mounts,
+    /// Tidemark's files, or its promise to recover from damage unaided.
+    Tidemark,
+}
+
+pub(super) struct Story {
+    pub name: &'static str,
+    pub needs: Needs,
+    pub play: fn(&mut Stage) -> Result<()>,
+}
+
+const fn story(name: &'static str, needs: Needs, play: fn(&mut Stage) -> Result<()>) -> Story {
+    Story { name, needs, play }
+}
+
+pub(super) static STORIES: [Story; 25] = [
+    story("kill", Needs::Nothing, processes::kill),
+    story("kill-all", Needs::Nothing, processes::kill_all),
+    story("pause", Needs::Nothing, processes::pause),
+    story("rolling-restart", Needs::Nothing, processes::rolling_restart),
+    story("chaos", Needs::Nothing, processes::chaos),
+    story("minority-cut-off", Needs::Nothing, partitions::minority_cut_off),
+    story("no-majority", Needs::Nothing, partitions::no_majority),
+    story("one-way", Needs::Nothing, partitions::one_way),
+    story("partial-partition", Needs::Nothing, partitions::partial),
+    story("minority-loses-power", Needs::Nothing, power::minority),
+    story("majority-loses-power", Needs::Nothing, power::majority),
+    story("all-lose-power", Needs::Nothing, power::all),
+    story("bare-majority-loses-power", Needs::Nothing, power::bare_majority),
+    story("bad-disk", Needs::Mounts, disks::bad_disk),
+    story("damaged-tail", Needs::Tidemark, disks::damaged_tail),
+    story("three-damaged-tails", Needs::Tidemark, disks::three_damaged_tails),
+    story("changed-disk", Needs::Tidemark, disks::changed_disk),
+    story("rot", Needs::Tidemark, disks::rot),
+    story("short-log-meets-two-behind", Needs::Tidemark, disks::short_log_meets_two_behind),
+    story("changed-disk-meets-two-behind", Needs::Tidemark, disks::changed_disk_meets_two_behind),
+    story("strike-election", Needs::Nothing, moments::election),
+    story("strike-trimming", Needs::Tidemark, moments::trimming),
+    story("strike-state-flush", Needs::Tidemark, moments::state_flush),
+    story("strike-transfer", Needs::Tidemark, moments::transfer),
+    story("strike-recovery", Needs::Nothing, moments::recovery),
+];
+
+impl Stage {
+    /// Kills the nodes or cuts their power, as the seed has it.
+    fn strike(&mut self, nodes: &[usize]) -> Result<()> {
+        if self.rng.bool() { self.kill(nodes) } else { self.cut_power(nodes) }
+    }
+
+    /// One or two nodes, often the leader among them, and the others.
+    fn minority(&mut self) -> (Vec<usize>, Vec<usize>) {
+        let (nodes, size) = (self.cast(), self.rng.usize(1..=2));
+        (nodes[..size].to_vec(), nodes[size..].to_vec())
+    }
+
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.rng.usize(..choices.len())]
+    }
+}
