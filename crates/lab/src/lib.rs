@@ -4,8 +4,11 @@
 
 pub mod check;
 pub mod cluster;
+pub mod faults;
+pub mod fleet;
 pub mod history;
 pub mod load;
 pub mod runtime;
 pub mod scenario;
 pub mod mount;
+pub mod trial;

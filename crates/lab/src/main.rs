@@ -1,7 +1,7 @@
 //! The `tidemark-lab` binary: parses the command line and hands over to one module.
 
 use clap::{Parser, Subcommand};
-use tidemark_lab::scenario;
+use tidemark_lab::{faults, fleet, scenario};
 
 /// Fault runs, simulations and benchmarks for Tidemark.
 #[derive(Parser)]
@@ -14,10 +14,14 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Scenario(scenario::Args),
+    Faults(faults::Args),
+    Fleet(fleet::Args),
 }
 
 fn main() -> anyhow::Result<()> {
     match Cli::parse().command {
         Command::Scenario(args) => scenario::run(&args),
+        Command::Faults(args) => faults::run(&args),
+        Command::Fleet(args) => fleet::run(&args),
     }
 }

@@ -41,6 +41,7 @@ pub(super) fn forgive(operations: &mut [Operation], blackout: Blackout) -> Vec<i
         .flat_map(Request::keys)
         .collect();
     doubtful.sort_by_key(|&(revision, _)| revision);
-    let gone = doubtful.iter().skip_while(|(_, request)| overwritten.contains(&request.keys().start));
+    let gone =
+        doubtful.iter().skip_while(|(_, request)| overwritten.contains(&request.keys().start));
     gone.map(|&(revision, _)| revision).collect()
 }

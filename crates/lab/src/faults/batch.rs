@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use super::Run;
+use super::{Run, command_for};
 use crate::trial::{Report, Summary};
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
@@ -18,7 +18,7 @@ const STAGGER: Duration = Duration::from_millis(100);
 
 /// Plays the runs, `jobs` at a time. Fails if any broke a promise, after printing how to
 /// repeat each such run alone.
-pub fn play_all(runs: &[Run], jobs: usize, rerun: impl Fn(&Run) -> String) -> Result<()> {
+pub fn play_all(runs: &[Run], jobs: usize) -> Result<()> {
     raise_open_files_limit();
     let (next, start) = (AtomicUsize::new(0), Instant::now());
     // By run: what it is doing, and how many writes it has had acknowledged.
@@ -65,7 +65,9 @@ pub fn play_all(runs: &[Run], jobs: usize, rerun: impl Fn(&Run) -> String) -> Re
         }
     });
     println!("{}", Summary(&reports));
-    failed.iter().for_each(|run| println!("To repeat: {}", rerun(run)));
+    for run in &failed {
+        println!("To repeat: {}", command_for(run));
+    }
     ensure!(failed.is_empty(), "{} of {} runs failed", failed.len(), runs.len());
     Ok(())
 }

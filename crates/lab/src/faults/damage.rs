@@ -36,8 +36,13 @@ pub(super) enum Damage {
 }
 
 impl Damage {
-    pub const TAILS: [Self; 5] =
-        [Self::TornTail, Self::TruncatedTail, Self::ZeroedTail, Self::FlippedTail, Self::MissingTail];
+    pub const TAILS: [Self; 5] = [
+        Self::TornTail,
+        Self::TruncatedTail,
+        Self::ZeroedTail,
+        Self::FlippedTail,
+        Self::MissingTail,
+    ];
     pub const DISKS: [Self; 3] = [Self::EmptyDisk, Self::OldCopy, Self::OldCopyInPlace];
 
     pub fn needs_backup(self) -> bool {
@@ -92,7 +97,8 @@ impl Stage {
                 self.rot_one_of(&segments)?
             }
             Damage::RottenState => {
-                let holds_data = |name: &str| [".sst", ".blob"].iter().any(|end| name.ends_with(end));
+                let holds_data =
+                    |name: &str| [".sst", ".blob"].iter().any(|end| name.ends_with(end));
                 self.rot_one_of(&files(&dir.join("state"), holds_data)?)?
             }
             Damage::RottenMeta => {
@@ -189,6 +195,11 @@ fn restore(dir: &Path, backup: &Backup) -> io::Result<String> {
     backup.0.keys().try_for_each(|path| File::open(path)?.sync_all())?;
     flush_parent(dir)?;
     Ok(format!("{} files and directories", backup.0.len()))
+}
+
+/// Makes the names of `root` and of everything under it durable.
+pub(super) fn flush_names(root: &Path) -> io::Result<()> {
+    walk(root)?.iter().try_for_each(|path| flush_parent(path))
 }
 
 fn flush_parent(path: &Path) -> io::Result<()> {

@@ -108,7 +108,8 @@ impl Stage {
         let changed_its_vote = before.vote.is_some_and(|vote| now.vote != Some(vote));
         if now.term < reported.max(before.term) || now.term == before.term && changed_its_vote {
             let name = node_name(node);
-            let story = format!("{name} held {before:?}, reported term {reported}, and holds {now:?}");
+            let story =
+                format!("{name} held {before:?}, reported term {reported}, and holds {now:?}");
             return Err(self.convict(Promise::VotesStay, &story));
         }
         if durable {
@@ -121,7 +122,8 @@ impl Stage {
     pub fn inspect_mandate(&mut self) -> Result<()> {
         let last = self.trial.monitor.accounts().leaders.clone().into_iter().max();
         let Some((term, leader)) = last.filter(|_| self.is_tidemark()) else { return Ok(()) };
-        let ballots: Vec<_> = ALL.into_iter().map(|node| self.ballot(node)).collect::<Result<_>>()?;
+        let ballots: Vec<_> =
+            ALL.into_iter().map(|node| self.ballot(node)).collect::<Result<_>>()?;
         let may_have_voted = |&node: &usize| {
             let Ballot { term: held, vote } = ballots[node];
             held > term
@@ -145,7 +147,8 @@ impl Stage {
         let held = held.map_err(|error| self.convict(Promise::StaysUp, &format!("{error:#}")))?;
         let mut compared = 0;
         for entry in held.into_iter().filter(|entry| entry.index <= applied) {
-            let Some((known, holder)) = self.inspections.committed.insert(entry.index, (entry, node))
+            let Some((known, holder)) =
+                self.inspections.committed.insert(entry.index, (entry, node))
             else {
                 continue;
             };

@@ -168,7 +168,9 @@ impl Stage {
             let disk = mount.disk();
             disk.set_capacity(None);
             disk.fail_after(Fault::Flush, u64::MAX);
-            DISK_FAULTS.into_iter().for_each(|fault| disk.set_failing(fault, false));
+            for fault in DISK_FAULTS {
+                disk.set_failing(fault, false);
+            }
             self.trial.timeline.note(format!("  {}'s disk is well again", node_name(node)));
         }
     }

@@ -103,7 +103,7 @@ pub fn best_disks() -> Disks {
 }
 
 /// The command that plays this run again, alone.
-pub fn command_for(run: &Run) -> String {
+fn command_for(run: &Run) -> String {
     let Terms { system, tier, seed, rate, sizes } = run.terms;
     let name = |value: Option<clap::builder::PossibleValue>| value.map(|v| v.get_name().to_owned());
     let flags = [
@@ -115,7 +115,7 @@ pub fn command_for(run: &Run) -> String {
     ];
     let flags = flags.into_iter().filter_map(|(flag, value)| Some(format!(" --{flag} {}", value?)));
     let command = format!("tidemark-lab faults --seed {seed} --runs 1 --tier {tier} --rate {rate}");
-    command + &String::from_iter(flags)
+    command + &flags.collect::<String>()
 }
 
 /// Runs the command.
@@ -135,5 +135,5 @@ pub fn run(args: &Args) -> Result<()> {
             dir: args.out.join(format!("seed-{seed}")),
         }
     });
-    play_all(&Vec::from_iter(runs), args.jobs, command_for)
+    play_all(&runs.collect::<Vec<_>>(), args.jobs)
 }

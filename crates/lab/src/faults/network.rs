@@ -8,11 +8,11 @@ use super::stage::{ALL, Life, MAJORITY, Stage, names};
 use crate::history::Isolation;
 
 impl Stage {
-    /// Holds everything between these nodes and those, in both directions.
-    pub fn separate(&mut self, kind: &str, these: &[usize], those: &[usize]) {
-        self.cut_links(those, these);
-        self.cut_links(these, those);
-        self.record(kind, these, &format!("| {}", names(those)));
+    /// Holds everything between one side and the others, in both directions.
+    pub fn separate(&mut self, kind: &str, side: &[usize], others: &[usize]) {
+        self.cut_links(others, side);
+        self.cut_links(side, others);
+        self.record(kind, side, &format!("| {}", names(others)));
     }
 
     /// Holds everything that `from` send to `to`, and nothing that comes back.
@@ -66,7 +66,9 @@ impl Stage {
 
     fn cut_links(&mut self, from: &[usize], to: &[usize]) {
         for &from in from {
-            to.iter().for_each(|&to| self.machines.cluster.links().cut(from, to));
+            for &to in to {
+                self.machines.cluster.links().cut(from, to);
+            }
         }
         self.begin_isolations();
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 
+use super::damage;
 use super::stage::{ALL, Convicted, NODES, Stage};
 use super::stories::{Needs, STORIES, Story};
 use crate::check::Promise;
@@ -108,6 +109,10 @@ impl Run {
     ) -> Result<()> {
         progress("starting", 0);
         stage.heal()?;
+        if !stage.is_tidemark() {
+            // etcd never flushes the names of its directories, and counts on the journal for that.
+            ALL.into_iter().try_for_each(|node| damage::flush_names(stage.data_dir(node)))?;
+        }
         let start = stage.trial.clock.now();
         for mount in stage.machines.mounts.iter().filter(|_| self.disks == Disks::Lying) {
             // Only about entries: a node that lost everything would be replaced, not believed.
@@ -167,6 +172,8 @@ fn excuse_conviction(stage: &mut Stage, result: Result<()>) {
 }
 
 fn clear(dir: &Path) -> Result<()> {
-    ALL.into_iter().for_each(|node| mount::clear_stale(&dir.join(node_name(node))));
+    for node in ALL {
+        mount::clear_stale(&dir.join(node_name(node)));
+    }
     Ok(remove_dir_if_present(dir)?)
 }

@@ -57,7 +57,9 @@ pub(super) struct Machines {
 impl Drop for Machines {
     fn drop(&mut self) {
         self.mounts.iter().for_each(Mount::release);
-        ALL.into_iter().for_each(|node| self.cluster.kill(node));
+        for node in ALL {
+            self.cluster.kill(node);
+        }
     }
 }
 
@@ -155,7 +157,8 @@ impl Stage {
                 return Ok(is_done);
             }
             // Prompt at first, for faults that must land at a moment; cheap in a long wait.
-            let pause = (start.elapsed() / 20).clamp(Duration::from_millis(2), Duration::from_millis(50));
+            let pause =
+                (start.elapsed() / 20).clamp(Duration::from_millis(2), Duration::from_millis(50));
             std::thread::sleep(pause.min(left));
         }
     }
@@ -203,7 +206,7 @@ impl Stage {
             let last_lines: Vec<_> = output.lines().rev().take(4).collect();
             let last_words = last_lines.iter().rev().flat_map(|line| ["\n      ", line]);
             let story = format!("{} ended with {status}:", node_name(node));
-            let story = story + &String::from_iter(last_words);
+            let story = story + &last_words.collect::<String>();
             if !self.disk_is_bad[node] {
                 return Err(self.convict(Promise::StaysUp, &story));
             }

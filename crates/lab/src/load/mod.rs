@@ -30,6 +30,10 @@ const PAGE_KEYS: Key = 256;
 /// After a stall of its own, the generator drops what it owes beyond this.
 const BACKLOG_MAX: Duration = Duration::from_millis(100);
 
+/// Calls under way on one register through one node. Porcupine's search is exponential in overlap,
+/// and a stall makes everything overlap.
+const REGISTER_CALLS_MAX: usize = 2;
+
 /// What the clients have seen so far.
 #[derive(Clone, Debug, Default)]
 pub struct Progress {
@@ -157,6 +161,7 @@ impl Drop for Load {
 async fn generate(shared: Arc<Shared>, rate: u32) {
     let gap = Duration::from_secs_f64(1.0 / Workload::requests_per_second(rate));
     let mut due = Instant::now();
+    let mut turns: BTreeMap<(Key, usize), Arc<()>> = BTreeMap::new();
     loop {
         tokio::time::sleep_until(due).await;
         let now = Instant::now();
@@ -166,10 +171,16 @@ async fn generate(shared: Arc<Shared>, rate: u32) {
             due += gap;
             let node = workload.node(shared.clients.len());
             let request = workload.next(&shared.sightings);
+            let key = request.keys().start;
+            let turn = REGISTERS.contains(&key).then(|| turns.entry((key, node)).or_default());
+            if turn.as_ref().is_some_and(|turn| Arc::strong_count(turn) > REGISTER_CALLS_MAX) {
+                continue;
+            }
+            let turn = turn.cloned();
             let (shared, cohort) = (Arc::clone(&shared), Arc::clone(&shared.cohort.lock()));
             tokio::spawn(async move {
                 let _ = shared.call(node, request).await;
-                drop(cohort);
+                drop((cohort, turn));
             });
         }
     }

@@ -47,7 +47,7 @@ impl Sightings {
 
 impl Workload {
     pub(super) fn new(seed: u64, writes_per_second: u32) -> Self {
-        // About twenty operations a second on each: porcupine's cost is exponential in overlap.
+        // About twenty operations a second on each.
         let registers = (writes_per_second / 150).clamp(2, REGISTERS.len() as u32);
         let registers = REGISTERS.start..REGISTERS.start + registers;
         Self { rng: Rng::with_seed(seed), registers, next_slot: SLOTS_START }

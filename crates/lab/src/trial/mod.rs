@@ -99,6 +99,7 @@ impl Trial {
                 stories: Counts::new(),
                 faults: Counts::new(),
                 latency_ms: [0.0; 2],
+                stall_ms: 0.0,
                 recoveries_ms: Vec::new(),
                 violations: Vec::new(),
                 violation_count: 0,
@@ -134,7 +135,8 @@ impl Trial {
         views.iter().enumerate().find_map(|(node, view)| {
             let detail = view.detail.as_ref();
             let members = detail.map(|detail| {
-                let mut members: Vec<_> = detail.members.iter().map(|m| (m.id, m.learner)).collect();
+                let mut members: Vec<_> =
+                    detail.members.iter().map(|m| (m.id, m.learner)).collect();
                 members.sort_unstable();
                 members
             });
@@ -185,7 +187,8 @@ impl Trial {
         }
         let offered = f64::from(self.terms.rate) * self.report.seconds;
         if (progress.writes as f64) <= offered * WORK_SHARE_MIN {
-            let story = format!("only {} of {offered:.0} writes were acknowledged", progress.writes);
+            let story =
+                format!("only {} of {offered:.0} writes were acknowledged", progress.writes);
             self.violations.add(Promise::Conclusive, end, story);
         }
 
@@ -199,7 +202,8 @@ impl Trial {
             let Some((first, last)) = lost.first().zip(lost.last()) else { continue };
             let story = format!("the blackout took {} writes, from {first} to {last}", lost.len());
             self.timeline.note(format!("at {}, {story}", blackout.at));
-            let covers = |loss: &PossibleLoss| loss.first_index <= *first && *last <= loss.last_index;
+            let covers =
+                |loss: &PossibleLoss| loss.first_index <= *first && *last <= loss.last_index;
             if !accounts.losses.iter().any(covers) {
                 let story = format!("{story}, but the nodes reported {:?}", accounts.losses);
                 self.violations.add(Promise::LossIsReported, blackout.at, story);
@@ -207,7 +211,9 @@ impl Trial {
         }
 
         let violations = self.violations.kept();
-        violations.iter().for_each(|violation| self.timeline.note(violation.to_string()));
+        for violation in violations {
+            self.timeline.note(violation.to_string());
+        }
         if !violations.is_empty() {
             fs::write(self.dir.join("evidence.txt"), evidence(&self.history, violations))?;
         }
@@ -218,6 +224,7 @@ impl Trial {
             searched: verdict.searched as u64,
             writes_lost: verdict.writes_lost.iter().map(|lost| lost.len() as u64).sum(),
             latency_ms: write_latency_ms(&self.history.operations),
+            stall_ms: longest_stall_ms(&self.history.operations),
             violations: violations.iter().map(Violation::to_string).collect(),
             violation_count: self.violations.count(),
             ..self.report
@@ -229,9 +236,17 @@ impl Trial {
 
 fn write_latency_ms(operations: &[Operation]) -> [f64; 2] {
     let writes = operations.iter().filter(|operation| operation.written_at().is_some());
-    let mut ms: Vec<_> = writes.map(|write| (write.returned.0 - write.sent.0) as f64 / 1e3).collect();
+    let mut ms: Vec<_> =
+        writes.map(|write| (write.returned.0 - write.sent.0) as f64 / 1e3).collect();
     ms.sort_unstable_by(f64::total_cmp);
     [0.5, 0.99].map(|share| report::quantile(&ms, share))
+}
+
+fn longest_stall_ms(operations: &[Operation]) -> f64 {
+    let writes = operations.iter().filter(|operation| operation.written_at().is_some());
+    let mut times: Vec<_> = writes.map(|write| write.returned.0).collect();
+    times.sort_unstable();
+    times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0) as f64 / 1e3
 }
 
 /// The operations around the first violation, and all on the first key that one showed on.

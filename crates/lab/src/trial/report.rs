@@ -41,6 +41,8 @@ pub struct Report {
     pub faults: Counts,
     /// The median and the 99th percentile of acknowledged writes, faults and all.
     pub latency_ms: [f64; 2],
+    /// The longest time between two acknowledged writes, times without a majority included.
+    pub stall_ms: f64,
     /// From each healing until every node had caught up and was voting.
     pub recoveries_ms: Vec<f64>,
     /// The first few violations of each promise.
@@ -107,9 +109,13 @@ impl fmt::Display for Summary<'_> {
         let reports = || self.0.iter();
         writeln!(f, "\n{:<44}{:>10}{:>10}{:>10}{:>10}", "ms", "least", "median", "p99", "most")?;
         for (name, mut values) in [
-            ("a cluster's median write", Vec::from_iter(reports().map(|r| r.latency_ms[0]))),
+            ("a cluster's median write", reports().map(|r| r.latency_ms[0]).collect::<Vec<_>>()),
             ("a cluster's p99 write", reports().map(|r| r.latency_ms[1]).collect()),
-            ("healing until all is well", reports().flat_map(|r| r.recoveries_ms.clone()).collect()),
+            ("a cluster's longest stall", reports().map(|r| r.stall_ms).collect()),
+            (
+                "healing until all is well",
+                reports().flat_map(|r| r.recoveries_ms.clone()).collect(),
+            ),
         ] {
             values.sort_by(f64::total_cmp);
             write!(f, "  {name:<42}")?;

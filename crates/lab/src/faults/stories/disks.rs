@@ -13,7 +13,9 @@ use crate::trial::RECOVERY_LIMIT;
 /// A full, failing or hung disk costs that node only, and a leader with one gives way.
 pub(super) fn bad_disk(stage: &mut Stage) -> Result<()> {
     let (victims, _) = stage.minority();
-    victims.iter().for_each(|&node| stage.spoil_disk(node));
+    for &node in &victims {
+        stage.spoil_disk(node);
+    }
     stage.wait(1000..3000)?;
     stage.expect_service()?;
     // Bytes that a failed flush dropped may look fine until the next power cut.
@@ -30,7 +32,8 @@ pub(super) fn damaged_tail(stage: &mut Stage) -> Result<()> {
     stage.strike(&victims)?;
     for &node in &victims {
         let tail = stage.pick(&Damage::TAILS);
-        let choices: [&[_]; 4] = [&[tail], &[tail], &[Damage::LostState], &[tail, Damage::LostState]];
+        let choices: [&[_]; 4] =
+            [&[tail], &[tail], &[Damage::LostState], &[tail, Damage::LostState]];
         for &damage in stage.pick(&choices) {
             stage.damage(node, damage, &Backup::default())?;
         }
@@ -122,7 +125,9 @@ fn forgetful_meets_two_behind(stage: &mut Stage, damage: Damage) -> Result<()> {
     }
     stage.damage(forgetful, damage, &backup)?;
     // The held bytes would bring the two up to date.
-    behind.into_iter().for_each(|node| stage.reset_connections(node));
+    for node in behind {
+        stage.reset_connections(node);
+    }
     stage.mend();
     stage.start(&[forgetful])?;
     stage.wait(2000..3000)

@@ -37,9 +37,14 @@ const FLUSHING: Moment =
     Moment { name: "a state flush", accesses: &[Access::Create], path_part: ".sst", changes: 40 };
 const RECEIVING: Moment =
     Moment { name: "a transfer", accesses: &[Access::Create], path_part: "incoming", changes: 40 };
-const INSTALLING: Moment =
-    Moment { name: "an installation", accesses: &[Access::Rename], path_part: "incoming", changes: 12 };
-const RECOVERING: Moment = Moment { name: "recovery", accesses: CHANGES, path_part: "", changes: 60 };
+const INSTALLING: Moment = Moment {
+    name: "an installation",
+    accesses: &[Access::Rename],
+    path_part: "incoming",
+    changes: 12,
+};
+const RECOVERING: Moment =
+    Moment { name: "recovery", accesses: CHANGES, path_part: "", changes: 60 };
 
 /// The leader dies, and a voter is struck as it records its term or vote. It is back at once, in
 /// time to vote again if it has forgotten.

@@ -42,17 +42,17 @@ pub(super) fn one_way(stage: &mut Stage) -> Result<()> {
 /// Nodes disagree about who is reachable.
 pub(super) fn partial(stage: &mut Stage) -> Result<()> {
     const KIND: &str = "partition, partial";
-    let [a, b, c, d, e] = stage.cast();
+    let [ann, bob, cy, di, ed] = stage.cast();
     match stage.rng.u8(..4) {
         // Two sides and a bridge, each side a majority with the bridge's help.
-        0 => stage.separate(KIND, &[a, b], &[c, d]),
+        0 => stage.separate(KIND, &[ann, bob], &[cy, di]),
         // One node, often the leader, keeps a single friend.
-        1 => stage.separate(KIND, &[a], &[b, c, d]),
+        1 => stage.separate(KIND, &[ann], &[bob, cy, di]),
         // A ring, in which every node sees a majority and no two see the same one.
         2 => {
-            stage.separate(KIND, &[a], &[c, d]);
-            stage.separate(KIND, &[b], &[d, e]);
-            stage.separate(KIND, &[c], &[e]);
+            stage.separate(KIND, &[ann], &[cy, di]);
+            stage.separate(KIND, &[bob], &[di, ed]);
+            stage.separate(KIND, &[cy], &[ed]);
         }
         // Any links at all, which may leave no majority: only safety is promised.
         _ => {
