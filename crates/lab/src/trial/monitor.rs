@@ -160,7 +160,8 @@ impl Accounts {
         if view.leads() {
             match self.leaders.insert(view.term, view.member) {
                 None => timeline.note(format!("    {name} leads term {}", view.term)),
-                Some(other) if other != view.member => {
+                // etcd reads its leader and its term at different moments, so they prove nothing.
+                Some(other) if other != view.member && view.detail.is_some() => {
                     let story = format!("{name} and member {other} both led term {}", view.term);
                     self.violations.add(Promise::VotesStay, view.at, story);
                 }
