@@ -8,7 +8,7 @@ pub mod faults;
 pub mod fleet;
 pub mod history;
 pub mod load;
+pub mod mount;
 pub mod runtime;
 pub mod scenario;
-pub mod mount;
 pub mod trial;

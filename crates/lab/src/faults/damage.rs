@@ -62,7 +62,7 @@ impl Damage {
             Self::OldCopyInPlace => "old copy, restored in place",
             Self::RottenSegment => "rot in an older segment",
             Self::RottenState => "rot in the state",
-            Self::RottenMeta => "rot in one copy of the vote",
+            Self::RottenMeta => "rot in one copy of the log's metadata",
         }
     }
 }
@@ -93,16 +93,22 @@ impl Stage {
             Damage::OldCopyInPlace => Some(restore(&dir, backup)?),
             Damage::RottenSegment => {
                 let mut segments = files(&dir.join("log"), |name| name.contains(".seg"))?;
-                segments.pop();
+                // The newest are the tail and the spares that are ready to follow it.
+                segments.truncate(segments.len().saturating_sub(3));
                 self.rot_one_of(&segments)?
             }
             Damage::RottenState => {
-                let holds_data =
-                    |name: &str| [".sst", ".blob"].iter().any(|end| name.ends_with(end));
-                self.rot_one_of(&files(&dir.join("state"), holds_data)?)?
+                let databases = files(&dir.join("state"), |name| name.starts_with("db-"))?;
+                let matters = |name: &str| {
+                    [".sst", ".blob", "MANIFEST", "CURRENT"].iter().any(|part| name.contains(part))
+                };
+                let newest =
+                    databases.last().map(|database| files(database, matters)).transpose()?;
+                self.rot_one_of(&newest.unwrap_or_default())?
             }
             Damage::RottenMeta => {
-                self.rot_one_of(&files(&dir.join("log"), |name| name.contains("meta"))?)?
+                let is_copy = |name: &str| name.starts_with("meta.") || name.starts_with("list.");
+                self.rot_one_of(&files(&dir.join("log"), is_copy)?)?
             }
             _ => self.damage_tail(node, damage)?,
         };
@@ -206,10 +212,10 @@ fn flush_parent(path: &Path) -> io::Result<()> {
     path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
 }
 
-/// The files under `dir` whose names are `wanted`, in order.
+/// What is directly in `dir` and whose name is `wanted`, in order.
 fn files(dir: &Path, wanted: impl Fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
     let is_wanted = |path: &PathBuf| path.file_name().is_some_and(|n| wanted(&n.to_string_lossy()));
-    Ok(walk(dir)?.into_iter().filter(is_wanted).filter(|path| path.is_file()).collect())
+    Ok(walk(dir)?.into_iter().filter(is_wanted).filter(|path| path.parent() == Some(dir)).collect())
 }
 
 /// `root` and everything under it, in order.
