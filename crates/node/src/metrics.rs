@@ -39,11 +39,13 @@ label! {
         Forward = "forward",
         /// From admission on the leader until it has been judged against the state.
         Evaluate = "evaluate",
+        /// From handing entries to this node's log until they may be acknowledged.
+        Append = "append",
         /// From being given an index until it is committed.
         Commit = "commit",
         /// Waiting for a majority to confirm the leader.
         ReadIndex = "read_index",
-        /// Writing one batch of committed entries to the state.
+        /// From being committed until the state shows it.
         Apply = "apply",
     }
 }

@@ -1,6 +1,37 @@
-//! A node from start to stop.
+//! A node from start to stop: its threads, and the order in which they end.
 
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, thread};
+
+use tidemark_ledger::StoreError;
+use tidemark_log::Log;
+use tidemark_replica::BootError;
+use tokio::runtime::{Builder, Handle};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{oneshot, watch};
+
+use crate::api::{self, Front, ListenError, Listeners};
+use crate::apply::Applier;
+use crate::catch_up::CatchUp;
+use crate::clerk::Clerk;
 use crate::config::Config;
+use crate::door::Door;
+use crate::driver::{Driver, Round};
+use crate::event::{Event, Inbox};
+use crate::gate::Gate;
+use crate::metrics::Metrics;
+use crate::net::{self, Greeter, Links};
+use crate::open::{Opened, open};
+use crate::pool::Pool;
+use crate::publisher::{Publisher, Seen};
+use crate::readers::{Prefetcher, Server};
+use crate::stopwatch::Stopwatch;
+use crate::tls::{self, PeerTls, TlsError};
+use crate::transfer::{Transfer, TransferConfig};
+
+/// How long a stopping node waits for its disk. After that it leaves as if it had been killed.
+const CLOSE_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// Why a node ended without an error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -11,8 +42,174 @@ pub enum Exit {
     Restart,
 }
 
+/// Why a node cannot start, or cannot go on safely. Each says what to do.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each is the error of the part that it names")]
+pub enum NodeError {
+    #[error(transparent)]
+    Listen(#[from] ListenError),
+    #[error(transparent)]
+    Tls(#[from] TlsError),
+    #[error(transparent)]
+    Log(#[from] tidemark_log::Error),
+    #[error(transparent)]
+    State(#[from] StoreError),
+    #[error(transparent)]
+    Boot(#[from] BootError),
+    #[error("{0}")]
+    Refused(String),
+    #[error("the system refused a thread or a socket ({0}): check its limits")]
+    System(#[from] io::Error),
+}
+
 /// Runs a node until SIGTERM or SIGINT.
-#[expect(clippy::needless_pass_by_value, reason = "the node will own it")]
-pub fn run(config: Config) -> std::io::Result<Exit> {
-    Err(std::io::Error::other(format!("{}: the node is not assembled yet", config.name)))
+pub fn run(config: &Config) -> Result<Exit, NodeError> {
+    let background = Builder::new_current_thread().enable_all().thread_name("background").build()?;
+    let _entered = background.enter();
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+
+    let node = Node::start(config, background.handle())?;
+    let Node { front, inbox, mut ended, disks } = node;
+    let outcome = background.block_on(async {
+        tokio::select! {
+            outcome = &mut ended => return outcome,
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("stopping");
+        let (done, handed_over) = oneshot::channel();
+        inbox.post(Event::HandOver(done));
+        drop(tokio::time::timeout(2 * config.election_timeout, handed_over).await);
+        front.stop();
+        inbox.post(Event::Stop);
+        ended.await
+    });
+    background.shutdown_background();
+
+    let exit = outcome.unwrap_or_else(|_| Err(NodeError::Refused("the driver panicked".into())))?;
+    let (closed, is_closed) = std::sync::mpsc::channel();
+    thread::spawn(move || closed.send(disks.close(exit)));
+    is_closed.recv_timeout(CLOSE_TIME_MAX).unwrap_or_else(|_| {
+        Err(NodeError::Refused("the disk does not answer; stopping without a last flush".into()))
+    })?;
+    Ok(exit)
+}
+
+struct Node {
+    front: Front,
+    inbox: Inbox,
+    ended: oneshot::Receiver<Result<Exit, NodeError>>,
+    disks: Disks,
+}
+
+struct Disks {
+    log: Arc<Log>,
+    applier: Arc<Applier>,
+    gate: Arc<Gate>,
+}
+
+impl Disks {
+    /// The log first, so that all that the state has applied is durable when it is flushed.
+    fn close(self, exit: Exit) -> Result<(), NodeError> {
+        let reader = self.log.reader();
+        let closed = Arc::into_inner(self.log).map_or(Ok(()), Log::close);
+        if closed.is_ok() && exit == Exit::Stopped {
+            self.gate.open_through(reader.terms().last().index);
+        }
+        self.gate.shut();
+        drop(self.applier);
+        Ok(closed?)
+    }
+}
+
+impl Node {
+    fn start(config: &Config, background: &Handle) -> Result<Self, NodeError> {
+        // Before the disk is touched, so that a mistake in the flags changes nothing.
+        let listeners = Listeners::bind(config)?;
+        let peers = api::listen("--listen-peer", &config.listen_peer)?;
+        let tls = PeerTls::load(config)?;
+        tls::warn_if_exposed("--listen-peer", peers.local_addr()?, tls.is_on());
+
+        let (inbox, events) = Inbox::new();
+        let gate = Arc::new(Gate::new(inbox.clone()));
+        let flush_gate = gate.clone();
+        let Opened { log, store, replica } =
+            open(config, Arc::new(move |index| flush_gate.pass(index)), inbox.clone())?;
+        let (log, pace, metrics) = (Arc::new(log), Arc::new(config.pace()), Arc::<Metrics>::default());
+
+        let reports = inbox.clone();
+        let report = move |report| reports.post(Event::State(report));
+        let applier = Applier::start(store.clone(), &log.reader(), pace.clone(), config.for_applier(), report)?;
+        let applier = Arc::new(applier);
+        let transfer = Arc::new(Transfer::new(store.clone(), pace.clone(), TransferConfig::default()));
+        let expiring = transfer.clone();
+        background.spawn(async move { expiring.expire().await });
+
+        let (applied, applied_watch) = watch::channel(replica.applied().0);
+        let door = Arc::new(Door::new(inbox.clone(), 4 * config.queue_bytes_max(), applied_watch));
+        let greeter = Greeter {
+            name: replica.identity().name.clone(),
+            disk: replica.identity().disk,
+            tls,
+            patience: (4 * config.election_timeout).max(Duration::from_secs(1)),
+        };
+        let catch_up = CatchUp {
+            runtime: background.clone(),
+            inbox: inbox.clone(),
+            greeter: greeter.clone(),
+            log: log.reader(),
+            pace: pace.clone(),
+            transfer: transfer.clone(),
+        };
+        let publisher = Publisher {
+            name: config.name.clone(),
+            tier: config.durability,
+            door: door.clone(),
+            store: store.clone(),
+            transfer,
+            metrics: metrics.clone(),
+            seen: Seen::default(),
+        };
+        publisher.publish(&replica);
+
+        let readers = config.reader_threads();
+        let driver = Driver {
+            clerk: Clerk::new(replica, config.for_clerk(), fastrand::u64(..), None),
+            log: log.clone(),
+            applier: applier.clone(),
+            gate: gate.clone(),
+            links: Links::new(greeter.clone(), inbox.clone(), 2 * config.queue_bytes_max()),
+            prefetchers: Pool::new("prefetch", readers, Prefetcher { store: store.clone(), inbox: inbox.clone() }),
+            servers: Pool::new("read", readers, Server { store, inbox: inbox.clone() }),
+            catch_up: catch_up.clone(),
+            publisher,
+            stopwatch: Stopwatch::new(metrics.clone(), pace),
+            metrics: metrics.clone(),
+            applied,
+            round: Round::default(),
+        };
+
+        let runtime = Builder::new_current_thread().enable_all().thread_name("resolve").build()?;
+        let members = door.clone();
+        let donate = move |socket| {
+            let members = members.clone();
+            catch_up.donate(socket, move |disk| members.is_member(disk));
+        };
+        let peers = {
+            let _entered = runtime.enter();
+            tokio::net::TcpListener::from_std(peers)?
+        };
+        runtime.spawn(net::accept(peers, greeter, inbox.clone(), donate));
+        let (tick, (end, ended)) = (config.tick(), oneshot::channel());
+        thread::Builder::new().name("driver".into()).spawn(move || {
+            // As a task, so that a wake-up from a socket on this thread costs no system call.
+            let outcome = runtime.block_on(runtime.spawn(driver.run(events, tick)));
+            runtime.shutdown_background();
+            drop(outcome.map(|outcome| end.send(outcome)));
+        })?;
+
+        let front = Front::start(config, listeners, door, metrics)?;
+        Ok(Self { front, inbox, ended, disks: Disks { log, applier, gate } })
+    }
 }

@@ -11,6 +11,7 @@ use crate::report::Report;
 pub struct Message(pub(crate) Body);
 
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every message is the large one")]
 pub(crate) enum Body {
     /// For whoever is at the address.
     Report(Box<Report>),
@@ -19,7 +20,6 @@ pub(crate) enum Body {
 }
 
 #[derive(Clone, Debug)]
-#[expect(clippy::large_enum_variant, reason = "nearly every message is the large one")]
 pub(crate) enum Content {
     /// With the sender's mark, if this is a vote granted in doubt.
     Raft(eraftpb::Message, Option<Position>),

@@ -95,15 +95,15 @@ impl Replica {
                 }
             }
             // A node that lost its tail has less than the leader thinks, and raft-rs would panic.
-            MessageType::MsgHeartbeat => {
-                if !self.storage().holds(position(message.commit_term, message.commit)) {
-                    message.commit = 0;
-                }
+            MessageType::MsgHeartbeat
+                if !self.storage().holds(position(message.commit_term, message.commit)) =>
+            {
+                message.commit = 0;
             }
-            MessageType::MsgAppendResponse => {
-                if !message.reject && !self.believes_acknowledgement(&message) {
-                    return;
-                }
+            MessageType::MsgAppendResponse
+                if !message.reject && !self.believes_acknowledgement(&message) =>
+            {
+                return;
             }
             MessageType::MsgRequestPreVote
             | MessageType::MsgRequestVote

@@ -139,9 +139,9 @@ impl Replica {
         self.tick_persist();
         if self.takes_part() {
             if self.leading.is_some() {
-                self.tick_leading()
+                self.tick_leading();
             } else {
-                self.tick_voting()
+                self.tick_voting();
             }
             self.settle();
         }

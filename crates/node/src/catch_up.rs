@@ -1,0 +1,90 @@
+//! The slow work of catching up, on both sides: old entries for a follower, and the state's
+//! transfer. It runs on the background runtime, under the pace, and never on the driver's thread.
+
+use std::io;
+use std::sync::Arc;
+
+use tidemark_log::{Index, Reader};
+use tidemark_replica::{DiskId, Name};
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+
+use crate::apply::Applier;
+use crate::event::{Event, Inbox};
+use crate::net::{Greeter, Purpose};
+use crate::pace::Pace;
+use crate::transfer::{Transfer, TransferError};
+
+/// One append's worth.
+const READ_BYTES_MAX: usize = 448 << 10;
+
+#[derive(Clone)]
+pub(crate) struct CatchUp {
+    pub runtime: Handle,
+    pub inbox: Inbox,
+    pub greeter: Greeter,
+    pub log: Reader,
+    pub pace: Arc<Pace>,
+    pub transfer: Arc<Transfer>,
+}
+
+impl CatchUp {
+    pub fn read_log(&self, from: Index, through: Index) {
+        let (log, pace, inbox) = (self.log.bulk(), self.pace.clone(), self.inbox.clone());
+        self.runtime.spawn_blocking(move || {
+            // Many tiny entries are bounded by their number, as an append is.
+            let through = through.min(from + READ_BYTES_MAX as u64 / 64);
+            let entries = log.entries(from, through, READ_BYTES_MAX).unwrap_or_else(|error| {
+                if let tidemark_log::Error::Damaged { through, .. } = error {
+                    tracing::error!("{error}");
+                    inbox.post(Event::Rot(through));
+                }
+                Vec::new()
+            });
+            pace.take(entries.iter().map(|entry| entry.payload.len()).sum());
+            inbox.post(Event::LogRead(from, entries));
+        });
+    }
+
+    /// Pulls a checkpoint and gives it to the applier, which reports what became of it.
+    pub fn fetch(&self, donor: (Name, String, DiskId), at_least: Index, applier: &Arc<Applier>) {
+        let (this, applier) = (self.clone(), Arc::downgrade(applier));
+        self.runtime.spawn(async move {
+            let (name, address, disk) = donor;
+            tracing::info!("fetching the state from {name}, as of index {at_least} or later");
+            let fetched = async {
+                let (stream, found) = this.greeter.dial(&name, &address, Purpose::Transfer).await?;
+                if found != disk {
+                    return Err(TransferError::Declined("it has another disk now".to_owned()));
+                }
+                this.transfer.fetch(stream, disk.0, at_least).await
+            };
+            match (fetched.await, applier.upgrade()) {
+                (Ok(staged), Some(applier)) => applier.install(staged),
+                (Ok(_), None) => {}
+                (Err(error), _) => {
+                    tracing::warn!("cannot fetch the state from {name}: {error}");
+                    this.inbox.post(Event::FetchFailed);
+                }
+            }
+        });
+    }
+
+    /// Serves a peer's fetch, if `is_member` knows its disk.
+    pub fn donate(&self, socket: std::net::TcpStream, is_member: impl Fn(DiskId) -> bool + Send + 'static) {
+        let this = self.clone();
+        self.runtime.spawn(async move {
+            let served = async move {
+                let (stream, hello) = this.greeter.greet(TcpStream::from_std(socket)?).await?;
+                if !is_member(hello.disk) {
+                    return Err(io::Error::other(format!("{} is not a member", hello.name)).into());
+                }
+                tracing::info!("sending the state to {}", hello.name);
+                this.transfer.serve(stream).await
+            };
+            if let Err(error) = served.await {
+                tracing::warn!("stopped sending the state: {error}");
+            }
+        });
+    }
+}

@@ -1,0 +1,87 @@
+//! On a follower: calls passed to the leader.
+//!
+//! Once a write has been sent, only the leader can say that it did not happen. Without its word
+//! the client is told that the outcome is unknown, and the write is never sent again.
+
+use std::collections::BTreeMap;
+
+use tidemark_replica::{DiskId, ELECTION_TICKS, Name};
+
+use super::{Answer, Call, Clerk, Letter, Origin, Task};
+use crate::failure::Failure;
+
+pub(super) struct Sent<T> {
+    pub to: Name,
+    /// The last tick at which that node was still the leader.
+    led_at: u64,
+    call: Call<T>,
+}
+
+pub(super) struct Forwards<T> {
+    /// It starts at random, so that an answer meant for an earlier process matches nothing.
+    last_id: u64,
+    sent: BTreeMap<u64, Sent<T>>,
+}
+
+impl<T> Forwards<T> {
+    pub fn new(seed: u64) -> Self {
+        Self { last_id: fastrand::Rng::with_seed(seed).u64(..u64::MAX / 2), sent: BTreeMap::new() }
+    }
+
+    pub fn next_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+}
+
+impl<T> Clerk<T> {
+    /// The leader, if it is another node and a letter would reach it.
+    pub(super) fn reachable_leader(&self) -> Option<(Name, DiskId)> {
+        let leader = self.replica.leader().filter(|_| !self.replica.is_leader())?;
+        self.links.contains(&leader.name).then(|| (leader.name.clone(), leader.disk))
+    }
+
+    pub(super) fn forward(&mut self, call: Call<T>) {
+        let (Origin::Client(_), Some((name, to))) = (&call.origin, self.reachable_leader()) else {
+            return self.put_off(call);
+        };
+        let (id, job) = (self.forwards.next_id(), call.job.clone());
+        self.tasks.push(Task::Send(name.clone(), Letter::Forward { id, to, job }));
+        self.forwards.sent.insert(id, Sent { to: name, led_at: self.now, call });
+    }
+
+    /// Takes the answer to a call, or `None` if it was sent back untouched.
+    pub(super) fn handle_forward_ended(&mut self, id: u64, answer: Option<Answer>) {
+        let Some(Sent { to, call, .. }) = self.forwards.sent.remove(&id) else { return };
+        match answer {
+            Some(answer) => self.answer(call.origin, answer),
+            None if self.replica.leader().is_some_and(|it| it.name != to) => self.route(call),
+            None => self.put_off(call),
+        }
+    }
+
+    pub(super) fn give_up_forwards(&mut self, why: &str, lost: impl Fn(&Sent<T>) -> bool) {
+        let lost: Vec<_> = self.forwards.sent.extract_if(.., |_, sent| lost(sent)).collect();
+        for (_, Sent { call, .. }) in lost {
+            if call.job.is_read() {
+                self.route(call);
+            } else {
+                self.answer(call.origin, Err(Failure::OutcomeUnknown(why.to_owned())));
+            }
+        }
+    }
+
+    /// A leader that was deposed but is alive soon learns what became of its entries, and says.
+    pub(super) fn tick_forwards(&mut self) {
+        let now = self.now;
+        if let Some(leader) = self.replica.leader() {
+            for sent in self.forwards.sent.values_mut().filter(|sent| sent.to == leader.name) {
+                sent.led_at = now;
+            }
+        }
+        self.give_up_forwards("the leader did not answer in time", |sent| {
+            let patience = if sent.call.job.is_read() { 1 } else { ELECTION_TICKS };
+            sent.call.deadline <= now || sent.led_at + patience <= now
+        });
+    }
+}

@@ -1,0 +1,320 @@
+//! The clerk takes each request to where it can be answered, and holds each answer until it is
+//! true. Like the replica that it wraps, it does no I/O and reads no clock.
+//!
+//! | File | Its part of `Clerk` |
+//! |---|---|
+//! | `writes` | On the leader: admission, evaluation, and the wait for a commit |
+//! | `reads` | ReadIndex on the leader and on a follower, and the wait for the state |
+//! | `forward` | On a follower: calls passed to the leader |
+//! | `admin` | Changes of membership and of leader |
+//! | `letter` | What clerks send each other, and its bytes |
+//!
+//! Every call gets exactly one answer, within [`CALL_TICKS_MAX`]. A call is sent round again only
+//! if it certainly has not been written; the host must never repeat a letter.
+
+mod admin;
+mod forward;
+mod letter;
+mod reads;
+mod writes;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use tidemark_ledger::{Request, Response};
+use tidemark_log::Index;
+use tidemark_replica::{
+    Action, Change, DiskId, ELECTION_TICKS, Membership, Name, Replica, Waiting,
+};
+
+use self::forward::Forwards;
+pub use self::letter::Letter;
+use self::reads::Reads;
+use self::writes::Writes;
+pub use self::writes::{Evaluation, Limits};
+use crate::failure::Failure;
+
+/// How long a call may wait: five seconds at the default election timeout.
+pub const CALL_TICKS_MAX: u64 = 17 * ELECTION_TICKS;
+
+/// What a client asks for.
+#[derive(Clone, Debug)]
+pub enum Job {
+    /// A validated request of etcd's `KV` service.
+    Kv(Arc<Request>),
+    /// A change of membership.
+    Change(Change),
+    /// A change of leader.
+    MoveLeader(DiskId),
+}
+
+impl Job {
+    pub(crate) fn is_read(&self) -> bool {
+        matches!(self, Self::Kv(request) if request.is_read_only())
+    }
+}
+
+/// What a job yields.
+#[derive(Clone, Debug)]
+pub enum Done {
+    /// For [`Job::Kv`].
+    Kv(Response),
+    /// For the others: the members afterwards.
+    Members(Membership),
+}
+
+/// The one answer to a call.
+pub type Answer = Result<Done, Failure>;
+
+/// Who waits for an answer. `T` is whatever the host needs to reach a client.
+#[derive(Debug)]
+pub enum Origin<T> {
+    /// A client of this node.
+    Client(T),
+    /// The clerk of that name, which knows the call by this number.
+    Peer(Name, u64),
+}
+
+/// A read that may now be served from this node's state.
+#[derive(Debug)]
+pub struct Read<T> {
+    /// Who asked.
+    pub origin: Origin<T>,
+    /// What for.
+    pub request: Arc<Request>,
+    /// The state had applied this when the read was released, and must not be behind it.
+    pub at_least: Index,
+}
+
+/// One thing for the host to do, in order.
+#[derive(Debug)]
+pub enum Task<T> {
+    /// What the replica asks. Its messages come as [`Task::Send`] instead.
+    Replica(Action),
+    /// Deliver this letter at most once.
+    Send(Name, Letter),
+    /// Answer a client.
+    Answer(T, Answer),
+    /// Prefetch from a view taken after now, then call [`Clerk::handle_prefetched`].
+    Prefetch(Evaluation<T>),
+    /// Run the read, then answer the client or call [`Clerk::answer`].
+    Read(Read<T>),
+}
+
+/// The rules that keep a slot from being sold twice, each of which the simulator can break.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// A leader evaluates only after applying its own first entry.
+    ApplyFirstEntry,
+    /// Its overlay dies with the term.
+    OverlayDiesWithTerm,
+    /// A waiting reply matches index and term.
+    MatchTerm,
+    /// A reply that writes nothing waits until what it saw is committed.
+    SawCommitted,
+    /// It, and any linearizable read, waits until leadership is confirmed.
+    ConfirmLeadership,
+}
+
+#[derive(Debug)]
+struct Call<T> {
+    origin: Origin<T>,
+    job: Job,
+    /// The tick at which it fails.
+    deadline: u64,
+}
+
+/// A replica, and the calls that are on their way through it.
+pub struct Clerk<T> {
+    replica: Replica,
+    without: Option<Rule>,
+    now: u64,
+    /// The names that a letter would reach now.
+    links: BTreeSet<Name>,
+    /// Clients' calls that have nowhere to go yet. They are tried again when there is news.
+    parked: VecDeque<Call<T>>,
+    /// The leader, and whether this node could answer, when they were last tried.
+    parked_under: (Option<DiskId>, bool),
+    writes: Writes<T>,
+    reads: Reads<T>,
+    forwards: Forwards<T>,
+    /// Calls that wait for leadership to reach that member.
+    moves: Vec<(DiskId, Call<T>)>,
+    actions: Vec<Action>,
+    tasks: Vec<Task<T>>,
+}
+
+impl<T> Clerk<T> {
+    /// `seed` must differ from boot to boot. `without` is `None` in a server.
+    pub fn new(replica: Replica, limits: Limits, seed: u64, without: Option<Rule>) -> Self {
+        Self {
+            replica,
+            without,
+            now: 0,
+            links: BTreeSet::new(),
+            parked: VecDeque::new(),
+            parked_under: (None, false),
+            writes: Writes::new(limits),
+            reads: Reads::default(),
+            forwards: Forwards::new(seed),
+            moves: Vec::new(),
+            actions: Vec::new(),
+            tasks: Vec::new(),
+        }
+    }
+
+    /// The replica, to look at.
+    pub fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    /// The replica, for the notices of the log and of the state.
+    pub fn replica_mut(&mut self) -> &mut Replica {
+        &mut self.replica
+    }
+
+    /// Takes a client's call. The host bounds how many it has open.
+    pub fn handle_call(&mut self, client: T, job: Job) {
+        let deadline = self.now + CALL_TICKS_MAX;
+        self.route(Call { origin: Origin::Client(client), job, deadline });
+    }
+
+    /// Takes a letter from the node that calls itself `from`.
+    pub fn handle_letter(&mut self, from: &Name, letter: Letter) {
+        match letter {
+            Letter::Replica(message) => self.replica.handle_message(from, message),
+            Letter::Forward { id, to, job } => {
+                let origin = Origin::Peer(from.clone(), id);
+                // Sooner than the sender gives up, so that it learns what is certain.
+                let deadline = self.now + CALL_TICKS_MAX - 2 * ELECTION_TICKS;
+                let call = Call { origin, job, deadline };
+                if to == self.replica.identity().disk {
+                    self.route(call);
+                } else {
+                    self.put_off(call);
+                }
+            }
+            Letter::Answer { id, answer } => self.handle_forward_ended(id, Some(answer)),
+            Letter::NotLeader { id } => self.handle_forward_ended(id, None),
+            Letter::AskIndex { id, to } => self.handle_ask_index(from, id, to),
+            Letter::ReadIndex { id, position } => self.handle_read_index(id, position),
+        }
+    }
+
+    /// Letters to this name will now be delivered.
+    pub fn handle_link_up(&mut self, name: &Name) {
+        self.links.insert(name.clone());
+        self.replica.handle_link_up(name);
+        self.retry_parked();
+    }
+
+    /// Letters to this name may have been lost, and later ones would be.
+    pub fn handle_link_down(&mut self, name: &Name) {
+        self.links.remove(name);
+        self.handle_letters_lost(name);
+    }
+
+    /// Letters to or from this name may have been lost.
+    pub fn handle_letters_lost(&mut self, name: &Name) {
+        self.replica.handle_link_lost(name);
+        self.give_up_forwards("the connection to the leader broke", |sent| sent.to == *name);
+        self.give_up_questions();
+    }
+
+    /// Marks the passing of one tick.
+    pub fn tick(&mut self) {
+        self.now += 1;
+        self.replica.tick();
+        self.tick_writes();
+        self.tick_reads();
+        self.tick_forwards();
+        self.retry_parked();
+    }
+
+    /// Moves everything that the host must now do to the end of `tasks`.
+    pub fn poll(&mut self, tasks: &mut Vec<Task<T>>) {
+        self.poll_replica();
+        self.follow_term();
+        let news = (self.replica.leader().map(|it| it.disk), self.replica.may_answer());
+        if std::mem::replace(&mut self.parked_under, news) != news {
+            self.give_up_questions();
+            self.retry_parked();
+        }
+        self.poll_writes();
+        self.poll_reads();
+        self.poll_moves();
+        // A sole voter confirms a round in the poll that begins it.
+        self.poll_replica();
+        self.poll_reads();
+        tasks.append(&mut self.tasks);
+    }
+
+    /// Gives the one answer to a call.
+    pub fn answer(&mut self, origin: Origin<T>, answer: Answer) {
+        self.tasks.push(match origin {
+            Origin::Client(client) => Task::Answer(client, answer),
+            Origin::Peer(name, id) => Task::Send(name, Letter::Answer { id, answer }),
+        });
+    }
+
+    fn poll_replica(&mut self) {
+        self.replica.poll(&mut self.actions);
+        self.tasks.extend(self.actions.drain(..).map(|action| match action {
+            Action::Send(name, message) => Task::Send(name, Letter::Replica(message)),
+            action => Task::Replica(action),
+        }));
+    }
+
+    /// Sends a call that certainly has not been written to wherever it should go now.
+    fn route(&mut self, call: Call<T>) {
+        self.follow_term();
+        if self.now >= call.deadline {
+            let failure = self.unavailable();
+            return self.answer(call.origin, Err(failure));
+        }
+        if !self.replica.may_answer() {
+            return match (&call.origin, self.replica.waiting()) {
+                // These take long, and the client has other members to try.
+                (
+                    Origin::Client(_),
+                    Some(why @ (Waiting::Joining | Waiting::Removed | Waiting::Fetching { .. })),
+                ) => self.answer(call.origin, Err(Failure::Unavailable(why.to_string()))),
+                _ => self.put_off(call),
+            };
+        }
+        match &call.job {
+            Job::Kv(request) if request.is_read_only() => {
+                let serializable = request.is_serializable();
+                self.route_read(call, serializable);
+            }
+            _ if !self.replica.is_leader() => self.forward(call),
+            Job::Kv(_) => self.admit(call),
+            Job::Change(change) => self.change_membership(change.clone(), call),
+            Job::MoveLeader(successor) => self.move_leader(*successor, call),
+        }
+    }
+
+    /// Sets aside a call that has not been written: a peer's goes back to be routed there.
+    fn put_off(&mut self, call: Call<T>) {
+        match call.origin {
+            Origin::Client(_) => self.parked.push_back(call),
+            Origin::Peer(name, id) => self.tasks.push(Task::Send(name, Letter::NotLeader { id })),
+        }
+    }
+
+    fn retry_parked(&mut self) {
+        for call in std::mem::take(&mut self.parked) {
+            self.route(call);
+        }
+    }
+
+    /// The failure of a call that ran out of time before it was written.
+    fn unavailable(&self) -> Failure {
+        let why = self.replica.waiting().map(|waiting| waiting.to_string());
+        Failure::Unavailable(why.unwrap_or_else(|| "the request timed out".to_owned()))
+    }
+
+    fn keeps(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+}

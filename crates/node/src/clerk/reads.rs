@@ -1,0 +1,202 @@
+//! ReadIndex on the leader and on a follower, and the wait for the state.
+//!
+//! A linearizable read is given the leader's commit index from after it arrived, once the leader
+//! has been confirmed, and is served when this node has applied that much. A follower asks once
+//! for all the reads that arrived together, under a number that is never used again.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidemark_log::{Index, Position};
+use tidemark_replica::{DiskId, ELECTION_TICKS, Name, Round};
+
+use super::{Answer, Call, Clerk, Job, Letter, Origin, Read, Rule, Task};
+
+/// A follower with more than this to apply first leaves the read to the leader.
+const APPLY_WAIT_ENTRIES_MAX: u64 = 256;
+/// And so does one that has waited this long after all.
+const APPLY_WAIT_TICKS_MAX: u64 = 2;
+
+/// What waits for the leader to be confirmed.
+enum Unconfirmed<T> {
+    Read(Call<T>, Index),
+    /// A follower's question, and its answer.
+    Question(Name, u64, Position),
+    /// A write that wrote nothing. What it saw must be committed too.
+    Verdict(Call<T>, Index, Answer),
+}
+
+pub(super) struct Reads<T> {
+    unconfirmed: VecDeque<(Round, Unconfirmed<T>)>,
+    /// Reads that the next question will be for.
+    unasked: Vec<Call<T>>,
+    /// Open questions, with the tick at which each was asked.
+    asked: BTreeMap<u64, (u64, Vec<Call<T>>)>,
+    /// Reads that wait for an index to be applied, with the tick at which they began to.
+    unapplied: VecDeque<(Index, u64, Call<T>)>,
+    /// A commit that the leader has told of before its entry arrived.
+    early_commit: Option<Position>,
+}
+
+impl<T> Default for Reads<T> {
+    fn default() -> Self {
+        Self {
+            unconfirmed: VecDeque::new(),
+            unasked: Vec::new(),
+            asked: BTreeMap::new(),
+            unapplied: VecDeque::new(),
+            early_commit: None,
+        }
+    }
+}
+
+impl<T> Clerk<T> {
+    pub(super) fn route_read(&mut self, call: Call<T>, serializable: bool) {
+        let leads = self.replica.is_leader();
+        let behind = self.replica.is_far_behind();
+        let led = self.replica.leader().is_some() && !leads;
+        if serializable && self.replica.is_whole() && !(behind && led) {
+            self.release(call);
+        } else if leads {
+            match self.replica.read_index().filter(|_| self.replica.is_whole()) {
+                Some((position, round)) => {
+                    let read = Unconfirmed::Read(call, position.index);
+                    self.reads.unconfirmed.push_back((round, read));
+                }
+                None => self.put_off(call),
+            }
+        } else if behind || !led || matches!(call.origin, Origin::Peer(..)) {
+            self.forward(call);
+        } else {
+            self.reads.unasked.push(call);
+        }
+    }
+
+    /// Holds the answer to a write that wrote nothing until it is known to be true: its leader
+    /// may have been deposed, or what it saw may never commit.
+    pub(super) fn await_truth(&mut self, saw: Index, call: Call<T>, answer: Answer) {
+        match self.replica.read_index() {
+            Some((_, round)) => {
+                self.reads.unconfirmed.push_back((round, Unconfirmed::Verdict(call, saw, answer)));
+            }
+            None => self.put_off(call),
+        }
+    }
+
+    pub(super) fn handle_ask_index(&mut self, from: &Name, id: u64, to: DiskId) {
+        self.follow_term();
+        match self.replica.read_index().filter(|_| to == self.replica.identity().disk) {
+            Some((position, round)) => {
+                let question = Unconfirmed::Question(from.clone(), id, position);
+                self.reads.unconfirmed.push_back((round, question));
+            }
+            None => {
+                self.tasks.push(Task::Send(from.clone(), Letter::ReadIndex { id, position: None }));
+            }
+        }
+    }
+
+    pub(super) fn handle_read_index(&mut self, id: u64, position: Option<Position>) {
+        let Some((_, calls)) = self.reads.asked.remove(&id) else { return };
+        let near = |it: &Position| it.index <= self.replica.applied() + APPLY_WAIT_ENTRIES_MAX;
+        let Some(position) = position.filter(near) else {
+            return calls.into_iter().for_each(|call| self.forward(call));
+        };
+        if !self.replica.handle_commit(position) {
+            self.reads.early_commit = self.reads.early_commit.max(Some(position));
+        }
+        let now = self.now;
+        self.reads.unapplied.extend(calls.into_iter().map(|call| (position.index, now, call)));
+    }
+
+    pub(super) fn poll_reads(&mut self) {
+        self.release_confirmed();
+        self.reads.early_commit.take_if(|position| self.replica.handle_commit(*position));
+        let applied = self.replica.applied();
+        while let Some((.., call)) = self.reads.unapplied.pop_front_if(|it| it.0 <= applied) {
+            self.release(call);
+        }
+        if self.reads.unasked.is_empty() {
+            return;
+        }
+        let calls = std::mem::take(&mut self.reads.unasked);
+        let Some((name, to)) = self.reachable_leader() else {
+            return calls.into_iter().for_each(|call| self.put_off(call));
+        };
+        let id = self.forwards.next_id();
+        self.reads.asked.insert(id, (self.now, calls));
+        self.tasks.push(Task::Send(name, Letter::AskIndex { id, to }));
+    }
+
+    fn release_confirmed(&mut self) {
+        let (confirmed, committed) = (self.replica.confirmed(), self.replica.committed().index);
+        let (confirms, commits) =
+            (self.keeps(Rule::ConfirmLeadership), self.keeps(Rule::SawCommitted));
+        let ready = |(round, waiter): &mut (Round, Unconfirmed<T>)| {
+            (*round <= confirmed || !confirms)
+                && !(commits
+                    && matches!(waiter, Unconfirmed::Verdict(_, saw, _) if *saw > committed))
+        };
+        while let Some((_, waiter)) = self.reads.unconfirmed.pop_front_if(ready) {
+            match waiter {
+                Unconfirmed::Read(call, index) => {
+                    self.reads.unapplied.push_back((index, self.now, call));
+                }
+                Unconfirmed::Question(name, id, position) => {
+                    let position = Some(position);
+                    self.tasks.push(Task::Send(name, Letter::ReadIndex { id, position }));
+                }
+                Unconfirmed::Verdict(call, _, answer) => self.answer(call.origin, answer),
+            }
+        }
+    }
+
+    fn release(&mut self, call: Call<T>) {
+        let Job::Kv(request) = call.job else { unreachable!("only KV requests are read") };
+        let at_least = self.replica.applied();
+        self.tasks.push(Task::Read(Read { origin: call.origin, request, at_least }));
+    }
+
+    /// The term is over, and its rounds with it.
+    pub(super) fn give_up_confirmations(&mut self) {
+        for (_, waiter) in std::mem::take(&mut self.reads.unconfirmed) {
+            self.give_up(waiter);
+        }
+    }
+
+    fn give_up(&mut self, waiter: Unconfirmed<T>) {
+        match waiter {
+            Unconfirmed::Read(call, _) | Unconfirmed::Verdict(call, ..) => self.route(call),
+            Unconfirmed::Question(name, id, _) => {
+                self.tasks.push(Task::Send(name, Letter::ReadIndex { id, position: None }));
+            }
+        }
+    }
+
+    /// The leader has changed, or its answers may have been lost.
+    pub(super) fn give_up_questions(&mut self) {
+        let calls =
+            std::mem::take(&mut self.reads.asked).into_values().flat_map(|(_, calls)| calls);
+        calls.for_each(|call| self.route(call));
+    }
+
+    pub(super) fn tick_reads(&mut self) {
+        let now = self.now;
+        let overdue = |(_, waiter): &mut (Round, Unconfirmed<T>)| matches!(waiter, Unconfirmed::Verdict(call, ..) if call.deadline <= now);
+        // Only a verdict can be held up for long. A round that fails ends the term.
+        while let Some((_, waiter)) = self.reads.unconfirmed.pop_front_if(overdue) {
+            self.give_up(waiter);
+        }
+        if self.reads.asked.values().any(|(asked, _)| asked + ELECTION_TICKS <= now) {
+            self.give_up_questions();
+        }
+        for (index, since, call) in std::mem::take(&mut self.reads.unapplied) {
+            if call.deadline <= now {
+                self.route(call);
+            } else if since + APPLY_WAIT_TICKS_MAX <= now && !self.replica.is_leader() {
+                self.forward(call);
+            } else {
+                self.reads.unapplied.push_back((index, since, call));
+            }
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Where clients' calls enter the node: the [`Backend`] behind the front.
+//!
+//! The door bounds how many calls the node has open, and their size. The rest are refused at once.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use tidemark_ledger::{Request, Response};
+use tidemark_replica::{Change, DiskId};
+use tokio::sync::{oneshot, watch};
+
+use crate::backend::{Admin, Backend};
+use crate::clerk::{Answer, Done, Job};
+use crate::event::{Event, Inbox};
+use crate::failure::Failure;
+use crate::status::{MemberStatus, Status};
+
+/// What a call costs in memory beyond its request.
+const CALL_OVERHEAD_BYTES: usize = 2 << 10;
+
+/// A client that waits for an answer. It holds its room until it has one, even if it goes away.
+#[derive(Debug)]
+pub(crate) struct Caller {
+    answer: oneshot::Sender<Answer>,
+    _room: Room,
+}
+
+impl Caller {
+    pub fn answer(self, answer: Answer) {
+        drop(self.answer.send(answer));
+    }
+}
+
+#[derive(Debug)]
+struct Room {
+    used_bytes: Arc<AtomicUsize>,
+    bytes: usize,
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.used_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+pub(crate) struct Door {
+    inbox: Inbox,
+    used_bytes: Arc<AtomicUsize>,
+    bytes_max: usize,
+    status: Mutex<Status>,
+    /// The members' disks, which differ from their ids if an operator added them.
+    disks: Mutex<Vec<DiskId>>,
+    /// The cluster id, member id and term of `status`, for every reply to read without a lock.
+    header: [AtomicU64; 3],
+    applied: watch::Receiver<u64>,
+}
+
+impl Door {
+    pub fn new(inbox: Inbox, bytes_max: usize, applied: watch::Receiver<u64>) -> Self {
+        let (used_bytes, status, disks, header) = Default::default();
+        Self { inbox, used_bytes, bytes_max, status, disks, header, applied }
+    }
+
+    pub fn publish(&self, status: Status) {
+        for (field, value) in self.header.iter().zip([status.cluster_id, status.member_id, status.term]) {
+            field.store(value, Relaxed);
+        }
+        *self.status.lock() = status;
+    }
+
+    pub fn publish_disks(&self, disks: Vec<DiskId>) {
+        *self.disks.lock() = disks;
+    }
+
+    pub fn is_member(&self, disk: DiskId) -> bool {
+        self.disks.lock().contains(&disk)
+    }
+
+    async fn call(&self, job: Job, bytes: usize) -> Answer {
+        let room = Room { used_bytes: self.used_bytes.clone(), bytes: bytes + CALL_OVERHEAD_BYTES };
+        if self.used_bytes.fetch_add(room.bytes, Relaxed) > self.bytes_max {
+            return Err(Failure::Overloaded);
+        }
+        let (answer, answered) = oneshot::channel();
+        let failure = if job.is_read() { Failure::Unavailable } else { Failure::OutcomeUnknown };
+        self.inbox.post(Event::Call(Caller { answer, _room: room }, job));
+        answered.await.unwrap_or_else(|_| Err(failure("this node is stopping".to_owned())))
+    }
+}
+
+fn mismatch() -> Failure {
+    Failure::OutcomeUnknown("the leader's answer was for another kind of request".to_owned())
+}
+
+impl Backend for Door {
+    async fn kv(&self, request: Request) -> Result<Response, Failure> {
+        let bytes = request.encoded_len();
+        let Done::Kv(mut response) = self.call(Job::Kv(Arc::new(request)), bytes).await? else {
+            return Err(mismatch());
+        };
+        let [cluster_id, member_id, term] = self.header.each_ref().map(|field| field.load(Relaxed));
+        response.stamp(cluster_id, member_id, term);
+        Ok(response)
+    }
+
+    async fn admin(&self, admin: Admin) -> Result<Vec<MemberStatus>, Failure> {
+        let job = match admin {
+            Admin::AddMember { peer_address, learner } => {
+                Job::Change(Change::Add { peer_address: peer_address.to_string(), learner })
+            }
+            Admin::Promote(id) => Job::Change(Change::Promote(DiskId(id))),
+            Admin::Remove(id) => Job::Change(Change::Remove(DiskId(id))),
+            Admin::MoveLeader(id) => Job::MoveLeader(DiskId(id)),
+        };
+        let Done::Members(membership) = self.call(job, 0).await? else { return Err(mismatch()) };
+        Ok(membership.members.iter().map(|member| MemberStatus::of(member, None)).collect())
+    }
+
+    fn status(&self) -> Status {
+        self.status.lock().clone()
+    }
+
+    fn applied(&self) -> watch::Receiver<u64> {
+        self.applied.clone()
+    }
+}

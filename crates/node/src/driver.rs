@@ -1,0 +1,225 @@
+//! The one thread that runs the clerk and the replica, with the sockets to the other members.
+//!
+//! It never touches the disk. It takes every event that is waiting, polls once, and hands each
+//! task to the thread that does it, so batches grow with the load and no timer is involved.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidemark_log::{Log, Notice, Op, Tier};
+use tidemark_replica::Action;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::MissedTickBehavior;
+
+use crate::apply::{Applier, Report};
+use crate::catch_up::CatchUp;
+use crate::clerk::{Clerk, Evaluation, Read, Task};
+use crate::door::Caller;
+use crate::event::Event;
+use crate::gate::Gate;
+use crate::metrics::{Metrics, Stage};
+use crate::net::{Links, NetEvent};
+use crate::pool::Pool;
+use crate::publisher::Publisher;
+use crate::readers::{Prefetcher, Server};
+use crate::run::{Exit, NodeError};
+use crate::stopwatch::Stopwatch;
+
+/// Under overload, the most events that one round takes before it sends what they caused.
+const EVENTS_PER_ROUND_MAX: usize = 1024;
+
+pub(crate) struct Driver {
+    pub clerk: Clerk<Caller>,
+    pub log: Arc<Log>,
+    pub applier: Arc<Applier>,
+    pub gate: Arc<Gate>,
+    pub links: Links,
+    pub prefetchers: Pool<Prefetcher>,
+    pub servers: Pool<Server>,
+    pub catch_up: CatchUp,
+    pub publisher: Publisher,
+    pub stopwatch: Stopwatch,
+    pub metrics: Arc<Metrics>,
+    pub applied: watch::Sender<u64>,
+    pub round: Round,
+}
+
+/// What one round gathers, kept between rounds for its buffers.
+#[derive(Default)]
+pub(crate) struct Round {
+    tasks: Vec<Task<Caller>>,
+    evaluations: Vec<Evaluation<Caller>>,
+    reads: Vec<Read<Caller>>,
+    /// Who waits for this node to stop leading.
+    retiring: Option<oneshot::Sender<()>>,
+}
+
+/// Why the driver ends.
+type Ended = Result<Exit, NodeError>;
+
+impl Driver {
+    pub async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Event>, tick: Duration) -> Ended {
+        let mut ticks = tokio::time::interval(tick);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut events = Vec::new();
+        loop {
+            let ticked = tokio::select! {
+                biased;
+                _ = ticks.tick() => true,
+                _ = inbox.recv_many(&mut events, EVENTS_PER_ROUND_MAX) => false,
+            };
+            if let Err(ended) = self.turn(ticked, &mut events) {
+                return ended;
+            }
+            // Let the sockets write what this round queued, and read what has arrived.
+            if !inbox.is_empty() {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn turn(&mut self, ticked: bool, events: &mut Vec<Event>) -> Result<(), Ended> {
+        let now = Instant::now();
+        for event in events.drain(..) {
+            self.handle(event, now)?;
+        }
+        if ticked {
+            self.clerk.tick();
+            self.links.connect_to(self.clerk.replica().addresses());
+            self.publisher.tick(self.clerk.replica());
+        }
+
+        let mut tasks = std::mem::take(&mut self.round.tasks);
+        self.clerk.poll(&mut tasks);
+        for task in tasks.drain(..) {
+            self.perform(task, now)?;
+        }
+        self.round.tasks = tasks;
+        self.prefetchers.submit(now, &mut self.round.evaluations);
+        self.servers.submit(now, &mut self.round.reads);
+
+        let replica = self.clerk.replica();
+        self.gate.open_through(replica.settled());
+        self.publisher.watch_elections(replica);
+        let succeeded = !replica.is_leader() && replica.leader().is_some();
+        drop(self.round.retiring.take_if(|_| succeeded));
+        Ok(())
+    }
+
+    fn handle(&mut self, event: Event, now: Instant) -> Result<(), Ended> {
+        match event {
+            Event::Call(caller, job) => self.clerk.handle_call(caller, job),
+            Event::Net(NetEvent::Letters(from, letters)) => {
+                for letter in letters {
+                    self.stopwatch.received(&letter, now);
+                    self.clerk.handle_letter(&from, letter);
+                }
+            }
+            Event::Net(NetEvent::Up(name)) => self.clerk.handle_link_up(&name),
+            Event::Net(NetEvent::Down(name)) => self.clerk.handle_link_down(&name),
+            Event::Net(NetEvent::InboundClosed(name)) => self.clerk.handle_letters_lost(&name),
+            Event::Log(Notice::Failed(error)) => return Err(Err(error.into())),
+            Event::Log(notice) => {
+                if let (Notice::Durable { ticket }, Tier::Strict)
+                | (Notice::Written { ticket }, Tier::Relaxed) = (&notice, self.log.config().tier)
+                {
+                    self.stopwatch.appended(*ticket, now);
+                }
+                self.clerk.replica_mut().handle_notice(&notice);
+            }
+            Event::State(report) => self.handle_report(report, now)?,
+            Event::Prefetched(since, results) => {
+                self.metrics.stage(Stage::Evaluate, now.saturating_duration_since(since));
+                for (evaluation, prefetched) in results {
+                    self.clerk.handle_prefetched(evaluation, prefetched);
+                }
+            }
+            Event::Served(origin, answer) => self.clerk.answer(origin, answer),
+            Event::LogRead(from, entries) => self.clerk.replica_mut().handle_log_read(from, entries),
+            Event::Rot(through) => {
+                self.metrics.corruptions.inc();
+                self.clerk.replica_mut().handle_rot(through);
+            }
+            Event::FetchFailed => self.clerk.replica_mut().handle_fetch_ended(false),
+            Event::FlushWanted => self.clerk.replica_mut().flush_log(),
+            Event::HandOver(done) => {
+                self.round.retiring = self.clerk.replica_mut().hand_over(None).then_some(done);
+            }
+            Event::Stop => return Err(Ok(Exit::Stopped)),
+        }
+        Ok(())
+    }
+
+    fn handle_report(&mut self, report: Report, now: Instant) -> Result<(), Ended> {
+        let replica = self.clerk.replica_mut();
+        match report {
+            Report::Applied(progress) => {
+                replica.handle_applied(progress.position.index, progress.hash);
+                self.stopwatch.applied(progress.position.index, now);
+                self.applied.send_replace(progress.position.index.0);
+            }
+            Report::Hash(progress) => replica.handle_hash(progress.position.index, progress.hash),
+            Report::Flushed(position) => replica.handle_state_flushed(position.index),
+            Report::Pressure(pressure) => self.clerk.set_pressure(pressure),
+            Report::Blocked { need, rot } => {
+                if rot {
+                    replica.handle_rot(need);
+                }
+                replica.handle_apply_blocked(need);
+            }
+            Report::Installed { position, membership } => {
+                replica.handle_installed(position, membership.as_ref().map(|it| &it.payload[..]));
+                replica.handle_fetch_ended(true);
+            }
+            Report::NotInstalled => replica.handle_fetch_ended(false),
+            Report::Damaged(error) => {
+                tracing::error!("{error}");
+                self.metrics.corruptions.inc();
+                replica.handle_state_damaged();
+            }
+            Report::Failed(error) => return Err(Err(error.into())),
+            Report::Discarded => unreachable!("a running node replaces its state, never empties it"),
+        }
+        Ok(())
+    }
+
+    fn perform(&mut self, task: Task<Caller>, now: Instant) -> Result<(), Ended> {
+        match task {
+            Task::Send(to, letter) => {
+                self.stopwatch.sent(&letter, now);
+                self.links.send(&to, &letter);
+            }
+            Task::Answer(caller, answer) => caller.answer(answer),
+            Task::Prefetch(evaluation) => self.round.evaluations.push(evaluation),
+            Task::Read(read) => self.round.reads.push(read),
+            Task::Replica(action) => self.act(action, now)?,
+        }
+        Ok(())
+    }
+
+    fn act(&mut self, action: Action, now: Instant) -> Result<(), Ended> {
+        match action {
+            Action::Log(op) => {
+                let last = if let Op::Append(entries) = &op { entries.last().map(|it| it.index) } else { None };
+                let ticket = self.log.submit(op).map_err(|error| Err(error.into()))?;
+                if last.is_some() {
+                    self.stopwatch.appending(ticket, last.filter(|_| self.clerk.replica().is_leader()), now);
+                }
+            }
+            Action::Apply { through, entries } => {
+                self.stopwatch.committed(through, now);
+                self.applier.apply(through, entries);
+            }
+            Action::ReadLog { from, through } => self.catch_up.read_log(from, through),
+            Action::FlushState => self.applier.flush(),
+            Action::FetchState { from, disk, at_least } => {
+                let address = self.clerk.replica().addresses().remove(&from).unwrap_or_default();
+                self.catch_up.fetch((from, address, disk), at_least, &self.applier);
+            }
+            Action::Restart => return Err(Ok(Exit::Restart)),
+            Action::Quit(why) => return Err(Err(NodeError::Refused(why))),
+            Action::Send(..) => unreachable!("the clerk turns these into letters"),
+        }
+        Ok(())
+    }
+}

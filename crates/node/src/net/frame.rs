@@ -1,0 +1,76 @@
+//! A frame: a length, its complement, a CRC-32C of the body, and the body.
+//!
+//! TCP's own checksum is 16 bits, and what arrives here is given a fresh checksum by the log.
+
+use std::io;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+const HEADER_BYTES: usize = 12;
+/// Above the largest entry and the largest response.
+pub(super) const LETTER_BYTES_MAX: usize = tidemark_ledger::RESPONSE_BYTES_MAX + (4 << 20);
+const READ_BYTES_MIN: usize = 4 << 10;
+const READ_BYTES_MAX: usize = 256 << 10;
+
+/// Appends a frame whose body `encode` writes.
+pub(super) fn put(out: &mut BytesMut, encode: impl FnOnce(&mut BytesMut)) {
+    let start = out.len();
+    out.put_bytes(0, HEADER_BYTES);
+    encode(out);
+    let (mut header, body) = out[start..].split_at_mut(HEADER_BYTES);
+    header.put_u32_le(body.len() as u32);
+    header.put_u32_le(!(body.len() as u32));
+    header.put_u32_le(crc_fast::crc32_iscsi(body));
+}
+
+/// Reads frames from a stream, as many at a time as have arrived.
+pub(super) struct Frames {
+    buffer: BytesMut,
+    body_bytes_max: usize,
+    /// It grows with the traffic, so that a quiet connection holds little memory.
+    read_bytes: usize,
+}
+
+impl Frames {
+    pub fn new(body_bytes_max: usize) -> Self {
+        Self { buffer: BytesMut::new(), body_bytes_max, read_bytes: READ_BYTES_MIN }
+    }
+
+    /// Waits for more bytes. The end of the stream is an error.
+    pub async fn fill(&mut self, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+        if self.buffer.capacity() - self.buffer.len() < self.read_bytes / 4 {
+            self.buffer.reserve(self.read_bytes);
+        }
+        match stream.read_buf(&mut self.buffer).await? {
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            read => self.read_bytes = self.read_bytes.max(4 * read).min(READ_BYTES_MAX),
+        }
+        Ok(())
+    }
+
+    /// The next body, if all of it has arrived.
+    pub fn take(&mut self) -> io::Result<Option<Bytes>> {
+        let Some(mut header) = self.buffer.get(..HEADER_BYTES) else { return Ok(None) };
+        let (length, complement, checksum) =
+            (header.get_u32_le(), header.get_u32_le(), header.get_u32_le());
+        if length != !complement || length as usize > self.body_bytes_max {
+            return Err(invalid("not a frame of Tidemark's peer protocol"));
+        }
+        let total = HEADER_BYTES + length as usize;
+        if self.buffer.len() < total {
+            self.buffer.reserve(total - self.buffer.len());
+            return Ok(None);
+        }
+        self.buffer.advance(HEADER_BYTES);
+        let body = self.buffer.split_to(length as usize).freeze();
+        if crc_fast::crc32_iscsi(&body) != checksum {
+            return Err(invalid("a frame failed its checksum"));
+        }
+        Ok(Some(body))
+    }
+}
+
+pub(super) fn invalid(why: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why.to_string())
+}

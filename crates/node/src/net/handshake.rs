@@ -1,0 +1,129 @@
+//! How a connection between members begins.
+//!
+//! The dialler sends a magic number with the protocol's version, and one byte for the purpose.
+//! Then comes TLS, if it is on, and then a hello each way. Whether the two belong to one cluster
+//! is for their replicas to find out.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::{BufMut, BytesMut};
+use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
+use tidemark_replica::{DiskId, Name};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::frame::{self, Frames, invalid};
+use crate::config::Address;
+use crate::tls::{PeerTls, Stream};
+
+const MAGIC: [u8; 8] = *b"TIDEMK\x00\x01";
+const HELLO_BYTES_MAX: usize = 1024;
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Control,
+    Bulk,
+    Transfer,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub name: Name,
+    pub disk: DiskId,
+}
+
+/// This node's side of every handshake.
+#[derive(Clone)]
+pub(crate) struct Greeter {
+    pub name: Name,
+    pub disk: DiskId,
+    pub tls: PeerTls,
+    /// How long a peer may be silent when it owes a reply or a TCP acknowledgement.
+    pub patience: Duration,
+}
+
+impl Greeter {
+    /// Connects to `name` at `address`, and returns the disk that answers there.
+    pub async fn dial(&self, name: &Name, address: &str, purpose: Purpose) -> io::Result<(Stream, DiskId)> {
+        let address: Address = address.parse().map_err(invalid)?;
+        self.in_time(async {
+            let mut socket = TcpStream::connect((address.host.as_str(), address.port)).await?;
+            self.tune(&socket, purpose)?;
+            socket.write_all(&[&MAGIC[..], &[purpose as u8]].concat()).await?;
+            let mut stream = self.tls.connect(&address.host, socket).await?;
+            self.say_hello(&mut stream).await?;
+            let hello = hear_hello(&mut stream).await?;
+            if hello.name != *name {
+                let found = hello.name;
+                return Err(invalid(format!("{found} answers there: check --initial-cluster")));
+            }
+            Ok((stream, hello.disk))
+        })
+        .await
+    }
+
+    /// Reads what an accepted connection is for. It is still a plain socket, so it can be moved
+    /// to the runtime that will serve it.
+    pub async fn purpose_of(&self, socket: &mut TcpStream) -> io::Result<Purpose> {
+        let mut preface = [0; MAGIC.len() + 1];
+        self.in_time(socket.read_exact(&mut preface)).await?;
+        let purposes = [Purpose::Control, Purpose::Bulk, Purpose::Transfer];
+        let purpose = purposes.into_iter().find(|it| *it as u8 == preface[MAGIC.len()]);
+        let purpose = purpose.filter(|_| preface.starts_with(&MAGIC)).ok_or_else(|| {
+            invalid("it does not speak this version of the peer protocol; is it a client?")
+        })?;
+        self.tune(socket, purpose)?;
+        Ok(purpose)
+    }
+
+    /// Finishes the handshake of an accepted connection.
+    pub async fn greet(&self, socket: TcpStream) -> io::Result<(Stream, Hello)> {
+        self.in_time(async {
+            let mut stream = self.tls.accept(socket).await?;
+            let hello = hear_hello(&mut stream).await?;
+            self.say_hello(&mut stream).await?;
+            Ok((stream, hello))
+        })
+        .await
+    }
+
+    async fn say_hello(&self, stream: &mut Stream) -> io::Result<()> {
+        let hello = Hello { name: self.name.clone(), disk: self.disk };
+        let mut bytes = BytesMut::new();
+        frame::put(&mut bytes, |out| {
+            postcard::to_io(&hello, out.writer()).expect("writing to memory cannot fail");
+        });
+        stream.write_all(&bytes).await?;
+        stream.flush().await
+    }
+
+    async fn in_time<T>(&self, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        timeout(self.patience, step).await?
+    }
+
+    fn tune(&self, socket: &TcpStream, purpose: Purpose) -> io::Result<()> {
+        socket.set_nodelay(true)?;
+        if purpose == Purpose::Transfer {
+            return Ok(());
+        }
+        // Across a partition TCP backs off for minutes. A new connection heals at once.
+        let probe = self.patience.max(Duration::from_secs(5));
+        SockRef::from(socket).set_tcp_user_timeout(Some(self.patience))?;
+        SockRef::from(socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(probe).with_interval(probe))
+    }
+}
+
+/// Each side sends nothing more until it has the other's hello, so no later byte is swallowed.
+async fn hear_hello(stream: &mut Stream) -> io::Result<Hello> {
+    let mut frames = Frames::new(HELLO_BYTES_MAX);
+    loop {
+        if let Some(body) = frames.take()? {
+            return postcard::from_bytes(&body).map_err(invalid);
+        }
+        frames.fill(stream).await?;
+    }
+}

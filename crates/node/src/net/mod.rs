@@ -1,0 +1,31 @@
+//! Connections between members.
+//!
+//! Each node dials each other twice, and sends only on what it dialled. One connection carries
+//! entries and forwarded calls, the other everything small, so a heartbeat never queues behind
+//! bulk data. A state transfer has a third, for as long as it lasts.
+//!
+//! Nothing is ever resent. When letters may have been lost, the clerk is told.
+
+mod frame;
+mod handshake;
+mod inbound;
+mod outbound;
+
+use tidemark_replica::Name;
+
+pub(crate) use self::handshake::{Greeter, Purpose};
+pub(crate) use self::inbound::accept;
+pub(crate) use self::outbound::Links;
+use crate::clerk::Letter;
+
+/// What the connections tell the clerk.
+#[derive(Debug)]
+pub(crate) enum NetEvent {
+    Letters(Name, Vec<Letter>),
+    /// Both of our connections to that name are up.
+    Up(Name),
+    /// They are not any more.
+    Down(Name),
+    /// One of its connections to us has ended.
+    InboundClosed(Name),
+}

@@ -1,0 +1,119 @@
+//! Threads for reads of the state, which may have to wait for the disk.
+//!
+//! While reads hit the cache, one warm thread does them all. More are woken, and started, only
+//! when work arrives and none is idle or when a read has been slow, so cold reads run in parallel.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// A job that took longer than this went to the disk, and the next ones probably will.
+const SLOW: Duration = Duration::from_micros(50);
+/// Results are passed on at least this often.
+const BATCH_MAX: usize = 32;
+
+/// What a pool's threads do.
+pub(crate) trait Work: Send + Sync + 'static {
+    type Job: Send;
+    type Output;
+
+    fn run(&self, job: Self::Job) -> Option<Self::Output>;
+
+    /// Passes on the results of a few jobs, the first of which was submitted at `since`.
+    fn deliver(&self, since: Instant, outputs: Vec<Self::Output>);
+}
+
+pub(crate) struct Pool<W: Work>(Arc<Shared<W>>);
+
+struct Shared<W: Work> {
+    name: &'static str,
+    work: W,
+    threads_max: usize,
+    state: Mutex<State<W::Job>>,
+}
+
+struct State<J> {
+    jobs: VecDeque<(Instant, J)>,
+    /// The last to fall idle is the first to be woken: its caches are warm.
+    idle: Vec<Thread>,
+    threads: usize,
+    closed: bool,
+}
+
+impl<W: Work> Pool<W> {
+    pub fn new(name: &'static str, threads_max: usize, work: W) -> Self {
+        let state = State { jobs: VecDeque::new(), idle: Vec::new(), threads: 0, closed: false };
+        Self(Arc::new(Shared { name, work, threads_max, state: Mutex::new(state) }))
+    }
+
+    /// Takes all of `jobs`. The caller bounds how many it has outstanding.
+    pub fn submit(&self, now: Instant, jobs: &mut Vec<W::Job>) {
+        if !jobs.is_empty() {
+            self.0.state.lock().jobs.extend(jobs.drain(..).map(|job| (now, job)));
+            self.0.wake_one();
+        }
+    }
+}
+
+impl<W: Work> Drop for Pool<W> {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.closed = true;
+        state.jobs.clear();
+        state.idle.drain(..).for_each(|thread| thread.unpark());
+    }
+}
+
+impl<W: Work> Shared<W> {
+    fn wake_one(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        if state.jobs.is_empty() {
+            return;
+        }
+        if let Some(thread) = state.idle.pop() {
+            drop(state);
+            thread.unpark();
+        } else if state.threads < self.threads_max {
+            let shared = self.clone();
+            let started = thread::Builder::new().name(self.name.to_owned()).spawn(move || shared.serve());
+            state.threads += usize::from(started.is_ok());
+        }
+    }
+
+    fn serve(self: Arc<Self>) {
+        let (me, mut outputs, mut oldest) = (thread::current(), Vec::new(), None);
+        loop {
+            let mut state = self.state.lock();
+            let job = state.jobs.pop_front();
+            if job.is_none() && outputs.is_empty() {
+                if state.closed {
+                    return;
+                }
+                if !state.idle.iter().any(|idle| idle.id() == me.id()) {
+                    state.idle.push(me.clone());
+                }
+                drop(state);
+                thread::park();
+                continue;
+            }
+            drop(state);
+
+            let due = job.is_none_or(|(since, job)| {
+                let began = Instant::now();
+                outputs.extend(self.work.run(job).inspect(|_| drop(oldest.get_or_insert(since))));
+                let slow = began.elapsed() > SLOW;
+                if slow {
+                    self.wake_one();
+                    self.wake_one();
+                }
+                slow || outputs.len() >= BATCH_MAX
+            });
+            if let Some(since) = oldest.take_if(|_| due) {
+                self.work.deliver(since, std::mem::take(&mut outputs));
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! How the memory limit and the other settings become each part's bounds.
+//!
+//! The shares of the limit: the state 1/2, the front's bodies 1/8, open calls 1/16, and 1/64 each
+//! for the log's recent entries, its backlog, the overlay, the leader's queue, the applier's queue
+//! and each connection's. Several of those hold the same bytes.
+
+use std::time::Duration;
+
+use tidemark_ledger::StoreConfig;
+use tidemark_log::Tier;
+use tidemark_replica::{ELECTION_TICKS, WINDOW_DEFAULT};
+
+use crate::apply::ApplyConfig;
+use crate::clerk::Limits;
+use crate::config::{Config, Durability};
+use crate::pace::{Pace, PaceConfig};
+
+const MIB: usize = 1 << 20;
+
+/// The effects of the largest request, with room for their framing. It is the same on every node,
+/// and fits the smallest segment that one may have.
+const ENTRY_BYTES_MAX: usize = 2 * MIB - (64 << 10);
+
+impl From<Durability> for Tier {
+    fn from(durability: Durability) -> Self {
+        match durability {
+            Durability::Strict => Self::Strict,
+            Durability::Relaxed => Self::Relaxed,
+        }
+    }
+}
+
+impl Config {
+    /// One queue's share of the memory limit. The largest entry must fit.
+    pub(crate) fn queue_bytes_max(&self) -> usize {
+        (self.memory_limit_bytes as usize / 64).max(2 * MIB)
+    }
+
+    pub(crate) fn tick(&self) -> Duration {
+        self.election_timeout / ELECTION_TICKS as u32
+    }
+
+    /// Enough cold reads at once to keep a fast disk busy. They are started only when needed.
+    pub(crate) fn reader_threads(&self) -> usize {
+        (self.memory_limit_bytes as usize / (64 * MIB)).clamp(1, 32)
+    }
+
+    pub(crate) fn for_log(&self) -> tidemark_log::Config {
+        tidemark_log::Config {
+            tier: self.durability.into(),
+            segment_size: self.segment_bytes,
+            ..tidemark_log::Config::new(self.log_dir(), &self.runtime_dir)
+        }
+    }
+
+    pub(crate) fn for_store(&self) -> StoreConfig {
+        StoreConfig::with_memory(self.memory_limit_bytes as usize / 2)
+    }
+
+    pub(crate) fn for_replica(&self, seed: u64) -> tidemark_replica::Config {
+        let initial_cluster = (self.initial_cluster.iter())
+            .map(|member| (member.name.as_str().into(), member.peer_address.to_string()));
+        tidemark_replica::Config {
+            name: self.name.as_str().into(),
+            initial_cluster: initial_cluster.collect(),
+            client_address: self.advertise_client.to_string(),
+            tier: self.durability.into(),
+            join: self.join,
+            window: WINDOW_DEFAULT,
+            retain_bytes: self.log_retain_bytes,
+            pin_bytes_max: self.log_retain_bytes.max(64 * MIB as u64),
+            recent_bytes_max: self.memory_limit_bytes as usize / 64,
+            backlog_bytes_max: self.queue_bytes_max(),
+            lag_entries_max: 10_000,
+            seed,
+            without: None,
+        }
+    }
+
+    pub(crate) fn for_clerk(&self) -> Limits {
+        Limits {
+            queue_max: 8192,
+            queue_bytes_max: self.queue_bytes_max(),
+            window_max: 2048,
+            unapplied_max: 8192,
+            overlay_bytes_max: self.queue_bytes_max(),
+            entry_bytes_max: ENTRY_BYTES_MAX,
+        }
+    }
+
+    pub(crate) fn for_applier(&self) -> ApplyConfig {
+        let default = ApplyConfig::default();
+        ApplyConfig {
+            queue_bytes_max: self.queue_bytes_max(),
+            // Unflushed log cannot be trimmed, so a node that retains little flushes sooner.
+            flush_after_bytes: (self.log_retain_bytes as usize).clamp(4 * MIB, default.flush_after_bytes),
+        }
+    }
+
+    pub(crate) fn pace(&self) -> Pace {
+        let (ceiling, default) = (self.background_bytes_per_second, PaceConfig::default());
+        if ceiling == 0 {
+            return Pace::off();
+        }
+        Pace::new(PaceConfig {
+            floor_bytes_per_sec: default.floor_bytes_per_sec.min(ceiling),
+            ceiling_bytes_per_sec: ceiling,
+            ..default
+        })
+    }
+}
