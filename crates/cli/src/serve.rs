@@ -34,7 +34,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let program = std::env::current_exe().context("cannot find this program's own path")?;
 
     let logging = start_logging(&config);
-    let exit = tidemark_node::run(config);
+    let exit = tidemark_node::run(&config);
     drop(logging);
     match exit? {
         Exit::Stopped => Ok(()),

@@ -71,7 +71,11 @@ impl CatchUp {
     }
 
     /// Serves a peer's fetch, if `is_member` knows its disk.
-    pub fn donate(&self, socket: std::net::TcpStream, is_member: impl Fn(DiskId) -> bool + Send + 'static) {
+    pub fn donate(
+        &self,
+        socket: std::net::TcpStream,
+        is_member: impl Fn(DiskId) -> bool + Send + 'static,
+    ) {
         let this = self.clone();
         self.runtime.spawn(async move {
             let served = async move {

@@ -63,7 +63,9 @@ impl Door {
     }
 
     pub fn publish(&self, status: Status) {
-        for (field, value) in self.header.iter().zip([status.cluster_id, status.member_id, status.term]) {
+        for (field, value) in
+            self.header.iter().zip([status.cluster_id, status.member_id, status.term])
+        {
             field.store(value, Relaxed);
         }
         *self.status.lock() = status;

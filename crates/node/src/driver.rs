@@ -135,7 +135,9 @@ impl Driver {
                 }
             }
             Event::Served(origin, answer) => self.clerk.answer(origin, answer),
-            Event::LogRead(from, entries) => self.clerk.replica_mut().handle_log_read(from, entries),
+            Event::LogRead(from, entries) => {
+                self.clerk.replica_mut().handle_log_read(from, entries);
+            }
             Event::Rot(through) => {
                 self.metrics.corruptions.inc();
                 self.clerk.replica_mut().handle_rot(through);
@@ -178,7 +180,9 @@ impl Driver {
                 replica.handle_state_damaged();
             }
             Report::Failed(error) => return Err(Err(error.into())),
-            Report::Discarded => unreachable!("a running node replaces its state, never empties it"),
+            Report::Discarded => {
+                unreachable!("a running node replaces its state, never empties it")
+            }
         }
         Ok(())
     }
@@ -200,10 +204,18 @@ impl Driver {
     fn act(&mut self, action: Action, now: Instant) -> Result<(), Ended> {
         match action {
             Action::Log(op) => {
-                let last = if let Op::Append(entries) = &op { entries.last().map(|it| it.index) } else { None };
+                let last = if let Op::Append(entries) = &op {
+                    entries.last().map(|it| it.index)
+                } else {
+                    None
+                };
                 let ticket = self.log.submit(op).map_err(|error| Err(error.into()))?;
                 if last.is_some() {
-                    self.stopwatch.appending(ticket, last.filter(|_| self.clerk.replica().is_leader()), now);
+                    self.stopwatch.appending(
+                        ticket,
+                        last.filter(|_| self.clerk.replica().is_leader()),
+                        now,
+                    );
                 }
             }
             Action::Apply { through, entries } => {

@@ -78,7 +78,8 @@ impl<W: Work> Shared<W> {
             thread.unpark();
         } else if state.threads < self.threads_max {
             let shared = self.clone();
-            let started = thread::Builder::new().name(self.name.to_owned()).spawn(move || shared.serve());
+            let started =
+                thread::Builder::new().name(self.name.to_owned()).spawn(move || shared.serve());
             state.threads += usize::from(started.is_ok());
         }
     }
@@ -103,7 +104,10 @@ impl<W: Work> Shared<W> {
 
             let due = job.is_none_or(|(since, job)| {
                 let began = Instant::now();
-                outputs.extend(self.work.run(job).inspect(|_| drop(oldest.get_or_insert(since))));
+                if let Some(output) = self.work.run(job) {
+                    outputs.push(output);
+                    oldest.get_or_insert(since);
+                }
                 let slow = began.elapsed() > SLOW;
                 if slow {
                     self.wake_one();

@@ -107,7 +107,11 @@ impl Publisher {
             tidemark_index: progress.tidemark.0,
             state_flushed_index: progress.state_flushed.0,
             state_bytes: self.store.stats().disk_bytes,
-            members: membership.members.iter().map(|it| MemberStatus::of(it, replica.lag(it))).collect(),
+            members: membership
+                .members
+                .iter()
+                .map(|it| MemberStatus::of(it, replica.lag(it)))
+                .collect(),
             doubt: identity.doubt.is_some(),
             transfer: self.transfer.progress().fetching.map(|fetching| TransferStatus {
                 from: fetching.donor,

@@ -26,6 +26,7 @@ use crate::open::{Opened, open};
 use crate::pool::Pool;
 use crate::publisher::{Publisher, Seen};
 use crate::readers::{Prefetcher, Server};
+use crate::scrub::Scrubber;
 use crate::stopwatch::Stopwatch;
 use crate::tls::{self, PeerTls, TlsError};
 use crate::transfer::{Transfer, TransferConfig};
@@ -64,7 +65,8 @@ pub enum NodeError {
 
 /// Runs a node until SIGTERM or SIGINT.
 pub fn run(config: &Config) -> Result<Exit, NodeError> {
-    let background = Builder::new_current_thread().enable_all().thread_name("background").build()?;
+    let background =
+        Builder::new_current_thread().enable_all().thread_name("background").build()?;
     let _entered = background.enter();
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -107,11 +109,13 @@ struct Disks {
     log: Arc<Log>,
     applier: Arc<Applier>,
     gate: Arc<Gate>,
+    scrubber: Option<Scrubber>,
 }
 
 impl Disks {
     /// The log first, so that all that the state has applied is durable when it is flushed.
     fn close(self, exit: Exit) -> Result<(), NodeError> {
+        drop(self.scrubber);
         let reader = self.log.reader();
         let closed = Arc::into_inner(self.log).map_or(Ok(()), Log::close);
         if closed.is_ok() && exit == Exit::Stopped {
@@ -136,13 +140,25 @@ impl Node {
         let flush_gate = gate.clone();
         let Opened { log, store, replica } =
             open(config, Arc::new(move |index| flush_gate.pass(index)), inbox.clone())?;
-        let (log, pace, metrics) = (Arc::new(log), Arc::new(config.pace()), Arc::<Metrics>::default());
+        let (log, pace, metrics) =
+            (Arc::new(log), Arc::new(config.pace()), Arc::<Metrics>::default());
 
         let reports = inbox.clone();
         let report = move |report| reports.post(Event::State(report));
-        let applier = Applier::start(store.clone(), &log.reader(), pace.clone(), config.for_applier(), report)?;
+        let applier = Applier::start(
+            store.clone(),
+            &log.reader(),
+            pace.clone(),
+            config.for_applier(),
+            report,
+        )?;
         let applier = Arc::new(applier);
-        let transfer = Arc::new(Transfer::new(store.clone(), pace.clone(), TransferConfig::default()));
+        let transfer =
+            Arc::new(Transfer::new(store.clone(), pace.clone(), TransferConfig::default()));
+        let rot = inbox.clone();
+        let rot = move |through| rot.post(Event::Rot(through));
+        let scrub = |scrub| Scrubber::start(store.clone(), log.reader(), pace.clone(), scrub, rot);
+        let scrubber = config.for_scrub().map(scrub).transpose()?;
         let expiring = transfer.clone();
         background.spawn(async move { expiring.expire().await });
 
@@ -180,7 +196,11 @@ impl Node {
             applier: applier.clone(),
             gate: gate.clone(),
             links: Links::new(greeter.clone(), inbox.clone(), 2 * config.queue_bytes_max()),
-            prefetchers: Pool::new("prefetch", readers, Prefetcher { store: store.clone(), inbox: inbox.clone() }),
+            prefetchers: Pool::new(
+                "prefetch",
+                readers,
+                Prefetcher { store: store.clone(), inbox: inbox.clone() },
+            ),
             servers: Pool::new("read", readers, Server { store, inbox: inbox.clone() }),
             catch_up: catch_up.clone(),
             publisher,
@@ -210,6 +230,6 @@ impl Node {
         })?;
 
         let front = Front::start(config, listeners, door, metrics)?;
-        Ok(Self { front, inbox, ended, disks: Disks { log, applier, gate } })
+        Ok(Self { front, inbox, ended, disks: Disks { log, applier, gate, scrubber } })
     }
 }

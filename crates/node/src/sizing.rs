@@ -14,6 +14,7 @@ use crate::apply::ApplyConfig;
 use crate::clerk::Limits;
 use crate::config::{Config, Durability};
 use crate::pace::{Pace, PaceConfig};
+use crate::scrub::ScrubConfig;
 
 const MIB: usize = 1 << 20;
 
@@ -93,8 +94,14 @@ impl Config {
         ApplyConfig {
             queue_bytes_max: self.queue_bytes_max(),
             // Unflushed log cannot be trimmed, so a node that retains little flushes sooner.
-            flush_after_bytes: (self.log_retain_bytes as usize).clamp(4 * MIB, default.flush_after_bytes),
+            flush_after_bytes: (self.log_retain_bytes as usize)
+                .clamp(4 * MIB, default.flush_after_bytes),
         }
+    }
+
+    pub(crate) fn for_scrub(&self) -> Option<ScrubConfig> {
+        let bytes_per_sec = self.scrub_bytes_per_second;
+        (bytes_per_sec > 0).then(|| ScrubConfig { bytes_per_sec, ..ScrubConfig::default() })
     }
 
     pub(crate) fn pace(&self) -> Pace {

@@ -34,7 +34,12 @@ fn start<K>(timed: &mut VecDeque<(K, Instant)>, key: K, now: Instant) {
     }
 }
 
-fn stop<K: Ord>(timed: &mut VecDeque<(K, Instant)>, reached: &K, now: Instant, record: impl Fn(Duration)) {
+fn stop<K: Ord>(
+    timed: &mut VecDeque<(K, Instant)>,
+    reached: &K,
+    now: Instant,
+    record: impl Fn(Duration),
+) {
     while let Some((_, began)) = timed.pop_front_if(|(key, _)| *key <= *reached) {
         record(now - began);
     }

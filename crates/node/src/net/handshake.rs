@@ -48,7 +48,12 @@ pub(crate) struct Greeter {
 
 impl Greeter {
     /// Connects to `name` at `address`, and returns the disk that answers there.
-    pub async fn dial(&self, name: &Name, address: &str, purpose: Purpose) -> io::Result<(Stream, DiskId)> {
+    pub async fn dial(
+        &self,
+        name: &Name,
+        address: &str,
+        purpose: Purpose,
+    ) -> io::Result<(Stream, DiskId)> {
         let address: Address = address.parse().map_err(invalid)?;
         self.in_time(async {
             let mut socket = TcpStream::connect((address.host.as_str(), address.port)).await?;
@@ -113,7 +118,8 @@ impl Greeter {
         // Across a partition TCP backs off for minutes. A new connection heals at once.
         let probe = self.patience.max(Duration::from_secs(5));
         SockRef::from(socket).set_tcp_user_timeout(Some(self.patience))?;
-        SockRef::from(socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(probe).with_interval(probe))
+        SockRef::from(socket)
+            .set_tcp_keepalive(&TcpKeepalive::new().with_time(probe).with_interval(probe))
     }
 }
 

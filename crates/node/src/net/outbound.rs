@@ -85,7 +85,13 @@ impl Links {
     }
 }
 
-async fn keep_up(greeter: Greeter, inbox: Inbox, name: Name, address: String, lanes: Arc<[Lane; 2]>) {
+async fn keep_up(
+    greeter: Greeter,
+    inbox: Inbox,
+    name: Name,
+    address: String,
+    lanes: Arc<[Lane; 2]>,
+) {
     let (mut pause, mut told) = (REDIAL_MIN, String::new());
     loop {
         let dialled = async {
