@@ -55,6 +55,8 @@ impl Work for Server {
     }
 
     fn deliver(&self, _since: Instant, events: Vec<Event>) {
-        events.into_iter().for_each(|event| self.inbox.post(event));
+        for event in events {
+            self.inbox.post(event);
+        }
     }
 }

@@ -71,6 +71,6 @@ impl Frames {
     }
 }
 
-pub(super) fn invalid(why: impl ToString) -> io::Error {
+pub(super) fn invalid(why: impl std::fmt::Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why.to_string())
 }
