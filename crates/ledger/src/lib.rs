@@ -44,6 +44,6 @@ pub use sequencer::{Outcome, ReadTicket, Sequencer};
 pub use span::Span;
 pub use store::{
     CheckedFile, Checkpoint, FileInfo, FlushGate, Incoming, IncomingFile, Listing, PIECE_BYTES,
-    Scrub, Staged, Store, StoreConfig, StoreError, StoreStats, StoreView,
+    Scrub, Staged, Store, StoreConfig, StoreError, StoreStats, StoreView, verify_state,
 };
 pub use view::{Keys, Meta, Row, View, Visitor};

@@ -28,6 +28,14 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    /// Opens a checkpoint's directory, or a copy of one. Its files are checked as they are read.
+    pub fn load(path: &Path) -> Result<Self, StoreError> {
+        let file = path.join(LISTING);
+        let listing = Listing::decode(&fs::read(&file).at(&file)?);
+        let listing = listing.ok_or_else(|| StoreError::damaged(&file, "it fails its checksum"))?;
+        Ok(Self { path: path.to_owned(), listing })
+    }
+
     /// Its position and its files.
     pub fn listing(&self) -> &Listing {
         &self.listing
@@ -84,9 +92,8 @@ impl Store {
 
     /// A checkpoint made earlier, if it is still there and the state has not been replaced since.
     pub fn find_checkpoint(&self, id: u64) -> Option<Checkpoint> {
-        let path = self.checkpoint_path(id);
-        let listing = Listing::decode(&fs::read(path.join(LISTING)).ok()?)?;
-        (listing.source == self.database().source).then_some(Checkpoint { path, listing })
+        let checkpoint = Checkpoint::load(&self.checkpoint_path(id)).ok()?;
+        (checkpoint.listing.source == self.database().source).then_some(checkpoint)
     }
 
     /// Lets go of a checkpoint's files.

@@ -144,6 +144,9 @@ impl StoreConfig {
         options.set_level_zero_stop_writes_trigger(int(LEVEL_0_FILES.1 * 2));
         options.set_soft_pending_compaction_bytes_limit(COMPACTION_DEBT_BYTES.1 as usize * 5 / 4);
         options.set_hard_pending_compaction_bytes_limit(COMPACTION_DEBT_BYTES.1 as usize * 2);
+        // Each time a view is dropped, RocksDB looks for files at the bottom that it could rewrite
+        // just to zero their sequence numbers. That would rewrite every run of ascending keys.
+        options.set_bottommost_file_compaction_delay(24 * 60 * 60);
         options.set_compression_type(DBCompressionType::None);
         options.set_bottommost_compression_type(DBCompressionType::Lz4);
 

@@ -9,9 +9,10 @@
 use std::collections::HashSet;
 use std::fs::File;
 use std::io::Read;
+use std::path::Path;
 
 use prost::encoding::encode_varint;
-use rust_rocksdb::FileType;
+use rust_rocksdb::{DB, FileType};
 use tidemark_log::{Index, Position, Term};
 
 use super::database::{Database, live_files};
@@ -95,13 +96,13 @@ pub(super) struct LiveFiles {
 
 impl LiveFiles {
     /// The caller keeps RocksDB from deleting files meanwhile.
-    fn read(database: &Database) -> Result<Self, StoreError> {
-        let files = live_files(&database.db, &database.path)?;
-        let bad_manifest = || StoreError::damaged(&database.path, "the MANIFEST is unreadable");
+    pub fn read(db: &DB, directory: &Path) -> Result<Self, StoreError> {
+        let files = live_files(db, directory)?;
+        let bad_manifest = || StoreError::damaged(directory, "the MANIFEST is unreadable");
         let descriptor = files.iter().find(|file| file.file_type() == FileType::DescriptorFile);
         let descriptor = descriptor.ok_or_else(bad_manifest)?;
         let manifest_name = descriptor.relative_filename_lossy().into_owned();
-        let path = database.path.join(&manifest_name);
+        let path = directory.join(&manifest_name);
         let mut manifest = vec![0; descriptor.size() as usize];
         File::open(&path).and_then(|mut file| file.read_exact(&mut manifest)).at(&path)?;
 
@@ -123,7 +124,7 @@ impl LiveFiles {
         task: impl FnOnce(Self) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         database.db.disable_file_deletions().at(&database.path)?;
-        let result = Self::read(database).and_then(task);
+        let result = Self::read(&database.db, &database.path).and_then(task);
         database.db.enable_file_deletions().at(&database.path)?;
         result.map_err(|error| if error.is_damage() { database.fail(error) } else { error })
     }

@@ -26,6 +26,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rust_rocksdb::{Cache, DB, WriteOptions};
 use tidemark_log::{Entry, Position};
@@ -42,7 +43,7 @@ pub use self::incoming::{Incoming, IncomingFile, Staged};
 use self::janitor::Janitor;
 use self::layout::Batch;
 pub use self::listing::Listing;
-pub use self::scrub::Scrub;
+pub use self::scrub::{Scrub, verify_state};
 pub use self::view::StoreView;
 use crate::{Effects, Membership, Progress, View, kind};
 
@@ -161,8 +162,27 @@ impl Store {
     /// Returns the milestones among them.
     pub fn apply(&self, entries: &[Entry]) -> Result<Vec<Progress>, StoreError> {
         let mut batch = self.writer.lock();
-        let (database, mut progress) = (self.database(), self.progress());
-        let mut milestones = Vec::new();
+        self.write(&mut batch, self.progress(), entries)
+    }
+
+    /// Jumps ahead to a membership entry at `position`, as if nothing lay between, and flushes.
+    /// A cluster restored from a backup starts this way, so that it never reuses a revision.
+    pub fn skip_to(&self, position: Position, membership: Bytes) -> Result<(), StoreError> {
+        let (Position { term, index }, mut before) = (position, self.progress());
+        assert!(index > before.position.index, "the state never goes backwards");
+        before.position.index = index - 1;
+        let entry = Entry { index, term, kind: kind::MEMBERSHIP, payload: membership };
+        self.write(&mut self.writer.lock(), before, &[entry])?;
+        self.flush_and_wait().map(drop)
+    }
+
+    fn write(
+        &self,
+        batch: &mut Batch,
+        mut progress: Progress,
+        entries: &[Entry],
+    ) -> Result<Vec<Progress>, StoreError> {
+        let (database, mut milestones) = (self.database(), Vec::new());
         database.check()?;
         batch.rocks.clear();
         for entry in entries {

@@ -1,10 +1,16 @@
 //! One pass over the state's files, a piece at a time, to find rot before a read does.
 
+use std::path::Path;
 use std::sync::{Arc, Weak};
 
-use super::database::Database;
+use rust_rocksdb::DB;
+
+use super::database::{Database, check_files, flushed_progress};
+use super::directory::{Directory, Generation};
+use super::error::At;
 use super::listing::LiveFiles;
-use super::{CheckedFile, FileInfo, Store, StoreError};
+use super::{CheckedFile, FileInfo, Store, StoreConfig, StoreError};
+use crate::Progress;
 
 /// A pass over the files that were live when it began. It pins nothing, so it may take days.
 pub struct Scrub {
@@ -50,6 +56,24 @@ impl Scrub {
         }
         Ok(Some(0))
     }
+}
+
+/// Checks every byte of a stopped node's state in `path`, at full speed, and changes nothing.
+/// `on_bytes` hears of each piece read. No state at all is a sound, empty one.
+pub fn verify_state(path: &Path, mut on_bytes: impl FnMut(usize)) -> Result<Progress, StoreError> {
+    let generations =
+        if path.exists() { Directory(path.to_owned()).generations()? } else { vec![] };
+    let Some(Generation { path, .. }) = generations.last() else { return Ok(Progress::default()) };
+    let config = StoreConfig::small();
+    let db = DB::open_for_read_only(&config.read_options(&config.cache()), path, false).at(path)?;
+    check_files(&db, path)?;
+    for file in LiveFiles::read(&db, path)?.data {
+        let mut file = CheckedFile::open(path, &file)?;
+        while let Some(piece) = file.next_piece()? {
+            on_bytes(piece.len());
+        }
+    }
+    flushed_progress(&db, path)
 }
 
 /// A file that compaction has replaced may be gone or cut short, and that is nobody's fault.

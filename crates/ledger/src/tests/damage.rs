@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use tidemark_etcd::pb::RangeRequest;
 
 use super::{Serial, contents, copy, everything, files, files_named, flip, open, put};
-use crate::{Refusal, Request, Store, StoreConfig, StoreError, prefetch, read};
+use crate::{Refusal, Request, Store, StoreConfig, StoreError, prefetch, read, verify_state};
 
 /// A stopped state of three flushes, too few for a compaction.
 fn stopped_state() -> (Serial, TempDir) {
@@ -88,7 +88,19 @@ fn a_state_that_lost_its_newest_flushes_is_sound_at_an_older_position() {
         .map(|length| after(&model, dir.path(), manifest, |file| cut(file, length)))
         .collect();
     outcomes.dedup();
-    assert_eq!(outcomes, [None, Some(0), Some(100), Some(200)]);
+    // The last record is RocksDB's own bookkeeping, so a cut within it loses no flush.
+    assert_eq!(outcomes, [None, Some(0), Some(100), Some(200), Some(300)]);
+}
+
+#[test]
+fn verifying_a_stopped_state_finds_rot_and_changes_nothing() {
+    let (model, dir) = stopped_state();
+    let read_all = || files(dir.path()).into_iter().map(|file| (fs::read(&file).unwrap(), file));
+    let before: Vec<_> = read_all().collect();
+    assert_eq!(verify_state(dir.path(), |_| {}), Ok(model.state.progress()));
+    assert!(read_all().eq(before));
+    flip(&files_named(dir.path(), ".blob")[1], 5000);
+    assert!(verify_state(dir.path(), |_| {}).unwrap_err().is_damage());
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 
 use fastrand::Rng;
 use parking_lot::Mutex;
-use tidemark_log::Index;
+use tidemark_log::{Index, Position, Term};
 
 use super::requests::Requests;
 use super::{Serial, contents, eventually, files_named, open};
@@ -163,6 +163,23 @@ fn a_view_stays_the_same_while_the_state_moves_on_or_is_discarded() {
     eventually("the old files go", || files_named(dir.path(), ".sst").is_empty());
     drop(store);
     assert_eq!(model.assert_prefix(&open(dir.path())), 0);
+}
+
+#[test]
+fn skipping_ahead_keeps_the_keys_and_survives_a_crash() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut model, store) = (Serial::default(), open(dir.path()));
+    store.apply(&model.fill(&mut Rng::with_seed(10), 50)).unwrap();
+    let position = Position { term: Term(3), index: Index(1 << 40) };
+    store.skip_to(position, "new members".into()).unwrap();
+    drop(store);
+
+    let view = open(dir.path()).view();
+    assert_eq!(
+        (view.applied(), view.membership().unwrap().unwrap().index),
+        (position, position.index)
+    );
+    assert!(contents(&view) == contents(&model.state));
 }
 
 #[test]
