@@ -60,7 +60,7 @@ impl Damage {
             Self::EmptyDisk => "empty disk",
             Self::OldCopy => "old copy",
             Self::OldCopyInPlace => "old copy, restored in place",
-            Self::RottenSegment => "rot in an older segment",
+            Self::RottenSegment => "rot in a segment",
             Self::RottenState => "rot in the state",
             Self::RottenMeta => "rot in one copy of the log's metadata",
         }
@@ -83,7 +83,7 @@ impl Stage {
     }
 
     /// Damages a node, which must be stopped unless the damage is rot. Damage that finds nothing
-    /// to strike, such as an older segment in a young log, is not counted.
+    /// to strike, such as the tail of an empty log, is not counted.
     pub fn damage(&mut self, node: usize, damage: Damage, backup: &Backup) -> Result<()> {
         let dir = self.data_dir(node).to_owned();
         let detail = match damage {
@@ -92,10 +92,7 @@ impl Stage {
             Damage::OldCopy => Some(remove(&dir)? + &restore(&dir, backup)?),
             Damage::OldCopyInPlace => Some(restore(&dir, backup)?),
             Damage::RottenSegment => {
-                let mut segments = files(&dir.join("log"), |name| name.contains(".seg"))?;
-                // The newest are the tail and the spares that are ready to follow it.
-                segments.truncate(segments.len().saturating_sub(3));
-                self.rot_one_of(&segments)?
+                self.rot_one_of(&files(&dir.join("log"), |name| name.contains(".seg"))?)?
             }
             Damage::RottenState => {
                 let databases = files(&dir.join("state"), |name| name.starts_with("db-"))?;

@@ -84,8 +84,8 @@ pub fn tier_of(seed: u64) -> Tier {
 /// Flags that make a node small, so that it trims, flushes and outruns a laggard within seconds.
 pub fn node_arguments(rate: u32) -> Vec<String> {
     let (segment, retain, memory) = match rate {
-        ..2000 => ("1MiB", "1MiB", "32MiB"),
-        2000..20_000 => ("1MiB", "4MiB", "128MiB"),
+        ..2000 => ("2MiB", "2MiB", "64MiB"),
+        2000..20_000 => ("2MiB", "4MiB", "128MiB"),
         _ => ("4MiB", "16MiB", "512MiB"),
     };
     let flags = [("segment-size", segment), ("log-retain", retain), ("memory-limit", memory)];

@@ -28,10 +28,16 @@ struct Moment {
 const VOTING: Moment =
     Moment { name: "an election", accesses: &[Access::Write], path_part: "meta", changes: 6 };
 const TRIMMING: Moment = Moment {
-    name: "trimming",
+    name: "the deletion of a segment",
     accesses: &[Access::Rename, Access::Remove],
     path_part: ".seg",
     changes: 6,
+};
+const LISTING: Moment = Moment {
+    name: "sealing or trimming",
+    accesses: &[Access::Write],
+    path_part: "list.",
+    changes: 8,
 };
 const FLUSHING: Moment =
     Moment { name: "a state flush", accesses: &[Access::Create], path_part: ".sst", changes: 40 };
@@ -59,11 +65,14 @@ pub(super) fn election(stage: &mut Stage) -> Result<()> {
     stage.kill(&[successor])
 }
 
-/// A node is struck as it drops or recycles a segment.
+/// One node is struck as it rewrites its list of segments, and another as it deletes one.
 pub(super) fn trimming(stage: &mut Stage) -> Result<()> {
-    let [node, ..] = stage.cast();
-    lie_in_wait(stage, node, &TRIMMING);
-    spring(stage, node, &TRIMMING, AMBUSH_LIMIT)
+    let [first, second, ..] = stage.cast();
+    for (node, moment) in [(first, &LISTING), (second, &TRIMMING)] {
+        lie_in_wait(stage, node, moment);
+        spring(stage, node, moment, AMBUSH_LIMIT)?;
+    }
+    Ok(())
 }
 
 /// A node is struck as RocksDB writes a file.

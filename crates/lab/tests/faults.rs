@@ -1,0 +1,108 @@
+//! A short share of the fault runs. `make/faults.mk` has the long ones.
+//!
+//! These need the `tidemark` binary beside `tidemark-lab`, which `cargo test --workspace` builds.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output, Stdio};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use tidemark_lab::cluster::remove_dir_if_present;
+use tidemark_lab::mount::Mount;
+
+/// Kept after the test, since a failure's timeline is there.
+fn out_dir(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_TARGET_TMPDIR")).join(name)
+}
+
+fn lab(out: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidemark-lab"));
+    command.args(arguments.split_whitespace()).arg("--out").arg(out);
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+fn text(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned()
+}
+
+#[track_caller]
+fn assert_passes(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", text(&output));
+    text(&output)
+}
+
+/// If not, it says so past the test harness, which would hide it for a test that passes.
+fn can_mount(otherwise: &str) -> bool {
+    let Err(error) = Mount::probe() else { return true };
+    writeln!(std::io::stderr(), "\nFUSE cannot be mounted here ({error}): {otherwise}").unwrap();
+    false
+}
+
+fn play_every_story(tier: &str) {
+    can_mount("power cuts and bad disks are NOT TESTED on real processes");
+    let arguments = format!("faults --runs 1 --seed 1 --rate 1000 --tier {tier}");
+    assert_passes(&mut lab(&out_dir(tier), &arguments));
+}
+
+#[test]
+fn a_strict_cluster_keeps_every_promise_in_every_story() {
+    play_every_story("strict");
+}
+
+#[test]
+fn a_relaxed_cluster_keeps_every_promise_in_every_story() {
+    play_every_story("relaxed");
+}
+
+#[test]
+fn a_server_that_acknowledges_before_it_flushes_is_caught_losing_writes() {
+    if can_mount("an early acknowledgement is NOT SHOWN to be caught") {
+        let arguments = "faults --runs 1 --rate 1000 --disks lying --story all-lose-power";
+        let output = lab(&out_dir("lying"), arguments).output().unwrap();
+        assert!(!output.status.success(), "{}", text(&output));
+        assert!(text(&output).contains("\"acknowledged writes stay\""), "{}", text(&output));
+    }
+}
+
+/// If the checker blamed another implementation too, it would be the checker that is wrong.
+#[test]
+fn etcd_passes_the_same_checks_when_no_disk_is_harmed() {
+    let arguments = "faults --system etcd --runs 1 --rate 200 --disks plain \
+                     --story kill,pause,minority-cut-off,no-majority";
+    assert_passes(&mut lab(&out_dir("etcd"), arguments));
+}
+
+#[test]
+fn a_fleet_on_many_hosts_outlasts_a_reboot_and_its_merge_misses_nothing() {
+    let out = out_dir("fleet");
+    remove_dir_if_present(&out).unwrap();
+    let block = format!("127.126.{}", fastrand::u8(..));
+    let hosts: Vec<_> = (1..=6).map(|host| format!("{block}.{host}")).collect();
+    let (hosts, now) = (hosts.join(","), SystemTime::now().duration_since(UNIX_EPOCH).unwrap());
+    let start = |place: usize| {
+        let arguments = format!(
+            "fleet --clusters 2 --seconds 16 --settle-seconds 30 --hosts {hosts} --place {place} \
+             --start-at {}",
+            now.as_secs() + 2
+        );
+        let mut command = lab(&out.join(format!("host-{place}")), &arguments);
+        command.arg("--data").arg(out.join("data")).spawn().unwrap()
+    };
+    let mut machines: Vec<_> = (0..6).map(start).collect();
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    machines[0].kill().unwrap();
+    machines[0].wait().unwrap();
+    machines[0] = start(0);
+    for machine in machines {
+        let output = machine.wait_with_output().unwrap();
+        assert!(output.status.success(), "{}", text(&output));
+    }
+
+    let mut merge = lab(&out, "fleet");
+    merge.arg("--merge").arg(&out);
+    assert!(assert_passes(&mut merge).contains("6 of 6 machines finished, after 1 restarts"));
+    remove_dir_if_present(&out.join("host-5/cluster-1")).unwrap();
+    assert!(!merge.output().unwrap().status.success());
+}

@@ -1,0 +1,22 @@
+# Fault runs on real processes, judged from outside: see docs/promises.md.
+# Each takes SEED, and leaves timelines and reports under out/.
+
+SEED ?= 0
+LAB := target/release/tidemark-lab
+
+.PHONY: faults faults-peak faults-soak fleet
+
+# Every story in both tiers, four times each.
+faults: build
+	$(LAB) faults --seed $(SEED) --runs 8 --jobs 4
+
+# Every story in both tiers at 40,000 writes/s. It needs about 16 cores and 40 GB of memory.
+faults-peak: build
+	$(LAB) faults --seed $(SEED) --runs 2 --jobs 1 --rate 40000 --out out/faults-peak
+
+faults-soak: build
+	$(LAB) faults --seed $(SEED) --runs 200 --jobs 8 --out out/faults-soak
+
+# A thousand nodes. It needs about 32 cores and 64 GB of memory.
+fleet: build
+	$(LAB) fleet --seed $(SEED) --clusters 200 --seconds 120
