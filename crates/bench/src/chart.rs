@@ -14,29 +14,41 @@ const COLOURS: [&str; 5] = ["#0072b2", "#009e73", "#e69f00", "#aaaaaa", "#cc79a7
 /// A line with no more points than this shows them as dots.
 const DOTS_MAX: usize = 30;
 
-pub(crate) struct Chart {
+/// A whole picture.
+pub struct Chart {
+    /// The heading.
     pub title: String,
+    /// The line under it.
     pub caption: String,
+    /// The axis that the panels share.
     pub x: Axis,
+    /// From top to bottom.
     pub panels: Vec<Panel>,
     /// Labelled vertical lines.
     pub marks: Vec<(f64, String)>,
 }
 
-pub(crate) struct Panel {
+/// Lines over one y axis.
+pub struct Panel {
+    /// That axis.
     pub y: Axis,
+    /// The first lies on top.
     pub lines: Vec<Line>,
     /// A dashed horizontal line.
     pub limit: Option<f64>,
 }
 
-pub(crate) struct Line {
+/// One series.
+pub struct Line {
+    /// For the legend.
     pub name: String,
+    /// As (x, y), in the order in which they are joined.
     pub points: Vec<(f64, f64)>,
 }
 
+/// An axis, which fits itself to its values.
 #[derive(Clone, Copy)]
-pub(crate) struct Axis {
+pub struct Axis {
     label: &'static str,
     is_log: bool,
 }
@@ -49,11 +61,13 @@ struct Scale {
 }
 
 impl Axis {
-    pub(crate) fn linear(label: &'static str) -> Self {
+    /// From zero, in even steps.
+    pub fn linear(label: &'static str) -> Self {
         Self { label, is_log: false }
     }
 
-    pub(crate) fn log(label: &'static str) -> Self {
+    /// Logarithmic.
+    pub fn log(label: &'static str) -> Self {
         Self { label, is_log: true }
     }
 

@@ -6,7 +6,7 @@
 //! - [`sweep`] starts clusters and draws latency against load.
 
 pub mod bench;
-mod chart;
+pub mod chart;
 mod child;
 mod crew;
 pub mod floor;

@@ -8,6 +8,7 @@ pub mod faults;
 pub mod fleet;
 pub mod history;
 pub mod load;
+pub mod logbench;
 pub mod mount;
 pub mod runtime;
 pub mod scenario;

@@ -1,7 +1,7 @@
 //! The `tidemark-lab` binary: parses the command line and hands over to one module.
 
 use clap::{Parser, Subcommand};
-use tidemark_lab::{faults, fleet, scenario};
+use tidemark_lab::{faults, fleet, logbench, scenario};
 
 /// Fault runs, simulations and benchmarks for Tidemark.
 #[derive(Parser)]
@@ -16,6 +16,7 @@ enum Command {
     Scenario(scenario::Args),
     Faults(faults::Args),
     Fleet(fleet::Args),
+    Logbench(logbench::Args),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -23,5 +24,6 @@ fn main() -> anyhow::Result<()> {
         Command::Scenario(args) => scenario::run(&args),
         Command::Faults(args) => faults::run(&args),
         Command::Fleet(args) => fleet::run(&args),
+        Command::Logbench(args) => logbench::run(&args),
     }
 }
