@@ -31,7 +31,7 @@ pub fn run(seed: u64, disk: FaultDisk) -> Checked<u64> {
     disk.set_garbling(rng.bool());
     let mut config = Config::new("/data/node/log", "/run/tidemark");
     config.tier = if seed.is_multiple_of(2) { Tier::Strict } else { Tier::Relaxed };
-    let examiner = Examiner { rng: rng.fork(), config, points: 0 };
+    let examiner = Examiner { rng: rng.fork(), config, points: 0, damaged: None };
     let model = Model::new(State::default(), examiner.is_relaxed());
     let mut history = History { rng, disk, examiner, model };
     let mut ending = Crash { cache_kept: true, tail_damaged: false };

@@ -20,6 +20,8 @@ pub struct State {
     pub base: Position,
     pub entries: Vec<Entry>,
     pub meta: Meta,
+    /// Entries of an older segment that the test damaged, of which only the position is known.
+    pub unreadable: std::ops::Range<Index>,
 }
 
 impl State {
@@ -36,9 +38,16 @@ impl State {
 
     /// Whether `part` is a run of this log's entries, with the right position before it.
     pub fn contains(&self, part: &State) -> bool {
+        let same = |(ours, theirs): (&Entry, &Entry)| {
+            ours == theirs
+                || (part.unreadable.contains(&ours.index) && ours.position() == theirs.position())
+        };
         self.position(part.base.index) == Some(part.base)
+            && part.last().index <= self.last().index
             && self.entries[(part.base.index.0 - self.base.index.0) as usize..]
-                .starts_with(&part.entries)
+                .iter()
+                .zip(&part.entries)
+                .all(same)
     }
 }
 

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
-use tidemark_log::{Config, FaultDisk, Found, Log, Meta, SteppedLog, Term, Verdict};
+use tidemark_log::{
+    Config, Entry, Error, FaultDisk, Found, Index, Log, Meta, SteppedLog, Term, Verdict,
+};
 
 use crate::model::{Checked, Crash, Model, State};
 use crate::require;
@@ -13,6 +15,8 @@ pub struct Examiner {
     pub config: Config,
     /// How many crashes have been checked.
     pub points: u64,
+    /// The file that was damaged on the machine being checked.
+    pub damaged: Option<std::path::PathBuf>,
 }
 
 pub fn words(error: impl std::fmt::Display) -> String {
@@ -43,6 +47,7 @@ impl Examiner {
                 let (found, got) = self.examine(&disk)?;
                 model.check(crash, &found, &got)?;
             }
+            self.damaged = None;
         }
         Ok(())
     }
@@ -122,9 +127,28 @@ impl Examiner {
         let (base, meta) = (found.terms.base(), found.meta.clone());
         let seen = Log::inspect(Arc::new(disk.clone()), &self.config.dir).map_err(words)?;
         require!(seen.terms == found.terms, "an inspection disagrees with an open");
-        let entries: Vec<_> = seen.entries().collect::<Result<_, _>>().map_err(words)?;
+        let (mut entries, mut unreadable) = (Vec::new(), Index(0)..Index(0));
+        for entry in seen.entries() {
+            match entry {
+                Ok(entry) => entries.push(entry),
+                // A power loss can undo an unfinished cut, and the damaged tail is then an older
+                // segment again. That file alone may be unreadable, and must say so.
+                Err(Error::Damaged { from, through, path, .. })
+                    if self.damaged.as_ref() == Some(&path)
+                        && seen.tail.as_ref().is_some_and(|tail| tail.path != path) =>
+                {
+                    unreadable = from..through + 1;
+                    entries.extend((from.0..=through.0).map(Index).map(|index| Entry {
+                        index,
+                        term: found.terms.term(index).unwrap(),
+                        ..Entry::default()
+                    }));
+                }
+                Err(error) => return Err(words(error)),
+            }
+        }
         let agrees = entries.iter().all(|entry| found.terms.term(entry.index) == Some(entry.term));
-        let state = State { base, entries, meta };
+        let state = State { base, entries, meta, unreadable };
         require!(agrees && state.last() == found.terms.last(), "the terms are not the entries'");
         Ok((found, state))
     }
@@ -133,6 +157,7 @@ impl Examiner {
     fn damage_tail(&mut self, disk: &FaultDisk) -> bool {
         let seen = Log::inspect(Arc::new(disk.clone()), &self.config.dir);
         let Some(tail) = seen.ok().and_then(|seen| seen.tail) else { return false };
+        self.damaged = Some(tail.path.clone());
         let reach = self.rng.choice([30, 3000, 9000]).unwrap();
         let at = tail.end_offset - self.rng.u64(1..reach);
         match self.rng.u8(..5) {
