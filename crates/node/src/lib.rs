@@ -10,6 +10,8 @@ mod door;
 mod driver;
 mod event;
 pub mod failure;
+#[cfg(test)]
+mod fixture;
 mod gate;
 pub mod metrics;
 mod net;
