@@ -77,6 +77,15 @@ impl Database {
         self.signals.fault.get().map_or(Ok(()), |fault| Err(fault.clone()))
     }
 
+    /// Like [`Self::fail`], except that a read which found no free descriptor may be tried again.
+    /// Otherwise a flood of connections could stop the node.
+    pub fn fail_read(&self, error: StoreError) -> StoreError {
+        match &error {
+            StoreError::Io { detail, .. } if detail.contains("Too many open files") => error,
+            _ => self.fail(error),
+        }
+    }
+
     /// Records a failure, and returns the first one.
     pub fn fail(&self, error: StoreError) -> StoreError {
         self.signals.fault.get_or_init(|| error).clone()

@@ -14,7 +14,7 @@
 //! and if it does not open, it is damaged.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use super::StoreError;
@@ -81,16 +81,15 @@ impl Directory {
         let source = fastrand::u64(..);
         let path = self.0.join(format!("db-{number}-{source:016x}"));
         sync(from)?;
-        fs::rename(from, &path).at(from)?;
-        sync(&self.0)?;
+        rename(from, &path)?;
         Ok(Generation { number, source, path })
     }
 
     /// Moves `path`, if it is there, to the trash.
     pub fn throw_away(&self, path: &Path) -> Result<(), StoreError> {
-        match fs::rename(path, self.trash().join(format!("{:016x}", fastrand::u64(..)))) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            moved => moved.at(path).and_then(|()| sync(path.parent().unwrap_or(&self.0))),
+        match rename(path, &self.trash().join(format!("{:016x}", fastrand::u64(..)))) {
+            Err(error) if error.is_damage() && !path.exists() => Ok(()),
+            moved => moved,
         }
     }
 }
@@ -102,6 +101,14 @@ pub(super) fn list(directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
 
 pub(super) fn sync(directory: &Path) -> Result<(), StoreError> {
     File::open(directory).and_then(|file| file.sync_all()).at(directory)
+}
+
+/// Renames durably: the new name is there after a power cut, and the old one is not.
+pub(super) fn rename(from: &Path, to: &Path) -> Result<(), StoreError> {
+    fs::rename(from, to).at(from)?;
+    let mut parents: Vec<_> = [to, from].into_iter().filter_map(Path::parent).collect();
+    parents.dedup();
+    parents.into_iter().try_for_each(sync)
 }
 
 /// Writes a file and flushes it. Its name is durable once its directory is synced.

@@ -112,9 +112,8 @@ impl Store {
         let part = path.join("part");
         for (name, bytes) in [(LISTING, &listing.encode()[..]), (DONOR, &donor.to_le_bytes())] {
             directory::write(&part, bytes)?;
-            fs::rename(&part, path.join(name)).at(&part)?;
+            directory::rename(&part, &path.join(name))?;
         }
-        directory::sync(&path)?;
         directory::sync(&self.directory.0)?;
         Ok(Incoming { path, listing, missing, claim })
     }
@@ -191,7 +190,7 @@ impl IncomingFile {
     pub fn finish(self) -> Result<(), StoreError> {
         let path = self.files.join(&self.info.name);
         self.info.verify(&path, self.size, &self.digest)?;
-        self.file.sync_all().and_then(|()| fs::rename(&self.part, &path)).at(&self.part)?;
-        directory::sync(&self.files)
+        self.file.sync_all().at(&self.part)?;
+        directory::rename(&self.part, &path)
     }
 }

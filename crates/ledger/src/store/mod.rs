@@ -21,7 +21,6 @@ mod manifest;
 mod scrub;
 mod view;
 
-use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -128,7 +127,7 @@ impl Store {
         create_empty(&directory, &config, &config.cache())?;
         if let Some(damaged) = damaged {
             directory.throw_away(&directory.damaged())?;
-            fs::rename(&damaged.path, directory.damaged()).at(&damaged.path)?;
+            directory::rename(&damaged.path, &directory.damaged())?;
         }
         Ok((Self::open(path, config, gate)?, Some(damage)))
     }
@@ -232,7 +231,9 @@ impl Store {
         if database.signals.flushed.swap(false, Ordering::Acquire) {
             let progress = flushed_progress(&database.db, &database.path);
             flushed = progress.map_err(|error| database.fail(error))?.position;
-            self.throw_away(&self.directory.damaged())?;
+            if flushed.index.0 > 0 {
+                self.throw_away(&self.directory.damaged())?;
+            }
         }
 
         let number = |name: &str| database.db.property_int_value(name).ok().flatten().unwrap_or(0);

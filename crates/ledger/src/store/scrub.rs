@@ -79,5 +79,5 @@ pub fn verify_state(path: &Path, mut on_bytes: impl FnMut(usize)) -> Result<Prog
 /// A file that compaction has replaced may be gone or cut short, and that is nobody's fault.
 fn blame(database: &Database, file: &FileInfo, error: StoreError) -> Result<(), StoreError> {
     let live = LiveFiles::pinned(database, |live| Ok(live.data.contains(file)))?;
-    if live { Err(database.fail(error)) } else { Ok(()) }
+    if live { Err(database.fail_read(error)) } else { Ok(()) }
 }

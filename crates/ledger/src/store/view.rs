@@ -69,7 +69,7 @@ impl StoreView {
     fn get(&self, key: &[u8]) -> Result<Option<DBPinnableSlice<'_>>, StoreError> {
         let database = self.database();
         let found = database.db.get_pinned_opt(key, &self.0.options);
-        found.at(&database.path).map_err(|error| database.fail(error))
+        found.at(&database.path).map_err(|error| database.fail_read(error))
     }
 
     fn row<'a>(&self, key: &'a [u8], bytes: &'a [u8]) -> Result<Row<'a>, StoreError> {
@@ -108,7 +108,7 @@ impl Keys for StoreView {
         }
         // A damaged block ends the iteration just as the last key does.
         let database = self.database();
-        Ok(rows.status().at(&database.path).map_err(|error| database.fail(error))?)
+        Ok(rows.status().at(&database.path).map_err(|error| database.fail_read(error))?)
     }
 
     fn value(&self, key: &[u8]) -> Result<Bytes, Refusal> {
