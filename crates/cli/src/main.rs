@@ -3,6 +3,7 @@
 mod dev;
 mod endpoints;
 mod inspect;
+mod recover;
 mod serve;
 mod status;
 
@@ -29,6 +30,8 @@ enum Command {
     Status(status::Args),
     /// Show what is in a stopped node's log, damaged or not
     Inspect(inspect::Args),
+    /// Show what going on from a stopped node's disk would lose, and do it if told to
+    Recover(recover::Args),
     Bench(Box<bench::Args>),
     Floor(floor::Args),
     Sweep(sweep::Args),
@@ -40,6 +43,7 @@ fn main() -> ExitCode {
         Command::Dev(args) => dev::run(&args),
         Command::Status(args) => status::run(&args),
         Command::Inspect(args) => inspect::run(&args),
+        Command::Recover(args) => recover::run(args),
         Command::Bench(args) => bench::run(&args),
         Command::Floor(args) => floor::run(&args),
         Command::Sweep(args) => sweep::run(&args),

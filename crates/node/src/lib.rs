@@ -20,6 +20,7 @@ pub mod pace;
 mod pool;
 mod publisher;
 mod readers;
+pub mod recover;
 mod run;
 pub mod scrub;
 mod sizing;

@@ -61,6 +61,8 @@ pub enum BootError {
     OtherName(Name),
     #[error("this data directory belongs to a {0} cluster: start it with --durability {0}")]
     OtherTier(Tier),
+    #[error("a recovery or restore of this data directory was interrupted: run it again")]
+    Recovering,
     #[error("this node's identity was written by a later version ({0}): upgrade the program")]
     Unreadable(#[from] serde_json::Error),
 }
@@ -84,8 +86,10 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     if let Some(tier) = identity.tier().filter(|tier| *tier != config.tier) {
         return Err(BootError::OtherTier(tier));
     }
-    if identity.renewal == Some(Renewal::Wipe) {
-        return Ok(Boot::Wipe);
+    match identity.renewal {
+        Some(Renewal::Wipe) => return Ok(Boot::Wipe),
+        Some(Renewal::Recovering) => return Err(BootError::Recovering),
+        Some(Renewal::NewId) | None => {}
     }
     if belongs_elsewhere(&state, &identity.membership) {
         tracing::error!("the state directory belongs to another cluster; discarding it");
@@ -109,37 +113,44 @@ fn belongs_elsewhere(state: &StateFound, ours: &Membership) -> bool {
         && theirs.is_some_and(|it| (it.charter, it.era) != (ours.charter, ours.era))
 }
 
+/// The mark of the doubt that this log calls for, if it calls for one.
+///
+/// A strict mark must cover all that was acknowledged (rule 3), and a relaxed one all that was
+/// flushed (rule 4). The mark on disk trails the flush that it records, so once the log is known to
+/// be damaged it covers neither.
+pub fn doubt_of(found: &Found, tier: Tier) -> Option<Position> {
+    match found.verdict {
+        Verdict::Clean | Verdict::Torn { .. } => None,
+        Verdict::PossiblyLost { flushed_mark, ended_below_flushed_mark: false, .. }
+            if tier == Tier::Relaxed =>
+        {
+            Some(flushed_mark)
+        }
+        Verdict::PossiblyLost { exact_mark, .. } => exact_mark.or(Some(end_of(found.meta.term))),
+    }
+}
+
 fn note_verdict(config: &Config, found: &Found, identity: &mut Identity) {
     if !config.keeps(Rule::KeepDoubt) {
         identity.doubt = None;
     }
-    let (reason, exact_mark, flushed_mark, ended_below) = match &found.verdict {
-        Verdict::Clean => return,
+    let mut mark = doubt_of(found, config.tier);
+    match &found.verdict {
+        Verdict::Clean => {}
         Verdict::Torn { path, offset } => {
-            let path = path.display();
-            return tracing::info!("cutting an unacknowledged write from {path} at {offset}");
+            tracing::info!("cutting an unacknowledged write from {} at {offset}", path.display());
         }
-        Verdict::PossiblyLost { reason, exact_mark, flushed_mark, ended_below_flushed_mark } => {
-            (reason, *exact_mark, *flushed_mark, *ended_below_flushed_mark)
+        Verdict::PossiblyLost { reason, flushed_mark, .. } => {
+            tracing::warn!("in doubt: {reason}. This node's vote is limited until it catches up");
+            if !config.keeps(Rule::UnknownMark) {
+                mark = Some(*flushed_mark);
+            }
         }
-    };
-    if !config.keeps(Rule::EnterDoubt) {
-        return;
     }
-    // A strict mark must cover all that was acknowledged (rule 3), and a relaxed one all that was
-    // flushed (rule 4). The mark on disk trails the flush that it records, so once the log is
-    // known to be damaged it covers neither.
-    let mark = if (config.tier == Tier::Relaxed && !ended_below) || !config.keeps(Rule::UnknownMark)
-    {
-        flushed_mark
-    } else {
-        exact_mark.unwrap_or(end_of(found.meta.term))
-    };
     // An id that has never been a member has acknowledged nothing, but the one before it may have.
-    if identity.seated {
-        tracing::warn!("in doubt: {reason}. This node's vote is limited until it has caught up");
-        identity.doubt = identity.doubt.max(Some(mark));
+    if identity.seated && config.keeps(Rule::EnterDoubt) {
+        identity.doubt = identity.doubt.max(mark);
     } else if let Some(former) = &mut identity.former {
-        former.doubt = former.doubt.max(Some(mark));
+        former.doubt = former.doubt.max(mark);
     }
 }

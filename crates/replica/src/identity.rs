@@ -44,6 +44,8 @@ pub enum Renewal {
     NewId,
     /// Discard the log and the state as well: they are not this cluster's history.
     Wipe,
+    /// Refuse to start: an operator's recovery was interrupted, and has to be run again.
+    Recovering,
 }
 
 /// Writes that a relaxed cluster acknowledged and may have lost to a majority's power loss.
@@ -141,6 +143,11 @@ impl Identity {
         }
         (self.name, self.disk) = (name, disk);
         (self.used, self.seated, self.renewal) = (true, false, None);
+    }
+
+    /// The highest index that another member has been seen to hold as committed.
+    pub fn seen_committed(&self, member: DiskId) -> Option<Index> {
+        self.witnessed.get(&member).map(|standing| standing.settled)
     }
 
     /// The cluster's tier, once there is a cluster.

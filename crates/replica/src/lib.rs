@@ -41,7 +41,7 @@ mod waiting;
 mod wire;
 
 pub use action::{Action, Kind};
-pub use boot::{Boot, BootError, Start, StateFound, boot};
+pub use boot::{Boot, BootError, Start, StateFound, boot, doubt_of};
 pub use config::{Config, ELECTION_TICKS, Rule, WINDOW_DEFAULT};
 pub use identity::{DiskId, Former, Identity, Loss, Name, Renewal};
 pub use membership::{Charter, Era, Member, Membership, Role};

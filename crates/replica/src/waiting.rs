@@ -82,7 +82,7 @@ impl fmt::Display for Waiting {
             ),
             Self::Orphaned => f.write_str(
                 "this node has no identity of its own and waits to join the cluster: start its \
-                 peers. If none has its data, stop this node and run `tidemark recover` on it",
+                 peers. If none of them has the data, restore a backup",
             ),
             Self::Stranger(why) => f.write_str(why),
             Self::Removed => f.write_str(

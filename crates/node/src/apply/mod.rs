@@ -7,7 +7,7 @@
 //! The caller's duties:
 //! - Name an index in [`Applier::apply`] only when it is committed, and the log has carried out
 //!   any cut at or below it. Until then a read could return the entry that was replaced.
-//! - Stop the applier before closing the log: the last flush passes through the store's gate.
+//! - Let the gate open or shut before stopping the applier: the last flush passes through it.
 
 #[cfg(test)]
 mod tests;

@@ -37,7 +37,10 @@ impl Replica {
     /// commit.
     pub fn read_index(&mut self) -> Option<(Position, Round)> {
         let committed = self.committed();
-        let leading = self.leading.as_mut().filter(|it| committed.index >= it.opening)?;
+        // Until a new era has its majority, a rival one may displace it.
+        let settled = self.membership().voters_min == 0;
+        let leading =
+            self.leading.as_mut().filter(|it| settled && committed.index >= it.opening)?;
         leading.rounds.wanted = Round(leading.rounds.begun.0 + 1);
         Some((committed, leading.rounds.wanted))
     }

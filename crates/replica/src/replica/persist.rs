@@ -101,9 +101,10 @@ impl Replica {
         if self.identity.renewal.is_some() {
             return;
         }
-        match renewal {
-            Renewal::NewId => tracing::warn!("{why}; rejoining as a learner under a new id"),
-            Renewal::Wipe => tracing::error!("{why}; discarding the log and state to rejoin"),
+        if renewal == Renewal::Wipe {
+            tracing::error!("{why}; discarding the log and state to rejoin");
+        } else {
+            tracing::warn!("{why}; rejoining as a learner under a new id");
         }
         self.identity.renewal = Some(renewal);
         self.step_down();

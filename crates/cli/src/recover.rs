@@ -1,0 +1,44 @@
+//! `tidemark recover`: for a cluster that says it is waiting for the operator.
+
+use std::path::PathBuf;
+
+use tidemark_node::config::default_runtime_dir;
+use tidemark_node::recover::Recovery;
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("directory").required(true)))]
+pub struct Args {
+    /// The data directory of a stopped node
+    #[arg(group = "directory")]
+    dir: Option<PathBuf>,
+    /// The same, as `serve` names it
+    #[arg(long, value_name = "DIR", group = "directory")]
+    data_dir: Option<PathBuf>,
+    /// The node's runtime directory, if it is started with one
+    #[arg(long, value_name = "DIR")]
+    runtime_dir: Option<PathBuf>,
+    /// Go on from this node's data alone. Run it on one node: the one that `status` names
+    #[arg(long, conflicts_with = "adopt")]
+    accept_loss: bool,
+    /// This directory was moved on purpose, and no later copy of it has run
+    #[arg(long)]
+    adopt: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let dir = std::path::absolute(args.dir.or(args.data_dir).expect("clap requires one"))?;
+    let runtime_dir = args.runtime_dir.unwrap_or_else(|| default_runtime_dir(&dir));
+    let recovery = Recovery::open(&dir, &runtime_dir)?;
+    if args.adopt {
+        println!("Adopted as member {}. Start the node as usual.", recovery.adopt()?);
+        return Ok(());
+    }
+    println!("{recovery}");
+    if args.accept_loss {
+        let revision = recovery.accept_loss()?;
+        println!("Done: revisions go on from {revision}. Start every node as usual.");
+    } else {
+        println!("Nothing has been changed. To go on, run this again with --accept-loss.");
+    }
+    Ok(())
+}
