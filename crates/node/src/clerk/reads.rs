@@ -54,7 +54,8 @@ impl<T> Clerk<T> {
         let leads = self.replica.is_leader();
         let behind = self.replica.is_far_behind();
         let led = self.replica.leader().is_some() && !leads;
-        if serializable && self.replica.is_whole() && !(behind && led) {
+        let shows_enough = self.replica.is_whole() && self.replica.has_replayed();
+        if serializable && shows_enough && !(behind && led) {
             self.release(call);
         } else if leads {
             match self.replica.read_index().filter(|_| self.replica.is_whole()) {

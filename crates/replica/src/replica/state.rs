@@ -21,6 +21,8 @@ const DONOR_WAIT_TICKS: (u64, u64) = (6 * ELECTION_TICKS, 1000 * ELECTION_TICKS)
 pub(super) struct State {
     pub applied: Index,
     pub flushed: Index,
+    /// Whether the state has yet got as far as the log reached when this process joined in.
+    replayed: bool,
     /// The last index that the host has been told to apply.
     handed: Index,
     /// The index that the state must reach by other means than this node's log.
@@ -49,6 +51,7 @@ impl State {
         Self {
             applied,
             flushed: applied,
+            replayed: false,
             handed: applied,
             needed: Index(0),
             damaged: false,
@@ -133,6 +136,12 @@ impl Replica {
         self.state.applied >= self.needed() && !self.state.damaged
     }
 
+    /// Whether the state has, since this process started, caught up with a leader. Until then it
+    /// may be far older than what the last process showed, or empty.
+    pub fn has_replayed(&self) -> bool {
+        self.state.replayed
+    }
+
     /// Whether clients are better served by the leader's state than by waiting for this one.
     pub fn is_far_behind(&self) -> bool {
         let reported = self.leader().and_then(|leader| self.peers.latest(leader));
@@ -193,6 +202,8 @@ impl Replica {
     }
 
     pub(super) fn poll_state(&mut self) {
+        self.state.replayed |=
+            self.gossip.target.is_some_and(|(_, it)| self.state.applied >= it.index);
         let committed = self.committed().index;
         // Until the log has carried out a cut, a read could return an entry that was replaced.
         let through = self.durability.readable_limit().map_or(committed, |it| it.min(committed));
