@@ -169,6 +169,12 @@ impl Content {
         }
     }
 
+    pub fn forget_unflushed(&mut self) {
+        self.durable.truncate(self.durable_len);
+        let (durable, len) = (self.durable.clone(), self.durable_len);
+        *self = Self { cached: durable.clone(), len, durable, durable_len: len, ..Self::default() };
+    }
+
     pub fn lose_power(&mut self, rng: &mut Rng, garble: bool) {
         self.evict();
         if self.dirty.is_empty() && self.len == self.durable_len {

@@ -55,6 +55,7 @@ struct State {
     failing: [bool; 3],
     capacity_bytes: Option<u64>,
     garble: bool,
+    forgetting: bool,
     forks: Option<Vec<FaultDisk>>,
     flush_filter: Option<FlushFilter>,
 }
@@ -74,6 +75,7 @@ impl FaultDisk {
             failing: [false; 3],
             capacity_bytes: None,
             garble: false,
+            forgetting: false,
             forks: None,
             flush_filter: None,
         })
@@ -99,6 +101,9 @@ impl FaultDisk {
         let state = &mut *self.0.lock();
         state.crash();
         state.boot += 1;
+        if state.forgetting {
+            state.tree.forget_unflushed_writes();
+        }
         state.tree.lose_power(&mut state.rng, state.garble);
     }
 
@@ -106,6 +111,12 @@ impl FaultDisk {
     /// included. Off at first: most software assumes that it cannot.
     pub fn set_garbling(&self, garble: bool) {
         self.0.lock().garble = garble;
+    }
+
+    /// Whether a power loss drops every unflushed write, rather than a seeded choice of them. Losing
+    /// a replicated write takes several disks at their worst at once, which chance seldom gives.
+    pub fn set_forgetting(&self, forgetting: bool) {
+        self.0.lock().forgetting = forgetting;
     }
 
     /// Creates a directory that stands for `/run`: a crash keeps its files, a power loss does not.

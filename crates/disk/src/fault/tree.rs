@@ -235,6 +235,14 @@ impl Tree {
         }
     }
 
+    pub fn forget_unflushed_writes(&mut self) {
+        for inode in self.inodes.values_mut() {
+            if let Body::File(content) = &mut inode.body {
+                content.forget_unflushed();
+            }
+        }
+    }
+
     pub fn lose_power(&mut self, rng: &mut Rng, garble: bool) {
         let undo_in_4 = [0, 1, 2, 4, 4][rng.usize(..5)];
         let mut undone: Vec<Change> = Vec::new();

@@ -57,10 +57,16 @@ impl Stage {
             (true, 3 | 4) => "power cut, a majority",
             (true, _) => "power cut, all nodes",
         };
-        self.record(kind, nodes, "");
+        let forgets_all = self.rng.u8(..3) == 0 || self.disks_lie;
+        self.record(
+            kind,
+            nodes,
+            if forgets_all { "(losing all that was not flushed)" } else { "" },
+        );
         for &node in nodes {
             self.machines.cluster.clear_runtime_dir(node)?;
             if let Some(mount) = self.machines.mounts.get_mut(node) {
+                mount.disk().set_forgetting(forgets_all);
                 mount.power_cycle()?;
                 self.inspections.all_is_durable(node);
             }
@@ -118,6 +124,18 @@ impl Stage {
         }
         self.begin_isolations();
         self.trial.timeline.note(format!("  resume {}", names(&paused)));
+    }
+
+    /// From now on the disks answer flushes of entries without doing them, so the servers on them
+    /// acknowledge what they have not flushed. Votes are still flushed: a node that lost those
+    /// would be replaced rather than believed.
+    pub fn make_disks_lie(&mut self) {
+        self.disks_lie = true;
+        for mount in &self.machines.mounts {
+            mount.disk().filter_flushes(|_, path| {
+                path.extension().is_none_or(|extension| extension != "seg" && extension != "wal")
+            });
+        }
     }
 
     /// Makes every flush take this long. It widens the time in which a cut finds unflushed bytes.

@@ -114,9 +114,8 @@ impl Run {
             ALL.into_iter().try_for_each(|node| damage::flush_names(stage.data_dir(node)))?;
         }
         let start = stage.trial.clock.now();
-        for mount in stage.machines.mounts.iter().filter(|_| self.disks == Disks::Lying) {
-            // Only about entries: a node that lost everything would be replaced, not believed.
-            mount.disk().filter_flushes(|_, path| !holds_entries(path));
+        if self.disks == Disks::Lying {
+            stage.make_disks_lie();
         }
         let mut dealer = Rng::with_seed(self.terms.seed);
         loop {
@@ -144,12 +143,6 @@ impl Run {
     fn is_over(&self, stage: &Stage, start: Time) -> bool {
         self.duration.is_some_and(|duration| stage.trial.clock.since(start) >= duration)
     }
-}
-
-/// Tidemark's segments and marks, or etcd's log and database.
-fn holds_entries(path: &Path) -> bool {
-    let path = path.to_string_lossy();
-    [".seg", "spare", "mark", "/wal/", "/snap/db"].iter().any(|part| path.contains(part))
 }
 
 fn inspect_all(stage: &mut Stage) -> Result<()> {

@@ -70,6 +70,8 @@ pub(super) struct Stage {
     pub lives: [Life; NODES],
     /// A node whose disk is full or failing may exit, and is restarted when all is healed.
     pub disk_is_bad: [bool; NODES],
+    /// Whether the disks only pretend to flush.
+    pub disks_lie: bool,
     /// Since when a node has had no way to a majority.
     pub isolated_since: [Option<Time>; NODES],
     pub inspections: Inspections,
@@ -92,6 +94,7 @@ impl Stage {
             rng,
             lives: [Life::Stopped; NODES],
             disk_is_bad: [false; NODES],
+            disks_lie: false,
             isolated_since: [None; NODES],
             inspections: Inspections::default(),
         })
