@@ -36,7 +36,7 @@ fn assert_passes(command: &mut Command) -> String {
 /// If not, it says so past the test harness, which would hide it for a test that passes.
 fn can_mount(otherwise: &str) -> bool {
     let Err(error) = Mount::probe() else { return true };
-    writeln!(std::io::stderr(), "\nFUSE cannot be mounted here ({error}): {otherwise}").unwrap();
+    let _ = writeln!(std::io::stderr(), "\nFUSE cannot be mounted here ({error}): {otherwise}");
     false
 }
 

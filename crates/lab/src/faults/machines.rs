@@ -126,15 +126,12 @@ impl Stage {
         self.trial.timeline.note(format!("  resume {}", names(&paused)));
     }
 
-    /// From now on the disks answer flushes of entries without doing them, so the servers on them
-    /// acknowledge what they have not flushed. Votes are still flushed: a node that lost those
-    /// would be replaced rather than believed.
+    /// From now on the disks answer flushes without doing them, so the servers on them acknowledge
+    /// what they have not flushed.
     pub fn make_disks_lie(&mut self) {
         self.disks_lie = true;
         for mount in &self.machines.mounts {
-            mount.disk().filter_flushes(|_, path| {
-                path.extension().is_none_or(|extension| extension != "seg" && extension != "wal")
-            });
+            mount.disk().filter_flushes(|_, _| false);
         }
     }
 

@@ -115,6 +115,8 @@ impl Run {
         }
         let start = stage.trial.clock.now();
         if self.disks == Disks::Lying {
+            // Not before the nodes have set up their files, or they would come back as empty disks.
+            stage.wait(1000..1001)?;
             stage.make_disks_lie();
         }
         let mut dealer = Rng::with_seed(self.terms.seed);
