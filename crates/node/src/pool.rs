@@ -1,7 +1,8 @@
 //! Threads for reads of the state, which may have to wait for the disk.
 //!
-//! While reads hit the cache, one warm thread does them all. More are woken, and started, only
-//! when work arrives and none is idle or when a read has been slow, so cold reads run in parallel.
+//! While reads hit the cache, one warm thread does them all: waking another costs more than a
+//! read. More are woken, and started, only when a read is slow or jobs have had to wait, so cold
+//! reads run in parallel.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 /// A job that took longer than this went to the disk, and the next ones probably will.
-const SLOW: Duration = Duration::from_micros(50);
+const SLOW: Duration = Duration::from_micros(100);
 /// Results are passed on at least this often.
 const BATCH_MAX: usize = 32;
 
@@ -40,19 +41,33 @@ struct State<J> {
     /// The last to fall idle is the first to be woken: its caches are warm.
     idle: Vec<Thread>,
     threads: usize,
+    /// When a job was last taken, or a thread woken to take one.
+    stirred: Instant,
     closed: bool,
 }
 
 impl<W: Work> Pool<W> {
     pub fn new(name: &'static str, threads_max: usize, work: W) -> Self {
-        let state = State { jobs: VecDeque::new(), idle: Vec::new(), threads: 0, closed: false };
+        let state = State {
+            jobs: VecDeque::new(),
+            idle: Vec::new(),
+            threads: 0,
+            stirred: Instant::now(),
+            closed: false,
+        };
         Self(Arc::new(Shared { name, work, threads_max, state: Mutex::new(state) }))
     }
 
     /// Takes all of `jobs`. The caller bounds how many it has outstanding.
     pub fn submit(&self, now: Instant, jobs: &mut Vec<W::Job>) {
-        if !jobs.is_empty() {
-            self.0.state.lock().jobs.extend(jobs.drain(..).map(|job| (now, job)));
+        if jobs.is_empty() {
+            return;
+        }
+        let mut state = self.0.state.lock();
+        state.jobs.extend(jobs.drain(..).map(|job| (now, job)));
+        let attended = state.idle.len() < state.threads && state.stirred + SLOW > now;
+        drop(state);
+        if !attended {
             self.0.wake_one();
         }
     }
@@ -73,6 +88,7 @@ impl<W: Work> Shared<W> {
         if state.jobs.is_empty() {
             return;
         }
+        state.stirred = Instant::now();
         if let Some(thread) = state.idle.pop() {
             drop(state);
             thread.unpark();
@@ -86,6 +102,7 @@ impl<W: Work> Shared<W> {
 
     fn serve(self: Arc<Self>) {
         let (me, mut outputs, mut oldest) = (thread::current(), Vec::new(), None);
+        let mut now = Instant::now();
         loop {
             let mut state = self.state.lock();
             let job = state.jobs.pop_front();
@@ -98,17 +115,23 @@ impl<W: Work> Shared<W> {
                 }
                 drop(state);
                 thread::park();
+                now = Instant::now();
                 continue;
             }
+            let backlog = state.jobs.len() > BATCH_MAX && state.threads - state.idle.len() < 2;
+            state.stirred = now;
             drop(state);
+            if backlog {
+                self.wake_one();
+            }
 
             let due = job.is_none_or(|(since, job)| {
-                let began = Instant::now();
                 if let Some(output) = self.work.run(job) {
                     outputs.push(output);
                     oldest.get_or_insert(since);
                 }
-                let slow = began.elapsed() > SLOW;
+                let began = std::mem::replace(&mut now, Instant::now());
+                let slow = now - began > SLOW;
                 if slow {
                     self.wake_one();
                     self.wake_one();

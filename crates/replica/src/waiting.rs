@@ -126,8 +126,8 @@ impl fmt::Display for Waiting {
             ),
             Self::Fetching { at_least, donor: None } => write!(
                 f,
-                "this node needs the state as of revision {at_least}, and no voter that answers \
-                 has it yet: start the others. If none has it, restore a backup"
+                "this node needs the state as of revision {at_least}, and is looking for a voter \
+                 that has it. If this lasts, start any that are down"
             ),
             Self::Regrowing { voters_min } => write!(
                 f,
