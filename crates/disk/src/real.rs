@@ -146,6 +146,11 @@ impl File for RealFile {
     fn evict(&self) -> io::Result<()> {
         Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
     }
+
+    fn evict_range(&self, offset: u64, len: u64) -> io::Result<()> {
+        let Some(len) = std::num::NonZero::new(len) else { return Ok(()) };
+        Ok(rustix::fs::fadvise(&self.file, offset, Some(len), Advice::DontNeed)?)
+    }
 }
 
 fn stat(metadata: &fs::Metadata) -> Stat {

@@ -99,6 +99,11 @@ pub fn config(dir: &Path) -> Config {
 }
 
 impl Contender {
+    pub fn recycles(self) -> bool {
+        let ours = matches!(self, Self::Tidemark | Self::TidemarkDirect | Self::TidemarkRelaxed);
+        ours || matches!(self, Self::RaftEngine | Self::Okaywal)
+    }
+
     pub fn start(self, dir: &Path) -> Result<Running> {
         let mut config = config(dir);
         let commit = match self {

@@ -18,6 +18,8 @@ const RATE: u64 = 40_000;
 const STREAM_BYTES_PER_SECOND: f64 = 200e6;
 /// Every contender gets this long, untimed, to create its first files.
 const WARM_UP: Duration = Duration::from_millis(500);
+/// One that recycles gets this much before that, to have files to recycle.
+const RECYCLING_BYTES: u64 = 600 << 20;
 
 /// A new directory, on a disk that is done with whatever was removed before.
 pub fn scratch(dir: &Path) -> Result<TempDir> {
@@ -62,6 +64,9 @@ pub fn latency(
         let mut all =
             dirs.iter().map(|dir| contender.start(dir.path())).collect::<Result<Vec<_>>>()?;
         let measure = |running: &mut Running| {
+            if contender.recycles() {
+                load::flat_out(running, &traffic, |_, bytes| bytes < RECYCLING_BYTES)?;
+            }
             for_a_time(running, &traffic, rate, WARM_UP)?;
             for_a_time(running, &traffic, rate, length)
         };

@@ -23,6 +23,9 @@ use crate::{Config, Notice, Result, Terms, layout};
 const SPARES: usize = 2;
 /// A flush that arrives behind one piece hardly notices it.
 const PIECE_BYTES: u64 = 128 << 10;
+/// Evicting a whole segment keeps a core in the kernel for 4 ms, and the writer may be woken on it.
+const EVICTION_BYTES: u64 = 2 << 20;
+const EVICTION_PAUSE: Duration = Duration::from_micros(250);
 /// The file system's journal gets a rest between two deletions.
 const DELETION_PAUSE: Duration = Duration::from_millis(25);
 
@@ -41,8 +44,8 @@ pub(crate) struct Keeper {
     /// Files that no list names, as (length, number), the longest last.
     free: Vec<(u64, u64)>,
     next_number: u64,
-    /// Sealed segments that are still in the page cache, the oldest first.
-    cached: VecDeque<u64>,
+    /// Sealed segments that are in the page cache, as (number, how far), the oldest first.
+    cached: VecDeque<(u64, u64)>,
     zeroes: AlignedBuf,
     closed: bool,
 }
@@ -59,8 +62,10 @@ impl Keeper {
         engine.guarded(|| {
             let pace = if self.closed {
                 Pace::Idle
-            } else if self.update_list(engine)? || self.evict(engine) {
+            } else if self.update_list(engine)? {
                 Pace::After(Duration::ZERO)
+            } else if self.evict(engine) {
+                Pace::After(EVICTION_PAUSE)
             } else if let Some(pause) = self.prepare(engine)? {
                 Pace::After(pause)
             } else if self.delete(engine)? {
@@ -168,7 +173,7 @@ impl Keeper {
         for _ in 0..count {
             let open = engine.catalog.lock().open[0].clone();
             open.file.write(head::INDEX_OFFSET, &open.points.encode(open.file.id.salt))?;
-            self.cached.push_back(open.file.id.number);
+            self.cached.push_back((open.file.id.number, open.segment.end));
             let mut catalog = engine.catalog.lock();
             catalog.open.pop_front();
             catalog.sealed.push_back(open.segment);
@@ -182,12 +187,17 @@ impl Keeper {
         self.free.sort_unstable();
     }
 
+    /// Drops a piece of the oldest segment that is still in the page cache, from its end.
     fn evict(&mut self, engine: &Engine) -> bool {
-        let too_many = self.cached.len() > engine.config.cached_segments_max;
-        let Some(number) = self.cached.pop_front_if(|_| too_many) else { return false };
+        if self.cached.len() <= engine.config.cached_segments_max {
+            return false;
+        }
+        let (number, end) = &mut self.cached[0];
+        *end = (*end - 1) / EVICTION_BYTES * EVICTION_BYTES;
         // Only advice, and the file may be gone by now.
-        let path = layout::segment_path(&engine.config.dir, number);
-        let _ = engine.disk.open(&path, Mode::Read).and_then(|file| file.evict());
+        let file = engine.disk.open(&layout::segment_path(&engine.config.dir, *number), Mode::Read);
+        let _ = file.and_then(|file| file.evict_range(*end, EVICTION_BYTES));
+        self.cached.pop_front_if(|(_, end)| *end == 0);
         true
     }
 
