@@ -32,6 +32,8 @@ pub enum Promise {
     StaysUp,
     /// A relaxed cluster says when it may have lost writes.
     LossIsReported,
+    /// A node that cannot serve says why.
+    SaysWhy,
     /// The run itself did too little, or could not be decided, to prove anything.
     Conclusive,
 }
@@ -50,6 +52,7 @@ impl fmt::Display for Promise {
             Self::Heals => "the cluster serves and heals unaided",
             Self::StaysUp => "a node stays up",
             Self::LossIsReported => "a loss is reported",
+            Self::SaysWhy => "a node that waits says why",
             Self::Conclusive => "the run is conclusive",
         })
     }

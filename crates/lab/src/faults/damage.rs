@@ -30,6 +30,8 @@ pub(super) enum Damage {
     EmptyDisk,
     OldCopy,
     OldCopyInPlace,
+    /// The latest copy, as new files.
+    Moved,
     RottenSegment,
     RottenState,
     RottenMeta,
@@ -60,6 +62,7 @@ impl Damage {
             Self::EmptyDisk => "empty disk",
             Self::OldCopy => "old copy",
             Self::OldCopyInPlace => "old copy, restored in place",
+            Self::Moved => "directory moved",
             Self::RottenSegment => "rot in a segment",
             Self::RottenState => "rot in the state",
             Self::RottenMeta => "rot in one copy of the log's metadata",
@@ -89,7 +92,7 @@ impl Stage {
         let detail = match damage {
             Damage::LostState => Some(remove(&dir.join("state"))?),
             Damage::EmptyDisk => Some(remove(&dir)?),
-            Damage::OldCopy => Some(remove(&dir)? + &restore(&dir, backup)?),
+            Damage::OldCopy | Damage::Moved => Some(remove(&dir)? + &restore(&dir, backup)?),
             Damage::OldCopyInPlace => Some(restore(&dir, backup)?),
             Damage::RottenSegment => {
                 self.rot_one_of(&files(&dir.join("log"), |name| name.contains(".seg"))?)?
@@ -110,9 +113,7 @@ impl Stage {
             _ => self.damage_tail(node, damage)?,
         };
         if Damage::DISKS.contains(&damage) {
-            let term = self.trial.monitor.accounts().views.iter().map(|view| view.term).max();
-            self.inspections.absolve(node, term.unwrap_or(0));
-            self.trial.monitor.absolve(node);
+            self.absolve(node);
             self.trial.history.amnesias.push(Amnesia { node, at: self.trial.clock.now() });
         }
         if let Some(detail) = detail {

@@ -76,21 +76,34 @@ impl Inspections {
         self.all_is_durable[node] = true;
     }
 
-    pub fn absolve(&mut self, node: usize, term: u64) {
-        (self.ballots[node], self.amnesia_terms[node]) = (Ballot::default(), term);
-        self.all_is_durable[node] = false;
-    }
-
     pub fn forget_entries_above(&mut self, index: u64) {
         self.committed.retain(|&committed, _| committed <= index);
     }
 }
 
 impl Stage {
-    /// Surveys a stopped node. That must work whatever was done to its files.
+    /// Releases a stopped node from the terms and votes of the disk that it no longer has.
+    pub fn absolve(&mut self, node: usize) {
+        // The views of nodes that were absolved just now are empty, so the leaders count too.
+        let accounts = self.trial.monitor.accounts();
+        let terms =
+            accounts.views.iter().map(|view| view.term).chain(accounts.leaders.keys().copied());
+        self.inspections.amnesia_terms[node] = terms.max().unwrap_or(0);
+        drop(accounts);
+        self.inspections.ballots[node] = Ballot::default();
+        self.inspections.all_is_durable[node] = false;
+        self.trial.monitor.absolve(node);
+    }
+
+    /// Surveys a stopped node. That must work whatever was done to its files, and change none.
     pub fn survey(&mut self, node: usize) -> Result<Survey> {
+        let changes = |stage: &Self| stage.machines.mounts.get(node).map(|it| it.disk().changes());
+        let changes_before = changes(self);
         let json = inspect(&self.machines.cluster.spec().binary, self.data_dir(node), "--json");
-        let survey = json.and_then(|json| serde_json::from_slice(&json).context("inspect --json"));
+        let survey = json.and_then(|json| {
+            ensure!(changes(self) == changes_before, "inspect wrote to the disk");
+            serde_json::from_slice(&json).context("inspect --json")
+        });
         survey.map_err(|error| {
             self.convict(Promise::StaysUp, &format!("on {}, {error:#}", node_name(node)))
         })

@@ -132,6 +132,7 @@ impl Run {
                 stage.trial.timeline.note(format!("story: {}", story.name));
                 stage.wait(100..400)?;
                 (story.play)(stage)?;
+                stage.trial.load.set_resting(false);
                 let recovery = stage.heal()?;
                 stage.trial.report.recoveries_ms.push(recovery.as_secs_f64() * 1e3);
                 *stage.trial.report.stories.entry(story.name.to_owned()).or_default() += 1;

@@ -177,6 +177,14 @@ impl Stage {
         Ok(())
     }
 
+    /// Stops the clients, and waits until every node has all that they wrote.
+    pub fn rest(&mut self) -> Result<()> {
+        self.trial.load.set_resting(true);
+        self.trial.load.settle();
+        self.trial.timeline.note("  the clients rest");
+        self.heal().map(drop)
+    }
+
     /// Lifts every fault. Every node must then catch up and vote again, unaided.
     pub fn heal(&mut self) -> Result<Duration> {
         self.mend();

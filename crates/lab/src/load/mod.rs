@@ -9,7 +9,7 @@ mod workload;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -74,6 +74,7 @@ struct Shared {
     sizes: Sizes,
     clients: Vec<Client>,
     next_id: AtomicU32,
+    resting: AtomicBool,
     workload: Mutex<Workload>,
     sightings: Sightings,
     /// Every call holds a clone of the one that was current when it began.
@@ -94,6 +95,7 @@ impl Load {
                 .map(|at| Client::new(at).with_timeout(CALL_TIMEOUT))
                 .collect(),
             next_id: AtomicU32::new(0),
+            resting: AtomicBool::new(false),
             workload: Mutex::new(Workload::new(seed, rate)),
             sightings: Sightings::new(),
             cohort: Mutex::default(),
@@ -106,6 +108,17 @@ impl Load {
     /// What the clients have seen so far.
     pub fn progress(&self) -> Progress {
         self.shared.seen.lock().0.clone()
+    }
+
+    /// Stops sending for a while, or goes on. No call begins after this has stopped it.
+    pub fn set_resting(&self, resting: bool) {
+        let _between_batches = self.shared.workload.lock();
+        self.shared.resting.store(resting, Relaxed);
+    }
+
+    /// Whether sending is stopped for a while.
+    pub fn is_resting(&self) -> bool {
+        self.shared.resting.load(Relaxed)
     }
 
     /// Waits until every call that is under way now has ended.
@@ -169,6 +182,9 @@ async fn generate(shared: Arc<Shared>, rate: u32) {
         let mut workload = shared.workload.lock();
         while due <= now {
             due += gap;
+            if shared.resting.load(Relaxed) {
+                continue;
+            }
             let node = workload.node(shared.clients.len());
             let request = workload.next(&shared.sightings);
             let key = request.keys().start;

@@ -126,7 +126,7 @@ impl Trial {
     }
 
     /// Why the cluster is not yet whole, if it is not. It is whole when every node has, after
-    /// `since`, acknowledged a write, applied `revision`, and counted all as voters.
+    /// `since`, acknowledged a write if any are sent, applied `revision`, and counted all as voters.
     pub fn ailment(&self, since: Time, revision: i64) -> Option<String> {
         let last_write_sent = self.load.progress().last_write_sent;
         let views = self.monitor.accounts().views.clone();
@@ -142,7 +142,9 @@ impl Trial {
             });
             let why = match detail.map_or("ready", Detail::condition) {
                 _ if view.at <= since => "does not say how it is",
-                "ready" if last_write_sent[node] <= since => "acknowledges no write",
+                "ready" if last_write_sent[node] <= since && !self.load.is_resting() => {
+                    "acknowledges no write"
+                }
                 "ready" if view.applied.cast_signed() < revision => "has not caught up",
                 "ready" if members.is_some_and(|members| members != everyone) => {
                     "does not count exactly the running nodes as voters"

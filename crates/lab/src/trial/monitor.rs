@@ -177,6 +177,9 @@ impl Accounts {
                 timeline.note(format!("    {name} reports {loss:?}"));
                 self.losses.push(loss);
             }
+            if !detail.ready && detail.waiting.is_none() {
+                self.violations.add(Promise::SaysWhy, view.at, format!("{name} is not ready"));
+            }
             let condition = detail.condition();
             if before.detail.as_ref().is_none_or(|before| before.condition() != condition) {
                 let why = detail.waiting.as_ref().map_or(String::new(), |why| format!(": {why}"));

@@ -67,6 +67,18 @@ pub(super) fn changed_disk(stage: &mut Stage) -> Result<()> {
     rejoin(stage, &victims)
 }
 
+/// With no client to bring it news, a damaged node must still catch up and vote again.
+pub(super) fn damage_at_rest(stage: &mut Stage) -> Result<()> {
+    let [node, ..] = stage.cast();
+    let choices = [stage.pick(&Damage::TAILS), stage.pick(&Damage::DISKS), Damage::LostState];
+    let damage = stage.pick(&choices);
+    let backup = backup_for(stage, node, damage)?;
+    stage.rest()?;
+    stage.strike(&[node])?;
+    stage.damage(node, damage, &backup)?;
+    stage.heal().map(drop)
+}
+
 /// One bit rots where it will be read. It is repaired from a peer, and never served.
 pub(super) fn rot(stage: &mut Stage) -> Result<()> {
     let [node, laggard, ..] = stage.cast();

@@ -6,6 +6,7 @@
 
 mod disks;
 mod moments;
+mod operator;
 mod partitions;
 mod power;
 mod processes;
@@ -34,7 +35,7 @@ const fn story(name: &'static str, needs: Needs, play: fn(&mut Stage) -> Result<
     Story { name, needs, play }
 }
 
-pub(super) static STORIES: [Story; 25] = [
+pub(super) static STORIES: [Story; 30] = [
     story("kill", Needs::Nothing, processes::kill),
     story("kill-all", Needs::Nothing, processes::kill_all),
     story("pause", Needs::Nothing, processes::pause),
@@ -52,6 +53,7 @@ pub(super) static STORIES: [Story; 25] = [
     story("damaged-tail", Needs::Tidemark, disks::damaged_tail),
     story("three-damaged-tails", Needs::Tidemark, disks::three_damaged_tails),
     story("changed-disk", Needs::Tidemark, disks::changed_disk),
+    story("damage-at-rest", Needs::Tidemark, disks::damage_at_rest),
     story("rot", Needs::Tidemark, disks::rot),
     story("short-log-meets-two-behind", Needs::Tidemark, disks::short_log_meets_two_behind),
     story("changed-disk-meets-two-behind", Needs::Tidemark, disks::changed_disk_meets_two_behind),
@@ -60,6 +62,10 @@ pub(super) static STORIES: [Story; 25] = [
     story("strike-state-flush", Needs::Tidemark, moments::state_flush),
     story("strike-transfer", Needs::Tidemark, moments::transfer),
     story("strike-recovery", Needs::Nothing, moments::recovery),
+    story("hand-over", Needs::Nothing, operator::hand_over),
+    story("remove-and-add", Needs::Tidemark, operator::remove_and_add),
+    story("accept-loss", Needs::Tidemark, operator::accept_loss),
+    story("adopt", Needs::Tidemark, operator::adopt),
 ];
 
 impl Stage {
