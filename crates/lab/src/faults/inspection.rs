@@ -95,6 +95,12 @@ impl Stage {
         self.trial.monitor.absolve(node);
     }
 
+    /// The leader was elected before the others joined, so their disks hold no votes for it.
+    pub fn excuse_last_election(&mut self) {
+        let term = self.trial.monitor.accounts().leaders.keys().max().copied();
+        self.inspections.amnesia_terms = [term.unwrap_or(0); NODES];
+    }
+
     /// Surveys a stopped node. That must work whatever was done to its files, and change none.
     pub fn survey(&mut self, node: usize) -> Result<Survey> {
         let changes = |stage: &Self| stage.machines.mounts.get(node).map(|it| it.disk().changes());
@@ -137,14 +143,17 @@ impl Stage {
         let Some((term, leader)) = last.filter(|_| self.is_tidemark()) else { return Ok(()) };
         let ballots: Vec<_> =
             ALL.into_iter().map(|node| self.ballot(node)).collect::<Result<_>>()?;
+        let moved_on =
+            |node: usize| ballots[node].term > term || self.inspections.amnesia_terms[node] >= term;
+        // A vote names a disk, which is not always its member id. The leader's own vote says which.
+        let chosen = |vote: &u64| moved_on(leader) || ballots[leader].vote == Some(*vote);
         let may_have_voted = |&node: &usize| {
-            let Ballot { term: held, vote } = ballots[node];
-            held > term
-                || (held, vote) == (term, Some(leader))
-                || self.inspections.amnesia_terms[node] >= term
+            moved_on(node)
+                || ballots[node].term == term && ballots[node].vote.as_ref().is_some_and(chosen)
         };
         if ALL.into_iter().filter(may_have_voted).count() < MAJORITY {
-            let story = format!("member {leader} led term {term}, but the disks hold {ballots:?}");
+            let story =
+                format!("{} led term {term}, but the disks hold {ballots:?}", node_name(leader));
             return Err(self.convict(Promise::VotesStay, &story));
         }
         Ok(())

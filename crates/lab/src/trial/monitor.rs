@@ -83,8 +83,8 @@ pub struct Accounts {
     pub tidemark: i64,
     /// Every loss that any node has reported.
     pub losses: Vec<PossibleLoss>,
-    /// The member that said that it led, by term.
-    pub leaders: HashMap<u64, u64>,
+    /// The node that said that it led, by term.
+    pub leaders: HashMap<u64, usize>,
     pub(super) violations: Violations,
     /// By node: what it said until then no longer binds it, since its disk was changed.
     absolved: Vec<Time>,
@@ -158,11 +158,12 @@ impl Accounts {
             self.violations.add(Promise::VotesStay, view.at, story);
         }
         if view.leads() {
-            match self.leaders.insert(view.term, view.member) {
+            match self.leaders.insert(view.term, node) {
                 None => timeline.note(format!("    {name} leads term {}", view.term)),
                 // etcd reads its leader and its term at different moments, so they prove nothing.
-                Some(other) if other != view.member && view.detail.is_some() => {
-                    let story = format!("{name} and member {other} both led term {}", view.term);
+                Some(other) if other != node && view.detail.is_some() => {
+                    let story =
+                        format!("{name} and {} both led term {}", node_name(other), view.term);
                     self.violations.add(Promise::VotesStay, view.at, story);
                 }
                 Some(_) => {}

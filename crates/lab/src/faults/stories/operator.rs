@@ -70,6 +70,8 @@ pub(super) fn accept_loss(stage: &mut Stage) -> Result<()> {
     for node in ALL {
         stage.absolve(node);
     }
+    stage.heal()?;
+    stage.excuse_last_election();
     Ok(())
 }
 
