@@ -120,6 +120,9 @@ impl Replica {
     }
 
     pub(super) fn step(&mut self, message: eraftpb::Message) {
+        // There is nothing for raft-rs to look for in committed entries before it campaigns, which
+        // may be before the first poll, or in the same round as a commit.
+        self.raft.raft_log.applied = self.raft.raft_log.committed;
         self.raft.step(message).expect("only a proposal can be refused, and none is stepped");
     }
 

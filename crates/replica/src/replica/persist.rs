@@ -116,8 +116,6 @@ impl Replica {
         self.follow_role();
         let (kept, entries) = self.take_unstable();
         self.adopt_committed_membership();
-        // There is nothing for raft-rs to look for in committed entries before it campaigns.
-        self.raft.raft_log.applied = self.raft.raft_log.committed;
 
         if (self.term(), self.vote()) != (self.saved.term, self.saved.vote) {
             self.note_unsaved(Unsaved::Binding);

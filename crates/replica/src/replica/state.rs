@@ -202,8 +202,12 @@ impl Replica {
     }
 
     pub(super) fn poll_state(&mut self) {
+        // A founder that has never restarted has shown nothing that it could go back on.
+        let founding = self.identity.opens == 1
+            && self.membership().position == Position::default()
+            && self.membership().is_voter(self.identity.disk);
         self.state.replayed |=
-            self.gossip.target.is_some_and(|(_, it)| self.state.applied >= it.index);
+            founding || self.gossip.target.is_some_and(|(_, it)| self.state.applied >= it.index);
         let committed = self.committed().index;
         // Until the log has carried out a cut, a read could return an entry that was replaced.
         let through = self.durability.readable_limit().map_or(committed, |it| it.min(committed));
