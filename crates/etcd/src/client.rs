@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 use prost::Message;
 use tokio::time::{Instant, timeout_at};
 
+use crate::answers::broken;
 use crate::connection::Connection;
-use crate::{CallError, Tls, grpc, method, pb};
+use crate::{Answers, CallError, Tls, grpc, method, pb};
 
 /// Calls fail at once for this long after a failed attempt to connect.
 const REDIAL_PAUSE: Duration = Duration::from_millis(20);
@@ -94,6 +95,18 @@ impl Client {
             }
             Err(CallError::NoAnswer(format!("timed out after {:?}", self.timeout)))
         })
+    }
+
+    /// Calls a method that has many answers. The timeout is then for each of them.
+    pub async fn stream(
+        &self,
+        path: &'static str,
+        request: &impl Message,
+    ) -> Result<Answers, CallError> {
+        let deadline = Instant::now() + self.timeout;
+        let connection = self.node.connection(deadline).await?;
+        let answers = connection.stream(path, grpc::encode(request), self.timeout);
+        timeout_at(deadline, answers).await.map_err(broken)?
     }
 
     /// `KV.Range`.

@@ -3,6 +3,7 @@
 use std::error::Error;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use h2::client::{ResponseFuture, SendRequest};
@@ -12,8 +13,9 @@ use http::{HeaderValue, Method, Request, Uri};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 
+use crate::answers::broken;
 use crate::grpc::{self, Deframer};
-use crate::{CallError, Code, Status, Tls};
+use crate::{Answers, CallError, Code, Status, Tls};
 
 /// Wide enough that flow control never delays an answer.
 const WINDOW_BYTES: u32 = 64 << 20;
@@ -36,12 +38,13 @@ impl Connection {
     /// process too.
     pub(crate) async fn dial(address: &str, tls: Option<&Tls>) -> Result<Self, DialError> {
         let authority = address.parse()?;
+        let host = address.rsplit_once(':').map_or(address, |(host, _port)| host);
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         match tls {
             None => Self::greet(socket, Scheme::HTTP, authority).await,
             Some(tls) => {
-                Self::greet(tls.wrap(address, socket).await?, Scheme::HTTPS, authority).await
+                Self::greet(tls.connect(host, socket).await?, Scheme::HTTPS, authority).await
             }
         }
     }
@@ -89,7 +92,7 @@ impl Connection {
         self.answers.load(Relaxed)
     }
 
-    pub(crate) async fn call(&self, path: &'static str, frame: Bytes) -> Result<Bytes, CallError> {
+    fn send(&self, path: &'static str, frame: Bytes) -> Result<ResponseFuture, CallError> {
         let (response, mut body) =
             self.streams.clone().send_request(self.head(path), false).map_err(|error| {
                 self.retire();
@@ -97,9 +100,26 @@ impl Connection {
             })?;
         // A server may refuse a call without reading its body; the response then tells why.
         let _ = body.send_data(frame, true);
-        let answer = read_answer(response).await?;
+        Ok(response)
+    }
+
+    pub(crate) async fn call(&self, path: &'static str, frame: Bytes) -> Result<Bytes, CallError> {
+        let answer = read_answer(self.send(path, frame)?).await?;
         self.answers.fetch_add(1, Relaxed);
         Ok(answer?)
+    }
+
+    pub(crate) async fn stream(
+        &self,
+        path: &'static str,
+        frame: Bytes,
+        silence_max: Duration,
+    ) -> Result<Answers, CallError> {
+        let (head, body) = self.send(path, frame)?.await.map_err(broken)?.into_parts();
+        match Status::read_from(&head.headers) {
+            Some(refusal) => Err(refusal.into()),
+            None => Ok(Answers { body, deframer: Deframer::new(ANSWER_BYTES_MAX), silence_max }),
+        }
     }
 
     fn head(&self, path: &'static str) -> Request<()> {
@@ -119,7 +139,6 @@ impl Connection {
 
 /// The outer error is the transport's, the inner one the server's.
 async fn read_answer(response: ResponseFuture) -> Result<Result<Bytes, Status>, CallError> {
-    let broken = |error: h2::Error| CallError::NoAnswer(error.to_string());
     let (head, mut body) = response.await.map_err(broken)?.into_parts();
     let mut deframer = Deframer::new(ANSWER_BYTES_MAX);
     let mut status = Status::read_from(&head.headers);

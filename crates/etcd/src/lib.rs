@@ -5,6 +5,7 @@
 //! - [`Client`]: one connection to one node. It never retries, and its [`CallError`] tells whether
 //!   a write may have happened.
 
+mod answers;
 mod client;
 mod connection;
 mod error;
@@ -13,6 +14,7 @@ pub mod method;
 mod status;
 mod tls;
 
+pub use answers::Answers;
 pub use client::Client;
 pub use error::CallError;
 pub use status::{Code, NOT_APPLIED, OUTCOME_UNKNOWN, Status};

@@ -48,12 +48,12 @@ impl Tls {
         Ok(Self(Arc::new(config)))
     }
 
-    pub(crate) async fn wrap(
+    /// Shakes hands with the server dialled as `host`, whose certificate must name it.
+    pub async fn connect(
         &self,
-        address: &str,
+        host: &str,
         socket: TcpStream,
     ) -> std::io::Result<TlsStream<TcpStream>> {
-        let host = address.rsplit_once(':').map_or(address, |(host, _port)| host);
         let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned())
             .map_err(std::io::Error::other)?;
         TlsConnector::from(Arc::clone(&self.0)).connect(name, socket).await

@@ -1,10 +1,14 @@
 //! What the client-facing front needs of the node behind it.
 
-use tidemark_ledger::{Request, Response};
+use std::sync::Arc;
+
+use tidemark_ledger::{Request, Response, Store};
+use tidemark_log::Reader;
 use tokio::sync::watch;
 
 use crate::config::Address;
 use crate::failure::Failure;
+use crate::pace::Pace;
 use crate::status::{MemberStatus, Status};
 
 /// The node, as the front sees it.
@@ -26,6 +30,15 @@ pub trait Backend: Send + Sync + 'static {
 
     /// The applied index. Every entry up to it is committed, and is in the log unless trimmed.
     fn applied(&self) -> watch::Receiver<u64>;
+
+    /// The log, which is the change feed.
+    fn log(&self) -> &Reader;
+
+    /// The state, for backups.
+    fn store(&self) -> &Arc<Store>;
+
+    /// The budget that backups, and watchers of old entries, share with other background work.
+    fn pace(&self) -> &Pace;
 }
 
 /// A change to the cluster itself.

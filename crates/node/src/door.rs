@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use tidemark_ledger::{Request, Response};
+use tidemark_ledger::{Request, Response, Store};
+use tidemark_log::Reader;
 use tidemark_replica::{Change, DiskId};
 use tokio::sync::{oneshot, watch};
 
@@ -14,6 +15,7 @@ use crate::backend::{Admin, Backend};
 use crate::clerk::{Answer, Done, Job};
 use crate::event::{Event, Inbox};
 use crate::failure::Failure;
+use crate::pace::Pace;
 use crate::status::{MemberStatus, Status};
 
 /// What a call costs in memory beyond its request.
@@ -53,13 +55,21 @@ pub(crate) struct Door {
     disks: Mutex<Vec<DiskId>>,
     /// The cluster id, member id and term of `status`, for every reply to read without a lock.
     header: [AtomicU64; 3],
-    applied: watch::Receiver<u64>,
+    files: Files,
+}
+
+/// What watchers and backups read without going through the driver.
+pub(crate) struct Files {
+    pub applied: watch::Receiver<u64>,
+    pub log: Reader,
+    pub store: Arc<Store>,
+    pub pace: Arc<Pace>,
 }
 
 impl Door {
-    pub fn new(inbox: Inbox, bytes_max: usize, applied: watch::Receiver<u64>) -> Self {
+    pub fn new(inbox: Inbox, bytes_max: usize, files: Files) -> Self {
         let (used_bytes, status, disks, header) = Default::default();
-        Self { inbox, used_bytes, bytes_max, status, disks, header, applied }
+        Self { inbox, used_bytes, bytes_max, status, disks, header, files }
     }
 
     pub fn publish(&self, status: Status) {
@@ -124,6 +134,18 @@ impl Backend for Door {
     }
 
     fn applied(&self) -> watch::Receiver<u64> {
-        self.applied.clone()
+        self.files.applied.clone()
+    }
+
+    fn log(&self) -> &Reader {
+        &self.files.log
+    }
+
+    fn store(&self) -> &Arc<Store> {
+        &self.files.store
+    }
+
+    fn pace(&self) -> &Pace {
+        &self.files.pace
     }
 }

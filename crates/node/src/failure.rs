@@ -34,6 +34,9 @@ pub enum Failure {
     /// A change to the cluster names a member that it does not have.
     #[error("etcdserver: member not found")]
     NoSuchMember,
+    /// Ends a watch whose client asked to be told of this, in the words that it looks for.
+    #[error("etcdserver: no leader")]
+    NoLeader,
     /// The request cannot be decoded, or asks for the impossible.
     #[error("tidemark: {0}; not applied")]
     Invalid(String),
@@ -58,7 +61,7 @@ impl Failure {
         match self {
             Self::Refused(refusal) => refusal.grpc_code(),
             Self::Overloaded => RESOURCE_EXHAUSTED,
-            Self::Unavailable(_) => UNAVAILABLE,
+            Self::Unavailable(_) | Self::NoLeader => UNAVAILABLE,
             Self::OutcomeUnknown(_) => UNKNOWN,
             Self::Rejected(_) => FAILED_PRECONDITION,
             Self::NoSuchMember => NOT_FOUND,
@@ -71,7 +74,7 @@ impl Failure {
     pub fn cause(&self) -> Cause {
         match self {
             Self::Overloaded => Cause::Overloaded,
-            Self::Unavailable(_) => Cause::Unavailable,
+            Self::Unavailable(_) | Self::NoLeader => Cause::Unavailable,
             Self::Refused(refusal) if refusal.is_transient() => Cause::Unavailable,
             Self::OutcomeUnknown(_) => Cause::OutcomeUnknown,
             _ => Cause::Invalid,

@@ -4,8 +4,8 @@
 //! not recorded at all: they are read from a [`Status`] when somebody scrapes.
 
 use std::fmt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use prometheus_client::collector::Collector;
@@ -13,6 +13,7 @@ use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, 
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
+use tidemark_log::Log;
 
 use crate::status::{Role, Status};
 
@@ -66,53 +67,56 @@ label! {
 
 const BUCKETS: usize = 36;
 
-/// Counts in buckets that grow by steps of about √2: 2, 3, 4, 6, 8, 12... times a unit.
+/// Times, in buckets that grow by about √2 from 20 µs to 3.9 s: 20, 30, 40, 60, 80, 120...
 #[derive(Debug)]
 #[repr(align(128))]
 struct Histogram {
-    unit: u64,
-    sum: AtomicU64,
+    sum_nanos: AtomicU64,
     /// The last is for everything beyond the bounds.
     counts: [AtomicU64; BUCKETS + 1],
 }
 
 impl Histogram {
-    fn new(unit: u64) -> Self {
-        Self { unit, sum: AtomicU64::new(0), counts: std::array::from_fn(|_| AtomicU64::new(0)) }
+    fn new() -> Self {
+        Self { sum_nanos: AtomicU64::new(0), counts: std::array::from_fn(|_| AtomicU64::new(0)) }
     }
 
-    /// From 20 µs to 3.9 s, in nanoseconds.
-    fn of_time() -> Self {
-        Self::new(10_000)
+    fn bound_nanos(bucket: usize) -> u64 {
+        (10_000 * (2 + bucket as u64 % 2)) << (bucket / 2)
     }
 
-    fn bound(&self, bucket: usize) -> u64 {
-        (self.unit * (2 + bucket as u64 % 2)) << (bucket / 2)
-    }
-
-    fn observe(&self, value: u64) {
-        let bucket = (0..BUCKETS).find(|&bucket| value <= self.bound(bucket)).unwrap_or(BUCKETS);
+    fn observe(&self, nanos: u64) {
+        let bucket = (0..BUCKETS).find(|&it| nanos <= Self::bound_nanos(it)).unwrap_or(BUCKETS);
         self.counts[bucket].fetch_add(1, Relaxed);
-        self.sum.fetch_add(value, Relaxed);
+        self.sum_nanos.fetch_add(nanos, Relaxed);
     }
 
-    fn encode(&self, divisor: f64, mut encoder: MetricEncoder<'_>) -> fmt::Result {
-        let bounds = (0..BUCKETS).map(|bucket| self.bound(bucket) as f64 / divisor);
-        let counts = self.counts.iter().map(|count| count.load(Relaxed));
-        let buckets: Vec<_> = bounds.chain([f64::INFINITY]).zip(counts).collect();
-        let count = buckets.iter().map(|(_, count)| count).sum();
-        let sum = self.sum.load(Relaxed) as f64 / divisor;
-        encoder.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+    fn encode(&self, encoder: MetricEncoder<'_>) -> fmt::Result {
+        let counts = self.counts.each_ref().map(|count| count.load(Relaxed));
+        encode_buckets(encoder, Self::bound_nanos, &counts, self.sum_nanos.load(Relaxed), 1e9)
     }
+}
+
+/// The last of `counts` has no bound. Bounds and sum are divided by `per_unit`.
+fn encode_buckets(
+    mut encoder: MetricEncoder<'_>,
+    bound: fn(usize) -> u64,
+    counts: &[u64],
+    sum: u64,
+    per_unit: f64,
+) -> fmt::Result {
+    let bounds = (0..counts.len() - 1).map(|bucket| bound(bucket) as f64 / per_unit);
+    let buckets: Vec<_> = bounds.chain([f64::INFINITY]).zip(counts.iter().copied()).collect();
+    let count = counts.iter().sum();
+    encoder.encode_histogram::<NoLabelSet>(sum as f64 / per_unit, count, &buckets, None)
 }
 
 /// What a node counts. Shared by all its threads.
 #[derive(Debug)]
 pub struct Metrics {
     stages: [Histogram; Stage::LABELS.len()],
-    flush_time: Histogram,
-    flush_entries: Histogram,
-    flush_bytes: Histogram,
+    /// It keeps the figures of its flushes itself.
+    log: Weak<Log>,
     failures: [AtomicU64; Cause::LABELS.len()],
     /// Elections that this node has started.
     pub elections: Counter,
@@ -122,32 +126,17 @@ pub struct Metrics {
     pub corruptions: Counter,
 }
 
-impl Default for Metrics {
-    fn default() -> Self {
-        Self {
-            stages: std::array::from_fn(|_| Histogram::of_time()),
-            flush_time: Histogram::of_time(),
-            flush_entries: Histogram::new(1),
-            flush_bytes: Histogram::new(128),
-            failures: Default::default(),
-            elections: Counter::default(),
-            leader_changes: Counter::default(),
-            corruptions: Counter::default(),
-        }
-    }
-}
-
 impl Metrics {
+    /// The metrics of the node that has this log.
+    pub fn new(log: Weak<Log>) -> Self {
+        let (failures, elections, leader_changes, corruptions) = Default::default();
+        let stages = std::array::from_fn(|_| Histogram::new());
+        Self { stages, log, failures, elections, leader_changes, corruptions }
+    }
+
     /// Records the time spent in one stage.
     pub fn stage(&self, stage: Stage, took: Duration) {
         self.stages[stage as usize].observe(took.as_nanos() as u64);
-    }
-
-    /// Records one flush of the log.
-    pub fn flush(&self, took: Duration, entries: u64, bytes: u64) {
-        self.flush_time.observe(took.as_nanos() as u64);
-        self.flush_entries.observe(entries);
-        self.flush_bytes.observe(bytes);
     }
 
     /// Records an error sent to a client. The front does this, so a backend need not.
@@ -175,16 +164,26 @@ impl Collector for Metrics {
         let mut family =
             encoder.encode_descriptor("stage_seconds", help, None, MetricType::Histogram)?;
         for (label, histogram) in Stage::LABELS.iter().zip(&self.stages) {
-            histogram.encode(1e9, family.encode_family(&[("stage", *label)])?)?;
+            histogram.encode(family.encode_family(&[("stage", *label)])?)?;
         }
-        for (name, help, histogram, divisor) in [
-            ("flush_seconds", "Time taken by one flush of the log.", &self.flush_time, 1e9),
-            ("flush_entries", "Entries in one flush of the log.", &self.flush_entries, 1.0),
-            ("flush_bytes", "Bytes in one flush of the log.", &self.flush_bytes, 1.0),
+        let log = self.log.upgrade().map(|log| log.stats()).unwrap_or_default();
+        for (name, help, histogram, per_unit) in [
+            ("flush_seconds", "Time taken by one flush of the log.", &log.flush_micros, 1e6),
+            ("flush_entries", "Entries in one flush of the log.", &log.flush_entries, 1.0),
+            ("flush_bytes", "Bytes in one flush of the log.", &log.flush_bytes, 1.0),
         ] {
             let metric = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
-            histogram.encode(divisor, metric)?;
+            encode_buckets(
+                metric,
+                |power| 1 << power,
+                &histogram.buckets,
+                histogram.sum,
+                per_unit,
+            )?;
         }
+        let help = "The size of the log on disk.";
+        let mut metric = encoder.encode_descriptor("log_bytes", help, None, MetricType::Gauge)?;
+        metric.encode_gauge(&log.disk_bytes)?;
         let help = "Requests answered with an error.";
         let mut family = encoder.encode_descriptor("refusals", help, None, MetricType::Counter)?;
         for (label, count) in Cause::LABELS.iter().zip(&self.failures) {
@@ -248,7 +247,7 @@ mod tests {
 
     #[test]
     fn a_latency_is_counted_in_every_bucket_from_its_own_up() {
-        let metrics = Arc::new(Metrics::default());
+        let metrics = Arc::new(Metrics::new(Weak::new()));
         metrics.stage(Stage::Commit, Duration::from_micros(30));
         metrics.stage(Stage::Commit, Duration::from_secs(10));
         metrics.failure(Cause::Overloaded);

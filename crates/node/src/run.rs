@@ -16,7 +16,7 @@ use crate::apply::Applier;
 use crate::catch_up::CatchUp;
 use crate::clerk::Clerk;
 use crate::config::Config;
-use crate::door::Door;
+use crate::door::{Door, Files};
 use crate::driver::{Driver, Round};
 use crate::event::{Event, Inbox};
 use crate::gate::Gate;
@@ -140,8 +140,8 @@ impl Node {
         let flush_gate = gate.clone();
         let Opened { log, store, replica } =
             open(config, Arc::new(move |index| flush_gate.pass(index)), inbox.clone())?;
-        let (log, pace, metrics) =
-            (Arc::new(log), Arc::new(config.pace()), Arc::<Metrics>::default());
+        let (log, pace) = (Arc::new(log), Arc::new(config.pace()));
+        let metrics = Arc::new(Metrics::new(Arc::downgrade(&log)));
 
         let reports = inbox.clone();
         let report = move |report| reports.post(Event::State(report));
@@ -163,7 +163,13 @@ impl Node {
         background.spawn(async move { expiring.expire().await });
 
         let (applied, applied_watch) = watch::channel(replica.applied().0);
-        let door = Arc::new(Door::new(inbox.clone(), 4 * config.queue_bytes_max(), applied_watch));
+        let files = Files {
+            applied: applied_watch,
+            log: log.reader(),
+            store: store.clone(),
+            pace: pace.clone(),
+        };
+        let door = Arc::new(Door::new(inbox.clone(), 4 * config.queue_bytes_max(), files));
         let greeter = Greeter {
             name: replica.identity().name.clone(),
             disk: replica.identity().disk,

@@ -15,9 +15,9 @@ use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{TlsAcceptor, TlsStream};
 use tokio_util::either::Either;
 
 use crate::config::{Config, TlsFiles};
@@ -72,7 +72,7 @@ pub struct PeerTls(Option<Mutual>);
 #[derive(Clone)]
 struct Mutual {
     acceptor: TlsAcceptor,
-    dialer: Dialer,
+    dialer: tidemark_etcd::Tls,
     roots: Arc<RootCertStore>,
 }
 
@@ -86,7 +86,8 @@ impl PeerTls {
         let ca = files.ca.as_ref().expect("checked when the configuration was made");
         Ok(Self(Some(Mutual {
             acceptor: Arc::new(server_config(files)?).into(),
-            dialer: Dialer::load(ca, Some((&files.cert, &files.key)), &[])?,
+            dialer: tidemark_etcd::Tls::from_pem_files(ca, Some((&files.cert, &files.key)))
+                .map_err(blame(&files.cert))?,
             roots: roots(ca)?,
         })))
     }
@@ -98,10 +99,8 @@ impl PeerTls {
 
     /// Shakes hands with the member dialled as `host`, whose certificate must name that host.
     pub async fn connect(&self, host: &str, socket: TcpStream) -> io::Result<Stream> {
-        match &self.0 {
-            Some(mutual) => mutual.dialer.connect(host, socket).await,
-            None => Ok(Either::Left(socket)),
-        }
+        let Some(mutual) = &self.0 else { return Ok(Either::Left(socket)) };
+        Ok(Either::Right(Box::new(handshake(mutual.dialer.connect(host, socket)).await?.into())))
     }
 
     /// Shakes hands with a member that dialled us. The error gives the reason for a refusal.
@@ -136,38 +135,6 @@ fn fit_for_a_server(chain: &[CertificateDer<'_>], roots: &RootCertStore) -> Resu
             Ok(())
         }
         _ => Err("it names no host".to_owned()),
-    }
-}
-
-/// The dialling side of TLS: for members, and for tools that talk to the client port.
-#[derive(Clone)]
-pub struct Dialer(TlsConnector);
-
-impl Dialer {
-    /// Trusts `ca`, shows the certificate and key in `identity`, and offers `protocols` by ALPN.
-    pub fn load(
-        ca: &Path,
-        identity: Option<(&Path, &Path)>,
-        protocols: &[&str],
-    ) -> Result<Self, TlsError> {
-        let builder = ClientConfig::builder_with_provider(provider())
-            .with_safe_default_protocol_versions()
-            .map_err(blame(ca))?
-            .with_root_certificates(roots(ca)?);
-        let mut client = match identity {
-            Some((cert, key)) => builder
-                .with_client_auth_cert(certificates(cert)?, private_key(key)?)
-                .map_err(blame(key))?,
-            None => builder.with_no_client_auth(),
-        };
-        client.alpn_protocols = protocols.iter().map(|name| name.as_bytes().to_vec()).collect();
-        Ok(Self(Arc::new(client).into()))
-    }
-
-    /// Shakes hands with the server dialled as `host`.
-    pub async fn connect(&self, host: &str, socket: TcpStream) -> io::Result<Stream> {
-        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        Ok(Either::Right(Box::new(handshake(self.0.connect(name, socket)).await?.into())))
     }
 }
 

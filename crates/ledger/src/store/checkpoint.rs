@@ -18,7 +18,7 @@ use super::listing::LiveFiles;
 use super::{CheckedFile, FileInfo, Listing, Store, StoreError};
 use crate::Progress;
 
-pub(super) const LISTING: &str = "LISTING";
+pub(super) const LISTING: &str = Checkpoint::LISTING;
 
 /// A copy of the state that no longer changes.
 #[derive(Debug)]
@@ -28,6 +28,9 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    /// The name of the file that holds the encoded [`Listing`].
+    pub const LISTING: &str = "LISTING";
+
     /// Opens a checkpoint's directory, or a copy of one. Its files are checked as they are read.
     pub fn load(path: &Path) -> Result<Self, StoreError> {
         let file = path.join(LISTING);

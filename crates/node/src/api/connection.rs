@@ -1,102 +1,92 @@
-//! gRPC over one client's connection, with tonic on hyper.
+//! One client's HTTP/2 connection.
+//!
+//! Its calls are futures inside its own task, not tasks of their own. One turn reads every request
+//! that has arrived, advances every call that can, and then writes all their replies at once.
 
-use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
 
-use hyper::body::Incoming;
-use hyper::server::conn::http2;
-use hyper_util::rt::{TokioExecutor, TokioIo};
-use prost::Message;
-use tidemark_etcd::{method, pb};
-use tidemark_ledger::{Request, Response};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::sync::watch;
-use tonic_prost::ProstCodec;
+use tokio::task::coop::unconstrained;
+use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use super::service::{Service, not_served};
-use super::{REQUEST_BYTES_MAX, own};
+use super::budget::Account;
+use super::call::Call;
+use super::route::{Method, route};
+use super::service::Service;
+use super::socket::Socket;
 use crate::backend::Backend;
-use crate::failure::Failure;
 use crate::tls::Stream;
 
-const STREAMS_MAX: u32 = 8192;
-/// Wide enough that a large request never waits a round trip for credit.
+/// More than the backend admits, so that overload is refused and not queued in the client.
+const STREAMS_MAX: u32 = 16_384;
+/// Wide enough that a large request never waits for credit, nor a small one behind it. It is not
+/// memory: calls take their bytes as they arrive, or are refused.
 const WINDOW_BYTES: u32 = 4 << 20;
+const HEADER_BYTES_MAX: u32 = 16 << 10;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than the backend takes over any call.
+const AUDIT_INTERVAL: Duration = Duration::from_secs(10);
 
-type Reply = http::Response<tonic::body::Body>;
-
+/// Serves until the client leaves. An error is one that an operator may want to hear of.
 pub(super) async fn serve<B: Backend>(
     stream: Stream,
     service: Arc<Service<B>>,
+    account: Arc<Account>,
     mut stopping: watch::Receiver<bool>,
-) {
-    let calls = hyper::service::service_fn(|request| {
-        let service = Arc::clone(&service);
-        async move { Ok::<_, Infallible>(route(service, request).await) }
-    });
-    let connection = http2::Builder::new(TokioExecutor::new())
+) -> Result<(), &'static str> {
+    let handshake = h2::server::Builder::new()
         .max_concurrent_streams(STREAMS_MAX)
+        // After a pause we find many calls that timed out. That is no attack.
         .max_pending_accept_reset_streams(STREAMS_MAX as usize)
-        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
-        .auto_date_header(false)
-        .serve_connection(TokioIo::new(stream), calls);
-    tokio::pin!(connection);
-    tokio::select! {
-        _ = connection.as_mut() => return,
-        _ = stopping.wait_for(|stopping| *stopping) => {}
-    }
-    connection.as_mut().graceful_shutdown();
-    let _ = connection.await;
-}
+        .max_header_list_size(HEADER_BYTES_MAX)
+        .handshake(Socket::new(stream));
+    let mut connection = match timeout(HANDSHAKE_TIMEOUT, handshake).await {
+        Ok(Ok(connection)) => connection,
+        Ok(Err(why)) if !why.is_io() => return Err("it does not speak gRPC, or expects TLS"),
+        _ => return Ok(()),
+    };
 
-async fn route<B: Backend>(service: Arc<Service<B>>, request: http::Request<Incoming>) -> Reply {
-    macro_rules! unary {
-        (|$service:ident, $message:tt: $kind:ty| $answer:expr) => {{
-            let handler = tower::service_fn(|request: tonic::Request<$kind>| {
-                let ($service, $message) = (Arc::clone(&service), request.into_inner());
-                async move { $answer.map(tonic::Response::new).map_err(|why| status(&$service, &why)) }
-            });
-            call(handler, request).await
-        }};
-    }
-    macro_rules! kv {
-        ($variant:ident, $kind:ty) => {
-            unary!(|s, m: $kind| s.kv(Request::$variant(m)).await.map(|response| match response {
-                Response::$variant(response) => response,
-                _ => unreachable!("a response is of its request's kind"),
-            }))
-        };
-    }
-    match request.uri().path() {
-        method::RANGE => kv!(Range, pb::RangeRequest),
-        method::PUT => kv!(Put, pb::PutRequest),
-        method::DELETE_RANGE => kv!(DeleteRange, pb::DeleteRangeRequest),
-        method::TXN => kv!(Txn, pb::TxnRequest),
-        method::STATUS => unary!(|s, _: pb::StatusRequest| Ok(s.status())),
-        own::STATUS => unary!(|s, _: own::Empty| Ok(s.own_status())),
-        method::ALARM => unary!(|s, m: pb::AlarmRequest| s.alarm(m)),
-        method::MOVE_LEADER => unary!(|s, m: pb::MoveLeaderRequest| s.move_leader(m).await),
-        method::MEMBER_LIST => unary!(|s, m: pb::MemberListRequest| s.member_list(m).await),
-        method::MEMBER_ADD => unary!(|s, m: pb::MemberAddRequest| s.member_add(m).await),
-        method::MEMBER_PROMOTE => {
-            unary!(|s, m: pb::MemberPromoteRequest| s.member_promote(m).await)
+    let mut calls = FuturesUnordered::new();
+    let mut audits = interval(AUDIT_INTERVAL);
+    audits.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut stop = pin!(stopping.wait_for(|stopping| *stopping));
+    let mut draining = false;
+    poll_fn(|cx| {
+        if !draining && stop.as_mut().poll(cx).is_ready() {
+            draining = true;
+            connection.graceful_shutdown();
         }
-        method::MEMBER_REMOVE => unary!(|s, m: pb::MemberRemoveRequest| s.member_remove(m).await),
-        path => status(&service, &not_served(path)).into_http(),
-    }
-}
-
-async fn call<Q: Message + Default + 'static, A: Message + 'static>(
-    handler: impl tonic::server::UnaryService<Q, Response = A>,
-    request: http::Request<Incoming>,
-) -> Reply {
-    tonic::server::Grpc::new(ProstCodec::<A, Q>::default())
-        .max_decoding_message_size(REQUEST_BYTES_MAX)
-        .unary(handler, request)
-        .await
-}
-
-fn status<B>(service: &Service<B>, failure: &Failure) -> tonic::Status {
-    service.metrics.failure(failure.cause());
-    tonic::Status::new(i32::from(failure.grpc_code()).into(), failure.to_string())
+        while audits.poll_tick(cx).is_ready() {
+            if account.fails_audit() {
+                return Poll::Ready(Err("memory is short, and it does not send or read"));
+            }
+        }
+        loop {
+            while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {}
+            // This also writes what the calls have queued.
+            let mut accepted = false;
+            while let Poll::Ready(next) = connection.poll_accept(cx) {
+                let Some(Ok((request, respond))) = next else { return Poll::Ready(Ok(())) };
+                accepted = true;
+                let (head, body) = request.into_parts();
+                if let Some(call) = Call::admit(body, respond, &account, &service.metrics) {
+                    // Or a batch of replies would use up the turn that tokio gives this task,
+                    // and leave none for writing them.
+                    calls.push(unconstrained(route(&service, Method::of(&head), call)));
+                }
+            }
+            if !accepted {
+                return Poll::Pending;
+            }
+        }
+    })
+    .await
 }

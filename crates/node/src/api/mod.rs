@@ -3,14 +3,22 @@
 //! It runs on threads of its own and reaches the node only through [`Backend`], so nothing that a
 //! client sends, or fails to read, can hold up consensus.
 //!
-//! - `connection`: gRPC over one client's socket. `service`: what each method means.
-//! - `probes`: the HTTP port. [`own`]: the methods that etcd does not have.
+//! A request goes through `socket`, `connection`, `call`, `route`, `decode` and `service`, and its
+//! memory is counted in `budget`. `watch` serves the change feed, `backup` a checkpoint and
+//! `probes` the HTTP port. [`own`] names the methods that etcd does not have.
 
+mod backup;
+mod budget;
+mod call;
 mod connection;
+mod decode;
 mod listeners;
 pub mod own;
 mod probes;
+mod route;
 mod service;
+mod socket;
+mod watch;
 mod worker;
 
 use std::io;
@@ -18,13 +26,14 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use budget::Budget;
 pub use listeners::{ListenError, Listeners, listen};
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use service::Service;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::Semaphore;
 use worker::Worker;
 
 use crate::backend::Backend;
@@ -45,8 +54,8 @@ const KEEPALIVE_IDLE: Duration = Duration::from_mins(1);
 
 /// The running front. Dropping it closes every connection at once.
 pub struct Front {
-    /// Each connection, and the task that accepts them, holds a receiver until it ends.
-    stopping: watch::Sender<bool>,
+    /// The service's: whatever must end before we do holds a receiver.
+    stopping: tokio::sync::watch::Sender<bool>,
     _workers: Vec<Worker>,
 }
 
@@ -58,18 +67,20 @@ impl Front {
         backend: Arc<B>,
         metrics: Arc<Metrics>,
     ) -> io::Result<Self> {
-        let service = Arc::new(Service::new(config, backend, metrics));
-        let workers = (0..config.threads(THREADS_MAX))
+        let readers = Worker::start("front-readers".to_owned())?;
+        let service = Arc::new(Service::new(config, backend, metrics, readers.handle.clone()));
+        let mut workers = (0..config.threads(THREADS_MAX))
             .map(|number| Worker::start(format!("front-{number}")))
             .collect::<io::Result<Vec<_>>>()?;
-        let stopping = watch::Sender::new(false);
+        let stopping = service.stopping.clone();
         let door = Door {
             service: Arc::clone(&service),
             tls: listeners.tls,
             workers: workers.iter().map(|worker| worker.handle.clone()).collect(),
             connections_max: connections_max(config),
-            stopping: stopping.clone(),
+            budget: Budget::new(config.memory_limit_bytes as usize / 8),
         };
+        workers.push(readers);
         let _entered = workers[0].handle.enter();
         tokio::spawn(probes::serve(TcpListener::from_std(listeners.http)?, service));
         tokio::spawn(door.admit(TcpListener::from_std(listeners.client)?));
@@ -99,32 +110,36 @@ struct Door<B> {
     tls: ClientTls,
     workers: Vec<Handle>,
     connections_max: usize,
-    stopping: watch::Sender<bool>,
+    budget: Arc<Budget>,
 }
 
 impl<B: Backend> Door<B> {
     async fn admit(self, listener: TcpListener) {
-        let mut stopping = self.stopping.subscribe();
+        let mut stopping = self.service.stopping.subscribe();
+        let places = Arc::new(Semaphore::new(self.connections_max));
         for worker in self.workers.iter().cycle() {
             let (socket, from) = tokio::select! {
                 accepted = accept(&listener) => accepted,
                 _ = stopping.wait_for(|stopping| *stopping) => return,
             };
-            if self.stopping.receiver_count() > self.connections_max {
+            let Ok(place) = Arc::clone(&places).try_acquire_owned() else {
                 warn_of(from, "too many connections: raise --memory-limit and the open-file limit");
                 continue;
-            }
+            };
             // A socket belongs to the runtime that registered it, so it travels unregistered.
             let Ok(socket) = socket.into_std() else { continue };
             let (service, tls) = (Arc::clone(&self.service), self.tls.clone());
-            let stopping = self.stopping.subscribe();
+            let (account, stopping) = (self.budget.open_account(), service.stopping.subscribe());
             worker.spawn(async move {
                 match async { tls.accept(tuned(socket)?).await }.await {
-                    Ok(stream) => connection::serve(stream, service, stopping).await,
+                    Ok(stream) => connection::serve(stream, service, account, stopping)
+                        .await
+                        .unwrap_or_else(|why| warn_of(from, why)),
                     // Load balancers connect and hang up all day.
                     Err(why) if why.kind() == io::ErrorKind::UnexpectedEof => {}
                     Err(why) => warn_of(from, why),
                 }
+                drop(place);
             });
         }
     }

@@ -4,6 +4,8 @@ use bytes::Bytes;
 
 /// Takes an [`Empty`] and returns a [`StatusReply`].
 pub const STATUS: &str = "/tidemark.Node/Status";
+/// Takes a [`BackupRequest`] and returns a stream of [`BackupPiece`].
+pub const BACKUP: &str = "/tidemark.Node/Backup";
 
 /// A request with nothing to say.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
@@ -15,4 +17,21 @@ pub struct StatusReply {
     /// A [`Status`](crate::status::Status) as JSON.
     #[prost(bytes = "bytes", tag = "1")]
     pub json: Bytes,
+}
+
+/// What `tidemark backup` asks for.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct BackupRequest {
+    /// Take this node's state as it is, though it may lack acknowledged writes. It needs no
+    /// majority.
+    #[prost(bool, tag = "1")]
+    pub local: bool,
+}
+
+/// The first is a checkpoint's listing. The others are its files in order, and none spans two.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct BackupPiece {
+    /// The next bytes.
+    #[prost(bytes = "bytes", tag = "1")]
+    pub bytes: Bytes,
 }

@@ -6,8 +6,11 @@ use std::time::Instant;
 use bytes::Bytes;
 use tidemark_etcd::pb;
 use tidemark_ledger::{Request, Response};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, watch};
 
 use super::own;
+use super::watch::Feed;
 use crate::backend::{Admin, Backend};
 use crate::config::Config;
 use crate::failure::Failure;
@@ -20,16 +23,32 @@ const API_VERSION: &str = "3.5.0";
 pub(super) struct Service<B> {
     pub(super) backend: Arc<B>,
     pub(super) metrics: Arc<Metrics>,
+    pub(super) feed: Feed,
+    /// One backup is sent at a time.
+    pub(super) backups: Arc<Semaphore>,
+    /// The thread for calls that read files, and so may block.
+    pub(super) readers: Handle,
+    /// Each connection and stream holds a receiver until it ends.
+    pub(super) stopping: watch::Sender<bool>,
     client_scheme: &'static str,
     peer_scheme: &'static str,
 }
 
 impl<B: Backend> Service<B> {
-    pub(super) fn new(config: &Config, backend: Arc<B>, metrics: Arc<Metrics>) -> Self {
+    pub(super) fn new(
+        config: &Config,
+        backend: Arc<B>,
+        metrics: Arc<Metrics>,
+        readers: Handle,
+    ) -> Self {
         let scheme = |tls: bool| if tls { "https" } else { "http" };
         Self {
             backend,
             metrics,
+            feed: Feed::new(config.memory_limit_bytes as usize / 128),
+            backups: Arc::new(Semaphore::new(1)),
+            readers,
+            stopping: watch::Sender::new(false),
             client_scheme: scheme(config.client_tls.is_some()),
             peer_scheme: scheme(config.peer_tls.is_some()),
         }
@@ -42,6 +61,13 @@ impl<B: Backend> Service<B> {
         let response = self.backend.kv(request).await?;
         self.metrics.stage(stage, started.elapsed());
         Ok(response)
+    }
+
+    /// A revision that covers every write acknowledged so far. Any linearizable read gives one.
+    pub(super) async fn latest_revision(&self) -> Result<u64, Failure> {
+        let key = Bytes::from_static(b"\0");
+        let read = pb::RangeRequest { key, count_only: true, ..Default::default() };
+        Ok(self.backend.kv(Request::Range(read)).await?.revision().cast_unsigned())
     }
 
     pub(super) fn status(&self) -> pb::StatusResponse {
@@ -85,10 +111,7 @@ impl<B: Backend> Service<B> {
         request: pb::MemberListRequest,
     ) -> Result<pb::MemberListResponse, Failure> {
         if request.linearizable {
-            // Any linearizable read brings this node up to date.
-            let key = Bytes::from_static(b"\0");
-            let read = pb::RangeRequest { key, count_only: true, ..Default::default() };
-            self.backend.kv(Request::Range(read)).await?;
+            self.latest_revision().await?;
         }
         let status = self.backend.status();
         if status.members.is_empty() {

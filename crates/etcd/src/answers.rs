@@ -1,0 +1,41 @@
+//! The answers to a call that has many.
+
+use std::time::Duration;
+
+use h2::RecvStream;
+use prost::Message;
+
+use crate::grpc::Deframer;
+use crate::{CallError, Code, Status};
+
+/// The rest of a call made with [`Client::stream`](crate::Client::stream).
+#[derive(Debug)]
+pub struct Answers {
+    pub(crate) body: RecvStream,
+    pub(crate) deframer: Deframer,
+    pub(crate) silence_max: Duration,
+}
+
+impl Answers {
+    /// The next one, or `None` if the server has ended the call without an error.
+    pub async fn next<Answer: Message + Default>(&mut self) -> Result<Option<Answer>, CallError> {
+        loop {
+            if let Some(message) = self.deframer.pop()? {
+                return Answer::decode(message).map(Some).map_err(broken);
+            }
+            let chunk = tokio::time::timeout(self.silence_max, self.body.data()).await;
+            let Some(chunk) = chunk.map_err(broken)?.transpose().map_err(broken)? else { break };
+            self.body.flow_control().release_capacity(chunk.len()).map_err(broken)?;
+            self.deframer.push(chunk);
+        }
+        match self.body.trailers().await.map_err(broken)?.as_ref().and_then(Status::read_from) {
+            Some(status) if status.code == Code::Ok => Ok(None),
+            Some(status) => Err(status.into()),
+            None => Err(broken("the call ended without a status")),
+        }
+    }
+}
+
+pub(crate) fn broken(why: impl std::fmt::Display) -> CallError {
+    CallError::NoAnswer(why.to_string())
+}

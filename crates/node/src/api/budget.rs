@@ -1,0 +1,144 @@
+//! The bound on what clients can make the front hold: requests being received or served, replies
+//! that are not yet sent, and watchers.
+//!
+//! Any connection may draw on the first half of the budget. The second half is only for those that
+//! hold little, so a client that floods us, or never reads, cannot lock the others out.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use crate::failure::Failure;
+
+/// Room for a few of the largest requests, however small the node.
+const LIMIT_BYTES_MIN: usize = 8 << 20;
+/// A connection that holds no more than this is never closed to make room.
+const HARMLESS_BYTES: usize = 8 << 10;
+
+/// What all connections together hold.
+pub(super) struct Budget {
+    limit_bytes: usize,
+    held_bytes: AtomicUsize,
+}
+
+impl Budget {
+    pub(super) fn new(limit_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { limit_bytes: limit_bytes.max(LIMIT_BYTES_MIN), held_bytes: 0.into() })
+    }
+
+    pub(super) fn open_account(self: &Arc<Self>) -> Arc<Account> {
+        Arc::new(Account {
+            budget: Arc::clone(self),
+            held_bytes: 0.into(),
+            overdue_bytes: 0.into(),
+        })
+    }
+
+    fn is_tight(&self) -> bool {
+        self.held_bytes.load(Relaxed) >= self.limit_bytes / 2
+    }
+}
+
+/// What one connection holds.
+pub(super) struct Account {
+    budget: Arc<Budget>,
+    held_bytes: AtomicUsize,
+    /// What it held at the last audit, less what it has given back since.
+    overdue_bytes: AtomicUsize,
+}
+
+impl Account {
+    /// Takes `bytes` from the budget until the charge is dropped.
+    pub(super) fn charge(self: &Arc<Self>, bytes: usize) -> Result<Charge, Failure> {
+        if self.affords(bytes) { Ok(self.overdraw(bytes)) } else { Err(Failure::Overloaded) }
+    }
+
+    /// See [`Charge::overdraw`].
+    pub(super) fn overdraw(self: &Arc<Self>, bytes: usize) -> Charge {
+        let mut charge = Charge { account: Arc::clone(self), bytes: 0 };
+        charge.overdraw(bytes);
+        charge
+    }
+
+    /// Whether the connection should be closed: memory is short, and it has sat on some since the
+    /// last audit.
+    pub(super) fn fails_audit(&self) -> bool {
+        let overdue_bytes = self.overdue_bytes.swap(self.held_bytes.load(Relaxed), Relaxed);
+        overdue_bytes > HARMLESS_BYTES && self.budget.is_tight()
+    }
+
+    pub(super) fn affords(&self, bytes: usize) -> bool {
+        let Budget { limit_bytes, held_bytes } = &*self.budget;
+        !self.budget.is_tight()
+            || (held_bytes.load(Relaxed) + bytes <= *limit_bytes
+                && self.held_bytes.load(Relaxed) + bytes <= limit_bytes / 64)
+    }
+}
+
+/// Bytes taken from the budget. It travels with the memory that it stands for.
+pub(super) struct Charge {
+    account: Arc<Account>,
+    bytes: usize,
+}
+
+impl Charge {
+    pub(super) fn grow(&mut self, bytes: usize) -> Result<(), Failure> {
+        if !self.account.affords(bytes) {
+            return Err(Failure::Overloaded);
+        }
+        self.overdraw(bytes);
+        Ok(())
+    }
+
+    /// For what cannot be refused, such as the reply to a write that has happened. The door stays
+    /// shut until the debt is paid.
+    pub(super) fn overdraw(&mut self, bytes: usize) {
+        self.bytes += bytes;
+        self.account.held_bytes.fetch_add(bytes, Relaxed);
+        self.account.budget.held_bytes.fetch_add(bytes, Relaxed);
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        let Account { budget, held_bytes, overdue_bytes } = &*self.account;
+        held_bytes.fetch_sub(self.bytes, Relaxed);
+        budget.held_bytes.fetch_sub(self.bytes, Relaxed);
+        overdue_bytes.update(Relaxed, Relaxed, |overdue| overdue.saturating_sub(self.bytes));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_greedy_connection_leaves_room_for_modest_ones() {
+        let budget = Budget::new(64 << 20);
+        let (greedy, modest) = (budget.open_account(), budget.open_account());
+        let hoard: Vec<_> = std::iter::from_fn(|| greedy.charge(1 << 20).ok()).collect();
+        assert_eq!(hoard.len(), 32);
+        assert!(modest.charge(64 << 10).is_ok());
+        drop(hoard);
+        assert!(greedy.charge(1 << 20).is_ok());
+    }
+
+    #[test]
+    fn many_modest_connections_stay_within_the_limit() {
+        let budget = Budget::new(64 << 20);
+        let charges = std::iter::from_fn(|| budget.open_account().charge(1 << 20).ok());
+        assert_eq!(charges.collect::<Vec<_>>().len(), 64);
+    }
+
+    #[test]
+    fn only_a_connection_that_sits_on_scarce_memory_fails_the_audit() {
+        let budget = Budget::new(64 << 20);
+        let (stalled, busy) = (budget.open_account(), budget.open_account());
+        let _held = stalled.charge(1 << 20).unwrap();
+        assert!(!stalled.fails_audit() && !stalled.fails_audit(), "memory is not short");
+        let before = busy.charge(40 << 20).unwrap();
+        assert!(!busy.fails_audit());
+        drop(before);
+        let _after = busy.charge(40 << 20).unwrap();
+        assert!(stalled.fails_audit() && !busy.fails_audit());
+    }
+}

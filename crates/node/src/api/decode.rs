@@ -1,0 +1,89 @@
+//! Requests from a stranger's bytes.
+//!
+//! Two bytes on the wire can stand for a hundred in memory, so the size of a request does not bound
+//! the size of what it decodes to. These functions do.
+
+use bytes::Bytes;
+use prost::Message;
+use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
+use tidemark_etcd::pb::TxnRequest;
+use tidemark_ledger::Refusal;
+
+use crate::failure::Failure;
+
+/// Compares and operations in one transaction, at all depths. etcd allows 128 in a list.
+const TXN_PARTS_MAX: usize = 4096;
+/// Each level of nesting is two of protobuf's, of which prost allows 100.
+const TXN_DEPTH_MAX: usize = 48;
+pub(super) const SMALL_BYTES_MAX: usize = 64 << 10;
+
+/// For a message without lists, which is no larger decoded.
+pub(super) fn flat<M: Message + Default>(bytes: Bytes) -> Result<M, Failure> {
+    M::decode(bytes).map_err(|why| Failure::Invalid(why.to_string()))
+}
+
+/// For a message that has lists, and no reason to be large.
+pub(super) fn small<M: Message + Default>(bytes: Bytes) -> Result<M, Failure> {
+    if bytes.len() > SMALL_BYTES_MAX { Err(Failure::TooLarge) } else { flat(bytes) }
+}
+
+pub(super) fn txn(bytes: Bytes) -> Result<TxnRequest, Failure> {
+    // A part takes two bytes at least, so the usual transaction need not be counted.
+    if bytes.len() > 2 * TXN_PARTS_MAX && parts(&bytes, 0) > TXN_PARTS_MAX {
+        return Err(Refusal::TooManyOps.into());
+    }
+    flat(bytes)
+}
+
+fn parts(txn: &[u8], depth: usize) -> usize {
+    const COMPARE: u32 = 1;
+    const REQUEST_TXN: u32 = 4;
+    if depth > TXN_DEPTH_MAX {
+        return TXN_PARTS_MAX;
+    }
+    let nested = |op| messages(op).filter(|(field, _)| *field == REQUEST_TXN);
+    messages(txn)
+        .map(|(field, part)| match field {
+            COMPARE => 1,
+            _ => 1 + nested(part).map(|(_, inner)| parts(inner, depth + 1)).sum::<usize>(),
+        })
+        .sum()
+}
+
+/// The length-delimited fields of a message, up to where it is malformed and decoding would stop.
+fn messages(mut rest: &[u8]) -> impl Iterator<Item = (u32, &[u8])> {
+    std::iter::from_fn(move || {
+        while !rest.is_empty() {
+            let (field, kind) = decode_key(&mut rest).ok()?;
+            if kind == WireType::LengthDelimited {
+                let length = decode_varint(&mut rest).ok()? as usize;
+                return Some((field, rest.split_off(..length)?));
+            }
+            skip_field(kind, field, &mut rest, DecodeContext::default()).ok()?;
+        }
+        None
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_etcd::pb::request_op::Request as Op;
+    use tidemark_etcd::pb::{PutRequest, RequestOp};
+
+    use super::*;
+
+    fn of(ops: usize, op: Option<Op>) -> TxnRequest {
+        TxnRequest { success: vec![RequestOp { request: op }; ops], ..TxnRequest::default() }
+    }
+
+    #[test]
+    fn a_transaction_that_would_swell_is_refused_before_it_is_decoded() {
+        let nested = of(100, Some(Op::RequestTxn(of(100, None))));
+        for swelling in [of(700_000, None), nested] {
+            assert_eq!(txn(swelling.encode_to_vec().into()), Err(Refusal::TooManyOps.into()));
+        }
+        let put = PutRequest { value: vec![0x12; 10_000].into(), ..PutRequest::default() };
+        let large = of(128, Some(Op::RequestPut(put)));
+        assert_eq!(txn(large.encode_to_vec().into()), Ok(large));
+    }
+}

@@ -1,0 +1,112 @@
+//! From a call's path to the method that answers it.
+
+use std::sync::Arc;
+
+use http::request::Parts;
+use prost::Message;
+use tidemark_etcd::method;
+use tidemark_ledger::{Request, Response};
+
+use super::call::Call;
+use super::service::{Service, not_served};
+use super::{decode, own};
+use crate::backend::Backend;
+use crate::failure::Failure;
+
+/// All that we keep of a request's headers.
+pub(super) enum Method {
+    Kv(fn(bytes::Bytes) -> Result<Request, Failure>),
+    Other(Other),
+}
+
+pub(super) enum Other {
+    Watch { needs_leader: bool },
+    Backup,
+    Status,
+    OwnStatus,
+    Alarm,
+    MoveLeader,
+    MemberList,
+    MemberAdd,
+    MemberPromote,
+    MemberRemove,
+    Refused(Failure),
+}
+
+impl Method {
+    pub(super) fn of(head: &Parts) -> Self {
+        Self::Other(match head.uri.path() {
+            method::PUT => return Self::Kv(|bytes| decode::flat(bytes).map(Request::Put)),
+            method::TXN => return Self::Kv(|bytes| decode::txn(bytes).map(Request::Txn)),
+            method::RANGE => return Self::Kv(|bytes| decode::flat(bytes).map(Request::Range)),
+            method::DELETE_RANGE => {
+                return Self::Kv(|bytes| decode::flat(bytes).map(Request::DeleteRange));
+            }
+            method::WATCH => Other::Watch {
+                needs_leader: head.headers.get("hasleader").is_some_and(|value| value == "true"),
+            },
+            own::BACKUP => Other::Backup,
+            method::STATUS => Other::Status,
+            own::STATUS => Other::OwnStatus,
+            method::ALARM => Other::Alarm,
+            method::MOVE_LEADER => Other::MoveLeader,
+            method::MEMBER_LIST => Other::MemberList,
+            method::MEMBER_ADD => Other::MemberAdd,
+            method::MEMBER_PROMOTE => Other::MemberPromote,
+            method::MEMBER_REMOVE => Other::MemberRemove,
+            path => Other::Refused(not_served(path)),
+        })
+    }
+}
+
+pub(super) async fn route<B: Backend>(
+    service: &Arc<Service<B>>,
+    method: Method,
+    mut call: Call<'_>,
+) {
+    let decode = match method {
+        Method::Kv(decode) => decode,
+        // Boxed, so that the future of every put is not as large as the largest of these.
+        Method::Other(other) => return Box::pin(route_other(service, other, call)).await,
+    };
+    let request = match call.request().await.and_then(decode) {
+        Ok(request) => request,
+        Err(why) => return call.fail(&why),
+    };
+    let read_only = request.is_read_only();
+    match service.kv(request).await {
+        Ok(Response::Range(reply)) => call.answer_read(&reply),
+        Ok(Response::Txn(reply)) if read_only => call.answer_read(&reply),
+        Ok(Response::Txn(reply)) => call.answer_write(&reply),
+        Ok(Response::Put(reply)) => call.answer_write(&reply),
+        Ok(Response::DeleteRange(reply)) => call.answer_write(&reply),
+        Err(why) => call.fail(&why),
+    }
+}
+
+async fn route_other<B: Backend>(service: &Arc<Service<B>>, method: Other, call: Call<'_>) {
+    match method {
+        Other::Watch { needs_leader } => super::watch::start(service, call, needs_leader),
+        Other::Backup => super::backup::start(service, call).await,
+        Other::Status => unary(call, |own::Empty {}| async { Ok(service.status()) }).await,
+        Other::OwnStatus => unary(call, |own::Empty {}| async { Ok(service.own_status()) }).await,
+        Other::Alarm => unary(call, |request| async move { service.alarm(request) }).await,
+        Other::MoveLeader => unary(call, |request| service.move_leader(request)).await,
+        Other::MemberList => unary(call, |request| service.member_list(request)).await,
+        Other::MemberAdd => unary(call, |request| service.member_add(request)).await,
+        Other::MemberPromote => unary(call, |request| service.member_promote(request)).await,
+        Other::MemberRemove => unary(call, |request| service.member_remove(request)).await,
+        Other::Refused(why) => call.fail(&why),
+    }
+}
+
+async fn unary<Q: Message + Default, A: Message, F: Future<Output = Result<A, Failure>>>(
+    mut call: Call<'_>,
+    answer: impl FnOnce(Q) -> F,
+) {
+    let request = call.request().await.and_then(decode::small);
+    match async { answer(request?).await }.await {
+        Ok(reply) => call.answer_write(&reply),
+        Err(why) => call.fail(&why),
+    }
+}

@@ -1,0 +1,109 @@
+use prost::Message;
+use tidemark_etcd::grpc::Deframer;
+
+use super::feed::{Changes, Read};
+use super::*;
+use crate::api::budget::Budget;
+
+/// Entry `index` changes the key `index % 3`, unless it is void.
+fn event(index: u64) -> Option<pb::Event> {
+    let (key, value) = (vec![b'0' + (index % 3) as u8].into(), vec![0; 20_000].into());
+    let kv = pb::KeyValue { key, value, mod_revision: index.cast_signed(), ..Default::default() };
+    (!index.is_multiple_of(5)).then(|| pb::Event { kv: Some(kv), ..Default::default() })
+}
+
+/// What a client knows of one watcher.
+struct Seen {
+    key: Bytes,
+    /// It has had everything up to here.
+    through: u64,
+    compacted: bool,
+}
+
+impl Seen {
+    /// Takes the server's word that nothing is missing up to `revision`.
+    fn reach(&mut self, revision: u64) {
+        assert!(!self.compacted && revision >= self.through, "it went back to {revision}");
+        let mut skipped = (self.through + 1..=revision).filter_map(event);
+        assert!(skipped.all(|event| event.kv.unwrap().key != self.key), "a gap before {revision}");
+        self.through = revision;
+    }
+}
+
+fn receive(frames: Vec<u8>, seen: &mut [Seen]) {
+    let mut deframer = Deframer::new(usize::MAX);
+    deframer.push(frames.into());
+    while let Some(message) = deframer.pop().unwrap() {
+        let response = pb::WatchResponse::decode(message).unwrap();
+        let revision = response.header.unwrap().revision as u64;
+        let Ok(id) = usize::try_from(response.watch_id) else {
+            seen.iter_mut().filter(|it| !it.compacted).for_each(|it| it.reach(revision));
+            continue;
+        };
+        let seen = &mut seen[id];
+        if response.canceled {
+            assert!(response.compact_revision as u64 > seen.through + 1);
+            seen.compacted = true;
+            continue;
+        }
+        for kv in response.events.into_iter().filter_map(|event| event.kv) {
+            seen.reach(kv.mod_revision as u64 - 1);
+            assert_eq!(kv.key, seen.key);
+            seen.through += 1;
+        }
+        seen.reach(revision);
+    }
+}
+
+#[test]
+fn no_event_is_skipped_or_repeated_and_no_report_of_progress_lies() {
+    for seed in 0..200 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let account = Budget::new(0).open_account();
+        let (mut watchers, mut seen) = (Watchers::default(), Vec::new());
+        let (mut first, mut applied) = (1, 50);
+        for step in 0..400 {
+            match rng.u32(..if step < 150 { 8 } else { 1 }) {
+                1 | 2 => applied += rng.u64(..20),
+                3 => first = (first + rng.u64(..10)).min(applied),
+                4 => watchers.owe_progress(),
+                5 => watchers.owe_periodic_progress(),
+                6 => {
+                    let (key, from) = (vec![b'0' + rng.u8(..3)].into(), rng.u64(1..applied + 9));
+                    seen.push(Seen { key, through: from - 1, compacted: false });
+                    let create = pb::WatchCreateRequest {
+                        key: seen.last().unwrap().key.clone(),
+                        start_revision: from.cast_signed(),
+                        progress_notify: rng.bool(),
+                        ..Default::default()
+                    };
+                    watchers.create(&create, pb::ResponseHeader::default(), &account);
+                }
+                _ if watchers.wanted_index() <= applied => {
+                    let read = |from: u64| {
+                        // As from the feed's memory, a read may begin early.
+                        let (begin, last) =
+                            (from.saturating_sub(rng.u64(..4)), from + rng.u64(..30));
+                        let last = last.min(applied);
+                        let events = (begin..=last).filter_map(event).collect();
+                        let changes = Arc::new(Changes { first: begin, last, events, bytes: 0 });
+                        Ok(if from < first {
+                            Read::Trimmed { first }
+                        } else {
+                            Read::Changes(changes)
+                        })
+                    };
+                    let (header, mut frames) = (pb::ResponseHeader::default(), Vec::new());
+                    assert!(watchers.advance(applied, header, read, &mut frames).unwrap());
+                    assert!(frames.len() < 2 * watchers::BATCH_BYTES);
+                    receive(frames, &mut seen);
+                }
+                _ => {}
+            }
+        }
+        assert!(watchers.wanted_index() > applied, "seed {seed} never comes to rest");
+        for seen in seen.iter_mut().filter(|it| !it.compacted && it.through < applied) {
+            seen.reach(applied);
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! The watchers of one stream. No I/O and no clock.
+//!
+//! Invariant: a watcher has been sent every matching event below its `next`, in order, and none
+//! from there on. The events of one revision are never split between responses.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_etcd::grpc;
+use tidemark_etcd::pb::event::EventType;
+use tidemark_etcd::pb::watch_create_request::FilterType;
+use tidemark_etcd::pb::{Event, ResponseHeader, WatchCreateRequest, WatchResponse};
+use tidemark_ledger::Span;
+
+use super::feed::{Changes, Read};
+use crate::api::budget::{Account, Charge};
+use crate::failure::Failure;
+
+/// One turn ends once it has made this much, so that other streams get theirs.
+pub(super) const BATCH_BYTES: usize = 256 << 10;
+/// The same for a turn whose watchers match next to nothing.
+const TURN_EVENTS_MAX: usize = 20_000;
+const WATCHER_BYTES: usize = 256;
+/// Stands for no watcher in a refusal, and for all of them in a report of progress.
+const NO_ID: i64 = -1;
+
+struct Watcher {
+    key: Bytes,
+    range_end: Bytes,
+    no_put: bool,
+    no_delete: bool,
+    next: u64,
+    /// The revision before its first. No report of progress may name a lower one, or a client
+    /// that resumes from the report would get events that it did not ask for.
+    floor: u64,
+    progress: Progress,
+    _charge: Charge,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Progress {
+    Unwanted,
+    /// It has had news in this interval.
+    Busy,
+    Quiet,
+    Owed,
+}
+
+impl Watcher {
+    fn wants(&self, event: &Event) -> bool {
+        let Some(kv) = &event.kv else { return false };
+        let filtered = if event.r#type() == EventType::Put { self.no_put } else { self.no_delete };
+        !filtered
+            && kv.mod_revision.cast_unsigned() >= self.next
+            && Span::new(&self.key, &self.range_end).contains(&kv.key)
+    }
+
+    /// Moves past `changes`, and returns the events in them that it wants.
+    fn pass(&mut self, changes: &Changes) -> Vec<Event> {
+        let events: Vec<_> = changes.events.iter().filter(|it| self.wants(it)).cloned().collect();
+        self.next = changes.last + 1;
+        if !events.is_empty() && self.progress != Progress::Unwanted {
+            self.progress = Progress::Busy;
+        }
+        events
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Watchers {
+    by_id: BTreeMap<i64, Watcher>,
+    next_id: i64,
+    /// Where the next turn begins, so that one far behind does not starve the others.
+    turn_id: i64,
+    progress_owed: bool,
+}
+
+impl Watchers {
+    /// Answers a request for a watcher. The header's revision is the present one.
+    pub(super) fn create(
+        &mut self,
+        request: &WatchCreateRequest,
+        header: ResponseHeader,
+        account: &Arc<Account>,
+    ) -> WatchResponse {
+        let created = WatchResponse { header: Some(header), created: true, ..Default::default() };
+        match self.admit(request, header.revision, account) {
+            Ok(watch_id) => WatchResponse { watch_id, ..created },
+            Err(cancel_reason) => {
+                WatchResponse { watch_id: NO_ID, canceled: true, cancel_reason, ..created }
+            }
+        }
+    }
+
+    fn admit(
+        &mut self,
+        request: &WatchCreateRequest,
+        now: i64,
+        account: &Arc<Account>,
+    ) -> Result<i64, String> {
+        if request.prev_kv {
+            return Err("tidemark: prev_kv is not served: the log holds no previous values".into());
+        }
+        // etcd takes an empty key for the lowest one.
+        let key = if request.key.is_empty() { &[0][..] } else { &request.key };
+        if matches!(Span::new(key, &request.range_end), Span::Between(start, end) if start == end) {
+            return Err("mvcc: watcher range is empty".into());
+        }
+        if request.start_revision < 0 || request.watch_id < 0 {
+            return Err("tidemark: a watch's revision and id cannot be negative".into());
+        }
+        let id = match request.watch_id {
+            0 => {
+                while self.by_id.contains_key(&self.next_id) {
+                    self.next_id += 1;
+                }
+                self.next_id += 1;
+                self.next_id - 1
+            }
+            id if self.by_id.contains_key(&id) => {
+                return Err("mvcc: duplicate watch ID provided on the WatchStream".into());
+            }
+            id => id,
+        };
+        let charge = account.charge(WATCHER_BYTES + key.len() + request.range_end.len());
+        let floor = if request.start_revision == 0 { now } else { request.start_revision - 1 };
+        let watcher = Watcher {
+            // Copied, or each would keep a whole read buffer alive.
+            key: Bytes::copy_from_slice(key),
+            range_end: Bytes::copy_from_slice(&request.range_end),
+            no_put: request.filters().any(|filter| filter == FilterType::Noput),
+            no_delete: request.filters().any(|filter| filter == FilterType::Nodelete),
+            next: floor.cast_unsigned() + 1,
+            floor: floor.cast_unsigned(),
+            progress: if request.progress_notify { Progress::Quiet } else { Progress::Unwanted },
+            _charge: charge.map_err(|why| why.to_string())?,
+        };
+        self.by_id.insert(id, watcher);
+        Ok(id)
+    }
+
+    /// As in etcd, an id that we do not know gets no answer.
+    pub(super) fn cancel(
+        &mut self,
+        watch_id: i64,
+        header: ResponseHeader,
+    ) -> Option<WatchResponse> {
+        self.by_id.remove(&watch_id)?;
+        Some(WatchResponse { header: Some(header), watch_id, canceled: true, ..Default::default() })
+    }
+
+    /// The client asked how far the stream has come. It is told once every watcher is level.
+    pub(super) fn owe_progress(&mut self) {
+        self.progress_owed = true;
+    }
+
+    /// An interval has passed: watchers that asked, and had no news in it, are owed a report.
+    pub(super) fn owe_periodic_progress(&mut self) {
+        for watcher in self.by_id.values_mut() {
+            watcher.progress = match watcher.progress {
+                Progress::Unwanted => Progress::Unwanted,
+                Progress::Busy => Progress::Quiet,
+                Progress::Quiet | Progress::Owed => Progress::Owed,
+            };
+        }
+    }
+
+    /// The applied index at which there is something to do.
+    pub(super) fn wanted_index(&self) -> u64 {
+        let each = self.by_id.values().map(|watcher| match watcher.progress {
+            Progress::Owed => watcher.next - 1,
+            _ => watcher.next,
+        });
+        let all = self.progress_owed.then(|| self.by_id.values().map(|it| it.floor).max());
+        each.chain(all.map(Option::unwrap_or_default)).min().unwrap_or(u64::MAX)
+    }
+
+    /// Takes one turn: moves watchers towards `applied`, and appends their framed responses to
+    /// `frames`. Says whether it got anywhere.
+    pub(super) fn advance(
+        &mut self,
+        applied: u64,
+        header: ResponseHeader,
+        mut read: impl FnMut(u64) -> Result<Read, Failure>,
+        frames: &mut Vec<u8>,
+    ) -> Result<bool, Failure> {
+        let at = |watch_id, revision: u64| WatchResponse {
+            header: Some(ResponseHeader { revision: revision.cast_signed(), ..header }),
+            watch_id,
+            ..Default::default()
+        };
+        let (later, earlier) = (self.by_id.range(self.turn_id..), self.by_id.range(..self.turn_id));
+        let ids: Vec<i64> = later.chain(earlier).map(|(id, _)| *id).collect();
+        let (mut events_seen, mut advanced) = (0, false);
+        for id in ids {
+            self.turn_id = id;
+            if frames.len() >= BATCH_BYTES || events_seen >= TURN_EVENTS_MAX {
+                break;
+            }
+            let watcher = self.by_id.get_mut(&id).expect("listed just now");
+            let response = if watcher.next <= applied {
+                match read(watcher.next)? {
+                    Read::Changes(changes) => {
+                        (events_seen, advanced) = (events_seen + changes.events.len(), true);
+                        let events = watcher.pass(&changes);
+                        (!events.is_empty())
+                            .then(|| WatchResponse { events, ..at(id, changes.last) })
+                    }
+                    Read::Trimmed { first } => {
+                        self.by_id.remove(&id);
+                        let compact_revision = first.cast_signed();
+                        Some(WatchResponse { canceled: true, compact_revision, ..at(id, applied) })
+                    }
+                    Read::NotYet => None,
+                }
+            } else {
+                None
+            };
+            if let Some(response) = response {
+                frames.extend_from_slice(&grpc::encode(&response));
+            }
+            // Under a steady load a watcher is level only here, just after its read.
+            if let Some(watcher) = self.by_id.get_mut(&id)
+                && watcher.progress == Progress::Owed
+                && watcher.next == applied + 1
+            {
+                watcher.progress = Progress::Quiet;
+                frames.extend_from_slice(&grpc::encode(&at(id, applied)));
+            }
+        }
+        if self.progress_owed
+            && self.by_id.values().all(|it| it.floor <= applied && applied < it.next)
+        {
+            self.progress_owed = false;
+            frames.extend_from_slice(&grpc::encode(&at(NO_ID, applied)));
+        }
+        Ok(advanced || !frames.is_empty())
+    }
+}
