@@ -1,11 +1,15 @@
 //! The `tidemark` binary: one module for each command.
 
+mod backup;
 mod dev;
 mod endpoints;
 mod inspect;
+mod progress;
 mod recover;
+mod restore;
 mod serve;
 mod status;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -32,6 +36,12 @@ enum Command {
     Inspect(inspect::Args),
     /// Show what going on from a stopped node's disk would lose, and do it if told to
     Recover(recover::Args),
+    /// Check every byte of a stopped node, or of a backup
+    Verify(verify::Args),
+    /// Copy the ledger from a running cluster into a new directory
+    Backup(backup::Args),
+    /// Seed one member of a new cluster from a backup
+    Restore(Box<restore::Args>),
     Bench(Box<bench::Args>),
     Floor(floor::Args),
     Sweep(sweep::Args),
@@ -44,6 +54,9 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(&args),
         Command::Inspect(args) => inspect::run(&args),
         Command::Recover(args) => recover::run(args),
+        Command::Verify(args) => verify::run(&args),
+        Command::Backup(args) => backup::run(&args),
+        Command::Restore(args) => restore::run(*args),
         Command::Bench(args) => bench::run(&args),
         Command::Floor(args) => floor::run(&args),
         Command::Sweep(args) => sweep::run(&args),

@@ -1,0 +1,82 @@
+//! `tidemark verify`: reads all of a stopped node, or of a backup, and changes nothing.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use tidemark_ledger::{Checkpoint, Effects};
+use tidemark_log::{Inspection, Loss, Position, Verdict};
+
+use crate::progress::Progress;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A stopped node's --data-dir, or a backup
+    dir: PathBuf,
+}
+
+pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
+    if dir.join(Checkpoint::LISTING).exists() {
+        println!("The backup is whole, as of revision {}", crate::backup::check(dir)?);
+        return Ok(());
+    }
+    ensure!(dir.join("log").is_dir(), "{} is neither a data directory nor a backup", dir.display());
+    // The log's own lock: files that a running node is changing would look damaged.
+    let lock = std::fs::File::open(dir.join("log"))?;
+    lock.try_lock().ok().context("the node is running: stop it, or rely on its own scrub")?;
+
+    let mut faults = Vec::new();
+    let log = crate::inspect::log_of(dir).map_err(|why| faults.push(why.to_string())).ok();
+    faults.extend(log.iter().flat_map(check_log));
+    match (check_state(dir), &log) {
+        (Ok(state), Some(log)) => faults.extend(check_seam(state, log)),
+        (Ok(_), None) => {}
+        (Err(why), _) => faults.push(why.to_string()),
+    }
+    if faults.is_empty() {
+        println!("Every entry and every file of the state matches its checksum");
+        return Ok(());
+    }
+    for fault in &faults {
+        println!("{fault}");
+    }
+    bail!("this node is damaged. Start it as usual: it repairs itself from the other members")
+}
+
+fn check_log(log: &Inspection) -> Vec<String> {
+    let mut faults = Vec::new();
+    if log.meta.is_none() {
+        faults.push("both copies of the term and vote are damaged".to_owned());
+    }
+    match &log.verdict {
+        // Any relaxed node that was killed looks like this. Its runtime directory knows better.
+        Verdict::Clean | Verdict::PossiblyLost { reason: Loss::CacheLost, .. } => {}
+        Verdict::Torn { .. } => println!("The last write was cut short. It was never acknowledged"),
+        Verdict::PossiblyLost { reason, .. } => faults.push(reason.to_string()),
+    }
+    let mut progress = Progress::start("verifying the log", None);
+    for entry in log.entries() {
+        match entry {
+            Ok(entry) => {
+                progress.advance(entry.payload.len());
+                faults.extend(Effects::of(&entry).find_map(Result::err).map(|why| why.to_string()));
+            }
+            Err(why) => faults.push(why.to_string()),
+        }
+    }
+    faults
+}
+
+fn check_state(dir: &Path) -> Result<Position, tidemark_ledger::StoreError> {
+    let mut progress = Progress::start("verifying the state", None);
+    Ok(tidemark_ledger::verify_state(&dir.join("state"), |bytes| progress.advance(bytes))?.position)
+}
+
+/// The log must go on from where the state ends. A state ahead of the log counts as a snapshot.
+fn check_seam(state: Position, log: &Inspection) -> Option<String> {
+    let base = log.terms.base();
+    if state.index < base.index {
+        return Some(format!("the state ends at {state}, but the log begins after {base}"));
+    }
+    let term = log.terms.term(state.index).filter(|term| *term != state.term)?;
+    Some(format!("the state ends at {state}, where the log has term {term}"))
+}
