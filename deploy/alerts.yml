@@ -1,0 +1,71 @@
+# Prometheus rules. They expect each cluster to be scraped as a job of its own whose name starts
+# with "tidemark". `tidemark status` says in words what a node is waiting for.
+groups:
+  - name: tidemark
+    rules:
+      - alert: TidemarkHasNoLeader
+        expr: max by (job) (tidemark_is_leader) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.job }} takes no writes. Run tidemark status."
+      - alert: TidemarkMayHaveLostWrites
+        expr: max by (job) (tidemark_possible_loss and changes(tidemark_possible_loss[6h]) > 0) == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.job }} may have lost acknowledged writes. tidemark status names the revisions."
+      - alert: TidemarkIsOneFaultFromStopping
+        expr: |
+          sum by (job) (tidemark_ready) <= floor(count by (job) (up{job=~"tidemark.*"}) / 2) + 1
+          and sum by (job) (tidemark_ready) < count by (job) (up{job=~"tidemark.*"})
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.job }} has no member to spare."
+      - alert: TidemarkNodeIsDown
+        expr: up{job=~"tidemark.*"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Its last message says why."
+      - alert: TidemarkNodeIsNotReady
+        expr: tidemark_ready == 0 unless delta(tidemark_transfer_done_bytes[5m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is waiting, and receives no state. See its /readyz."
+      - alert: TidemarkNodeStaysInDoubt
+        expr: tidemark_doubt == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} may have lost the end of its log, and has not caught up."
+      - alert: TidemarkDiskRots
+        expr: increase(tidemark_corruptions_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} found damaged files. Check its disk."
+      - alert: TidemarkFollowerFallsBehind
+        expr: tidemark_follower_lag_entries > 1e6 and delta(tidemark_follower_lag_entries[10m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.member }} is a million entries behind, and losing ground."
+      - alert: TidemarkLeaderKeepsChanging
+        expr: max by (job) (increase(tidemark_leader_changes_total[15m])) > 5
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.job }} keeps electing. Look for a slow disk or a bad link."
+      - alert: TidemarkWritesAreSlow
+        expr: |
+          histogram_quantile(0.99, sum by (job, le) (rate(tidemark_stage_seconds_bucket{stage="write"}[5m]))) > 0.005
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.job }} is over 5 ms at p99. The dashboard shows which stage."
+      - alert: TidemarkIsOverloaded
+        expr: sum by (job) (rate(tidemark_refusals_total{cause="overloaded"}[5m])) > 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.job }} is turning requests away."
