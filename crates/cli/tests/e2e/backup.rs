@@ -1,0 +1,60 @@
+//! Backup from a live cluster, and restore into a new one.
+
+use std::path::Path;
+
+use crate::cluster::Cluster;
+use crate::program::{assert_says, tidemark};
+use crate::tools::{contents, flip_a_bit};
+
+async fn back_up(cluster: &Cluster, to: &Path) -> Result<String, String> {
+    tidemark(&format!("backup --endpoints {} {}", cluster.endpoints(), to.display())).await
+}
+
+async fn restore(from: &Path, cluster: &Cluster, node: usize) -> Result<String, String> {
+    let flags = cluster.nodes[node].arguments().replace("serve --die-with-parent", "");
+    tidemark(&format!("restore {} {flags}", from.display())).await
+}
+
+#[tokio::test]
+async fn a_restored_cluster_has_the_data_a_new_identity_and_only_new_revisions() {
+    let mut old = Cluster::start(3, "").await;
+    old.write(60, 50_000).await;
+    let backup = old.dir.path().join("backup");
+    back_up(&old, &backup).await.unwrap();
+    let backed_up = old.acknowledged.clone();
+    old.write(30, 10).await;
+    let highest = old.acknowledged.values().next_back().unwrap().0;
+    assert_says(&back_up(&old, &backup).await.unwrap_err(), "exists");
+    tidemark(&format!("verify {}", backup.display())).await.unwrap();
+
+    let mut new = Cluster::plan(3, "127.0.0.1", "");
+    restore(&backup, &new, 0).await.unwrap();
+    assert_says(&restore(&backup, &new, 0).await.unwrap_err(), "not empty");
+    new.start_all().await;
+    new.acknowledged = backed_up;
+    new.assert_nothing_is_lost().await;
+    assert_eq!(new.nodes[2].connect().await.get("key/000060", None).await.unwrap().count(), 0);
+    assert_ne!(new.nodes[1].status().await.cluster_id, old.nodes[1].status().await.cluster_id);
+    new.write(3, 10).await;
+    assert!(new.acknowledged["key/000060"].0 > highest, "a revision was used again");
+
+    new.nodes[0].kill();
+    new.write(3, 10).await;
+    new.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn a_damaged_backup_is_not_restored() {
+    let mut old = Cluster::start(1, "").await;
+    old.write(10, 50_000).await;
+    let backup = old.dir.path().join("backup");
+    back_up(&old, &backup).await.unwrap();
+    let new = Cluster::plan(1, "127.0.0.1", "");
+    for (path, bytes) in contents(&backup).iter().filter(|(_, bytes)| !bytes.is_empty()) {
+        flip_a_bit(path, bytes.len() as u64 / 2);
+        tidemark(&format!("verify {}", backup.display())).await.expect_err(path.to_str().unwrap());
+        restore(&backup, &new, 0).await.expect_err(path.to_str().unwrap());
+        flip_a_bit(path, bytes.len() as u64 / 2);
+    }
+    restore(&backup, &new, 0).await.unwrap();
+}

@@ -1,0 +1,90 @@
+//! A node that fell behind, or lost something, comes back on its usual command line.
+
+use std::fs;
+
+use crate::cluster::Cluster;
+
+/// Enough, with the next constant, to push the start of the log past a node that was away.
+pub const FLOOD: (usize, usize) = (40, 512 << 10);
+pub const SHORT_LOG: &str = "--segment-size 2MiB --log-retain 2MiB";
+
+/// Writes until no started node's log reaches back to `index`.
+pub async fn trim_past(cluster: &mut Cluster, index: u64) {
+    for _ in 0..12 {
+        cluster.write(FLOOD.0, FLOOD.1).await;
+        let mut trimmed = true;
+        for node in cluster.nodes.iter().filter(|node| node.is_started()) {
+            trimmed &= node.status().await.first_index > index + 1;
+        }
+        if trimmed {
+            return;
+        }
+    }
+    panic!("the log is never trimmed");
+}
+
+#[tokio::test]
+async fn a_follower_catches_up_by_log() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(10, 300).await;
+    let away = cluster.follower().await;
+    let before = cluster.nodes[away].status().await;
+    cluster.nodes[away].kill();
+    cluster.write(100, 20_000).await;
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
+    let after = cluster.nodes[away].status().await;
+    assert_eq!((after.member_id, after.first_index), (before.member_id, before.first_index));
+}
+
+#[tokio::test]
+async fn a_follower_catches_up_by_snapshot_once_the_log_is_trimmed() {
+    let mut cluster = Cluster::start(3, SHORT_LOG).await;
+    cluster.write(10, 300).await;
+    let away = cluster.follower().await;
+    let before = cluster.nodes[away].status().await;
+    cluster.nodes[away].kill();
+    trim_past(&mut cluster, before.written_index + 10).await;
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
+    assert_eq!(cluster.nodes[away].status().await.member_id, before.member_id);
+}
+
+#[tokio::test]
+async fn a_lost_state_directory_costs_only_time() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(30, 300).await;
+    cluster.nodes[1].kill();
+    fs::remove_dir_all(cluster.nodes[1].data_dir.join("state")).unwrap();
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+async fn replaces_every_disk_in_turn(tier: &str) {
+    let mut cluster = Cluster::start(3, &format!("--durability {tier}")).await;
+    for wiped in 0..3 {
+        cluster.write(10, 300).await;
+        let old_id = cluster.nodes[wiped].status().await.member_id;
+        cluster.nodes[wiped].kill();
+        cluster.nodes[wiped].wipe();
+        cluster.start_all().await;
+        for node in &cluster.nodes {
+            node.await_status("three voters, without the old disk", |status| {
+                let mut members = status.members.iter();
+                members.len() == 3 && members.all(|it| !it.learner && it.id != old_id)
+            })
+            .await;
+        }
+    }
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn a_strict_cluster_outlives_all_its_disks() {
+    replaces_every_disk_in_turn("strict").await;
+}
+
+#[tokio::test]
+async fn a_relaxed_cluster_outlives_all_its_disks() {
+    replaces_every_disk_in_turn("relaxed").await;
+}

@@ -1,0 +1,128 @@
+//! A cluster of nodes on ports that no other test is using, and the record of what it acknowledged.
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+
+use etcd_client::GetOptions;
+use tempfile::TempDir;
+use tidemark_node::status::{Role, Status};
+
+use crate::node::Node;
+use crate::program::eventually;
+
+/// A hundred ports, below those that the kernel gives to outgoing connections.
+pub struct Ports {
+    pub base: u16,
+    /// Whoever listens on the last one owns them all, in this process or another.
+    _claim: TcpListener,
+}
+
+impl Ports {
+    pub fn claim() -> Self {
+        let claim = |_| {
+            let base = 100 * fastrand::u16(230..320);
+            Some(Self { base, _claim: TcpListener::bind(("127.0.0.1", base + 99)).ok()? })
+        };
+        (0..10_000).find_map(claim).expect("no ports are free")
+    }
+}
+
+pub struct Cluster {
+    pub nodes: Vec<Node>,
+    /// Each key that [`Cluster::write`] was told is written, with its revision and value.
+    pub acknowledged: BTreeMap<String, (i64, Vec<u8>)>,
+    pub dir: TempDir,
+    pub ports: Ports,
+}
+
+impl Cluster {
+    /// Nodes `n1`, `n2`... on `host`, none of them started.
+    pub fn plan(size: u16, host: &str, flags: &str) -> Self {
+        let (dir, ports) = (tempfile::tempdir().unwrap(), Ports::claim());
+        let node = |k| Node::new(&format!("n{}", k + 1), dir.path(), host, ports.base + 10 * k);
+        let mut nodes: Vec<_> = (0..size).map(node).collect();
+        let members: Vec<_> = nodes.iter().map(|it| format!("{}={}", it.name, it.peer)).collect();
+        for node in &mut nodes {
+            node.flags = format!("--initial-cluster {} {flags}", members.join(","));
+        }
+        Self { nodes, acknowledged: BTreeMap::new(), dir, ports }
+    }
+
+    pub async fn start(size: u16, flags: &str) -> Self {
+        let mut cluster = Self::plan(size, "127.0.0.1", flags);
+        cluster.start_all().await;
+        cluster
+    }
+
+    pub async fn start_all(&mut self) {
+        self.nodes.iter_mut().filter(|node| !node.is_started()).for_each(Node::start);
+        self.leader().await;
+    }
+
+    fn started(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.is_started())
+    }
+
+    pub fn endpoints(&self) -> String {
+        self.started().map(|node| node.client.as_str()).collect::<Vec<_>>().join(",")
+    }
+
+    /// Waits until every started node is ready and follows the same one, and returns its number.
+    pub async fn leader(&self) -> usize {
+        eventually("a leader", async || {
+            let mut all: Vec<Status> = Vec::new();
+            for node in self.started() {
+                all.push(node.try_status().await.map_err(|why| format!("{}: {why}", node.name))?);
+            }
+            let leads = |leader: &&Status| {
+                leader.role == Role::Leader
+                    && all.iter().all(|it| it.ready && it.leader == Some(leader.member_id))
+            };
+            let leader = all.iter().find(leads).ok_or_else(|| format!("{all:?}"))?;
+            Ok::<_, String>(self.nodes.iter().position(|node| node.name == leader.name).unwrap())
+        })
+        .await
+    }
+
+    pub async fn follower(&self) -> usize {
+        (self.leader().await + 1) % self.nodes.len()
+    }
+
+    /// Puts `count` new keys under `key/`, through each started node in turn.
+    pub async fn write(&mut self, count: usize, value_bytes: usize) {
+        let mut clients = Vec::new();
+        for node in self.started() {
+            clients.push(node.connect().await);
+        }
+        for client in clients.iter().cycle().take(count) {
+            let key = format!("key/{:06}", self.acknowledged.len());
+            let mut value = vec![0; value_bytes];
+            fastrand::fill(&mut value);
+            let put = async || client.kv_client().put(key.as_str(), value.clone(), None).await;
+            let revision = eventually("a put", put).await.header().unwrap().revision();
+            let highest = self.acknowledged.values().next_back().map_or(0, |(last, _)| *last);
+            assert!(revision > highest, "revision {revision} came after {highest}");
+            self.acknowledged.insert(key, (revision, value));
+        }
+    }
+
+    /// Checks that each started node shows every acknowledged write, and comes to hold it itself.
+    pub async fn assert_nothing_is_lost(&self) {
+        let last = self.acknowledged.values().map(|(revision, _)| *revision).max().unwrap_or(0);
+        for node in self.started() {
+            self.assert_shows(node, GetOptions::new()).await;
+            node.await_status("applied", |it| it.applied_index >= last.cast_unsigned()).await;
+            self.assert_shows(node, GetOptions::new().with_serializable()).await;
+        }
+    }
+
+    async fn assert_shows(&self, node: &Node, options: GetOptions) {
+        let client = node.connect().await;
+        for (key, (revision, value)) in &self.acknowledged {
+            let get = async || client.kv_client().get(key.as_str(), Some(options.clone())).await;
+            let got = eventually("a get", get).await;
+            let found = got.kvs().first().map(|kv| (kv.mod_revision(), kv.value() == value));
+            assert_eq!(found, Some((*revision, true)), "{key} on {}", node.name);
+        }
+    }
+}

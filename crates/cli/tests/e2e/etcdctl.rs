@@ -1,0 +1,68 @@
+//! Debian's etcdctl, unchanged.
+
+use serde_json::Value;
+
+use crate::cluster::Cluster;
+use crate::program::{assert_says, etcdctl, etcdctl_command, eventually, run};
+
+#[tokio::test]
+async fn etcdctl_reads_and_writes() {
+    let cluster = Cluster::start(1, "").await;
+    let at = &cluster.endpoints();
+    for (arguments, output) in [
+        ("put slot/1 ada", "OK\n"),
+        ("put slot/2 ben", "OK\n"),
+        ("put slot/2 cy --prev-kv", "OK\nslot/2\nben\n"),
+        ("get slot/1", "slot/1\nada\n"),
+        ("get slot/ --prefix --order DESCEND --limit 1", "slot/2\ncy\n"),
+        ("get slot/1 --consistency s --print-value-only", "ada\n"),
+        ("del slot/2", "1\n"),
+        ("del slot/2", "0\n"),
+        ("alarm list", ""),
+    ] {
+        assert_eq!(etcdctl(at, arguments).await.as_deref(), Ok(output), "{arguments}");
+    }
+    let claim = "create(\"slot/3\") = \"0\"\n\nput slot/3 dee\n\nget slot/3\n\n";
+    assert_says(&run(&mut etcdctl_command(at, "txn"), claim).await.unwrap(), "SUCCESS");
+    assert_says(
+        &run(&mut etcdctl_command(at, "txn"), claim).await.unwrap(),
+        "FAILURE\n\nslot/3\ndee",
+    );
+}
+
+#[tokio::test]
+async fn what_is_not_served_is_a_clear_error() {
+    let mut cluster = Cluster::start(1, "").await;
+    cluster.write(3, 10).await;
+    let past = cluster.acknowledged["key/000000"].0;
+    for (arguments, words) in [
+        ("lease grant 60", "leases are not served"),
+        ("put key x --lease 1234", "lease not found"),
+        (&format!("get key/000001 --rev {past}"), "compacted"),
+        ("get key --rev 999999999", "future revision"),
+        ("user list", "users and roles are not served"),
+        ("compaction 1", "Compact is not served"),
+        ("defrag", "Defragment is not served"),
+    ] {
+        assert_says(&etcdctl(&cluster.endpoints(), arguments).await.unwrap_err(), words);
+    }
+}
+
+#[tokio::test]
+async fn etcdctl_shows_endpoints_and_moves_the_leader() {
+    let cluster = Cluster::start(3, "").await;
+    let at = &cluster.endpoints();
+    eventually("health", async || etcdctl(at, "endpoint health --cluster").await).await;
+    for _ in 0..3 {
+        let next = cluster.follower().await;
+        let id = cluster.nodes[next].status().await.member_id;
+        eventually("a move", async || etcdctl(at, &format!("move-leader {id:x}")).await).await;
+        assert_eq!(cluster.leader().await, next);
+
+        let shown = etcdctl(at, "endpoint status -w json").await.unwrap();
+        let shown: Vec<Value> = serde_json::from_str(&shown).unwrap();
+        assert_eq!(shown.len(), 3);
+        assert!(shown.iter().all(|endpoint| endpoint["Status"]["leader"] == id), "{shown:?}");
+    }
+    etcdctl(at, "move-leader 1234").await.unwrap_err();
+}

@@ -1,0 +1,97 @@
+//! Who may join: not another cluster's node, not another tier's, and no empty disk as a founder.
+
+use std::time::Duration;
+
+use crate::cluster::Cluster;
+use crate::node::Node;
+use crate::program::assert_says;
+
+/// Watches for a few election timeouts that a node never claims to be ready.
+async fn assert_stays_out(node: &Node) {
+    for _ in 0..30 {
+        assert!(!node.status().await.ready, "{} got in", node.name);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let mut client = node.connect().await;
+    let get = tokio::time::timeout(Duration::from_secs(2), client.get("key/000000", None)).await;
+    assert!(!matches!(get, Ok(Ok(_))), "{} answered", node.name);
+}
+
+#[tokio::test]
+async fn a_disk_refuses_to_start_in_the_other_tier() {
+    let mut cluster = Cluster::start(1, "").await;
+    cluster.write(3, 10).await;
+    let node = &mut cluster.nodes[0];
+    node.stop().await;
+    node.flags += " --durability relaxed";
+    node.start();
+    assert!(!node.exit().await.success());
+    assert_says(node.messages().lines().last().unwrap(), "strict");
+    node.flags += " --durability strict";
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn an_empty_disk_of_the_other_tier_is_refused_with_the_reason() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(3, 10).await;
+    let node = &mut cluster.nodes[2];
+    node.kill();
+    node.wipe();
+    node.flags += " --durability relaxed";
+    node.start();
+    node.await_message("--durability").await;
+    node.kill();
+    cluster.write(3, 10).await;
+    cluster.assert_nothing_is_lost().await;
+    let members = cluster.nodes[0].status().await.members;
+    assert!(members.len() == 3 && members.iter().all(|it| !it.learner), "{members:?}");
+}
+
+#[tokio::test]
+async fn a_disk_of_another_cluster_is_refused_and_keeps_its_data() {
+    let (mut ours, mut theirs) = tokio::join!(Cluster::start(3, ""), Cluster::start(3, ""));
+    ours.write(5, 10).await;
+    theirs.write(20, 10).await;
+    ours.nodes[2].stop().await;
+    theirs.nodes[2].stop().await;
+    std::mem::swap(&mut ours.nodes[2].data_dir, &mut theirs.nodes[2].data_dir);
+    ours.nodes[2].start();
+    let says_why = |why: &String| why.contains("cluster");
+    ours.nodes[2].await_status("why", |it| it.waiting.iter().any(says_why)).await;
+    assert_stays_out(&ours.nodes[2]).await;
+    ours.nodes[2].stop().await;
+
+    std::mem::swap(&mut ours.nodes[2].data_dir, &mut theirs.nodes[2].data_dir);
+    for cluster in [&mut ours, &mut theirs] {
+        cluster.start_all().await;
+        cluster.assert_nothing_is_lost().await;
+    }
+}
+
+#[tokio::test]
+async fn a_cluster_forms_only_when_every_founder_is_present() {
+    let mut cluster = Cluster::plan(3, "127.0.0.1", "");
+    cluster.nodes[..2].iter_mut().for_each(Node::start);
+    let names_the_absent = |why: &String| why.contains("n3");
+    cluster.nodes[0].await_status("why", |it| it.waiting.iter().any(names_the_absent)).await;
+    assert_stays_out(&cluster.nodes[0]).await;
+    cluster.start_all().await;
+}
+
+#[tokio::test]
+async fn a_wiped_majority_does_not_found_an_empty_cluster() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(3, 10).await;
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    for node in &mut cluster.nodes[1..] {
+        node.wipe();
+        node.start();
+    }
+    assert_stays_out(&cluster.nodes[1]).await;
+    cluster.nodes[0].start();
+    let offers_a_way = |why: &String| why.contains("tidemark recover");
+    cluster.nodes[0].await_status("why", |it| it.waiting.iter().any(offers_a_way)).await;
+    assert_stays_out(&cluster.nodes[1]).await;
+}

@@ -1,0 +1,21 @@
+//! Tidemark from outside: real processes, and clients that we did not write.
+//!
+//! These tests assert what happens, never how fast. Every wait has the same generous limit, so
+//! that they pass on two busy cores. Faults under load are `tidemark-lab`'s business.
+
+mod cluster;
+mod node;
+mod program;
+
+mod backup;
+mod bad_input;
+mod catch_up;
+mod differential;
+mod etcdctl;
+mod identity;
+mod members;
+mod observability;
+mod serving;
+mod tls;
+mod tools;
+mod watch;

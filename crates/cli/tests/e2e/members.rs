@@ -1,0 +1,91 @@
+//! Changing the members with etcdctl.
+
+use crate::cluster::Cluster;
+use crate::node::Node;
+use crate::program::{assert_says, etcdctl, eventually};
+
+/// Adds `n4` as an operator would, from what etcdctl prints. It is not started.
+async fn add_fourth(cluster: &mut Cluster, flags: &str) -> String {
+    let mut node = Node::new("n4", cluster.dir.path(), "127.0.0.1", cluster.ports.base + 30);
+    let add = format!("member add n4 --peer-urls http://{} {flags}", node.peer);
+    let through = &cluster.nodes[cluster.follower().await].client;
+    let printed = eventually("an addition", async || etcdctl(through, &add).await).await;
+    let members = printed.split("ETCD_INITIAL_CLUSTER=\"").nth(1).unwrap().split('"').next();
+    node.flags = format!("--join --initial-cluster {}", members.unwrap());
+    cluster.nodes.push(node);
+    printed.split_whitespace().nth(1).unwrap().to_owned()
+}
+
+async fn await_voters(cluster: &Cluster, voters: usize) {
+    for node in cluster.nodes.iter().filter(|node| node.is_started()) {
+        node.await_status("the voters", |status| {
+            status.members.len() == voters && status.members.iter().all(|it| !it.learner)
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_learner_is_added_and_promoted_and_the_leader_removed() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(20, 300).await;
+    let at = cluster.endpoints();
+    let id = add_fourth(&mut cluster, "--learner").await;
+    let promote = format!("member promote {id}");
+    assert_says(&etcdctl(&at, &promote).await.unwrap_err(), "not applied");
+    cluster.nodes[3].start();
+    eventually("a promotion", async || etcdctl(&at, &promote).await).await;
+    await_voters(&cluster, 4).await;
+    let fourth = format!("{id}, started, n4, http://{}", cluster.nodes[3].peer);
+    eventually("n4 in the list", async || {
+        etcdctl(&at, "member list").await.ok().filter(|list| list.contains(&fourth)).ok_or(())
+    })
+    .await;
+
+    let leader = cluster.leader().await;
+    let remove = format!("member remove {:x}", cluster.nodes[leader].status().await.member_id);
+    eventually("a removal", async || etcdctl(&at, &remove).await).await;
+    cluster.nodes[leader].await_status("its removal", |status| !status.ready).await;
+    cluster.nodes[leader].kill();
+    await_voters(&cluster, 3).await;
+
+    // Two of the three are a majority only if the newcomer really votes.
+    let founder = (0..3).find(|&node| node != leader).unwrap();
+    cluster.nodes[founder].kill();
+    cluster.write(10, 300).await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn a_member_added_as_a_voter_votes_once_it_has_caught_up() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(5, 300).await;
+    add_fourth(&mut cluster, "").await;
+    cluster.start_all().await;
+    await_voters(&cluster, 4).await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn a_change_that_would_lose_the_majority_is_refused() {
+    let mut cluster = Cluster::start(3, "").await;
+    let leader = cluster.leader().await;
+    let (dead, alive) = ((leader + 1) % 3, (leader + 2) % 3);
+    let dead_id = cluster.nodes[dead].status().await.member_id;
+    let alive_id = cluster.nodes[alive].status().await.member_id;
+    cluster.nodes[dead].kill();
+    // A member counts as alive until it has been silent for an election timeout.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+
+    let at = cluster.endpoints();
+    assert_says(
+        &etcdctl(&at, &format!("member remove {alive_id:x}")).await.unwrap_err(),
+        "majority",
+    );
+    assert_says(&etcdctl(&at, "member remove 1234").await.unwrap_err(), "member not found");
+    let twin = format!("member add twin --peer-urls http://{}", cluster.nodes[alive].peer);
+    assert_says(&etcdctl(&at, &twin).await.unwrap_err(), "exists");
+    etcdctl(&at, &format!("member remove {dead_id:x}")).await.unwrap();
+    await_voters(&cluster, 2).await;
+    cluster.write(4, 10).await;
+}

@@ -1,0 +1,74 @@
+//! Running other programs, and waiting.
+
+use std::ffi::OsStr;
+use std::fmt::Debug;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use tokio::io::AsyncWriteExt;
+use tokio::process::Command;
+
+pub const TIDEMARK: &str = env!("CARGO_BIN_EXE_tidemark");
+/// How long anything may take before a test gives up on it.
+pub const PATIENCE: Duration = Duration::from_secs(90);
+
+/// Tries until `attempt` succeeds.
+pub async fn eventually<T, E: Debug>(
+    what: &str,
+    mut attempt: impl AsyncFnMut() -> Result<T, E>,
+) -> T {
+    let started = Instant::now();
+    loop {
+        match patiently(what, attempt()).await {
+            Ok(value) => return value,
+            Err(why) => assert!(started.elapsed() < PATIENCE, "gave up on {what}: {why:#?}"),
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+pub async fn patiently<T>(what: &str, work: impl Future<Output = T>) -> T {
+    tokio::time::timeout(PATIENCE, work).await.unwrap_or_else(|_| panic!("gave up on {what}"))
+}
+
+/// A file of the repository.
+pub fn repository(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
+
+pub fn command(program: impl AsRef<OsStr>, arguments: &str) -> Command {
+    let mut command = Command::new(program);
+    command.args(arguments.split_whitespace()).kill_on_drop(true);
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+/// Runs a command to its end. Returns its standard output, or all its output if it failed.
+pub async fn run(command: &mut Command, input: &str) -> Result<String, String> {
+    let mut child = command.spawn().expect("is it installed? Run scripts/setup");
+    let _ = child.stdin.take().unwrap().write_all(input.as_bytes()).await;
+    let output = patiently(&format!("{command:?}"), child.wait_with_output()).await.unwrap();
+    let [out, errors] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    if output.status.success() { Ok(out) } else { Err(out + &errors) }
+}
+
+pub async fn tidemark(arguments: &str) -> Result<String, String> {
+    run(&mut command(TIDEMARK, arguments), "").await
+}
+
+pub fn etcdctl_command(endpoints: &str, arguments: &str) -> Command {
+    let mut etcdctl = command("etcdctl", "--dial-timeout 60s --command-timeout 60s");
+    etcdctl.args(arguments.split_whitespace());
+    etcdctl.env("ETCDCTL_API", "3").env("ETCDCTL_ENDPOINTS", endpoints);
+    etcdctl
+}
+
+pub async fn etcdctl(endpoints: &str, arguments: &str) -> Result<String, String> {
+    run(&mut etcdctl_command(endpoints, arguments), "").await
+}
+
+#[track_caller]
+pub fn assert_says(text: &str, words: &str) {
+    assert!(text.contains(words), "`{words}` is not in: {text}");
+}

@@ -1,0 +1,231 @@
+//! The main job, with the `etcd-client` crate.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+
+use etcd_client::{Client, Compare, CompareOp, GetOptions, Txn, TxnOp, TxnOpResponse};
+use futures_util::future::join_all;
+use rustix::process::Signal;
+use tidemark_node::status::Role;
+
+use crate::cluster::{Cluster, Ports};
+use crate::node::Node;
+use crate::program::{assert_says, command, etcdctl, eventually, repository, run};
+
+/// Takes the slot if it is free, and returns its owner.
+async fn claim(client: &Client, slot: &str, buyer: &str) -> String {
+    let txn = Txn::new()
+        .when([Compare::create_revision(slot, CompareOp::Equal, 0)])
+        .and_then([TxnOp::put(slot, buyer, None)])
+        .or_else([TxnOp::get(slot, None)]);
+    let reply = eventually("a claim", async || client.kv_client().txn(txn.clone()).await).await;
+    match &reply.op_responses()[0] {
+        TxnOpResponse::Get(got) => got.kvs()[0].value_str().unwrap().to_owned(),
+        _ => buyer.to_owned(),
+    }
+}
+
+async fn sells_each_slot_once_and_survives_a_crash_of_all(size: u16, tier: &str) {
+    let mut cluster = Cluster::start(size, &format!("--durability {tier}")).await;
+    let race = async |buyer: usize| {
+        let client = cluster.nodes[buyer % cluster.nodes.len()].connect().await;
+        let mut owners = BTreeMap::new();
+        for slot in (0..30).map(|slot| format!("slot/{slot}")) {
+            owners.insert(slot.clone(), claim(&client, &slot, &format!("buyer {buyer}")).await);
+        }
+        owners
+    };
+    let seen = join_all((0..6).map(race)).await;
+    assert!(seen.iter().all(|owners| *owners == seen[0]), "buyers disagree: {seen:?}");
+    cluster.write(30, 300).await;
+
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    cluster.start_all().await;
+    cluster.write(5, 300).await;
+    cluster.assert_nothing_is_lost().await;
+    assert_eq!(cluster.nodes[0].status().await.tier.to_string(), tier);
+    let client = cluster.nodes[0].connect().await;
+    for (slot, owner) in &seen[0] {
+        assert_eq!(&claim(&client, slot, "latecomer").await, owner);
+    }
+}
+
+macro_rules! every_shape {
+    ($($name:ident: $size:literal $tier:literal,)*) => {$(
+        #[tokio::test]
+        async fn $name() {
+            sells_each_slot_once_and_survives_a_crash_of_all($size, $tier).await;
+        }
+    )*};
+}
+
+every_shape! {
+    one_strict_node_sells_each_slot_once: 1 "strict",
+    three_strict_nodes_sell_each_slot_once: 3 "strict",
+    five_strict_nodes_sell_each_slot_once: 5 "strict",
+    one_relaxed_node_sells_each_slot_once: 1 "relaxed",
+    three_relaxed_nodes_sell_each_slot_once: 3 "relaxed",
+    five_relaxed_nodes_sell_each_slot_once: 5 "relaxed",
+}
+
+#[tokio::test]
+async fn members_can_be_known_by_host_name() {
+    let mut cluster = Cluster::plan(3, "localhost", "");
+    cluster.start_all().await;
+    cluster.write(6, 10).await;
+    cluster.assert_nothing_is_lost().await;
+    let members = etcdctl(&cluster.endpoints(), "member list").await.unwrap();
+    assert_says(&members, &format!("http://{}", cluster.nodes[2].peer));
+}
+
+#[tokio::test]
+async fn five_nodes_go_on_after_losing_two_leaders() {
+    let mut cluster = Cluster::start(5, "").await;
+    for _ in 0..2 {
+        cluster.write(20, 300).await;
+        let leader = cluster.leader().await;
+        cluster.nodes[leader].kill();
+    }
+    cluster.write(20, 300).await;
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn a_minority_refuses_and_says_why_but_still_gives_status_and_local_reads() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(3, 10).await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.nodes[1..].iter_mut().for_each(Node::kill);
+    let node = &cluster.nodes[0];
+    let names_the_others = |why: &String| why.contains("n2") && why.contains("n3");
+    let status = node.await_status("why", |it| it.waiting.iter().any(names_the_others)).await;
+    assert!(!status.ready);
+    assert_eq!(node.get("/readyz").await.unwrap().0, 503);
+    assert_eq!(node.get("/livez").await.unwrap().0, 200);
+
+    let mut client = node.connect().await;
+    let mut reader = client.clone();
+    let (put, get) = tokio::join!(client.put("refused", "", None), reader.get("key/000000", None));
+    assert_says(&put.unwrap_err().to_string(), "not applied");
+    get.unwrap_err();
+    let local = client.get("key/000000", Some(GetOptions::new().with_serializable())).await;
+    assert_eq!(local.unwrap().count(), 1);
+    let seen = client.status().await.unwrap();
+    assert_eq!(seen.header().unwrap().member_id(), status.member_id);
+    assert_eq!((seen.leader(), seen.raft_applied_index()), (0, status.applied_index));
+
+    cluster.start_all().await;
+    let got = eventually("a get", async || client.get("refused", None).await).await;
+    assert_eq!(got.count(), 0, "a write that was `not applied` happened");
+}
+
+#[tokio::test]
+async fn sigterm_hands_over_leadership() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(3, 10).await;
+    let leader = cluster.leader().await;
+    // With the followers' timeout out of reach, only a handover can give them a new leader.
+    for follower in [(leader + 1) % 3, (leader + 2) % 3] {
+        cluster.nodes[follower].stop().await;
+        cluster.nodes[follower].flags += " --election-timeout 60s";
+        cluster.start_all().await;
+    }
+    assert_eq!(cluster.leader().await, leader);
+    let began = std::time::Instant::now();
+    cluster.nodes[leader].stop().await;
+    cluster.leader().await;
+    assert!(began.elapsed().as_secs() < 55, "the followers had to time out");
+    cluster.write(3, 10).await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn a_rolling_restart_under_load_loses_nothing_and_repeats_nothing() {
+    let mut cluster = Cluster::start(3, "").await;
+    let endpoints: Vec<_> = cluster.nodes.iter().map(|node| node.client.clone()).collect();
+    let rolling = Cell::new(true);
+    let write = async |writer: usize| {
+        let mut client = Client::connect([&endpoints[writer % 3]], None).await.unwrap();
+        let mut outcomes = Vec::new();
+        while rolling.get() {
+            let key = format!("{writer}/{}", outcomes.len());
+            let outcome = client.put(key.as_str(), "", None).await;
+            outcomes.push((key, outcome.map(|put| put.header().unwrap().revision())));
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+        outcomes
+    };
+    let roll = async {
+        for node in 0..3 {
+            cluster.write(5, 10).await;
+            cluster.nodes[node].stop().await;
+            cluster.start_all().await;
+            assert!(!cluster.nodes[node].status().await.doubt);
+        }
+        rolling.set(false);
+    };
+    let (outcomes, ()) = tokio::join!(join_all((0..6).map(write)), roll);
+
+    let mut client = cluster.nodes[0].connect().await;
+    let everything = Some(GetOptions::new().with_all_keys());
+    let all = eventually("a scan", async || client.get("", everything.clone()).await).await;
+    let stored: BTreeMap<_, _> = all.kvs().iter().map(|kv| (kv.key_str().unwrap(), kv)).collect();
+    assert!(outcomes.iter().all(|writer| writer.iter().any(|(_, outcome)| outcome.is_ok())));
+    for (key, outcome) in outcomes.iter().flatten() {
+        let found = stored.get(key.as_str()).map(|kv| (kv.mod_revision(), kv.version()));
+        match outcome {
+            Ok(revision) => assert_eq!(found, Some((*revision, 1)), "{key}"),
+            Err(why) if why.to_string().contains("not applied") => assert_eq!(found, None, "{key}"),
+            Err(_) => assert!(found.is_none_or(|(_, version)| version == 1), "{key}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn etcdctl_does_not_resend_a_write_whose_outcome_is_unknown() {
+    let cluster = Cluster::start(3, "--election-timeout 5s").await;
+    let (leader, follower) = (cluster.leader().await, cluster.follower().await);
+    let leader = &cluster.nodes[leader];
+    leader.signal(Signal::STOP);
+    // The follower passes it on, and gives up once there is a new leader. A second try would work.
+    let error = etcdctl(&cluster.nodes[follower].client, "put once x").await.unwrap_err();
+    assert_says(error.lines().last().unwrap(), "outcome unknown");
+    leader.signal(Signal::CONT);
+    let mut client = leader.connect().await;
+    let got = eventually("a get", async || client.get("once", None).await).await;
+    assert!(got.kvs().iter().all(|kv| kv.version() == 1));
+}
+
+#[tokio::test]
+async fn the_python_example_retries_a_timed_out_claim_safely() {
+    use tokio::io::{AsyncBufReadExt, BufReader};
+
+    let cluster = Cluster::start(3, "--election-timeout 5s").await;
+    let leader = &cluster.nodes[cluster.leader().await];
+    // With both followers frozen, the claim stays in the leader's log, uncommitted.
+    let followers = cluster.nodes.iter().filter(|node| node.name != leader.name);
+    followers.clone().for_each(|node| node.signal(Signal::STOP));
+    let unused = Ports::claim();
+    let book = |buyer: &str| {
+        // Debian's Python, which is the one that has Debian's client.
+        let mut python = command("/usr/bin/python3", "");
+        let endpoints = format!("{},127.0.0.1:{}", leader.client, unused.base);
+        python.arg(repository("examples/booking.py")).args([&endpoints, "berth/7", buyer]);
+        python
+    };
+    let mut ada = book("ada").spawn().unwrap();
+    let mut complaints = BufReader::new(ada.stderr.take().unwrap()).lines();
+    assert_says(&complaints.next_line().await.unwrap().unwrap(), "trying again");
+    followers.for_each(|node| node.signal(Signal::CONT));
+    assert_says(
+        &String::from_utf8(ada.wait_with_output().await.unwrap().stdout).unwrap(),
+        "booked",
+    );
+
+    leader.await_status("ready", |it| it.ready && it.role != Role::Candidate).await;
+    assert_says(&run(&mut book("ben"), "").await.unwrap_err(), "taken by ada");
+    let mut client = leader.connect().await;
+    let got = eventually("a get", async || client.get("berth/7", None).await).await;
+    assert_eq!(got.kvs()[0].version(), 1);
+}

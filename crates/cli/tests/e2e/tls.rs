@@ -1,0 +1,145 @@
+//! TLS for clients, and mutual TLS between members.
+
+use std::fs;
+use std::path::Path;
+
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
+    KeyPair,
+};
+use tempfile::TempDir;
+
+use crate::cluster::Cluster;
+use crate::program::{assert_says, etcdctl, eventually, tidemark};
+
+/// A folder of certificates. One authority signs for members and clients alike, as it should not:
+/// that is the harder case.
+struct Certificates(TempDir);
+
+impl Certificates {
+    fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let (ca, other) = (authority(dir.path(), "ca"), authority(dir.path(), "other-ca"));
+        let issue = |name: &str, by, hosts: &[&str], uses: &[ExtendedKeyUsagePurpose], until| {
+            let hosts: Vec<_> = hosts.iter().map(ToString::to_string).collect();
+            let mut params = CertificateParams::new(hosts).unwrap();
+            params.extended_key_usages = uses.to_vec();
+            params.not_after = rcgen::date_time_ymd(until, 1, 1);
+            let key = KeyPair::generate().unwrap();
+            let path = dir.path().join(name);
+            fs::write(path.with_extension("pem"), params.signed_by(&key, by).unwrap().pem())
+                .unwrap();
+            fs::write(path.with_extension("key"), key.serialize_pem()).unwrap();
+        };
+        let (here, both) = (&["127.0.0.1"], &[ServerAuth, ClientAuth]);
+        issue("member", &ca, here, both, 2999);
+        issue("client", &ca, here, &[ClientAuth], 2999);
+        issue("unmarked-client", &ca, &[], &[], 2999);
+        issue("expired", &ca, here, both, 2001);
+        issue("untrusted", &other, here, both, 2999);
+        Self(dir)
+    }
+
+    /// The flags that name the authority, and the certificate and key of `name`.
+    fn flags(&self, [ca, cert, key]: [&str; 3], name: &str) -> String {
+        let dir = self.0.path().display();
+        format!(" --{ca} {dir}/ca.pem --{cert} {dir}/{name}.pem --{key} {dir}/{name}.key ")
+    }
+
+    fn for_clients(&self) -> String {
+        self.flags(["client-ca-file", "cert-file", "key-file"], "member")
+    }
+
+    fn as_peer(&self, name: &str) -> String {
+        self.flags(["peer-ca-file", "peer-cert-file", "peer-key-file"], name)
+    }
+
+    fn as_client(&self, name: &str) -> String {
+        self.flags(["cacert", "cert", "key"], name)
+    }
+
+    fn as_anybody(&self) -> String {
+        format!(" --cacert {}/ca.pem ", self.0.path().display())
+    }
+}
+
+fn authority(dir: &Path, name: &str) -> CertifiedIssuer<'static, KeyPair> {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let issuer = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
+    fs::write(dir.join(name).with_extension("pem"), issuer.pem()).unwrap();
+    issuer
+}
+
+#[tokio::test]
+async fn a_cluster_serves_etcdctl_over_tls_and_refuses_bad_certificates_with_the_reason() {
+    let certificates = Certificates::new();
+    let flags = certificates.for_clients() + &certificates.as_peer("member");
+    let cluster = Cluster::start(3, &flags).await;
+    let node = &cluster.nodes[cluster.follower().await];
+    let (at, good) = (format!("https://{}", node.client), certificates.as_client("client"));
+    eventually("a put", async || etcdctl(&at, &format!("{good} put slot ada")).await).await;
+    assert_eq!(etcdctl(&at, &format!("{good} get slot")).await.unwrap(), "slot\nada\n");
+    assert_says(&etcdctl(&at, &format!("{good} member list")).await.unwrap(), &at);
+    assert_says(&tidemark(&format!("status --endpoints {at} {good}")).await.unwrap(), "follower");
+
+    for (flags, reason) in [
+        (certificates.as_client("expired"), "expired"),
+        (certificates.as_client("untrusted"), "UnknownIssuer"),
+        (certificates.as_anybody(), "no certificates"),
+        (String::new(), "corrupt message"),
+    ] {
+        tidemark(&format!("status --endpoints {} {flags}", node.client)).await.unwrap_err();
+        node.await_message(reason).await;
+    }
+}
+
+#[tokio::test]
+async fn clients_need_no_certificate_unless_one_is_required() {
+    let certificates = Certificates::new();
+    let flags = certificates.for_clients();
+    let cluster = Cluster::start(1, &flags[flags.find("--cert-file").unwrap()..]).await;
+    let at = format!("https://{}", cluster.nodes[0].client);
+    etcdctl(&at, &format!("{} put slot ada", certificates.as_anybody())).await.unwrap();
+}
+
+#[tokio::test]
+async fn only_a_members_certificate_can_act_as_a_peer() {
+    let certificates = Certificates::new();
+    let mut cluster = Cluster::start(3, &certificates.as_peer("member")).await;
+    for (name, reason) in [
+        ("client", "a client's, not a member's"),
+        ("unmarked-client", "names no host"),
+        ("expired", "expired"),
+        ("untrusted", "UnknownIssuer"),
+    ] {
+        cluster.nodes[2].kill();
+        cluster.write(2, 10).await;
+        cluster.nodes[2].flags += &certificates.as_peer(name);
+        cluster.nodes[2].start();
+        cluster.nodes[0].await_message(reason).await;
+        let impostor = cluster.nodes[2].status().await;
+        let last = cluster.acknowledged.values().next_back().unwrap().0;
+        assert!(!impostor.ready && impostor.written_index < last.cast_unsigned(), "{impostor:?}");
+    }
+    cluster.nodes[2].kill();
+    cluster.nodes[2].flags += &certificates.as_peer("member");
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn plain_text_beyond_loopback_is_loudly_warned_of() {
+    let mut cluster = Cluster::start(1, "").await;
+    let base = cluster.ports.base;
+    let node = &mut cluster.nodes[0];
+    node.stop().await;
+    assert!(!node.messages().contains("INSECURE"));
+    let exposed = format!(" --listen-client 0.0.0.0:{base} --listen-peer 0.0.0.0:{}", base + 1);
+    node.flags += &exposed;
+    node.start();
+    node.await_message("INSECURE: --listen-client").await;
+    node.await_message("INSECURE: --listen-peer").await;
+}

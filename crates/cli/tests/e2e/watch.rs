@@ -1,0 +1,144 @@
+//! Watch: in order, without gaps, from any retained revision.
+
+use etcd_client::{EventType, WatchFilterType, WatchOptions, WatchResponse, WatchStream};
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use crate::catch_up::{SHORT_LOG, trim_past};
+use crate::cluster::Cluster;
+use crate::node::Node;
+use crate::program::{assert_says, etcdctl, etcdctl_command, patiently};
+
+async fn next(stream: &mut WatchStream) -> WatchResponse {
+    patiently("a watch response", stream.message()).await.unwrap().unwrap()
+}
+
+async fn watch(node: &Node, key: &str, options: WatchOptions) -> WatchStream {
+    let mut stream = node.connect().await.watch(key, Some(options)).await.unwrap();
+    let created = next(&mut stream).await;
+    assert!(created.created() && !created.canceled(), "{created:?}");
+    stream
+}
+
+/// Checks that each acknowledged write from revision `from` on comes next, in order.
+async fn assert_sees(stream: &mut WatchStream, cluster: &Cluster, from: i64) {
+    let mut expected = cluster.acknowledged.iter().filter(|(_, (at, _))| *at >= from).peekable();
+    let mut last = from - 1;
+    while expected.peek().is_some() {
+        let response = next(stream).await;
+        assert!(!response.canceled(), "{response:?}");
+        for kv in response.events().iter().map(|event| event.kv().unwrap()) {
+            assert!(kv.mod_revision() > last, "{} came after {last}", kv.mod_revision());
+            last = kv.mod_revision();
+            // A put that had to be tried twice may show twice.
+            let (key, (revision, value)) = *expected.peek().unwrap();
+            assert_eq!((kv.key_str().unwrap(), kv.value() == value), (key.as_str(), true));
+            expected.next_if(|_| last == *revision);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_watch_replays_the_past_and_follows_the_present_across_an_election() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(50, 20_000).await;
+    let (leader, follower) = (cluster.leader().await, cluster.follower().await);
+    let middle = cluster.acknowledged["key/000025"].0;
+    let prefix = WatchOptions::new().with_prefix();
+    let node = &cluster.nodes[follower];
+    let mut from_start = watch(node, "key/", prefix.clone().with_start_revision(1)).await;
+    let mut from_middle = watch(node, "key/", prefix.clone().with_start_revision(middle)).await;
+    let mut from_now = watch(node, "key/", prefix).await;
+    let now = cluster.acknowledged["key/000049"].0 + 1;
+
+    cluster.write(20, 300).await;
+    cluster.nodes[leader].kill();
+    cluster.write(20, 300).await;
+    assert_sees(&mut from_start, &cluster, 1).await;
+    assert_sees(&mut from_middle, &cluster, middle).await;
+    assert_sees(&mut from_now, &cluster, now).await;
+}
+
+#[tokio::test]
+async fn a_watcher_that_stops_reading_holds_nothing_up_and_is_told_what_it_missed() {
+    let mut cluster = Cluster::start(1, SHORT_LOG).await;
+    let mut asleep = watch(&cluster.nodes[0], "key/", WatchOptions::new().with_prefix()).await;
+    // Past whatever the sockets and the client can buffer.
+    cluster.write(40, 512 << 10).await;
+    let written = cluster.nodes[0].status().await.written_index;
+    trim_past(&mut cluster, written).await;
+
+    let mut keys = cluster.acknowledged.keys();
+    let end = loop {
+        let response = next(&mut asleep).await;
+        for event in response.events() {
+            assert_eq!(event.kv().unwrap().key_str().unwrap(), keys.next().unwrap(), "a gap");
+        }
+        if response.canceled() {
+            break response;
+        }
+    };
+    // The revision that it names is one to go on from, unless more has been trimmed since.
+    let mut from = end.compact_revision();
+    assert!(from > written.cast_signed(), "{end:?}");
+    cluster.nodes[0].stop().await;
+    cluster.nodes[0].flags += " --log-retain 1GiB";
+    cluster.start_all().await;
+    from = from.max(cluster.nodes[0].status().await.first_index.cast_signed());
+    let again = WatchOptions::new().with_prefix().with_start_revision(from);
+    assert_sees(&mut watch(&cluster.nodes[0], "key/", again).await, &cluster, from).await;
+    let error = etcdctl(&cluster.endpoints(), "watch key/ --prefix --rev 1").await.unwrap_err();
+    assert_says(&error, "required revision has been compacted");
+}
+
+#[tokio::test]
+async fn one_stream_carries_filters_cancellation_progress_and_refusals() {
+    let cluster = Cluster::start(1, "").await;
+    let mut client = cluster.nodes[0].connect().await;
+    let deletes = WatchOptions::new().with_filters([WatchFilterType::NoPut]).with_watch_id(7);
+    let mut stream = watch(&cluster.nodes[0], "a", deletes.clone()).await;
+    for (options, reason) in
+        [(deletes, "duplicate"), (WatchOptions::new().with_prev_key(), "prev_kv")]
+    {
+        stream.watch("a", Some(options)).await.unwrap();
+        assert_says(next(&mut stream).await.cancel_reason(), reason);
+    }
+    client.put("a", "1", None).await.unwrap();
+    client.put("ab", "1", None).await.unwrap();
+    client.delete("ab", None).await.unwrap();
+    let deleted = client.delete("a", None).await.unwrap().header().unwrap().revision();
+    let response = next(&mut stream).await;
+    let [event] = response.events() else { panic!("{response:?}") };
+    assert_eq!((response.watch_id(), event.event_type()), (7, EventType::Delete));
+    assert_eq!(event.kv().unwrap().mod_revision(), deleted);
+
+    stream.request_progress().await.unwrap();
+    let progress = next(&mut stream).await;
+    assert!(progress.events().is_empty() && progress.header().unwrap().revision() >= deleted);
+    stream.cancel(7).await.unwrap();
+    assert!(next(&mut stream).await.canceled());
+    stream.watch("quiet", Some(WatchOptions::new().with_progress_notify())).await.unwrap();
+    let id = next(&mut stream).await.watch_id();
+    client.put("a", "2", None).await.unwrap();
+    client.delete("a", None).await.unwrap();
+    let report = next(&mut stream).await;
+    assert_eq!((report.watch_id(), report.events().len()), (id, 0));
+}
+
+#[tokio::test]
+async fn etcdctl_keeps_watching_when_its_node_restarts() {
+    let mut cluster = Cluster::start(1, "").await;
+    let at = cluster.endpoints();
+    etcdctl(&at, "put slot/1 ada").await.unwrap();
+    let mut watcher = etcdctl_command(&at, "watch slot/ --prefix --rev 1").spawn().unwrap();
+    let mut lines = BufReader::new(watcher.stdout.take().unwrap()).lines();
+    let mut expect = async |event: [&str; 3]| {
+        for line in event {
+            assert_eq!(patiently(line, lines.next_line()).await.unwrap().as_deref(), Some(line));
+        }
+    };
+    expect(["PUT", "slot/1", "ada"]).await;
+    cluster.nodes[0].stop().await;
+    cluster.start_all().await;
+    etcdctl(&at, "del slot/1").await.unwrap();
+    expect(["DELETE", "slot/1", ""]).await;
+}
