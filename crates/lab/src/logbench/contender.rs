@@ -121,7 +121,7 @@ impl Contender {
                 config.tier = Tier::Relaxed;
                 return Running::tidemark(config, true);
             }
-            Self::RaftEngine => peers::raft_engine(peers::open_raft_engine(dir, true)?, true),
+            Self::RaftEngine => peers::raft_engine(peers::open_raft_engine(dir, true)?),
             Self::Okaywal => peers::okaywal(dir)?,
             variant => bare::open(dir, variant)?,
         };

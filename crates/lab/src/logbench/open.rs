@@ -93,7 +93,7 @@ pub fn child(dir: &Path, args: &ChildArgs) -> Result<()> {
         let mut running = if is_peer {
             let engine = peers::open_raft_engine(dir, false)?;
             let last = peers::raft_engine_last_index(&engine);
-            Running::thread(peers::raft_engine(engine, false), last, false)
+            Running::thread(peers::raft_engine_filler(engine), last, false)
         } else {
             Contender::TidemarkFresh.start(dir)?
         };

@@ -36,8 +36,30 @@ pub fn raft_engine_last_index(engine: &Engine) -> u64 {
     engine.last_index(GROUP).unwrap_or(0)
 }
 
-/// With `trim`, it starts on pre-filled files, and a second thread compacts and purges behind it.
-pub fn raft_engine(engine: Engine, trim: bool) -> Commit {
+fn write(engine: &Engine, entries: &[Entry], flush: bool) -> Result<()> {
+    let convert = |entry: &Entry| raft::eraftpb::Entry {
+        index: entry.index.0,
+        term: entry.term.0,
+        data: entry.payload.clone(),
+        ..Default::default()
+    };
+    let mut batch = LogBatch::default();
+    batch.add_entries::<RaftEntry>(GROUP, &entries.iter().map(convert).collect::<Vec<_>>())?;
+    engine.write(&mut batch, flush)?;
+    Ok(())
+}
+
+/// Fills quickly, but in the batches of a millisecond at 40,000 entries a second: its open reads
+/// the end of every batch, so their size decides how long that takes.
+pub fn raft_engine_filler(engine: Engine) -> Commit {
+    Box::new(move |entries: &[Entry]| {
+        entries.chunks(40).try_for_each(|batch| write(&engine, batch, false))?;
+        Ok(engine.sync()?)
+    })
+}
+
+/// A second thread compacts and purges behind it.
+pub fn raft_engine(engine: Engine) -> Commit {
     let engine = std::sync::Arc::new(engine);
     let (purge, purges) = std::sync::mpsc::channel();
     let shared = engine.clone();
@@ -50,17 +72,9 @@ pub fn raft_engine(engine: Engine, trim: bool) -> Commit {
     });
     let (mut bytes, mut earlier) = (0, 0);
     Box::new(move |entries: &[Entry]| {
-        let convert = |entry: &Entry| raft::eraftpb::Entry {
-            index: entry.index.0,
-            term: entry.term.0,
-            data: entry.payload.clone(),
-            ..Default::default()
-        };
-        let mut batch = LogBatch::default();
-        batch.add_entries::<RaftEntry>(GROUP, &entries.iter().map(convert).collect::<Vec<_>>())?;
-        engine.write(&mut batch, true)?;
+        write(&engine, entries, true)?;
         bytes += payload_bytes(entries);
-        if trim && bytes > RETAIN_BYTES {
+        if bytes > RETAIN_BYTES {
             purge.send(std::mem::replace(&mut earlier, entries[0].index.0))?;
             bytes = 0;
         }

@@ -1,0 +1,100 @@
+//! The signs of an old copy, and what is no sign.
+
+use std::sync::Arc;
+
+use tidemark_disk::Restore;
+use tidemark_log::{Config, Copied, Disk, Index, Log, Op, RealDisk, Verdict};
+
+use crate::rig::{Rig, apply, fill, vote};
+
+#[test]
+fn a_restored_backup_is_a_copy_until_it_is_accepted() {
+    let rig = Rig::killed_at(10);
+    let image = rig.disk.copy_dir(&rig.config.dir).unwrap();
+    rig.disk.power_loss();
+    rig.disk.restore_dir(&rig.config.dir, &image, Restore::NewFiles).unwrap();
+    let half = rig.fork();
+    half.disk.delete(&half.path("meta.b")).unwrap();
+    for rig in [rig, half] {
+        assert_eq!(rig.examine().unwrap().copied, Some(Copied::OtherFiles));
+        rig.open();
+        assert_eq!(rig.examine().unwrap().copied, None);
+    }
+}
+
+#[test]
+fn a_rollback_in_place_is_betrayed_by_the_runtime_copy() {
+    for since in ["append", "save", "open"] {
+        let rig = Rig::killed_at(10);
+        let mut log = rig.open();
+        log.settle();
+        let image = rig.disk.copy_dir(&rig.config.dir).unwrap();
+        match since {
+            "append" => fill(&mut log, 11..=20),
+            "save" => drop(apply(&mut log, Op::Save(vote(10)))),
+            _ => drop((drop(log), rig.open())),
+        }
+        rig.disk.crash();
+        rig.disk.restore_dir(&rig.config.dir, &image, Restore::InPlace).unwrap();
+        let found = rig.examine().unwrap();
+        if since == "append" {
+            assert!(matches!(found.verdict, Verdict::PossiblyLost { exact_mark: Some(_), .. }));
+        } else {
+            assert_eq!(found.copied, Some(Copied::RuntimeIsAhead));
+        }
+        found.accept_stepped(vote(11)).unwrap();
+        assert_eq!(rig.examine().unwrap().copied, None);
+    }
+}
+
+#[test]
+fn one_replaced_copy_is_repaired_and_forgets_nothing() {
+    for (name, other) in [("meta.a", "meta.b"), ("meta.b", "meta.a")] {
+        let rig = Rig::killed_at(10);
+        let old = rig.disk.read(&rig.path(name)).unwrap();
+        apply(&mut rig.open(), Op::Save(vote(10)));
+        rig.disk.delete(&rig.path(name)).unwrap();
+        rig.disk
+            .open(&rig.path(name), tidemark_disk::Mode::Create)
+            .unwrap()
+            .write_at(0, &old)
+            .unwrap();
+        for _ in 0..2 {
+            let found = rig.examine().unwrap();
+            assert_eq!((&found.meta, found.copied), (&vote(10), None));
+            found.accept_stepped(vote(10)).unwrap();
+            rig.disk.delete(&rig.path(other)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn logs_share_a_runtime_directory() {
+    let one = Rig::killed_at(30);
+    let mut other = Rig { disk: one.disk.clone(), config: one.config.clone() };
+    other.config.dir = "/other".into();
+    fill(&mut other.open(), 1..=90);
+    for (rig, last) in [(one, 30), (other, 90)] {
+        let found = rig.examine().unwrap();
+        assert_eq!(
+            (found.verdict, found.copied, found.terms.last().index),
+            (Verdict::Clean, None, Index(last))
+        );
+    }
+}
+
+#[test]
+fn on_real_files_a_copy_is_noticed_and_a_rename_is_not() {
+    let root = tempfile::tempdir().unwrap();
+    let at = |name: &str| root.path().join(name);
+    let examine =
+        |name| Log::examine(Arc::new(RealDisk), Config::new(at(name), at("run"))).unwrap();
+    examine("log").accept_stepped(vote(1)).unwrap();
+    std::fs::create_dir(at("copy")).unwrap();
+    for name in RealDisk.list(&at("log")).unwrap() {
+        std::fs::copy(at("log").join(&name), at("copy").join(&name)).unwrap();
+    }
+    std::fs::rename(at("log"), at("moved")).unwrap();
+    assert_eq!(examine("moved").copied, None);
+    assert_eq!(examine("copy").copied, Some(Copied::OtherFiles));
+}

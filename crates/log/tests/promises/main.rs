@@ -1,0 +1,21 @@
+//! One test for each promise that the random histories in `crash` do not check.
+
+mod compatibility;
+mod copies;
+mod damage;
+mod hostile;
+mod kill;
+mod refusals;
+mod rig;
+mod segments;
+mod threads;
+
+#[test]
+fn no_bytes_on_disk_cause_a_panic_or_a_wrong_entry() {
+    for seed in 0..20_000 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut script = vec![0; rng.usize(..64)];
+        rng.fill(&mut script);
+        hostile::open_after(&script);
+    }
+}

@@ -1,0 +1,80 @@
+//! What segments cost in space and in work.
+
+use tidemark_disk::Fault;
+use tidemark_log::{Index, Notice, Op, Step, Tier};
+
+use crate::rig::{Rig, apply, assert_holds, entries, fill};
+
+#[test]
+fn trimming_drops_whole_segments_and_retains_what_was_asked() {
+    let rig = Rig::killed_at(1000);
+    let mut log = rig.open();
+    let notices = apply(&mut log, Op::Trim { through: Index(800), retain_bytes: 100_000 });
+    let Some(&Notice::Trimmed { base }) = notices.last() else { panic!("{notices:?}") };
+    // A batch of ten takes one or two blocks.
+    assert!((400..=800 - 100_000 / 820).contains(&base.index.0), "{base}");
+    assert_holds(&log.reader(), base.index.0 + 1..=1000);
+
+    let changes = rig.disk.changes();
+    apply(&mut log, Op::Trim { through: Index(800), retain_bytes: 100_000 });
+    assert_eq!(rig.disk.changes(), changes, "a trim that drops nothing touches no file");
+}
+
+#[test]
+fn a_trimmed_log_runs_on_the_same_few_files() {
+    let rig = Rig::new();
+    let mut log = rig.open();
+    for last in (100..=5000).step_by(100) {
+        fill(&mut log, last - 99..=last);
+        apply(&mut log, Op::Trim { through: Index(last), retain_bytes: 0 });
+    }
+    assert!(*rig.segment_files().last().unwrap() < rig.path("0000000008.seg"));
+    let stats = log.stats();
+    assert!(stats.segment_waits <= 1 && stats.unprepared_segments <= 8, "{stats:?}");
+    assert!(stats.disk_bytes.abs_diff(rig.disk.used_bytes()) < rig.disk.used_bytes() / 3);
+}
+
+#[test]
+fn restarts_and_cuts_do_not_each_cost_a_segment_of_space() {
+    let mut rig = Rig::new();
+    rig.config.segment_size = 1 << 20;
+    for index in 1..=20 {
+        let mut log = rig.open();
+        log.settle();
+        fill(&mut log, index..=index + 1);
+        apply(&mut log, Op::Cut { from: Index(index + 1) });
+    }
+    assert!(rig.disk.used_bytes() < 4 << 20, "{}", rig.disk.used_bytes());
+}
+
+#[test]
+fn opening_reads_no_more_of_a_long_log_than_of_a_short_one() {
+    let rig = Rig::killed_at(10_000);
+    rig.disk.fail_after(Fault::Read, 16);
+    assert_eq!(rig.open().reader().terms().last().index, Index(10_000));
+}
+
+#[test]
+fn the_segment_size_may_change_between_opens() {
+    let mut rig = Rig::new();
+    for (size, round) in [4 << 20, 4096, 50_000, 8192].into_iter().zip(0..) {
+        rig.config.segment_size = size;
+        let mut log = rig.open();
+        fill(&mut log, round * 300 + 1..=round * 300 + 300);
+        apply(&mut log, Op::Trim { through: Index(round * 200), retain_bytes: 0 });
+        assert_holds(&log.reader(), round * 200 + 1..=round * 300 + 300);
+    }
+}
+
+#[test]
+fn a_relaxed_flush_begins_in_time_for_the_limit_on_entries() {
+    let mut rig = Rig::new();
+    (rig.config.tier, rig.config.unflushed_entries_max) = (Tier::Relaxed, 20);
+    let mut log = rig.open();
+    for index in 1..=10 {
+        assert!(!log.flush_is_due());
+        log.submit(Op::Append(entries(index..=index))).unwrap();
+        assert!(matches!(log.step(Step::Write)[..], [Notice::Written { .. }]));
+    }
+    assert!(log.flush_is_due());
+}

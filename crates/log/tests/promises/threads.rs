@@ -1,0 +1,167 @@
+//! The log on its own threads. Nothing here is timed, beyond giving up on a hang.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use tidemark_disk::Fault;
+use tidemark_log::{
+    Config, Disk, Error, Index, Log, Meta, Notice, Reader, RealDisk, Ticket, Tier, Verdict,
+};
+
+use crate::rig::{Rig, assert_holds, entries, entry, vote};
+
+const HANG: Duration = Duration::from_mins(1);
+
+fn open(disk: Arc<dyn Disk>, config: &Config) -> (Log, mpsc::Receiver<Notice>) {
+    let (sender, notices) = mpsc::channel();
+    let found = Log::examine(disk, config.clone()).unwrap();
+    (found.accept(Meta::default(), move |notice| drop(sender.send(notice))).unwrap(), notices)
+}
+
+fn wait_until_durable(notices: &mpsc::Receiver<Notice>, wanted: Ticket) {
+    loop {
+        match notices.recv_timeout(HANG).unwrap() {
+            Notice::Durable { ticket } if ticket >= wanted => return,
+            Notice::Failed(error) => panic!("{error}"),
+            _ => {}
+        }
+    }
+}
+
+/// Reads at both ends of the log, where segments are being trimmed, cut and used again.
+fn race(reader: &Reader, stop: &AtomicBool) {
+    while !stop.load(Relaxed) {
+        let terms = reader.terms();
+        for from in [terms.base().index + 1, Index(terms.last().index.0.saturating_sub(5))] {
+            match reader.entries(from, from + 200, 50_000) {
+                Ok(got) => {
+                    assert!(got.iter().zip(from.0..).all(|(got, index)| *got == entry(index)));
+                }
+                Err(Error::Trimmed { .. } | Error::NotThere { .. }) => {}
+                Err(error) => panic!("{error}"),
+            }
+        }
+    }
+}
+
+fn churn(log: &Log, notices: &mpsc::Receiver<Notice>, rounds: u64) -> u64 {
+    let (mut rng, mut last) = (fastrand::Rng::with_seed(rounds), 0);
+    for round in 0..rounds {
+        let count = rng.u64(20..60);
+        let mut ticket = log.append(entries(last + 1..=last + count)).unwrap();
+        last += count;
+        match rng.u8(..20) {
+            0 => {
+                last -= 10;
+                ticket = log.cut(Index(last + 1)).unwrap();
+            }
+            1 => ticket = log.save(vote(round)).unwrap(),
+            2..10 => ticket = log.trim(Index(last.saturating_sub(100)), 0).unwrap(),
+            _ => {}
+        }
+        if round % 100 == 0 {
+            wait_until_durable(notices, ticket);
+        }
+    }
+    last
+}
+
+#[test]
+fn readers_racing_with_trims_and_cuts_get_right_entries_or_none() {
+    let root = tempfile::tempdir().unwrap();
+    for (case, tier) in
+        [Tier::Strict, Tier::Relaxed, Tier::Strict, Tier::Relaxed].into_iter().enumerate()
+    {
+        let (rig, real) = (Rig::new(), case < 2);
+        let (disk, mut config) = (if real { Arc::new(RealDisk) } else { rig.seam() }, rig.config);
+        (config.dir, config.runtime_dir) =
+            (root.path().join(case.to_string()), root.path().join("run"));
+        (config.tier, config.batch_bytes_max) = (tier, 100_000);
+        let (log, notices) = open(disk.clone(), &config);
+        let stop = AtomicBool::new(false);
+        let last = std::thread::scope(|scope| {
+            for reader in [log.reader(), log.reader().bulk()] {
+                let stop = &stop;
+                scope.spawn(move || race(&reader, stop));
+            }
+            let last = scope
+                .spawn(move || (churn(&log, &notices, if real { 300 } else { 3000 }), log.close()))
+                .join();
+            stop.store(true, Relaxed);
+            last.unwrap()
+        });
+        last.1.unwrap();
+        let seen = Log::inspect(disk, &config.dir).unwrap();
+        assert!(seen.closed && seen.verdict == Verdict::Clean && seen.terms.base().index.0 > 0);
+        assert_holds(&seen.reader, seen.terms.base().index.0 + 1..=last.0);
+    }
+}
+
+#[test]
+fn what_threads_acknowledged_survives_a_fault_at_any_moment() {
+    for seed in 0..600 {
+        let mut rig = Rig::new();
+        rig.disk = tidemark_log::FaultDisk::new(seed);
+        rig.disk.mount_volatile(Path::new("/run")).unwrap();
+        rig.config.tier = if seed % 2 == 0 { Tier::Strict } else { Tier::Relaxed };
+        (rig.config.batch_bytes_max, rig.config.unflushed_entries_max) = (10_000, 64);
+        let (log, notices) = open(rig.seam(), &rig.config);
+        match seed % 3 {
+            0 => rig.disk.halt_after(seed / 2),
+            1 => rig.disk.fail_after(Fault::Flush, seed / 10),
+            _ => rig.disk.fail_after(Fault::Write, seed / 4),
+        }
+        // Ticket t ends at entry 10 t. It is enough for a backlog, and for every fault to strike.
+        let _ = (0..200).try_for_each(|t| log.append(entries(10 * t + 1..=10 * t + 10)).map(drop));
+        assert!(log.close().is_err(), "seed {seed}: the fault never struck");
+        let notices: Vec<_> = notices.into_iter().collect();
+        assert!(matches!(notices.last(), Some(Notice::Failed(_))));
+        let durable = notices.iter().filter_map(|notice| match notice {
+            Notice::Durable { ticket } => Some(10 * ticket.0),
+            _ => None,
+        });
+        let durable: Vec<_> = durable.collect();
+        assert!(durable.is_sorted());
+        rig.disk.power_loss();
+        let found = rig.examine().unwrap();
+        let last = found.terms.last().index.0;
+        assert!(last >= *durable.last().unwrap_or(&0), "seed {seed}");
+        assert_eq!(
+            matches!(found.verdict, Verdict::PossiblyLost { .. }),
+            seed % 2 == 1,
+            "seed {seed}"
+        );
+        assert_holds(&rig.inspect().reader, 1..=last);
+    }
+}
+
+#[test]
+fn the_timers_flush_entries_and_then_the_mark_and_then_the_log_is_still() {
+    for tier in [Tier::Strict, Tier::Relaxed] {
+        let mut rig = Rig::new();
+        rig.config.tier = tier;
+        let (log, notices) = open(rig.seam(), &rig.config);
+        wait_until_durable(&notices, log.append(entries(1..=3)).unwrap());
+        let settles = (0..HANG.as_millis() / 100).any(|_| {
+            let changes = rig.disk.changes();
+            std::thread::sleep(Duration::from_millis(100));
+            log.stats().mark_flushes == 2 && rig.disk.changes() == changes
+        });
+        assert!(settles);
+        rig.disk.power_loss();
+        assert_eq!(rig.inspect().flushed_mark.index, Index(3));
+    }
+}
+
+#[test]
+fn a_panic_in_the_callback_stops_the_log() {
+    let rig = Rig::new();
+    let callback = |notice| assert!(matches!(notice, Notice::Failed(_)), "the host's bug");
+    let log = rig.examine().unwrap().accept(Meta::default(), callback).unwrap();
+    log.append(entries(1..=3)).unwrap();
+    assert!(
+        matches!(log.close(), Err(Error::Stopped(cause)) if matches!(*cause, Error::Panicked { .. }))
+    );
+}

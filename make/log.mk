@@ -1,0 +1,33 @@
+.PHONY: log-soak log-fuzz log-bench log-bench-alternatives log-bench-open
+
+CRASH_POINTS ?= 20000000
+FUZZ_SECONDS ?= 600
+LOGBENCH = cargo run -q --release -p tidemark-lab -- logbench
+
+# Random histories with a crash at every file operation. CRASH_SEED sets the first seed.
+log-soak:
+	CRASH_POINTS=$(CRASH_POINTS) cargo test --release -p tidemark-log --test crash -- --nocapture
+
+# Needs `cargo install cargo-fuzz`. The log has no unsafe code, so it runs without a sanitizer.
+log-fuzz:
+	cd crates/log && cargo fuzz run --sanitizer none open -- -max_len=120 -max_total_time=$(FUZZ_SECONDS)
+
+# The figures of docs/log.md. Up to 12 GB of disk.
+log-bench:
+	$(LOGBENCH) latency
+	$(LOGBENCH) latency --sizes harbor --contenders tidemark-fresh,tidemark-relaxed
+	$(LOGBENCH) throughput --seconds 2
+	$(LOGBENCH) interference
+
+# The designs that journal/log-*.md compare.
+log-bench-alternatives:
+	$(LOGBENCH) latency --sizes harbor --contenders bare,bare-growing,bare-fallocated,bare-direct
+	$(LOGBENCH) latency --sizes harbor --contenders bare-linger,bare-mark-within,bare-mark-apart
+	$(LOGBENCH) latency --sizes harbor --contenders tidemark,tidemark-fresh,tidemark-growing
+	$(LOGBENCH) latency --sizes harbor --contenders bare,tidemark-fresh,tidemark-growing --logs 5
+
+# Needs 52 GB of disk.
+log-bench-open:
+	mkdir -p out
+	$(LOGBENCH) open | tee out/log-open.txt
+	$(LOGBENCH) plot < out/log-open.txt > out/log-open.svg
