@@ -55,15 +55,19 @@ pub enum Request {
     Read(Range<Key>),
     /// A read of one node's own state, which may be behind.
     LocalRead(Range<Key>),
+    /// No request at all: an event of the watch, timed when it arrived.
+    Watch(Key),
 }
 
 impl Request {
     /// The keys that it reads or writes.
     pub fn keys(&self) -> Range<Key> {
         match *self {
-            Self::Put(key) | Self::BlindPut(key) | Self::Swap(key, _) | Self::Delete(key) => {
-                key..key + 1
-            }
+            Self::Put(key)
+            | Self::BlindPut(key)
+            | Self::Swap(key, _)
+            | Self::Delete(key)
+            | Self::Watch(key) => key..key + 1,
             Self::PutPair(key) => key..key + 2,
             Self::Read(ref keys) | Self::LocalRead(ref keys) => keys.clone(),
         }
@@ -71,12 +75,12 @@ impl Request {
 
     /// Whether it can change anything.
     pub fn may_write(&self) -> bool {
-        !matches!(self, Self::Read(_) | Self::LocalRead(_))
+        !matches!(self, Self::Read(_) | Self::LocalRead(_) | Self::Watch(_))
     }
 
     /// Whether it must take effect between being sent and being answered.
     pub fn is_linearizable(&self) -> bool {
-        !matches!(self, Self::LocalRead(_))
+        !matches!(self, Self::LocalRead(_) | Self::Watch(_))
     }
 }
 
@@ -185,6 +189,8 @@ pub struct History {
     pub amnesias: Vec<Amnesia>,
     /// In order of time.
     pub blackouts: Vec<Blackout>,
+    /// The revisions that the watch went through. Between two spans it was told "compacted".
+    pub watched: Vec<Range<i64>>,
 }
 
 impl fmt::Display for Time {
@@ -203,6 +209,7 @@ impl fmt::Display for Request {
             Self::Delete(_) => f.write_str("delete")?,
             Self::Read(_) => f.write_str("read")?,
             Self::LocalRead(_) => f.write_str("locally read")?,
+            Self::Watch(_) => f.write_str("watch")?,
         }
         write!(f, " k{start:08x}")?;
         if end > start + 1 {

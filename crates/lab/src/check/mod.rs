@@ -5,6 +5,7 @@
 //!
 //! - [`order`]: revisions agree with real time, and nobody answers who may not.
 //! - [`replay`]: every answer shows exactly what the writes up to its revision left.
+//! - [`watch`]: a watch misses no write, and repeats none.
 //! - [`blackout`]: what a relaxed cluster may lose is set aside first, and nothing else.
 //! - [`registers`]: porcupine searches for an order of its own on some keys, ignoring revisions,
 //!   as a second opinion that shares no code with the first.
@@ -16,6 +17,7 @@ mod replay;
 #[cfg(test)]
 mod tests;
 mod violation;
+mod watch;
 
 use std::ops::Range;
 
@@ -53,5 +55,6 @@ pub fn check(history: &History, registers: Range<Key>) -> Verdict {
         writes_lost.push(blackout::forgive(&mut operations, blackout));
     }
     let searched = check_all(&operations);
+    watch::check(&operations, &history.watched, &mut violations);
     Verdict { violations, writes_lost, searched }
 }

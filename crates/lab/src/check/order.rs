@@ -1,7 +1,7 @@
 //! Revisions against real time, and who may answer when.
 
 use super::{Promise, Violations};
-use crate::history::{Amnesia, History, Operation, Time};
+use crate::history::{Amnesia, History, Operation, Request, Time};
 
 /// The highest revision that any client had been told of, at each moment.
 pub(super) struct Frontier<'a> {
@@ -64,6 +64,8 @@ pub(super) fn check_reads(
         let Some(answer) = read.answer().filter(|answer| !answer.wrote) else { continue };
         let (promise, since, what) = if read.request.is_linearizable() {
             (Promise::FreshReads, read.sent, "a read is older than an answer that preceded it")
+        } else if matches!(read.request, Request::Watch(_)) {
+            continue;
         } else {
             let earlier = amnesias.iter().filter(|a| a.node == read.node && a.at < read.sent);
             let Some(at) = earlier.map(|amnesia| amnesia.at).max() else { continue };

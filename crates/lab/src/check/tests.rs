@@ -251,3 +251,21 @@ fn a_blackout_does_not_excuse_what_was_wrong_before_it() {
     story.blackout(0);
     assert_eq!(story.broken(), [Promise::WritesStay]);
 }
+
+#[test]
+fn a_watch_that_skips_repeats_or_reorders_is_caught() {
+    let broken = |shown: &[usize], watched: Range<i64>| {
+        let mut story = Story::default();
+        let written = [story.create(1, 5), story.create(2, 6), story.create(3, 7)];
+        for event in shown.iter().map(|&which| written[which]) {
+            story.answer(Request::Watch(event.key), event.revision, false, &[event]);
+        }
+        story.0.watched.push(watched);
+        story.broken()
+    };
+    assert_eq!(broken(&[0, 1, 2], 1..8), []);
+    assert_eq!(broken(&[1, 2], 6..8), []);
+    for shown in [&[0, 2][..], &[0, 1, 1, 2], &[1, 0, 2]] {
+        assert_eq!(broken(shown, 1..8), [Promise::WholeWatch]);
+    }
+}

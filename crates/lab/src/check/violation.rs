@@ -22,6 +22,8 @@ pub enum Promise {
     CatchUpFirst,
     /// An error says whether the write may have happened, and is right.
     HonestErrors,
+    /// A watch shows every write, once and in order.
+    WholeWatch,
     /// No two nodes hold different committed entries at an index.
     SameEntries,
     /// No node forgets a term or a vote.
@@ -47,6 +49,7 @@ impl fmt::Display for Promise {
             Self::NoAnswerAlone => "no answers without a majority",
             Self::CatchUpFirst => "an old or empty disk catches up before it answers",
             Self::HonestErrors => "errors say what happened",
+            Self::WholeWatch => "a watch shows every write in order",
             Self::SameEntries => "the same entry at the same index",
             Self::VotesStay => "terms and votes are never forgotten",
             Self::Heals => "the cluster serves and heals unaided",

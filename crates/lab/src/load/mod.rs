@@ -4,10 +4,12 @@
 //! off or paused always has fresh requests to answer wrongly.
 
 mod value;
+mod watcher;
 mod wire;
 mod workload;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -41,6 +43,8 @@ pub struct Progress {
     pub writes: u64,
     /// Answers that wrote nothing.
     pub reads: u64,
+    /// Events of the watch.
+    pub events: u64,
     /// Calls that ended without an answer.
     pub failures: u64,
     /// The highest revision of an acknowledged write.
@@ -57,6 +61,8 @@ pub type Errors = BTreeMap<String, u64>;
 pub struct Recording {
     /// Every request that left this process.
     pub operations: Vec<Operation>,
+    /// The revisions that the watch went through.
+    pub watched: Vec<Range<i64>>,
     /// Every error that a node sent.
     pub errors: Errors,
     /// The first error for a write that did not say whether the write may have happened.
@@ -66,7 +72,8 @@ pub struct Recording {
 /// The running clients. Dropping it stops them.
 pub struct Load {
     shared: Arc<Shared>,
-    generator: JoinHandle<()>,
+    /// The generator and the watcher.
+    tasks: [JoinHandle<()>; 2],
 }
 
 struct Shared {
@@ -102,7 +109,8 @@ impl Load {
             seen: Mutex::new((progress, Recording::default())),
         });
         let generator = runtime().spawn(generate(Arc::clone(&shared), rate));
-        Self { shared, generator }
+        let watcher = runtime().spawn(watcher::watch(Arc::clone(&shared)));
+        Self { shared, tasks: [generator, watcher] }
     }
 
     /// What the clients have seen so far.
@@ -131,8 +139,8 @@ impl Load {
 
     /// Stops sending, and waits for the calls under way.
     pub fn stop(&self) {
-        self.generator.abort();
-        while !self.generator.is_finished() {
+        self.tasks.iter().for_each(JoinHandle::abort);
+        while !self.tasks.iter().all(JoinHandle::is_finished) {
             std::thread::sleep(Duration::from_millis(1));
         }
         self.settle();
@@ -167,7 +175,7 @@ impl Load {
 
 impl Drop for Load {
     fn drop(&mut self) {
-        self.generator.abort();
+        self.tasks.iter().for_each(JoinHandle::abort);
     }
 }
 
@@ -203,8 +211,12 @@ async fn generate(shared: Arc<Shared>, rate: u32) {
 }
 
 impl Shared {
+    fn new_id(&self) -> u32 {
+        self.next_id.fetch_add(1, Relaxed)
+    }
+
     async fn call(&self, node: usize, request: Request) -> Result<(), CallError> {
-        let id = self.next_id.fetch_add(1, Relaxed);
+        let id = self.new_id();
         let sent = self.clock.now();
         let result = wire::call(&self.clients[node], id, &request, self.sizes).await;
         let returned = self.clock.now();

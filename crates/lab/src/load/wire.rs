@@ -33,7 +33,7 @@ pub(super) async fn call(
             let reply = client.delete_range(&delete).await?;
             (reply.header, reply.deleted > 0, reply.prev_kvs)
         }
-        Request::Read(_) | Request::LocalRead(_) => {
+        Request::Read(_) | Request::LocalRead(_) | Request::Watch(_) => {
             let reply = client.range(&range(request)).await?;
             (reply.header, false, reply.kvs)
         }
@@ -54,14 +54,18 @@ pub(super) async fn call(
             (reply.header, reply.succeeded, found.collect())
         }
     };
-    let found = found.iter().map(|found| Found {
-        key: decode(&found.key).unwrap_or(Key::MAX),
-        writer: sizes.writer(&found.value),
-        revision: found.mod_revision,
-        version: found.version,
-    });
+    let found = found.iter().map(|shown| self::found(shown, sizes));
     let revision = header.map_or(-1, |header| header.revision);
     Ok(Answer { revision, wrote, found: found.collect() })
+}
+
+pub(super) fn found(shown: &pb::KeyValue, sizes: Sizes) -> Found {
+    Found {
+        key: decode(&shown.key).unwrap_or(Key::MAX - 1),
+        writer: sizes.writer(&shown.value),
+        revision: shown.mod_revision,
+        version: shown.version,
+    }
 }
 
 fn condition(request: &Request) -> Option<pb::Compare> {

@@ -93,6 +93,7 @@ impl Trial {
                 seconds: 0.0,
                 writes: 0,
                 reads: 0,
+                events: 0,
                 failures: 0,
                 searched: 0,
                 writes_lost: 0,
@@ -194,7 +195,7 @@ impl Trial {
             self.violations.add(Promise::Conclusive, end, story);
         }
 
-        self.history.operations = recording.operations;
+        (self.history.operations, self.history.watched) = (recording.operations, recording.watched);
         let verdict = check(&self.history, REGISTERS);
         self.violations.merge(verdict.violations);
         let mut accounts = std::mem::take(&mut *self.monitor.accounts());
@@ -222,6 +223,7 @@ impl Trial {
         let report = Report {
             writes: progress.writes,
             reads: progress.reads,
+            events: progress.events,
             failures: progress.failures,
             searched: verdict.searched as u64,
             writes_lost: verdict.writes_lost.iter().map(|lost| lost.len() as u64).sum(),

@@ -29,6 +29,8 @@ pub struct Report {
     pub writes: u64,
     /// Answers that wrote nothing.
     pub reads: u64,
+    /// Events of the watch.
+    pub events: u64,
     /// Calls that ended without an answer.
     pub failures: u64,
     /// Operations that porcupine put in order.
@@ -127,11 +129,12 @@ impl fmt::Display for Summary<'_> {
         let sum = |field: fn(&Report) -> u64| reports().map(field).sum::<u64>();
         writeln!(
             f,
-            "\n{} clusters: {} writes and {} reads checked ({} of them by porcupine too), {} calls \
-             unanswered, {} faults.",
+            "\n{} clusters: {} writes, {} reads and {} watch events checked ({} by porcupine too), \
+             {} calls unanswered, {} faults.",
             self.0.len(),
             sum(|report| report.writes),
             sum(|report| report.reads),
+            sum(|report| report.events),
             sum(|report| report.searched),
             sum(|report| report.failures),
             sum(|report| report.faults.values().sum()),
