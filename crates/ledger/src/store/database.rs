@@ -1,6 +1,6 @@
 //! One open RocksDB database, and what its background threads report.
 
-use std::fs;
+use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
@@ -16,6 +16,7 @@ use rust_rocksdb::{
 use tidemark_log::Index;
 
 use super::error::At;
+use super::mend::Mend;
 use super::{StoreError, layout};
 use crate::Progress;
 
@@ -30,6 +31,28 @@ pub(super) struct Database {
     /// Tells this database's files from files of the same names anywhere else.
     pub source: u64,
     pub signals: Arc<Signals>,
+    _lock: Lock,
+}
+
+/// RocksDB has a lock of its own, but mending comes before that is taken.
+struct Lock(File);
+
+impl Lock {
+    fn take(path: &Path) -> Result<Self, StoreError> {
+        let directory = File::open(path).at(path)?;
+        match directory.try_lock() {
+            Ok(()) => Ok(Self(directory)),
+            Err(TryLockError::WouldBlock) => Err(StoreError::Busy { path: path.to_owned() }),
+            Err(TryLockError::Error(error)) => Err(StoreError::io(path, &error)),
+        }
+    }
+}
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        // Closing is not enough while a child process that is being spawned shares the descriptor.
+        let _ = self.0.unlock();
+    }
 }
 
 #[derive(Default)]
@@ -54,9 +77,13 @@ impl Database {
     ) -> Result<Self, StoreError> {
         let signals = Arc::new(Signals::default());
         options.add_event_listener(Listener { path: path.clone(), signals: signals.clone(), gate });
+        let lock = Lock::take(&path)?;
+        if let Some(mend) = Mend::needed(&path)? {
+            mend.carry_out(&path)?;
+        }
         let db = Arc::new(DB::open(&options, &path).at(&path)?);
         signals.db.get_or_init(|| Arc::downgrade(&db));
-        let database = Self { db, path, source, signals };
+        let database = Self { db, path, source, signals, _lock: lock };
         // A compaction may have started, and must not delete what is being looked for.
         database.db.disable_file_deletions().at(&database.path)?;
         check_files(&database.db, &database.path)?;

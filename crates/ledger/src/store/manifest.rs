@@ -1,6 +1,6 @@
-//! Reads, from RocksDB's MANIFEST, the checksum that each data file had when it was written.
+//! Reads RocksDB's MANIFEST: for a torn end, and for the checksum that each file was born with.
 //!
-//! With those a file can be checked by whoever streams it, at their own pace and past the page
+//! With those checksums a file can be checked by whoever streams it, at their own pace and past the page
 //! cache. A checksum taken at sending time would vouch for rot. RocksDB's C interface cuts these
 //! binary values at the first zero byte, and its own verification is one call that reads
 //! everything at full speed, so we read its record format. Anything unexpected is an error, and
@@ -16,29 +16,61 @@ use super::layout::numbers;
 const BLOCK_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 7;
 
+/// A torn write is at most this long, and leaves at most this many whole records after the tear:
+/// a flush writes two, and a compaction's may share the write.
+const TORN_BYTES_MAX: usize = 1 << 20;
+const TORN_RECORDS_MAX: usize = 2;
+
 /// The CRC-32C of every table and blob file that `manifest` ever added, by file number.
 pub(super) fn file_checksums(manifest: &[u8]) -> Option<HashMap<u64, u32>> {
-    const FULL: u8 = 1;
-    const LAST: u8 = 4;
-    let (mut checksums, mut edit) = (HashMap::new(), Vec::new());
-    for mut block in manifest.chunks(BLOCK_BYTES) {
-        while let Some((header, rest)) = block.split_first_chunk::<HEADER_BYTES>() {
-            let [c0, c1, c2, c3, l0, l1, kind] = *header;
-            let (fragment, rest) = rest.split_at_checked(u16::from_le_bytes([l0, l1]).into())?;
-            let crc = crc32c(&block[HEADER_BYTES - 1..HEADER_BYTES + fragment.len()]);
-            let masked = crc.rotate_right(15).wrapping_add(0xa282_ead8);
-            if masked != u32::from_le_bytes([c0, c1, c2, c3]) {
-                return None;
-            }
-            edit.extend_from_slice(fragment);
-            if kind == FULL || kind == LAST {
-                read_edit(&edit, &mut checksums)?;
-                edit.clear();
-            }
-            block = rest;
-        }
+    let (mut checksums, mut offset) = (HashMap::new(), 0);
+    while offset < manifest.len() {
+        read_edit(&next_edit(manifest, &mut offset)?, &mut checksums)?;
     }
     Some(checksums)
+}
+
+/// How much of `manifest` comes before a torn last write: all of it, if there is none. Bad bytes
+/// further from the end are rot, and give `None`.
+pub(super) fn sound_len(manifest: &[u8]) -> Option<usize> {
+    let mut sound = 0;
+    while next_edit(manifest, &mut sound).is_some() {}
+    let rest = sound..manifest.len();
+    let later_edits = rest.clone().filter(|&at| fragment(manifest, at).is_some_and(ends_edit));
+    (rest.len() <= TORN_BYTES_MAX && later_edits.count() <= TORN_RECORDS_MAX).then_some(sound)
+}
+
+/// Joins the fragments of the edit at `offset`, and moves past it if it is whole.
+fn next_edit(manifest: &[u8], offset: &mut usize) -> Option<Vec<u8>> {
+    let (mut at, mut edit) = (*offset, Vec::new());
+    loop {
+        if BLOCK_BYTES - at % BLOCK_BYTES < HEADER_BYTES {
+            at = at.next_multiple_of(BLOCK_BYTES);
+        }
+        let found @ (_, bytes) = fragment(manifest, at)?;
+        edit.extend_from_slice(bytes);
+        at += HEADER_BYTES + bytes.len();
+        if ends_edit(found) {
+            *offset = at;
+            return Some(edit);
+        }
+    }
+}
+
+/// The kind and the bytes of the fragment at `offset`, if it passes its checksum.
+fn fragment(manifest: &[u8], offset: usize) -> Option<(u8, &[u8])> {
+    let record = manifest.get(offset..)?;
+    let [c0, c1, c2, c3, l0, l1, kind @ 1..=4] = *record.first_chunk()? else { return None };
+    let checked =
+        record.get(HEADER_BYTES - 1..HEADER_BYTES + usize::from(u16::from_le_bytes([l0, l1])))?;
+    let masked = crc32c(checked).rotate_right(15).wrapping_add(0xa282_ead8);
+    (masked == u32::from_le_bytes([c0, c1, c2, c3])).then_some((kind, &checked[1..]))
+}
+
+fn ends_edit((kind, _): (u8, &[u8])) -> bool {
+    const WHOLE: u8 = 1;
+    const LAST: u8 = 4;
+    kind == WHOLE || kind == LAST
 }
 
 /// The tags are those of `db/version_edit.h`.

@@ -18,6 +18,7 @@ mod janitor;
 mod layout;
 mod listing;
 mod manifest;
+mod mend;
 mod scrub;
 mod view;
 

@@ -4,11 +4,13 @@ use std::path::Path;
 use std::sync::{Arc, Weak};
 
 use rust_rocksdb::DB;
+use tempfile::TempDir;
 
 use super::database::{Database, check_files, flushed_progress};
 use super::directory::{Directory, Generation};
 use super::error::At;
 use super::listing::LiveFiles;
+use super::mend::Mend;
 use super::{CheckedFile, FileInfo, Store, StoreConfig, StoreError};
 use crate::Progress;
 
@@ -64,7 +66,8 @@ pub fn verify_state(path: &Path, mut on_bytes: impl FnMut(usize)) -> Result<Prog
     let generations =
         if path.exists() { Directory(path.to_owned()).generations()? } else { vec![] };
     let Some(Generation { path, .. }) = generations.last() else { return Ok(Progress::default()) };
-    let config = StoreConfig::small();
+    let mended = Mend::needed(path)?.map(|mend| mend.preview(path)).transpose()?;
+    let (path, config) = (mended.as_ref().map_or(&**path, TempDir::path), StoreConfig::small());
     let db = DB::open_for_read_only(&config.read_options(&config.cache()), path, false).at(path)?;
     check_files(&db, path)?;
     for file in LiveFiles::read(&db, path)?.data {

@@ -93,6 +93,24 @@ fn a_state_that_lost_its_newest_flushes_is_sound_at_an_older_position() {
 }
 
 #[test]
+fn a_lost_sector_in_the_manifests_last_write_costs_that_flush_and_an_earlier_one_is_damage() {
+    let (model, dir) = stopped_state();
+    let [manifest] = &files_named(dir.path(), "MANIFEST")[..] else { panic!() };
+    let length = manifest.metadata().unwrap().len() as usize;
+    let zero = |at: usize| {
+        after(&model, dir.path(), manifest, |file| {
+            let mut bytes = fs::read(file).unwrap();
+            bytes[at..at + 50].fill(0);
+            fs::write(file, bytes).unwrap();
+        })
+    };
+    assert_eq!(
+        [zero(length - 50), zero(length - 150), zero(length / 4)],
+        [Some(200), Some(200), None]
+    );
+}
+
+#[test]
 fn verifying_a_stopped_state_finds_rot_and_changes_nothing() {
     let (model, dir) = stopped_state();
     let read_all = || files(dir.path()).into_iter().map(|file| (fs::read(&file).unwrap(), file));
