@@ -1,0 +1,36 @@
+//! Why a member cannot start or go on.
+
+use std::path::PathBuf;
+
+use tidemark_log::Copied;
+
+/// The result of most calls.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// An error of an adapter. After one from a running member, stop it and open it again.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "each message explains its fields")]
+pub enum Error {
+    /// A member that has run before has no log. Under its old id it could vote twice in one term.
+    #[error(
+        "{dir} holds no log, so this member's votes are forgotten: remove it from the cluster, and \
+         add a new member with a new id"
+    )]
+    Empty { dir: PathBuf },
+    /// The directory looks like an old copy, which is as dangerous as an empty one.
+    #[error(
+        "{dir} may have forgotten votes ({sign}): set the log aside and rejoin with a new id or, if \
+         it was moved on purpose while stopped, start it once as moved"
+    )]
+    Copied { dir: PathBuf, sign: Copied },
+    /// A new member's directory holds a log.
+    #[error("{dir} holds a log already: restart that member, or choose an empty directory")]
+    Exists { dir: PathBuf },
+    /// The log is intact, and holds something that this adapter did not write.
+    #[error("cannot decode {what}: was this log written by another adapter, or with other types?")]
+    Undecodable { what: String },
+    /// The log's own.
+    #[error(transparent)]
+    Log(#[from] tidemark_log::Error),
+}

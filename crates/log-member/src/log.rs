@@ -1,0 +1,133 @@
+//! A log and its view, changed together.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidemark_log::{Entry, Found, Index, Log, Meta, Notice, Position, Result, Terms, Ticket};
+
+use crate::View;
+use crate::view::Recent;
+
+/// An open log. No method waits for the disk, and each is described at its
+/// [`Op`](tidemark_log::Op). Dropping it closes it, and waits for that.
+#[derive(Debug)]
+pub struct MemberLog {
+    log: Log,
+    view: View,
+}
+
+impl MemberLog {
+    /// As [`Found::accept`]. `on_durable` hears how far the log is durable, or that it has failed.
+    pub fn accept(
+        found: Found,
+        meta: Meta,
+        mut on_durable: impl FnMut(Result<Ticket>) + Send + 'static,
+    ) -> Result<Self> {
+        let recent = Arc::new(Mutex::new(Recent::new(found.terms.clone())));
+        let evicted = recent.clone();
+        let log = found.accept(meta, move |notice| match notice {
+            Notice::Written { ticket } => evicted.lock().evict(ticket),
+            Notice::Durable { ticket } => on_durable(Ok(ticket)),
+            Notice::Failed(error) => on_durable(Err(error)),
+            Notice::Trimmed { .. } => {}
+        })?;
+        Ok(Self { view: View { recent, reader: log.reader() }, log })
+    }
+
+    /// The log with everything submitted.
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    /// Adds entries.
+    pub fn append(&mut self, entries: Vec<Entry>) -> Result<Ticket> {
+        let ticket = self.log.append(entries.clone())?;
+        self.view.recent.lock().append(ticket, entries);
+        Ok(ticket)
+    }
+
+    /// Removes the entries from `from` on.
+    pub fn cut(&mut self, from: Index) -> Result<Ticket> {
+        self.remove(|log| log.cut(from), |terms| terms.cut(from))
+    }
+
+    /// Empties the log, to go on after `base`.
+    pub fn reset(&mut self, base: Position) -> Result<Ticket> {
+        self.remove(|log| log.reset(base), |terms| *terms = Terms::new(base))
+    }
+
+    /// Hides the entries up to `through` at once. Only whole segments leave the disk, so some may
+    /// be back after the next open.
+    pub fn trim(&mut self, through: Index) -> Result<Ticket> {
+        self.remove(|log| log.trim(through, 0), |terms| terms.trim(through))
+    }
+
+    /// Replaces the meta record.
+    pub fn save(&mut self, meta: Meta) -> Result<Ticket> {
+        self.log.save(meta)
+    }
+
+    /// The log's figures for metrics.
+    pub fn stats(&self) -> tidemark_log::Stats {
+        self.log.stats()
+    }
+
+    fn remove(
+        &mut self,
+        submit: impl FnOnce(&Log) -> Result<Ticket>,
+        change: impl FnOnce(&mut Terms),
+    ) -> Result<Ticket> {
+        // Under the lock, so that no reader misses an entry on disk before the view says why.
+        let mut recent = self.view.recent.lock();
+        let ticket = submit(&self.log)?;
+        recent.remove(change);
+        Ok(ticket)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::{Config, FaultDisk, Term};
+
+    use super::*;
+    use crate::Start;
+
+    #[test]
+    fn view_shows_every_change_at_once_whether_from_memory_or_disk() {
+        let config = Config { segment_size: 4 << 20, ..Config::new("/log", "/run") };
+        let found = Start::New.examine(Arc::new(FaultDisk::new(1)), config).unwrap();
+        let mut log = MemberLog::accept(found, Meta::default(), drop).unwrap();
+        let (mut rng, mut model) = (fastrand::Rng::with_seed(1), Vec::<Entry>::new());
+        let mut from_disk = 0;
+        for step in 1..=1500 {
+            let (base, last) = (log.view().base().index, log.view().last().index);
+            let index = Index(rng.u64(base.0 + 1..=last.0 + 1));
+            if step % 700 == 0 {
+                log.reset(Position { term: Term(step), index }).unwrap();
+                model.clear();
+            } else if step % 300 == 0 {
+                log.trim(index - 1).unwrap();
+                model.retain(|entry| entry.index >= index);
+            } else if step % 170 == 0 {
+                log.cut(index).unwrap();
+                model.retain(|entry| entry.index < index);
+            } else {
+                let payload = vec![rng.u8(..); rng.usize(..400_000)].into();
+                model.push(Entry { index: last + 1, term: Term(step), kind: 0, payload });
+                log.append(model[model.len() - 1..].to_vec()).unwrap();
+            }
+
+            let (through, bytes_max) = (index + rng.u64(..4), rng.usize(..1 << 20));
+            let wanted = model.iter().filter(|entry| (index..=through).contains(&entry.index));
+            let wanted: Vec<_> = wanted.cloned().collect();
+            assert!(log.view().entries(index, through, usize::MAX).unwrap() == wanted);
+            let some = log.view().entries(index, through, bytes_max).unwrap();
+            assert!(wanted.starts_with(&some) && some.is_empty() == wanted.is_empty());
+            assert!(
+                some.len() < 2 || some.iter().map(|e| e.payload.len()).sum::<usize>() <= bytes_max
+            );
+            from_disk += u32::from(log.view().in_memory(index, through, 0).is_none());
+        }
+        assert!(from_disk > 0);
+    }
+}

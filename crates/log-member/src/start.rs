@@ -1,0 +1,88 @@
+//! What the host expects to find in a directory.
+//!
+//! There is no "open or create". A wiped disk looks exactly like a new one, and only the host knows
+//! whether this id has run before.
+
+use std::sync::Arc;
+
+use tidemark_log::{Config, Disk, Found, Log, Tier};
+
+use crate::{Error, Result};
+
+/// How a member starts. All but `Restart` are for one start, on an operator's word: a host that
+/// falls back to them by itself gives up the protection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// For the first time, under an id that this cluster has never used.
+    New,
+    /// Again, on its own directory. An empty or copied one is refused.
+    Restart,
+    /// On a directory that was copied while the member was stopped, and has not run since.
+    Moved,
+    /// As `Restart`, and any doubt is forgotten. **Committed entries may be lost for good.** It is
+    /// for a cluster that can elect nobody, because too many of its members are in doubt.
+    AcceptLoss,
+}
+
+impl Start {
+    /// Examines a log, and refuses one that does not fit this start.
+    pub fn examine(self, disk: Arc<dyn Disk>, config: Config) -> Result<Found> {
+        if config.tier != Tier::Strict {
+            let problem = "the relaxed tier needs election rules that this Raft library lacks";
+            return Err(tidemark_log::Error::Config(problem).into());
+        }
+        let dir = config.dir.clone();
+        let found = Log::examine(disk, config)?;
+        match (self, found.fresh, found.copied) {
+            (Self::New, false, _) => Err(Error::Exists { dir }),
+            (Self::New, true, _) | (Self::Moved, false, _) | (_, false, None) => Ok(found),
+            (_, true, _) => Err(Error::Empty { dir }),
+            (_, false, Some(sign)) => Err(Error::Copied { dir, sign }),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use tidemark_disk::Restore;
+    use tidemark_log::{FaultDisk, Meta};
+
+    use super::*;
+
+    fn examine(disk: &FaultDisk, start: Start) -> Result<Found> {
+        start.examine(Arc::new(disk.clone()), Config::new("/log", "/run"))
+    }
+
+    fn run(disk: &FaultDisk, start: Start) {
+        examine(disk, start).unwrap().accept_stepped(Meta::default()).unwrap().close().unwrap();
+    }
+
+    #[test]
+    fn only_a_new_member_starts_on_an_empty_disk() {
+        let disk = FaultDisk::new(1);
+        for start in [Start::Restart, Start::Moved, Start::AcceptLoss] {
+            assert!(matches!(examine(&disk, start), Err(Error::Empty { .. })));
+        }
+        run(&disk, Start::New);
+        assert!(matches!(examine(&disk, Start::New), Err(Error::Exists { .. })));
+        run(&disk, Start::Restart);
+
+        Log::set_aside(Arc::new(disk.clone()), Config::new("/log", "/run")).unwrap();
+        assert!(matches!(examine(&disk, Start::Restart), Err(Error::Empty { .. })));
+        run(&disk, Start::New);
+    }
+
+    #[test]
+    fn copy_is_refused_until_it_is_said_to_have_moved() {
+        let (disk, dir) = (FaultDisk::new(1), Path::new("/log"));
+        run(&disk, Start::New);
+        disk.restore_dir(dir, &disk.copy_dir(dir).unwrap(), Restore::NewFiles).unwrap();
+        for start in [Start::Restart, Start::AcceptLoss, Start::Restart] {
+            assert!(matches!(examine(&disk, start), Err(Error::Copied { .. })));
+        }
+        run(&disk, Start::Moved);
+        run(&disk, Start::Restart);
+    }
+}

@@ -1,0 +1,134 @@
+//! Starting a member, and a network within the process. The host's duties in doubt are marked.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::sync::Arc;
+
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::{RPCOption, RaftNetworkFactory, v2::RaftNetworkV2};
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse,
+};
+use openraft::type_config::alias::{SnapshotOf, VoteOf};
+use openraft::{BasicNode, SnapshotPolicy};
+use parking_lot::Mutex;
+use tidemark_log::Disk;
+use tidemark_log_openraft::{Config, Doubt, LogStore, Opened, Start};
+
+use crate::machine::{Machine, Types};
+
+pub type Raft = openraft::Raft<Types, Machine>;
+
+#[derive(Clone)]
+pub struct Member {
+    pub raft: Raft,
+    pub doubt: Option<Doubt<Types>>,
+}
+
+#[derive(Clone, Default)]
+pub struct Cluster(Arc<Mutex<BTreeMap<u64, Member>>>);
+
+impl Cluster {
+    pub async fn start(
+        &self,
+        id: u64,
+        (disk, config): (Arc<dyn Disk>, Config),
+        start: Start,
+    ) -> Result<Member, Box<dyn Error>> {
+        let (store, doubt) = match LogStore::open(disk, config, start)? {
+            Opened::Sound(store) => (store, None),
+            Opened::InDoubt(store, doubt) => (store, Some(doubt)),
+        };
+        let settings = openraft::Config {
+            // Duty 1: do not campaign in doubt.
+            enable_elect: doubt.is_none(),
+            allow_log_reversion: Some(true),
+            snapshot_policy: SnapshotPolicy::Never,
+            ..Default::default()
+        };
+        let raft =
+            Raft::new(id, Arc::new(settings), self.clone(), store, Machine::default()).await?;
+        if let Some(mut doubt) = doubt.clone() {
+            eprintln!("member {id}: {doubt}");
+            let raft = raft.clone();
+            tokio::spawn(async move {
+                let over = doubt.wait().await;
+                raft.runtime_config().elect(over);
+            });
+        }
+        let member = Member { raft, doubt };
+        self.0.lock().insert(id, member.clone());
+        Ok(member)
+    }
+
+    pub async fn stop(&self, id: u64) -> Result<(), Box<dyn Error>> {
+        let member = self.0.lock().remove(&id).ok_or("no such member")?;
+        Ok(member.raft.shutdown().await?)
+    }
+
+    /// Adds `number` through whichever member leads, and returns the sum. If leadership moves in
+    /// the middle, it may be added twice: a real client would send a request id.
+    pub async fn add(&self, number: u64) -> u64 {
+        loop {
+            let members: Vec<Member> = self.0.lock().values().cloned().collect();
+            for member in members {
+                if let Ok(response) = member.raft.client_write(number).await {
+                    return response.data;
+                }
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    }
+}
+
+pub struct Link(Cluster, u64);
+
+impl Link {
+    fn member(&self) -> Result<Member, Unreachable<Types>> {
+        self.0.0.lock().get(&self.1).cloned().ok_or_else(|| Unreachable::from_string("down"))
+    }
+}
+
+impl RaftNetworkFactory<Types> for Cluster {
+    type Network = Link;
+
+    async fn new_client(&mut self, target: u64, _: &BasicNode) -> Link {
+        Link(self.clone(), target)
+    }
+}
+
+impl RaftNetworkV2<Types> for Link {
+    type SnapshotData = u64;
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let Member { raft, doubt } = self.member()?;
+        // Duty 2: do not vote in doubt. The same goes for `pre_vote` and `transfer_leader`.
+        if let Some(doubt) = doubt.filter(|doubt| !doubt.is_over()) {
+            return Err(Unreachable::from_string(doubt).into());
+        }
+        Ok(raft.vote(request).await.map_err(Unreachable::from_string)?)
+    }
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        Ok(self.member()?.raft.append_entries(request).await.map_err(Unreachable::from_string)?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: VoteOf<Types>,
+        snapshot: SnapshotOf<Types, u64>,
+        _: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let installed = self.member()?.raft.install_full_snapshot(vote, snapshot).await;
+        Ok(installed.map_err(Unreachable::from_string)?)
+    }
+}

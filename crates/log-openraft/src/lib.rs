@@ -1,0 +1,46 @@
+//! [`tidemark_log`] as the log storage of openraft 0.10. It passes openraft's storage suite.
+//!
+//! [`LogStore::open`] gives the `RaftLogStorage`; the state machine and the network are the
+//! host's. Appends return at once, are readable at once, and share flushes. Entries are stored as
+//! MessagePack. `examples/openraft_counter.rs` is a whole host.
+//!
+//! # If entries are possibly lost
+//!
+//! The store comes as [`Opened::InDoubt`], at this open and every later one until it has caught
+//! up. Its vote could elect a leader that lacks a committed entry, so until [`Doubt::is_over`] the
+//! host must:
+//!
+//! 1. keep openraft's `enable_elect` off;
+//! 2. refuse `vote`, `pre_vote` and `handle_transfer_leader` requests without passing them on.
+//!
+//! A host that forgets loses nothing: the store refuses to save the vote, and openraft stops. Set
+//! `allow_log_reversion` on every member, or a leader will not send the lost entries again.
+//!
+//! After a reboot the extent of the loss is unknown, and the doubt lasts until the next leader:
+//! transferring leadership between two other members ends it. If too many are in doubt to elect
+//! anyone, see [`Start::AcceptLoss`].
+//!
+//! # If the disk is empty or a copy
+//!
+//! [`LogStore::open`] refuses it, as it does a log with no readable vote. Remove that member from
+//! the cluster, call [`Log::set_aside`](tidemark_log::Log::set_aside), empty the state machine, and
+//! add a [`Start::New`] member under a new id.
+//!
+//! # Limits
+//!
+//! - Only the strict tier.
+//! - The commit index is not saved, since that would cost two more flushes each time. With a state
+//!   machine that a restart sets back, call `Raft::wait_for_recovery` before serving reads.
+//! - openraft reads every unapplied entry before it starts, which the log's quick open cannot hide.
+
+mod doubt;
+mod reader;
+mod record;
+mod store;
+mod waiters;
+
+pub use doubt::Doubt;
+pub use reader::LogReader;
+pub use store::{LogStore, Opened};
+pub use tidemark_log::{Config, RealDisk};
+pub use tidemark_log_member::{Error, Result, Start};

@@ -1,0 +1,52 @@
+//! What is kept in the log's meta record.
+
+use std::io;
+
+use openraft::RaftTypeConfig;
+use openraft::type_config::alias::{LogIdOf, VoteOf};
+use openraft::vote::{RaftLeaderId, RaftTerm, RaftVote};
+use serde::{Deserialize, Serialize};
+use tidemark_log::{Index, Meta, Position, Term};
+
+const MAGIC: &[u8] = b"openraft1";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(crate) struct Record<C: RaftTypeConfig> {
+    pub vote: Option<VoteOf<C>>,
+    /// The log drops whole segments only, so it may start before this.
+    pub purged: Option<LogIdOf<C>>,
+    /// In doubt: no entry that was acknowledged and then lost lies beyond this.
+    pub floor: Option<LogIdOf<C>>,
+}
+
+impl<C: RaftTypeConfig> Record<C> {
+    pub fn encode(&self) -> io::Result<Meta> {
+        let mut host = MAGIC.to_vec();
+        rmp_serde::encode::write(&mut host, self).map_err(io::Error::other)?;
+        // For `Log::inspect` alone.
+        let term = self.vote.as_ref().and_then(|vote| vote.leader_id().term().as_u64());
+        Ok(Meta { term: Term(term.unwrap_or(0)), vote: None, host: host.into() })
+    }
+
+    pub fn decode(meta: &Meta) -> Option<Self> {
+        rmp_serde::from_slice(meta.host.strip_prefix(MAGIC)?).ok()
+    }
+
+    /// Takes note of a loss. `mark` is how far the log had reached, if that is known.
+    pub fn doubt(&mut self, mark: Option<Position>) {
+        // A leader's vote is saved before any of its entries. So none is of a later leader, and
+        // without a vote none was acknowledged.
+        let Some(leader) = self.vote.as_ref().map(|vote| vote.leader_id().clone()) else { return };
+        let index = mark.map_or(u64::MAX, |mark| mark.index.0.saturating_sub(1));
+        self.floor = self.floor.take().max(Some(LogIdOf::<C>::new(leader.to_committed(), index)));
+        // With a committed vote for itself, it would campaign at once whatever its settings.
+        self.vote = Some(VoteOf::<C>::from_leader_id(leader, false));
+    }
+}
+
+/// Where the log keeps openraft's entry `index`, which counts from 0. The term is always 0: a
+/// leader's id need not be a number, and the payload has it.
+pub(crate) fn place(index: u64) -> Position {
+    Position { term: Term(0), index: Index(index.saturating_add(1)) }
+}

@@ -1,0 +1,181 @@
+//! From openraft's calls to the log's operations, which it carries out in order.
+//!
+//! Saving the purged id is the commit point of a purge. Every open repeats the trim or reset that
+//! follows it.
+
+use std::io;
+use std::sync::Arc;
+
+use openraft::entry::RaftEntry;
+use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
+use openraft::type_config::TypeConfigExt;
+use openraft::type_config::alias::{LogIdOf, VoteOf};
+use openraft::vote::RaftVote;
+use openraft::{OptionalSend, RaftLogReader, RaftTypeConfig};
+use parking_lot::Mutex;
+use tidemark_log::{Config, Disk, Entry, Index, Position, Stats, Ticket, Verdict};
+use tidemark_log_member::MemberLog;
+use tokio::sync::watch;
+
+use crate::reader::decode;
+use crate::record::{Record, place};
+use crate::waiters::Waiters;
+use crate::{Doubt, Error, LogReader, Result, Start};
+
+/// What [`LogStore::open`] found.
+#[must_use]
+pub enum Opened<C: RaftTypeConfig> {
+    /// The store has all that it ever acknowledged.
+    Sound(LogStore<C>),
+    /// It may not. The member must follow, and neither vote nor campaign, until the doubt is over.
+    InDoubt(LogStore<C>, Doubt<C>),
+}
+
+/// A `RaftLogStorage`. Dropping it closes the log, and waits for that.
+pub struct LogStore<C: RaftTypeConfig> {
+    log: MemberLog,
+    verdict: Verdict,
+    record: Record<C>,
+    reader: LogReader<C>,
+    waiters: Arc<Waiters<C>>,
+    doubt_over: watch::Sender<bool>,
+}
+
+impl<C: RaftTypeConfig> LogStore<C> {
+    /// Opens a member's log. It blocks, for as long as it takes to read the last segment.
+    pub fn open(disk: Arc<dyn Disk>, config: Config, start: Start) -> Result<Opened<C>> {
+        let found = start.examine(disk, config)?;
+        let undecodable = || Error::Undecodable { what: "the record with the vote".into() };
+        let record =
+            if found.fresh { Some(Record::default()) } else { Record::decode(&found.meta) };
+        let mut record: Record<C> = record.ok_or_else(undecodable)?;
+        if let Verdict::PossiblyLost { exact_mark, .. } = found.verdict {
+            record.doubt(exact_mark);
+        }
+        record.floor.take_if(|_| start == Start::AcceptLoss);
+
+        let (verdict, waiters) = (found.verdict.clone(), Arc::new(Waiters::new()));
+        let (meta, completed) = (record.encode().map_err(|_| undecodable())?, waiters.clone());
+        let log = MemberLog::accept(found, meta, move |outcome| completed.complete(&outcome))?;
+        let vote = Arc::new(Mutex::new(record.vote.clone()));
+        let reader = LogReader { view: log.view().clone(), vote };
+        let (doubt_over, over) = watch::channel(false);
+        let mut store = Self { log, verdict, record, reader, waiters, doubt_over };
+        store.drop_purged()?;
+
+        if store.record.floor.is_some() {
+            let last = store.log.view().last().index;
+            if let Some(entry) = store.log.view().entries(last, last, 0)?.first() {
+                store.note_reached(&decode::<C>(entry)?.log_id());
+            }
+        }
+        Ok(match store.record.floor.clone() {
+            None => Opened::Sound(store),
+            Some(floor) => Opened::InDoubt(store, Doubt { floor, over }),
+        })
+    }
+
+    /// What this open found, for the host's own log.
+    pub fn verdict(&self) -> &Verdict {
+        &self.verdict
+    }
+
+    /// The log's figures for metrics.
+    pub fn stats(&self) -> Stats {
+        self.log.stats()
+    }
+
+    /// Ends the doubt once the log is submitted that far. It need not be durable yet: the next save
+    /// of a vote, which also records the end, will be behind it.
+    fn note_reached(&mut self, id: &LogIdOf<C>) {
+        if self.record.floor.take_if(|floor| *id >= *floor).is_some() {
+            self.doubt_over.send_replace(true);
+        }
+    }
+
+    fn drop_purged(&mut self) -> tidemark_log::Result<()> {
+        match self.record.purged.as_ref().map(|id| place(id.index())) {
+            Some(base) if base > self.log.view().last() => self.log.reset(base).map(drop),
+            Some(base) => self.log.trim(base.index).map(drop),
+            None => Ok(()),
+        }
+    }
+
+    async fn durably(
+        &mut self,
+        submit: impl FnOnce(&mut MemberLog) -> tidemark_log::Result<Ticket>,
+    ) -> io::Result<()> {
+        let (sender, done) = C::oneshot();
+        self.waiters.add(IOFlushed::signal(sender), || submit(&mut self.log))?;
+        done.await.map_err(|_| io::Error::other("the log closed without an answer"))?
+    }
+}
+
+impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
+    type LogReader = LogReader<C>;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<C>> {
+        let end = self.log.view().last().index.0;
+        let last = self.reader.try_get_log_entries(end.saturating_sub(1)..end).await?.pop();
+        let last_purged_log_id = self.record.purged.clone();
+        let last_log_id = last.map(|entry| entry.log_id()).or(last_purged_log_id.clone());
+        Ok(LogState { last_purged_log_id, last_log_id })
+    }
+
+    async fn get_log_reader(&mut self) -> LogReader<C> {
+        self.reader.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &VoteOf<C>) -> io::Result<()> {
+        // A committed vote only follows a leader that others have elected.
+        if self.record.floor.is_some() && !vote.is_committed() {
+            return Err(io::Error::other(format!(
+                "refusing to vote for {vote}, because acknowledged entries may be lost: the host \
+                 must keep this member out of elections until its doubt is over"
+            )));
+        }
+        self.record.vote = Some(vote.clone());
+        *self.reader.vote.lock() = Some(vote.clone());
+        let meta = self.record.encode()?;
+        self.durably(|log| log.save(meta)).await
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<C>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = C::Entry> + OptionalSend,
+        I::IntoIter: OptionalSend,
+    {
+        let (mut encoded, mut last_id) = (Vec::new(), None);
+        for entry in entries {
+            let Position { term, index } = place(entry.index());
+            let payload = rmp_serde::to_vec(&entry).map_err(io::Error::other)?.into();
+            encoded.push(Entry { index, term, kind: 0, payload });
+            last_id = Some(entry.log_id());
+        }
+        // A log that has never held anything may begin anywhere.
+        if self.log.view().last().index == Index(0)
+            && let Some(first) = encoded.first().filter(|first| first.index > Index(1))
+        {
+            self.log.reset(place(first.index.0 - 2)).map_err(io::Error::other)?;
+        }
+        self.waiters.add(callback, || self.log.append(encoded))?;
+        last_id.inspect(|id| self.note_reached(id));
+        Ok(())
+    }
+
+    /// It waits, because a snapshot that contradicts these entries may be installed next.
+    async fn truncate_after(&mut self, last_log_id: Option<LogIdOf<C>>) -> io::Result<()> {
+        let view = self.log.view();
+        let kept = last_log_id.map_or(Index(0), |id| place(id.index()).index);
+        let from = kept.clamp(view.base().index, view.last().index) + 1;
+        self.durably(|log| log.cut(from)).await
+    }
+
+    /// It does not wait: if a crash undoes a purge, openraft repeats it.
+    async fn purge(&mut self, log_id: LogIdOf<C>) -> io::Result<()> {
+        self.note_reached(&log_id);
+        self.record.purged = self.record.purged.take().max(Some(log_id));
+        let meta = self.record.encode()?;
+        self.log.save(meta).and_then(|_| self.drop_purged()).map_err(io::Error::other)
+    }
+}

@@ -1,0 +1,110 @@
+//! A store that has lost what it acknowledged.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::{BasicNode, RaftLogReader, Vote};
+use tidemark_log::{FaultDisk, Log};
+use tidemark_log_openraft::{Doubt, LogStore, Opened, Start};
+
+use crate::host::Cluster;
+use crate::machine::Types;
+use crate::{config, entry, new_disk, open, open_sound};
+
+/// Flips a bit in the last entry.
+fn rot_tail(disk: &FaultDisk) {
+    let tail = Log::inspect(Arc::new(disk.clone()), Path::new("/log")).unwrap().tail.unwrap();
+    disk.flip_bit(&tail.path, tail.end_offset - 1).unwrap();
+}
+
+fn open_in_doubt(disk: &FaultDisk) -> (LogStore<Types>, Doubt<Types>) {
+    match open(disk, Start::Restart) {
+        Opened::InDoubt(store, doubt) => (store, doubt),
+        Opened::Sound(_) => panic!("the loss went unnoticed"),
+    }
+}
+
+/// The disk of a killed process that had acknowledged entries 0 to 2 of term 1.
+async fn killed_disk() -> FaultDisk {
+    let disk = new_disk(1);
+    let mut store = open_sound(&disk, Start::New);
+    store.save_vote(&Vote::new_committed(1, 1)).await.unwrap();
+    store.blocking_append((0..3).map(|index| entry(1, index))).await.unwrap();
+    let killed = disk.fork();
+    killed.crash();
+    killed
+}
+
+#[tokio::test]
+async fn no_vote_is_saved_until_the_lost_entries_are_back() {
+    let disk = killed_disk().await;
+    rot_tail(&disk);
+    drop(open_in_doubt(&disk));
+    // The log has been repaired, so only the adapter's own record remembers.
+    disk.power_loss();
+    let (mut store, doubt) = open_in_doubt(&disk);
+    let vote = store.get_log_reader().await.read_vote().await.unwrap();
+    assert_eq!(vote, Some(Vote::new(1, 1)), "a leader would resume on a committed vote");
+    store.save_vote(&Vote::new(2, 2)).await.unwrap_err();
+    store.save_vote(&Vote::new_committed(1, 1)).await.unwrap();
+    assert!(!doubt.is_over());
+
+    store.blocking_append([entry(1, 2)]).await.unwrap();
+    assert!(doubt.is_over());
+    drop(store);
+    open_sound(&disk, Start::Restart).save_vote(&Vote::new(2, 2)).await.unwrap();
+}
+
+#[tokio::test]
+async fn loss_of_unknown_extent_lasts_until_the_next_leader() {
+    let disk = killed_disk().await;
+    disk.power_loss();
+    for list in ["/log/list.a", "/log/list.b"] {
+        disk.delete(list.as_ref()).unwrap();
+    }
+    let (mut store, mut doubt) = open_in_doubt(&disk);
+    store.blocking_append((0..9).map(|index| entry(1, index))).await.unwrap();
+    assert!(!doubt.is_over());
+    store.blocking_append([entry(2, 9)]).await.unwrap();
+    assert!(doubt.wait().await);
+}
+
+#[tokio::test]
+async fn accepting_the_loss_ends_the_doubt_for_good() {
+    let disk = killed_disk().await;
+    rot_tail(&disk);
+    drop(open_sound(&disk, Start::AcceptLoss));
+    drop(open_sound(&disk, Start::Restart));
+}
+
+#[tokio::test]
+async fn member_that_lost_an_entry_elects_no_leader_without_it() {
+    let (cluster, disks) = (Cluster::default(), [1, 2, 3].map(new_disk));
+    let start = async |id: u64, start| {
+        let disk = Arc::new(disks[id as usize - 1].clone());
+        cluster.start(id, (disk, config()), start).await.unwrap()
+    };
+    let (_, _, third) =
+        (start(1, Start::New).await, start(2, Start::New).await, start(3, Start::New).await);
+    let founders = BTreeMap::from([1, 2, 3].map(|id| (id, BasicNode::default())));
+    third.raft.initialize(founders).await.unwrap();
+    cluster.add(0).await;
+    cluster.stop(3).await.unwrap();
+    let sum = cluster.add(7).await;
+    for id in [1, 2] {
+        cluster.stop(id).await.unwrap();
+    }
+
+    rot_tail(&disks[1]);
+    let mut doubt = start(2, Start::Restart).await.doubt.unwrap();
+    start(3, Start::Restart).await;
+    let without = tokio::time::timeout(Duration::from_secs(2), cluster.add(0)).await;
+    assert!(without.is_err(), "a leader was elected, with the sum {without:?}");
+
+    start(1, Start::Restart).await;
+    assert_eq!(cluster.add(0).await, sum);
+    assert!(doubt.wait().await);
+}

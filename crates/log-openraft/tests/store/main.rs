@@ -1,0 +1,58 @@
+//! The store under openraft's own suite, crashes and lost entries.
+
+mod crash;
+mod doubt;
+#[path = "../../examples/openraft_counter/host.rs"]
+mod host;
+#[path = "../../examples/openraft_counter/machine.rs"]
+mod machine;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use machine::{Machine, Types};
+use openraft::StorageError;
+use openraft::testing::log::{StoreBuilder, Suite};
+use tidemark_log::FaultDisk;
+use tidemark_log_openraft::{Config, LogStore, Opened, Start};
+
+type Entry = openraft::type_config::alias::EntryOf<Types>;
+
+fn new_disk(seed: u64) -> FaultDisk {
+    let disk = FaultDisk::new(seed);
+    disk.mount_volatile(Path::new("/run")).unwrap();
+    disk
+}
+
+fn config() -> Config {
+    Config { segment_size: 16 << 10, ..Config::new("/log", "/run") }
+}
+
+fn open(disk: &FaultDisk, start: Start) -> Opened<Types> {
+    LogStore::open(Arc::new(disk.clone()), config(), start).unwrap()
+}
+
+fn open_sound(disk: &FaultDisk, start: Start) -> LogStore<Types> {
+    match open(disk, start) {
+        Opened::Sound(store) => store,
+        Opened::InDoubt(store, _) => panic!("{:?}", store.verdict()),
+    }
+}
+
+fn entry(term: u64, index: u64) -> Entry {
+    let log_id = openraft::testing::log_id::<Types>(term, 1, index);
+    Entry { log_id, payload: openraft::EntryPayload::Normal(index) }
+}
+
+struct Builder;
+
+impl StoreBuilder<Types, LogStore<Types>, Machine> for Builder {
+    async fn build(&self) -> Result<((), LogStore<Types>, Machine), StorageError<Types>> {
+        Ok(((), open_sound(&new_disk(1), Start::New), Machine::default()))
+    }
+}
+
+#[tokio::test]
+async fn passes_the_storage_suite_of_openraft() {
+    Suite::test_all(Builder).await.unwrap();
+}

@@ -1,0 +1,45 @@
+//! [`tidemark_log`] under raft-rs 0.7, with asynchronous persistence.
+//!
+//! A [`Node`] is a `RawNode` with its storage. The host ticks it, steps it, and calls
+//! [`Node::poll`] for messages to send and entries to apply. Polling never waits for a flush: it
+//! holds back the messages that need one, and the host is woken when it is done.
+//! `examples/raft_rs_counter.rs` is a whole host.
+//!
+//! # If entries are possibly lost
+//!
+//! raft-rs assumes that they never are: such a follower panics, and its vote can elect a leader
+//! that lacks a committed entry. That is why this crate offers a node and not a bare `Storage`. A
+//! node in [doubt](Node::doubt) records it on disk, grants no vote to a log below what it may have
+//! acknowledged, does not campaign, and has its leader send the lost entries again. So the host
+//! must only:
+//!
+//! - run a [`Node`] on every member, and never tick, step or campaign through [`Node::raw_mut`];
+//! - tell the operator. After a reboot the extent of the loss is unknown, and the doubt lasts until
+//!   the next term: transferring leadership between two other members ends it.
+//!
+//! If too many are in doubt to elect anyone, see [`Start::AcceptLoss`].
+//!
+//! # If the disk is empty or a copy
+//!
+//! [`Node::open`] refuses it, as it does a log with no readable vote. Remove that member from the
+//! cluster, call [`Log::set_aside`](tidemark_log::Log::set_aside), and add a [`Start::New`] one
+//! under a new id.
+//!
+//! # Limits
+//!
+//! - Only the strict tier.
+//! - Entries older than the last 16 MiB are read on the caller's thread. If one is damaged,
+//!   raft-rs panics with the log's error.
+//! - A snapshot's data is kept with the vote, so it must be under 1 MiB. For a larger state, let
+//!   it name a file that the host has flushed, and send that file before the message.
+
+mod entry;
+mod node;
+mod record;
+mod store;
+
+pub use node::{Node, Output};
+pub use raft;
+pub use store::Store;
+pub use tidemark_log::{Config, RealDisk};
+pub use tidemark_log_member::{Error, Result, Start};

@@ -1,0 +1,226 @@
+//! A `RawNode` that sends nothing before what it depends on is durable, and that knows what to do
+//! about entries that it may have lost.
+//!
+//! In elections, a node counts as still having every entry that it may have acknowledged: it votes
+//! for no log below its floor, its own included. So a committed entry stays on every majority.
+
+use std::collections::VecDeque;
+use std::ops::Deref;
+use std::sync::{Arc, mpsc};
+
+use bytes::Bytes;
+use raft::eraftpb::{ConfState, Entry, Message, MessageType, Snapshot};
+use raft::{RawNode, ReadState, StateRole};
+use tidemark_log::{Config, Disk, Index, Position, Term, Ticket};
+
+use crate::{Result, Start, Store};
+
+/// One member. It dereferences to its `RawNode`, for reading.
+pub struct Node {
+    raw: RawNode<Store>,
+    news: mpsc::Receiver<tidemark_log::Result<Ticket>>,
+    durable: Ticket,
+    /// The number of each `Ready` that is not yet durable, with its last ticket.
+    persisting: VecDeque<(Ticket, u64)>,
+    /// Messages, each waiting for a ticket.
+    held: Vec<(Ticket, Message)>,
+    /// How far the host has been told to apply.
+    applied: u64,
+    /// The state to start from, until the first poll.
+    restored: Option<Snapshot>,
+}
+
+/// What the host must do before it calls the node again, in the order of these fields.
+#[derive(Debug, Default)]
+#[must_use = "its entries and messages are not offered again"]
+pub struct Output {
+    /// Send these.
+    pub messages: Vec<Message>,
+    /// Replace the state with this one, which comes from a leader or, at the start, from the disk.
+    pub snapshot: Option<Snapshot>,
+    /// Apply these, and pass changes of membership to `RawNode::apply_conf_change`. After a
+    /// restart, they begin again behind the latest snapshot.
+    pub committed: Vec<Entry>,
+    /// Answer these reads once their indexes are applied.
+    pub read_states: Vec<ReadState>,
+}
+
+impl Node {
+    /// Opens a member's log.
+    ///
+    /// `founders` is the cluster's first configuration, also for a member that joins later.
+    /// `raft_config.applied` is ignored. `wake` is called on the log's threads when it is time to
+    /// [`poll`](Self::poll), and must not block.
+    ///
+    /// # Panics
+    /// If `raft_config` or `founders` is invalid.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        config: Config,
+        start: Start,
+        (raft_config, founders): (&raft::Config, ConfState),
+        logger: &slog::Logger,
+        wake: impl Fn() + Send + 'static,
+    ) -> Result<Self> {
+        let (sender, news) = mpsc::channel();
+        let store = Store::open(disk, config, start, founders, move |outcome| {
+            drop(sender.send(outcome));
+            wake();
+        })?;
+        let applied = store.record.snapshot_position().index.0;
+        let restored = (applied > 0).then(|| store.record.snapshot.clone());
+        let raw = RawNode::new(&raft::Config { applied, ..raft_config.clone() }, store, logger)
+            .expect("the settings of raft-rs are valid");
+        let (durable, persisting, held) = Default::default();
+        Ok(Self { raw, news, durable, persisting, held, applied, restored })
+    }
+
+    /// While entries that this node may have acknowledged are missing: the position that its log
+    /// must reach. An index of `u64::MAX` asks for an entry of a later term.
+    pub fn doubt(&self) -> Option<Position> {
+        let log = &self.raft.raft_log;
+        let floor = self.store().record.floor;
+        (position(log.last_term(), log.last_index()) < floor).then_some(floor)
+    }
+
+    /// Whether the log owes a flush, so that the host is going to be woken.
+    pub fn is_persisting(&self) -> bool {
+        self.durable < self.store().submitted
+    }
+
+    /// As `RawNode::tick`.
+    pub fn tick(&mut self) {
+        if self.raft.state == StateRole::Leader || self.may_campaign() {
+            self.raw.tick();
+        } else {
+            // It does not campaign, but its leader's lease must run out for it to vote at all.
+            self.raw.raft.election_elapsed += 1;
+        }
+    }
+
+    /// As `RawNode::campaign`. In doubt it does nothing.
+    pub fn campaign(&mut self) -> raft::Result<()> {
+        if self.may_campaign() { self.raw.campaign() } else { Ok(()) }
+    }
+
+    /// As `RawNode::step`.
+    pub fn step(&mut self, mut message: Message) -> raft::Result<()> {
+        let last = self.raft.raft_log.last_index();
+        match message.msg_type {
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote
+                if position(message.log_term, message.index) < self.store().record.floor =>
+            {
+                return Ok(());
+            }
+            MessageType::MsgTimeoutNow if !self.may_campaign() => return Ok(()),
+            // The leader believes that we have more than we do. Rejecting an append tells it.
+            MessageType::MsgHeartbeat if message.commit > last => {
+                let Message { from, to, term, commit: index, .. } = message;
+                let (msg_type, log_term) = (MessageType::MsgAppend, term);
+                let append =
+                    Message { msg_type, from, to, term, index, log_term, ..Message::new() };
+                self.raw.step(append)?;
+                message.commit = last;
+            }
+            MessageType::MsgAppendResponse if message.reject => self.rewind(&message),
+            _ => {}
+        }
+        self.raw.step(message)
+    }
+
+    /// Hands changes to the log, and returns what is ready. Call it after anything else, and when
+    /// woken, until it returns `None`. After an error, drop the node.
+    pub fn poll(&mut self) -> Result<Option<Output>> {
+        if let Some(snapshot) = self.restored.take() {
+            return Ok(Some(Output { snapshot: Some(snapshot), ..Output::default() }));
+        }
+        for outcome in self.news.try_iter() {
+            self.durable = outcome?;
+        }
+        while let Some((_, number)) = self.persisting.pop_front_if(|(t, _)| *t <= self.durable) {
+            self.raw.on_persist_ready(number);
+        }
+        self.raw.advance_apply_to(self.applied.min(self.raft.raft_log.persisted));
+
+        let output = self.has_ready().then(|| self.handle_ready()).transpose()?;
+        let free = self.held.extract_if(.., |(ticket, _)| *ticket <= self.durable);
+        let messages: Vec<_> = free.map(|(_, message)| message).collect();
+        let any = output.is_some() || !messages.is_empty();
+        Ok(any.then(|| Output { messages, ..output.unwrap_or_default() }))
+    }
+
+    /// Records `data` as the state after everything polled so far, and lets the log under it go,
+    /// but for `entries_kept` that slow followers may still want.
+    pub fn compact(&mut self, data: Bytes, entries_kept: u64) -> Result<()> {
+        // A leader's snapshot is about to replace the state, and has replaced the members already.
+        if self.snap().is_some() || self.applied <= self.store().record.snapshot_position().index.0
+        {
+            return Ok(());
+        }
+        let mut snapshot = Snapshot { data, ..Snapshot::new() };
+        let metadata = snapshot.mut_metadata();
+        metadata.index = self.applied;
+        metadata.term = self.raft.raft_log.term(self.applied).expect("it is above the snapshot");
+        metadata.set_conf_state(self.raft.prs().conf().to_conf_state());
+        self.raw.mut_store().compact(snapshot, entries_kept)
+    }
+
+    /// For proposals, reads, changes of membership and reports. Its `tick`, `step`, `campaign` and
+    /// `ready` know nothing of lost entries: use this type's.
+    pub fn raw_mut(&mut self) -> &mut RawNode<Store> {
+        &mut self.raw
+    }
+
+    fn may_campaign(&self) -> bool {
+        // raft-rs would panic, looking for the entries under a snapshot that is not yet durable.
+        let log = &self.raft.raft_log;
+        self.doubt().is_none() && log.applied + 1 >= log.first_index()
+    }
+
+    fn handle_ready(&mut self) -> Result<Output> {
+        let mut ready = self.raw.ready();
+        let commit = self.raft.raft_log.committed;
+        self.raw.mut_store().persist(&ready, commit)?;
+        let Store { submitted, voted, .. } = *self.store();
+        // A leader replicates beside its own flush. It waits only for its term, which matters to a
+        // sole voter: that wins before its vote is durable.
+        self.held.extend(ready.take_messages().into_iter().map(|message| (voted, message)));
+        self.held.extend(ready.take_persisted_messages().into_iter().map(|m| (submitted, m)));
+        self.persisting.push_back((submitted, ready.number()));
+
+        let snapshot = Some(ready.snapshot()).filter(|snapshot| !snapshot.is_empty()).cloned();
+        let (committed, read_states) = (ready.take_committed_entries(), ready.take_read_states());
+        let installed = snapshot.as_ref().map(|snapshot| snapshot.get_metadata().index);
+        self.applied = committed.last().map(|e| e.index).or(installed).unwrap_or(self.applied);
+        self.raw.advance_append_async(ready);
+        Ok(Output { messages: Vec::new(), snapshot, committed, read_states })
+    }
+
+    /// raft-rs takes a rejection of what was acknowledged for a stale one, and would never send
+    /// those entries again. If it really is stale, this costs one probe.
+    fn rewind(&mut self, rejection: &Message) {
+        let raft = &mut self.raw.raft;
+        if (raft.state, raft.term) == (StateRole::Leader, rejection.term)
+            && rejection.request_snapshot == raft::INVALID_INDEX
+            && let Some(progress) = raft.mut_prs().get_mut(rejection.from)
+            && rejection.reject_hint < progress.matched
+        {
+            progress.matched = 0;
+            progress.become_probe();
+            // So that the rejection counts as the answer to this probe.
+            progress.next_idx = rejection.index + 1;
+        }
+    }
+}
+
+impl Deref for Node {
+    type Target = RawNode<Store>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.raw
+    }
+}
+
+fn position(term: u64, index: u64) -> Position {
+    Position { term: Term(term), index: Index(index) }
+}

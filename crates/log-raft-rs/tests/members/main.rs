@@ -1,0 +1,166 @@
+//! Members that restart, lose power and lose entries.
+
+mod cluster;
+
+use cluster::{Cluster, open, rot_tail};
+use raft::Storage;
+use raft::eraftpb::{ConfChange, ConfChangeType, MessageType};
+use tidemark_log::FaultDisk;
+use tidemark_log_raft_rs::Start;
+
+#[test]
+fn nothing_applied_is_lost_to_kills_power_cuts_and_partitions() {
+    let mut snapshots_sent = 0;
+    for seed in 0..20 {
+        let (mut cluster, mut rng) = (Cluster::new(seed), fastrand::Rng::with_seed(seed));
+        for _ in 0..300 {
+            let member = rng.usize(..3);
+            match rng.u32(..60) {
+                0 => cluster.restart(member, Start::Restart, |_| {}),
+                1 => cluster.restart(member, Start::Restart, FaultDisk::power_loss),
+                2 => (0..3).for_each(|m| cluster.restart(m, Start::Restart, FaultDisk::power_loss)),
+                3..6 => cluster.members[member].cut_off = rng.u8(..3) == 0,
+                6..10 => cluster.node(member).campaign().unwrap(),
+                10..14 => cluster.compact(member),
+                14..24 => cluster.settle(),
+                24..30 => cluster.node(member).tick(),
+                _ => {
+                    let (context, data) =
+                        (vec![7; rng.usize(..2)], vec![rng.u8(..); rng.usize(..900)]);
+                    // Without a leader it is dropped.
+                    _ = cluster.node(member).raw_mut().propose(context, data);
+                }
+            }
+            cluster.turn();
+            assert_eq!(cluster.node(member).doubt(), None, "seed {seed}");
+        }
+        cluster.members.iter_mut().for_each(|member| member.cut_off = false);
+        cluster.wait().unwrap();
+        cluster.assert_nothing_is_lost();
+        snapshots_sent += cluster.snapshots_sent;
+    }
+    assert!(snapshots_sent > 0);
+}
+
+#[test]
+fn snapshot_is_installed_whole_or_not_at_all() {
+    let mut cluster = Cluster::new(1);
+    cluster.elect(0);
+    cluster.write(0, b"a");
+    cluster.members[2].cut_off = true;
+    cluster.write(0, b"b");
+    cluster.write(0, b"c");
+    cluster.compact(0);
+    cluster.members[2].cut_off = false;
+    cluster.members[2].disk.record_forks(true);
+    cluster.wait();
+    cluster.assert_nothing_is_lost();
+
+    let mut seen = std::collections::BTreeSet::new();
+    for disk in cluster.members[2].disk.take_forks() {
+        disk.power_loss();
+        let mut node = open(&disk, 2, Start::Restart);
+        let state = node.poll().unwrap().and_then(|output| output.snapshot).map(|s| s.data);
+        seen.insert((state, node.store().first_index().unwrap(), node.raft.raft_log.last_index()));
+    }
+    assert_eq!(seen, [(None, 1, 2), (Some("abc".into()), 5, 4)].into());
+}
+
+#[test]
+fn restarted_member_is_never_two_changes_of_membership_behind() {
+    let mut cluster = Cluster::new(1);
+    cluster.elect(0);
+    for node_id in [4, 5] {
+        let change_type = ConfChangeType::AddLearnerNode;
+        let change = ConfChange { change_type, node_id, ..ConfChange::new() };
+        cluster.node(0).raw_mut().propose_conf_change(Vec::new(), change).unwrap();
+        cluster.settle();
+    }
+    cluster.members[1].cut_off = true;
+    cluster.restart(1, Start::Restart, FaultDisk::power_loss);
+    cluster.settle();
+    assert!(cluster.node(1).raft.prs().conf().learners().contains(&4));
+}
+
+/// Member 0 has committed "sold" with member 1 alone, which then lost it.
+fn lose_an_acknowledged_entry(harm: impl FnOnce(&FaultDisk)) -> Cluster {
+    let mut cluster = Cluster::new(1);
+    cluster.elect(0);
+    cluster.members[2].cut_off = true;
+    cluster.write(0, b"sold");
+    assert_eq!(cluster.members[0].state, b"sold");
+    cluster.restart(1, Start::Restart, harm);
+    assert!(cluster.node(1).doubt().is_some());
+    cluster.members[2].cut_off = false;
+    cluster
+}
+
+#[test]
+fn member_that_lost_an_entry_elects_no_leader_without_it() {
+    let mut cluster = lose_an_acknowledged_entry(rot_tail);
+    cluster.members[0].cut_off = true;
+    assert_eq!(cluster.wait(), None);
+    // The log has been repaired, so only the adapter's own record remembers.
+    cluster.restart(1, Start::Restart, FaultDisk::power_loss);
+    let mut hurry = raft::eraftpb::Message { from: 3, to: 2, ..Default::default() };
+    (hurry.msg_type, hurry.term) = (MessageType::MsgTimeoutNow, cluster.node(1).raft.term);
+    cluster.node(1).step(hurry).unwrap();
+    assert_eq!(cluster.node(1).raft.state, raft::StateRole::Follower);
+    assert_eq!(cluster.wait(), None);
+
+    cluster.members[0].cut_off = false;
+    assert_eq!(cluster.wait(), Some(0));
+    cluster.assert_nothing_is_lost();
+    assert_eq!(cluster.node(1).doubt(), None);
+}
+
+#[test]
+fn idle_leader_sends_lost_entries_again() {
+    let mut cluster = lose_an_acknowledged_entry(rot_tail);
+    assert_eq!((cluster.wait(), cluster.node(0).raft.term), (Some(0), 1));
+    cluster.assert_nothing_is_lost();
+    assert_eq!(cluster.node(1).doubt(), None);
+}
+
+#[test]
+fn loss_of_unknown_extent_lasts_until_the_next_term() {
+    let mut cluster = lose_an_acknowledged_entry(|disk| {
+        disk.power_loss();
+        for list in ["/log/list.a", "/log/list.b"] {
+            disk.delete(list.as_ref()).unwrap();
+        }
+    });
+    cluster.wait();
+    cluster.assert_nothing_is_lost();
+    assert!(cluster.node(1).doubt().is_some());
+    cluster.node(0).raw_mut().transfer_leader(3);
+    assert_eq!(cluster.wait(), Some(2));
+    assert_eq!(cluster.node(1).doubt(), None);
+}
+
+#[test]
+fn accepting_the_loss_lets_a_stuck_cluster_elect() {
+    let mut cluster = lose_an_acknowledged_entry(rot_tail);
+    cluster.members[0].cut_off = true;
+    cluster.restart(1, Start::AcceptLoss, |_| {});
+    cluster.node(1).campaign().unwrap();
+    // One turn short of applying a different entry in the place of the lost one.
+    while cluster.node(1).raft.state != raft::StateRole::Leader {
+        assert_eq!(cluster.node(1).doubt(), None);
+        cluster.turn();
+    }
+}
+
+#[test]
+fn failed_flush_stops_the_node_and_acknowledges_nothing() {
+    let mut cluster = Cluster::new(1);
+    cluster.elect(0);
+    cluster.node(0).raw_mut().propose(Vec::new(), b"a".into()).unwrap();
+    cluster.turn();
+    cluster.members[1].disk.set_failing(tidemark_disk::Fault::Flush, true);
+    let append = cluster.network.iter().find(|message| message.to == 2).unwrap().clone();
+    cluster.node(1).step(append).unwrap();
+    while let Ok(output) = cluster.node(1).poll() {
+        assert_eq!(output.unwrap_or_default().messages, []);
+    }
+}
