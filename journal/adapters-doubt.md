@@ -24,3 +24,7 @@ losing data. Neither has an "open or create".
 - A sole raft-rs voter leads before its vote is durable, so a leader's messages wait for that save.
 - openraft's former leader campaigns at start even with `enable_elect` off. A lossy open stores its vote as uncommitted.
 - openraft's leader ids need not be numbers, so its floor is built from the saved vote, and the log's terms are all 0.
+
+**Can the tests fail?** Five rules were taken out of the raft-rs adapter by hand, one at a time: holding messages, the
+floor, the rewind, the saved commit index, and the reset at open. Each failed at least one test. The random test was
+itself wrong at first: it took `ProposalDropped`, the normal answer to a forwarded proposal without a leader, for a fault.
