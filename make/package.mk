@@ -2,8 +2,10 @@
 
 LIBRARIES := disk log log-member log-raft-rs log-openraft
 
-# Packs each library as it would be published, and builds it from that package alone.
+# Packs each library as it would be published, and builds it from the packages alone. The directory
+# is new each time: Cargo takes a version that it has once unpacked from there to be unchanged.
 package:
-	cargo package --locked --allow-dirty $(LIBRARIES:%=--package tidemark-%)
+	dir=$$(mktemp -d) && trap 'rm -rf "$$dir"' EXIT && CARGO_PROFILE_DEV_DEBUG=0 \
+	cargo package --quiet --locked --allow-dirty --target-dir "$$dir" $(LIBRARIES:%=--package tidemark-%)
 
 test: package
