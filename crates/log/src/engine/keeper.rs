@@ -27,7 +27,8 @@ const PIECE_BYTES: u64 = 128 << 10;
 const EVICTION_BYTES: u64 = 2 << 20;
 const EVICTION_PAUSE: Duration = Duration::from_micros(250);
 /// The file system's journal gets a rest between two deletions.
-const DELETION_PAUSE: Duration = Duration::from_millis(25);
+const DELETION_PAUSE: Duration = Duration::from_millis(4);
+const DELETION_BYTES: u64 = 1 << 20;
 
 /// When the keeper wants its next step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -225,13 +226,22 @@ impl Keeper {
         Ok(Some(Duration::from_secs_f64(if ahead { 8.0 * seconds } else { seconds })))
     }
 
-    /// Deletes one file that is not worth keeping. If a power loss undoes that, it is free again.
+    /// Deletes a piece of a file that is not worth keeping. If a power loss undoes that, it is
+    /// free again.
     fn delete(&mut self, engine: &Engine) -> Result<bool> {
         if self.free.len() <= engine.config.recycled_segments_max {
             return Ok(false);
         }
-        let path = layout::segment_path(&engine.config.dir, self.free.remove(0).1);
-        ignore_missing(engine.disk.remove_file(&path)).context("delete", &path)?;
+        let (len, number) = &mut self.free[0];
+        let path = layout::segment_path(&engine.config.dir, *number);
+        *len = len.saturating_sub(DELETION_BYTES);
+        let deleted = if *len > 0 {
+            engine.disk.open(&path, Mode::Write).and_then(|file| file.set_len(*len))
+        } else {
+            self.free.remove(0);
+            engine.disk.remove_file(&path)
+        };
+        ignore_missing(deleted).context("delete", &path)?;
         Ok(true)
     }
 }
