@@ -46,6 +46,10 @@ impl Results {
         for Check { name, value, limit } in report.budget() {
             self.at_most(&name, value, limit);
         }
+        // Tells a cluster that was slow from one that turned requests away.
+        if report.writes.answered < report.writes.offered {
+            self.note("p99 of the writes that were answered, ms", report.writes.answered_latency.p99_ms);
+        }
     }
 
     pub(super) fn summary(&self) -> String {

@@ -197,9 +197,9 @@ pub(super) fn restart(stage: &mut Stage) -> Result<()> {
         results.note("log, GB", log_bytes(&nodes, BIG) as f64 / 1e9);
         results.note("entries not in its snapshot", unapplied as f64);
         results.at_most("voting and acknowledging after, s", rejoin_s, 30.0);
-        results.note("read from disk by then, MB", rejoined.read_bytes as f64 / 1e6);
+        results.note("read from disk to rejoin, MB", rejoined.read_bytes as f64 / 1e6);
         results.note("caught up within, s", started.elapsed().as_secs_f64());
-        results.note("read from disk by then, MB", caught_up.read_bytes as f64 / 1e6);
+        results.note("read from disk to catch up, MB", caught_up.read_bytes as f64 / 1e6);
         let peak_mib = (caught_up.peak_memory_bytes >> 20) as f64;
         results.at_most("peak memory, MiB", peak_mib, MEMORY_LIMIT_MIB as f64);
     }
