@@ -152,7 +152,12 @@ impl Panel {
         text(f, (-top.midpoint(bottom), 22.0), upright, self.y.label)?;
         if let Some(limit) = self.limit {
             path(f, "stroke='#d55e00' stroke-dasharray='6 4'", &level(limit))?;
-            text(f, (LEFT + 4.0, y.at(limit) - 4.0), "fill='#d55e00'", "budget")?;
+            text(
+                f,
+                (RIGHT - 4.0, y.at(limit) - 4.0),
+                "fill='#d55e00' text-anchor='end'",
+                "budget",
+            )?;
         }
         // Backwards, so that the first line lies on top.
         for (number, line) in self.lines.iter().enumerate().rev() {

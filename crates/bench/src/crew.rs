@@ -3,12 +3,12 @@
 //! A request is built, sent, received and checked on one thread, so that it waits for no hand-off.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tidemark_etcd::{CallError, Client};
+use tidemark_etcd::{CallError, Client, pb};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
@@ -31,6 +31,9 @@ struct Thread {
 pub(crate) struct Balancer {
     clients: Vec<Client>,
     turn: AtomicUsize,
+    /// Whether a new connection must serve a read before it gets its turns.
+    checks_health: bool,
+    admitted: Vec<AtomicBool>,
 }
 
 impl Crew {
@@ -41,7 +44,7 @@ impl Crew {
     }
 
     /// Connects the clients, and keeps reconnecting them. Fails only if no endpoint answers.
-    pub(crate) fn connect(clients: &[Client], threads: usize) -> Result<Self> {
+    pub(crate) fn connect(clients: &[Client], threads: usize, checks_health: bool) -> Result<Self> {
         let files = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
         // A thread with one connection would have nowhere to turn when that node dies.
@@ -49,7 +52,12 @@ impl Crew {
         let mut threads = Vec::new();
         for thread in 0..count {
             let share = thread * clients.len() / count..(thread + 1) * clients.len() / count;
-            let balancer = Balancer { clients: clients[share].to_vec(), turn: thread.into() };
+            let balancer = Balancer {
+                admitted: share.clone().map(|_| false.into()).collect(),
+                clients: clients[share].to_vec(),
+                turn: thread.into(),
+                checks_health,
+            };
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let (end, ended) = oneshot::channel();
             threads.push(Thread {
@@ -99,7 +107,7 @@ impl Balancer {
     /// The number of the next connection that is up, or of any if none is.
     pub(crate) fn pick(&self) -> usize {
         let mut turns = (0..self.clients.len()).map(|_| self.turn.fetch_add(1, Relaxed));
-        let up = turns.find(|turn| self.client(*turn).is_connected());
+        let up = turns.find(|turn| self.is_up(*turn));
         up.unwrap_or_else(|| self.turn.fetch_add(1, Relaxed))
     }
 
@@ -107,10 +115,26 @@ impl Balancer {
         &self.clients[number % self.clients.len()]
     }
 
+    fn is_up(&self, number: usize) -> bool {
+        self.admitted[number % self.clients.len()].load(Relaxed)
+            && self.client(number).is_connected()
+    }
+
     /// Dials every connection that is down. It is an error if all of those stay down.
     async fn dial(self: Arc<Self>) -> Result<(), CallError> {
-        let down = self.clients.iter().filter(|client| !client.is_connected()).cloned();
-        let dials: JoinSet<_> = down.map(|client| async move { client.connect().await }).collect();
+        let down = (0..self.clients.len()).filter(|number| !self.is_up(*number));
+        let dials: JoinSet<_> = down.map(|number| Arc::clone(&self).admit(number)).collect();
         dials.join_all().await.into_iter().reduce(Result::or).unwrap_or(Ok(()))
+    }
+
+    async fn admit(self: Arc<Self>, number: usize) -> Result<(), CallError> {
+        let client = self.client(number);
+        self.admitted[number].store(false, Relaxed);
+        client.connect().await?;
+        if self.checks_health {
+            client.range(&pb::RangeRequest { key: "bench/".into(), ..Default::default() }).await?;
+        }
+        self.admitted[number].store(true, Relaxed);
+        Ok(())
     }
 }

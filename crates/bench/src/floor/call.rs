@@ -18,7 +18,7 @@ const CONNECTIONS: usize = 100;
 pub(super) fn measure(peers: &[String], rate: u64, length: Duration) -> Result<Percentiles> {
     let clients: Vec<_> =
         peers.iter().cycle().take(CONNECTIONS).map(|it| Client::new(it)).collect();
-    let crew = Crew::connect(&clients, Crew::threads_for(rate as f64))?;
+    let crew = Crew::connect(&clients, Crew::threads_for(rate as f64), false)?;
     let (outcomes, mut ended) = mpsc::unbounded_channel();
     let start = Instant::now();
     let senders = crew.spawn(|_, balancer| {

@@ -48,7 +48,7 @@ impl Load {
     pub fn start(plan: &Plan) -> Result<Self> {
         plan.validate()?;
         let threads = plan.threads.unwrap_or_else(|| Crew::threads_for(plan.request_rate()));
-        let crew = Crew::connect(&plan.clients()?, threads)
+        let crew = Crew::connect(&plan.clients()?, threads, plan.health_check)
             .context("no endpoint answers; check --endpoints")?;
         let session = Arc::new(Session::new(plan.clone(), crew.len()));
         preload(&crew, &session).context("preloading")?;

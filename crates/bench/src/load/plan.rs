@@ -29,6 +29,9 @@ pub struct Plan {
     /// Connections, spread evenly over the nodes.
     #[arg(long, default_value_t = 100, value_name = "N")]
     pub connections: usize,
+    /// Use a new connection only once it has served a read, as a balancer with health checks would.
+    #[arg(long)]
+    pub health_check: bool,
     /// Sending threads [default: by the rate, up to a quarter of the cores].
     #[arg(long, value_name = "N")]
     pub threads: Option<usize>,

@@ -48,7 +48,10 @@ impl Results {
         }
         // Tells a cluster that was slow from one that turned requests away.
         if report.writes.answered < report.writes.offered {
-            self.note("p99 of the writes that were answered, ms", report.writes.answered_latency.p99_ms);
+            self.note(
+                "p99 of the writes that were answered, ms",
+                report.writes.answered_latency.p99_ms,
+            );
         }
     }
 
