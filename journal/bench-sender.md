@@ -18,7 +18,7 @@ at p99, at 50,000 requests a second.
 It is not cheap: 2.9 cores at that rate, or 58 µs a request, against 14 µs when the sender is
 saturated and never sleeps. A third of the profile is in the kernel's waking and switching of
 threads. Two threads do the same work on 1.9 cores but are then nearly always busy, and p99 lateness
-was 0.3 to 2.7 ms. So the default is one thread for 15,000 requests a second, up to a quarter of
+was 0.3 to 2.7 ms. So the default is one thread for 10,000 requests a second (15,000 at first; see below), up to a quarter of
 the cores.
 
 ## Falling behind
@@ -38,6 +38,31 @@ single-thread runtime runs tasks in order, and a backlog then batches itself. It
 The wrong guess was that sharing a connection would save most system calls. `h2` writes out its
 buffer after every data frame of 256 bytes or more, so requests on one connection still cost a call
 each. It would also have made the server's work depend on how late the sender is, so it was removed.
+
+That was the second wrong guess: the empty peers had misled us. Against five real nodes on a machine
+with a load average of 25 to 65, one thread fell 100 to 450 ms behind at only 12,500 requests a
+second. A probe that slept beside it saw no stall, and up to half of its profile was the waking of
+the nodes' threads. Sharing a connection saves those wake-ups, even though it saves no calls. Lateness
+at p99 in ms, two alternating runs each, `small`:
+
+| Writes/s, threads | Without sharing | Sharing once 0.1 ms late |
+|---|---|---|
+| 10,000, 1 | 61, 2.9 | 2.9, 1.3 |
+| 10,000, 3 | 3.3, 20 | 1.1, 1.9 |
+| 40,000, 4 | 227, 4.9 | 156, 4.4 |
+| 40,000, 8 | 55, 5.5 | 11, 2.4 |
+| 120,000, 8 | 155, 10 | 83, 27 |
+
+These are very noisy, but sharing won nine times in ten. It is back, starting at 0.5 ms so that a
+sender that keeps up never shares, and a thread now takes 10,000 requests a second.
+
+## Nodes that refuse
+
+A node on a new disk accepts connections but refuses requests until it has caught up. A client that
+takes turns over its connections keeps sending it a fifth of the load: 11% of all writes failed in a
+29 s run of the `transfer` scenario at 2,000 writes a second. `--health-check` keeps off such a node, as a load
+balancer would. It is an option and not the default, because a stock client does not do it and the
+failures are real for such a client.
 
 ## Arrivals
 

@@ -15,7 +15,7 @@ use tokio::task::{JoinHandle, JoinSet};
 
 const REDIAL_PERIOD: Duration = Duration::from_millis(100);
 /// A thread can send several times as many, but its own queue would then show in the tail.
-const REQUESTS_A_THREAD: f64 = 15_000.0;
+const REQUESTS_A_THREAD: f64 = 10_000.0;
 
 pub(crate) struct Crew {
     threads: Vec<Thread>,

@@ -22,6 +22,10 @@ use crate::pace::{pace, schedule};
 
 /// Bounds memory when the cluster stops answering. What is due beyond this fails unsent.
 const IN_FLIGHT_MAX: u32 = 200_000;
+/// Late requests share a connection, which saves waking a server's thread for each and lets the
+/// sender catch up. It eases the server's work too, so a sender that is on time never does it.
+const LATE: Duration = Duration::from_micros(500);
+const LATE_SHARING_MAX: u32 = 8;
 const UNTIMED_IN_FLIGHT_A_THREAD: usize = 128;
 /// How long an untimed request is tried again, so that a cluster has time to recover.
 const UNTIMED_PATIENCE: Duration = Duration::from_secs(30);
@@ -69,13 +73,15 @@ impl Session {
         let schedule = schedule(plan.request_rate() / threads as f64, plan.traffic.burst, length);
         let places = IN_FLIGHT_MAX / threads as u32;
         let in_flight = Arc::new(Semaphore::new(places as usize));
-        let mut connection = 0;
-        let fire = |due| {
+        let (mut connection, mut sharing) = (0, 0);
+        let fire = |due: Instant| {
             if self.stopped.load(Relaxed) {
                 return ControlFlow::Break(());
             }
-            if !generator.is_behind_big() {
-                connection = balancer.pick();
+            sharing += 1;
+            let is_late = due.elapsed() > LATE && sharing < LATE_SHARING_MAX;
+            if !(is_late || generator.is_behind_big()) {
+                (connection, sharing) = (balancer.pick(), 0);
             }
             let request = generator.request();
             let place = Arc::clone(&in_flight).try_acquire_owned();
