@@ -222,12 +222,8 @@ fn fail_and_restart(world: &World, step: u64) -> bool {
 
 #[test]
 fn a_failing_or_full_disk_is_not_taken_for_damage_and_a_restart_recovers() {
-    let world = &World::new();
-    let failures: usize = std::thread::scope(|scope| {
-        let share =
-            |first| (first..120).step_by(8).filter(|&step| fail_and_restart(world, step)).count();
-        let threads: Vec<_> = (0..8).map(|first| scope.spawn(move || share(first))).collect();
-        threads.into_iter().map(|thread| thread.join().unwrap()).sum()
-    });
+    // Mostly asleep: RocksDB's thread rests for a second after each failure.
+    let world = World::new();
+    let failures = (0..120).filter(|&step| fail_and_restart(&world, step)).count();
     assert!(failures > 60, "{failures}");
 }
