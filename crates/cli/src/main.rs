@@ -16,6 +16,10 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use tidemark_bench::{bench, floor, sweep};
 
+/// Most of what a node allocates is freed on another thread, which glibc's allocator does slowly.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A replicated ledger that stock etcd v3 clients can use.
 #[derive(Parser)]
 #[command(version, args_override_self = true)]
