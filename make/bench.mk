@@ -19,6 +19,6 @@ scenarios: build
 	$(SCENARIO) main harbor small quiet untuned overload tls leader-kill leader-silent \
 	  follower-loss slow-disk rolling-restart restart-all catch-up memory $(ARGS)
 
-# These take over an hour, and `restart` needs 75 GB of disk.
+# These take about an hour, and `restart` needs its 50 GB of log on top of the five states.
 scenarios-large: build
 	$(SCENARIO) trimming transfer large-state restart $(ARGS)
