@@ -31,6 +31,12 @@ impl Audit {
         self.current = Some((index, hash));
     }
 
+    /// The state has been replaced, and answers for none of the old one's hashes.
+    pub fn forget_own(&mut self) {
+        self.regular.clear();
+        self.current = None;
+    }
+
     pub fn to_tell(&self) -> Vec<(Index, u64)> {
         let regular = self.regular.iter().rev().take(TOLD_MAX).map(|(index, hash)| (*index, *hash));
         regular.chain(self.current).collect()

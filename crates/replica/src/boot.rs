@@ -117,15 +117,17 @@ fn belongs_elsewhere(state: &StateFound, ours: &Membership) -> bool {
 ///
 /// A strict mark must cover all that was acknowledged (rule 3), and a relaxed one all that was
 /// flushed (rule 4). The mark on disk trails the flush that it records, so once the log is known to
-/// be damaged it covers neither.
+/// be damaged it covers neither. A log that falls short of an exact mark is damaged: the page cache
+/// has survived, so no power loss explains it.
 pub fn doubt_of(found: &Found, tier: Tier) -> Option<Position> {
     match found.verdict {
         Verdict::Clean | Verdict::Torn { .. } => None,
-        Verdict::PossiblyLost { flushed_mark, ended_below_flushed_mark: false, .. }
-            if tier == Tier::Relaxed =>
-        {
-            Some(flushed_mark)
-        }
+        Verdict::PossiblyLost {
+            flushed_mark,
+            exact_mark: None,
+            ended_below_flushed_mark: false,
+            ..
+        } if tier == Tier::Relaxed => Some(flushed_mark),
         Verdict::PossiblyLost { exact_mark, .. } => exact_mark.or(Some(end_of(found.meta.term))),
     }
 }

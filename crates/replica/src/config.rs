@@ -97,3 +97,30 @@ pub enum Rule {
     /// Term and vote are flushed before a message depends on them.
     FlushVote,
 }
+
+impl Rule {
+    /// Every rule.
+    pub const ALL: [Self; 21] = [
+        Self::EnterDoubt,
+        Self::KeepDoubt,
+        Self::Rewind,
+        Self::DoubtTarget,
+        Self::DoubtTargetDurable,
+        Self::VoteAboveMark,
+        Self::OwnVoteAboveMark,
+        Self::UnknownMark,
+        Self::Unanimity,
+        Self::SilenceIsNotGone,
+        Self::MajorityOfMarks,
+        Self::Window,
+        Self::FlushFirstEntry,
+        Self::Voids,
+        Self::StateIsSnapshot,
+        Self::DiscardDiverged,
+        Self::AllNew,
+        Self::CopySign,
+        Self::Witness,
+        Self::Vetting,
+        Self::FlushVote,
+    ];
+}

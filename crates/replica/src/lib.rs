@@ -45,7 +45,7 @@ pub use boot::{Boot, BootError, Start, StateFound, boot, doubt_of};
 pub use config::{Config, ELECTION_TICKS, Rule, WINDOW_DEFAULT};
 pub use identity::{DiskId, Former, Identity, Loss, Name, Renewal};
 pub use membership::{Charter, Era, Member, Membership, Role};
-pub use message::Message;
+pub use message::{Message, Pledge};
 pub use replica::{Change, ChangeError, Progress, Replica, Round};
 pub use waiting::Waiting;
 pub use wire::WireError;

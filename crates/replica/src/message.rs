@@ -1,7 +1,9 @@
 //! What goes between replicas.
 
+use std::fmt;
+
 use raft::eraftpb::{self, MessageType};
-use tidemark_log::{Position, Term};
+use tidemark_log::{Index, Position, Term};
 
 use crate::DiskId;
 use crate::report::Report;
@@ -34,11 +36,68 @@ pub(crate) enum Content {
     },
 }
 
+/// What a message commits its sender to, for a simulator that holds the sender to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pledge {
+    /// Nothing: a node reports whether or not it takes part.
+    Nothing,
+    /// Only that it takes part: a pre-vote or a confirmation.
+    Part,
+    /// That it is in this term.
+    Term(Term),
+    /// That its vote in this term is for that disk, which may be its own.
+    Vote(Term, DiskId),
+    /// That it is in this term, and holds the log up to there as its tier demands.
+    Entries(Term, Position),
+}
+
 impl Message {
+    /// What it commits its sender to.
+    pub fn pledge(&self) -> Pledge {
+        let Body::Addressed { from, to, content, .. } = &self.0 else { return Pledge::Nothing };
+        let Content::Raft(raft, _) = content else { return Pledge::Part };
+        let term = Term(raft.term);
+        match raft.msg_type {
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestPreVoteResponse => Pledge::Part,
+            MessageType::MsgRequestVote => Pledge::Vote(term, *from),
+            MessageType::MsgRequestVoteResponse if !raft.reject => Pledge::Vote(term, *to),
+            MessageType::MsgAppendResponse if !raft.reject => Pledge::Entries(
+                term,
+                Position { term: Term(raft.log_term), index: Index(raft.index) },
+            ),
+            _ => Pledge::Term(term),
+        }
+    }
+
     /// Whether it belongs to the stream of entries, which must stay in order and may be long.
     /// Everything else is small, and must not wait behind that stream.
     pub fn is_bulk(&self) -> bool {
         let Body::Addressed { content: Content::Raft(raft, _), .. } = &self.0 else { return false };
         raft.msg_type == MessageType::MsgAppend
+    }
+}
+
+/// One line, for a trace. A position is written `term/index`.
+impl fmt::Display for Message {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (raft, doubt) = match &self.0 {
+            Body::Report(report) => {
+                write!(f, "Report")?;
+                return report.orders.map_or(Ok(()), |orders| write!(f, " with {orders:?}"));
+            }
+            Body::Addressed { content: Content::Raft(raft, doubt), .. } => (raft, doubt),
+            Body::Addressed { content, .. } => return write!(f, "{content:?}"),
+        };
+        write!(f, "{:?} in term {} at {}/{}", raft.msg_type, raft.term, raft.log_term, raft.index)?;
+        if !raft.entries.is_empty() {
+            write!(f, ", {} entries", raft.entries.len())?;
+        }
+        if raft.commit > 0 {
+            write!(f, ", commit {}", raft.commit)?;
+        }
+        if raft.reject {
+            write!(f, ", refused")?;
+        }
+        doubt.map_or(Ok(()), |mark| write!(f, ", in doubt up to {}/{}", mark.term, mark.index))
     }
 }

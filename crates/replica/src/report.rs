@@ -55,6 +55,7 @@ pub(crate) struct Report {
     pub term: Term,
     pub last: Position,
     pub doubt: Option<Position>,
+    /// Zero if its state is damaged.
     pub applied: Index,
     /// Whether the sender's log takes up where its state ends.
     pub whole: bool,

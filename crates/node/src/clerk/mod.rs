@@ -116,6 +116,17 @@ pub enum Rule {
     ConfirmLeadership,
 }
 
+impl Rule {
+    /// Every rule.
+    pub const ALL: [Self; 5] = [
+        Self::ApplyFirstEntry,
+        Self::OverlayDiesWithTerm,
+        Self::MatchTerm,
+        Self::SawCommitted,
+        Self::ConfirmLeadership,
+    ];
+}
+
 #[derive(Debug)]
 struct Call<T> {
     origin: Origin<T>,

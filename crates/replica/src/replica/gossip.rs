@@ -109,7 +109,7 @@ impl Replica {
             term: self.term(),
             last: self.last(),
             doubt: self.identity.doubt,
-            applied: self.state.applied,
+            applied: if self.state.damaged { Index(0) } else { self.state.applied },
             whole: self.is_whole(),
             hashes: self.state.audit.to_tell(),
             loss: self.identity.loss,

@@ -31,6 +31,8 @@ pub(super) struct Leading {
     /// The sizes of proposals that are not yet committed.
     uncommitted: VecDeque<(Index, usize)>,
     uncommitted_bytes: usize,
+    /// The last rotten entry that a follower needs before it can commit, and since when.
+    unreadable: Option<(Index, u64)>,
 }
 
 #[derive(Default)]
@@ -40,6 +42,8 @@ struct Follower {
     diverged: bool,
     /// The first index of the read of old entries that is under way for it.
     reading: Option<Index>,
+    /// What it had acknowledged when it was last checked for a stall.
+    matched: u64,
 }
 
 impl Replica {
@@ -89,6 +93,13 @@ impl Replica {
         let waiting: Vec<DiskId> = (leading.followers.iter_mut())
             .filter_map(|(disk, it)| it.reading.take_if(|first| *first == from).map(|_| *disk))
             .collect();
+        if entries.is_empty()
+            && !waiting.is_empty()
+            && (self.raft.raft_log.committed + 1..=self.state.rot.0).contains(&from.0)
+            && leading.unreadable.is_none_or(|(first, _)| from > first)
+        {
+            leading.unreadable = Some((from, self.now));
+        }
         // The read may be from an earlier term of ours. If its last entry stands, they all do.
         if !entries.last().is_some_and(|last| self.storage().holds(last.position())) {
             // Try again after the next heartbeat, not at once.
@@ -137,6 +148,7 @@ impl Replica {
             followers: BTreeMap::new(),
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
+            unreadable: None,
         });
         tracing::info!(term = self.raft.term, "elected leader");
         // Rule 5. Every lost write was within W of some voter's flush, and our log is the
@@ -226,6 +238,12 @@ impl Replica {
             return;
         }
         self.tick_confirm();
+        if self.now.is_multiple_of(ELECTION_TICKS) {
+            self.probe_stalled();
+        }
+        if self.cut_rot_that_cannot_commit() {
+            return;
+        }
         if self.raft.lead_transferee.is_some() {
             return;
         }
@@ -233,6 +251,41 @@ impl Replica {
         if self.now.is_multiple_of(REPORT_TICKS) {
             self.tend_seats();
         }
+    }
+
+    /// raft-rs recovers from lost appends by sending the next, which draws a refusal. It cannot if
+    /// the next is old, and we read none while so many seem to be in flight.
+    fn probe_stalled(&mut self) {
+        let first_recent = self.storage().first_recent();
+        let Some(leading) = &mut self.leading else { return };
+        for (id, progress) in self.raft.mut_prs().iter_mut() {
+            let follower = leading.followers.entry(DiskId(*id)).or_default();
+            let before = std::mem::replace(&mut follower.matched, progress.matched);
+            if before == progress.matched
+                && progress.next_idx < first_recent.0
+                && progress.ins.count() >= OLD_APPENDS_IN_FLIGHT_MAX
+            {
+                progress.become_probe();
+            }
+        }
+    }
+
+    /// An entry that cannot be read can be sent to nobody, and until it commits no state covers it.
+    /// Then this node has a damaged tail like any other: it cuts it off and is in doubt (rule 1).
+    fn cut_rot_that_cannot_commit(&mut self) -> bool {
+        let (committed, last) = (self.committed().index, self.last());
+        let Some(leading) = &mut self.leading else { return false };
+        leading.unreadable.take_if(|(from, _)| *from <= committed);
+        let overdue = |(_, since): &(Index, u64)| self.now >= since + 2 * ELECTION_TICKS;
+        let Some((from, _)) = leading.unreadable.filter(overdue) else { return false };
+        tracing::error!("in doubt: entry {from} is damaged, and too few other members have it");
+        self.step_down();
+        self.gossip.target = None;
+        self.state.rot = self.state.rot.min(from - 1);
+        self.identity.doubt = self.identity.doubt.max(Some(last));
+        self.note_unsaved(Unsaved::Binding);
+        self.cut_log(from);
+        true
     }
 
     fn give_way_if_unfit(&mut self) {
@@ -288,7 +341,7 @@ impl Replica {
 
     fn read_old_entries(&mut self) {
         let first_recent = self.storage().first_recent();
-        let unreadable = self.storage().terms.base().index.max(self.state.rot);
+        let unreadable = self.sendable_floor().index;
         let Some(leading) = &mut self.leading else { return };
         for (id, progress) in self.raft.prs().iter() {
             let (disk, from) = (DiskId(*id), Index(progress.next_idx));

@@ -155,6 +155,17 @@ impl Replica {
         log.applied = base.index.0;
     }
 
+    /// Removes entries that are not committed, although no leader has replaced them.
+    pub(super) fn cut_log(&mut self, from: Index) {
+        self.settle();
+        self.submit(Op::Cut { from });
+        self.durability.note_cut(from - 1);
+        let log = &mut self.raft.raft_log;
+        log.store.cut(from);
+        log.unstable.offset = from.0;
+        log.persisted = log.persisted.min(from.0 - 1);
+    }
+
     fn vote(&self) -> Option<u64> {
         (self.raft.vote != raft::INVALID_ID).then_some(self.raft.vote)
     }

@@ -28,7 +28,7 @@ pub(super) struct State {
     /// The index that the state must reach by other means than this node's log.
     needed: Index,
     /// The state has failed a checksum, and only a checkpoint will do.
-    damaged: bool,
+    pub damaged: bool,
     /// The last index of the log that is known to be unreadable.
     pub rot: Index,
     /// Since when the leader has called this node behind, without letting it skip.
@@ -107,6 +107,7 @@ impl Replica {
         self.state.applied = self.state.applied.max(position.index);
         self.state.handed = self.state.handed.max(position.index);
         self.state.damaged = false;
+        self.state.audit.forget_own();
         self.handle_state_flushed(position.index);
         self.take_up_state(position, membership);
         if self.raft.leader_id != raft::INVALID_ID && !self.is_leader() {
@@ -277,7 +278,9 @@ impl Replica {
     fn choose_donor(&self) -> Option<(Name, DiskId)> {
         let able = |voter: &&Member| {
             self.peers.present(voter, self.now).is_some_and(|report| {
-                report.whole && report.applied + self.config.lag_entries_max >= self.needed()
+                // One that waits for a checkpoint itself may still have the state that we need.
+                let soon = if report.whole { self.config.lag_entries_max } else { 0 };
+                report.applied + soon >= self.needed().max(Index(1))
             })
         };
         let mut donors: Vec<&Member> = self.membership().voters().filter(able).collect();
