@@ -12,4 +12,5 @@ pub mod logbench;
 pub mod mount;
 pub mod runtime;
 pub mod scenario;
+pub mod sim;
 pub mod trial;

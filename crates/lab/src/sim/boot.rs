@@ -1,0 +1,224 @@
+//! Starting and stopping a process, as the server does it.
+
+use std::sync::Arc;
+
+use tidemark_log::{Error, Found, Log, Loss, Verdict};
+use tidemark_node::clerk::Clerk;
+use tidemark_replica::{Boot, Config, Replica, Start, StateFound, boot};
+
+use super::agenda::{Latency, TICK, Time};
+use super::fault::Stop;
+use super::machine::{log_config, name_of};
+use super::plan::Sabotage;
+use super::process::{Process, Work};
+use super::sight::Sight;
+use super::state::{Applier, State};
+use super::trace::{At, story};
+use super::violation::{Checked, broken};
+use super::world::{Event, World};
+
+impl World {
+    pub fn boot_after(&mut self, machine: usize, delay: Time) {
+        self.machines[machine].boot_at = Some(self.now() + delay);
+        self.agenda.after(delay, Event::Boot(machine));
+    }
+
+    pub fn boot(&mut self, machine: usize) -> Checked {
+        self.machines[machine].boot_at = None;
+        self.suffer_harms(machine);
+        let it = &mut self.machines[machine];
+        it.runs += 1;
+        if let Some(changes) = it.boot_trap.take() {
+            it.disk.halt_after(changes);
+        }
+        match self.open(machine)? {
+            Ok(process) => self.machines[machine].process = Some(Box::new(process)),
+            Err(error) => {
+                story!("fails to start: {error}");
+                self.see(machine, Sight::BootFailed);
+                let how = self.stop_after_failure(machine, &error)?;
+                return self.stop_and_restart(machine, how);
+            }
+        }
+        self.see(machine, Sight::Booted);
+        self.schedule(machine, 0, Work::Poll);
+        self.schedule(machine, TICK, Work::Tick);
+        for peer in (0..self.machines.len()).filter(|peer| *peer != machine) {
+            self.schedule_with(machine, self.weather.network, Work::Link(peer));
+            self.schedule_with(peer, self.weather.network, Work::Link(machine));
+        }
+        Ok(())
+    }
+
+    /// The outer result is a broken promise, and the inner one a disk that failed.
+    fn open(&mut self, machine: usize) -> Checked<Result<Process, Error>> {
+        let config = self.replica_config(machine);
+        let (found, start) = loop {
+            let found = match self.examine(machine) {
+                Ok(found) => found,
+                Err(error) => return Ok(Err(error)),
+            };
+            let stored = &self.machines[machine].stored;
+            let membership = stored.memory.membership().map(|it| it.payload);
+            match boot(&config, &found, StateFound { applied: stored.position(), membership }) {
+                Ok(Boot::Start(start)) => break (found, *start),
+                Ok(Boot::DiscardState) => self.machines[machine].stored = State::default(),
+                Ok(Boot::Wipe) => {
+                    drop(found);
+                    self.see(machine, Sight::Wiped);
+                    self.machines[machine].stored = State::default();
+                    if let Err(error) = self.set_aside(machine) {
+                        return Ok(Err(error));
+                    }
+                }
+                Err(error) => return broken!(NoCrash, "n{machine} refused to start: {error}"),
+            }
+        };
+        self.note_found(machine, &found, &start);
+        let (meta, terms, disk) = (start.meta(), found.terms.clone(), start.identity.disk);
+        let log = match found.accept_stepped(meta.clone()) {
+            Ok(log) => log,
+            Err(error) => return Ok(Err(error)),
+        };
+        self.history.note_held(disk, terms.last(), true);
+        let it = &mut self.machines[machine];
+        (it.has_runtime, it.saved) = (true, meta.host.clone());
+        it.rollback.take_if(|rollback| rollback.disk != disk);
+        if let Some(rollback) = &mut it.rollback {
+            rollback.note_boot(&start.identity, &meta, terms.last())
+        } else {
+            self.conduct.check_boot((machine, disk), &meta)?;
+            for term in self.conduct.annul_terms(disk, meta.term) {
+                self.history.annul(term);
+            }
+        }
+
+        let (seed, stored) = (config.seed, it.stored.clone());
+        let mut replica = Replica::new(config, start, terms);
+        replica.handle_applied(stored.position().index, stored.memory.progress().hash);
+        let without = match self.plan.without {
+            Some(Sabotage::Clerk(rule)) => Some(rule),
+            _ => None,
+        };
+        let clerk = Clerk::new(replica, self.plan.limits, seed, without);
+        Ok(Ok(Process::new(machine, clerk, log, Applier::new(stored))))
+    }
+
+    fn examine(&mut self, machine: usize) -> Result<Found, Error> {
+        let (disk, config) = (self.machines[machine].disk.clone(), log_config(self.plan.tier));
+        let examine = || Log::examine(Arc::new(disk.clone()), config.clone());
+        match examine() {
+            Err(Error::MetaLost { .. }) => {
+                self.see(machine, Sight::MetaLost);
+                self.set_aside(machine)?;
+                examine()
+            }
+            found => found,
+        }
+    }
+
+    fn set_aside(&self, machine: usize) -> Result<(), Error> {
+        Log::set_aside(Arc::new(self.machines[machine].disk.clone()), log_config(self.plan.tier))
+    }
+
+    fn note_found(&mut self, machine: usize, found: &Found, start: &Start) {
+        let (terms, applied) = (&found.terms, self.machines[machine].stored.position());
+        story!(
+            "starts as {} in term {}, with its log from {} to {} and its state at {}{}",
+            start.identity.disk,
+            found.meta.term,
+            At(terms.base()),
+            At(terms.last()),
+            At(applied),
+            start.identity.doubt.map_or(String::new(), |it| format!(", in doubt up to {}", At(it)))
+        );
+        let mut sights = Vec::new();
+        match &found.verdict {
+            Verdict::Clean => {}
+            Verdict::Torn { .. } => sights.push(Sight::Torn),
+            Verdict::PossiblyLost { reason, exact_mark, .. } => {
+                sights.push(Sight::Doubt);
+                let again =
+                    self.machines[machine].saved_identity().is_some_and(|it| it.doubt.is_some());
+                sights.extend(again.then_some(Sight::DoubtAgain));
+                let unmarked = exact_mark.is_none() && *reason != Loss::CacheLost;
+                sights.extend(unmarked.then_some(Sight::DoubtWithoutMark));
+            }
+        }
+        sights.extend(found.copied.map(|_| Sight::CopyFound));
+        sights.extend((applied.index > terms.last().index).then_some(Sight::StateAhead));
+        for sight in sights {
+            self.see(machine, sight);
+        }
+    }
+
+    fn replica_config(&mut self, machine: usize) -> Config {
+        let (plan, joins) = (&self.plan, self.machines[machine].joins);
+        let listed = if joins { plan.machines() } else { plan.founders };
+        Config {
+            name: name_of(machine),
+            initial_cluster: (0..listed).map(|it| (name_of(it), address_of(it))).collect(),
+            client_address: String::new(),
+            tier: plan.tier,
+            join: joins,
+            window: plan.window,
+            retain_bytes: plan.retain_bytes,
+            pin_bytes_max: plan.pin_bytes_max,
+            recent_bytes_max: plan.recent_bytes_max,
+            backlog_bytes_max: plan.backlog_bytes_max,
+            lag_entries_max: plan.lag_entries_max,
+            seed: self.rng.u64(..),
+            without: match plan.without {
+                Some(Sabotage::Replica(rule)) => Some(rule),
+                _ => None,
+            },
+        }
+    }
+
+    /// For a process that ends by itself: its supervisor starts another.
+    pub fn stop_and_restart(&mut self, machine: usize, how: Stop) -> Checked {
+        self.stop(machine, how)?;
+        let delay = self.rng.u64(1..if how == Stop::Clean { TICK } else { 8 * TICK });
+        self.boot_after(machine, delay);
+        Ok(())
+    }
+
+    /// The machine need not be running: it can lose power all the same.
+    pub fn stop(&mut self, machine: usize, mut how: Stop) -> Checked {
+        let process = self.machines[machine].process.take();
+        if let Some(process) = process.filter(|_| how == Stop::Clean) {
+            let Process { clerk, log, applier, last, .. } = *process;
+            if let Some(state) = applier.last_flush() {
+                self.machines[machine].stored = state;
+            }
+            match log.close() {
+                Ok(()) => self.history.note_held(clerk.replica().identity().disk, last, true),
+                Err(error) => how = self.stop_after_failure(machine, &error)?,
+            }
+        }
+        story!("n{machine} is down: {how:?}");
+        let now = self.now();
+        let it = &mut self.machines[machine];
+        (it.runs, it.paused_until) = (it.runs + 1, 0);
+        if how == Stop::PowerLoss {
+            it.disk.power_loss();
+            it.has_runtime = false;
+            self.history.note_forgetting(machine, now);
+            self.see(machine, Sight::PowerLost);
+            return Ok(());
+        }
+        it.disk.crash();
+        if how == Stop::Kill {
+            self.see(machine, Sight::Killed);
+        }
+        // Its kernel closes its connections.
+        for peer in 0..self.machines.len() {
+            self.schedule_with(peer, Latency::QUICK, Work::Link(machine));
+        }
+        Ok(())
+    }
+}
+
+pub fn address_of(machine: usize) -> String {
+    format!("n{machine}:2380")
+}

@@ -1,0 +1,219 @@
+//! Everything that can be done to the cluster from outside.
+
+use tidemark_disk::Fault as DiskFault;
+use tidemark_node::clerk::Job;
+use tidemark_replica::Change;
+
+use super::agenda::Time;
+use super::boot::address_of;
+use super::harm::Harm;
+use super::machine::Set;
+use super::trace::story;
+use super::violation::Checked;
+use super::world::{Event, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    Clean,
+    Kill,
+    PowerLoss,
+}
+
+/// Durations are in thousandths of a tick.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Stop {
+        machine: usize,
+        how: Stop,
+        down: Time,
+    },
+    /// For a machine that is down, or soon will be.
+    Harm {
+        machine: usize,
+        harm: Harm,
+    },
+    /// The process dies in the middle of an operation, after so many changes of its disk. If it
+    /// is down, the next one does, as it recovers.
+    Trap {
+        machine: usize,
+        changes: u64,
+    },
+    Pause {
+        machine: usize,
+        lasts: Time,
+    },
+    /// Letters are lost in that direction.
+    Cut {
+        from: Set,
+        to: Set,
+        lasts: Time,
+    },
+    /// And in both.
+    Isolate {
+        side: Set,
+        lasts: Time,
+    },
+    Reconnect,
+    /// Each operation of the log takes up to `step`. A large one is a hung disk.
+    SlowDisk {
+        machine: usize,
+        step: Time,
+        lasts: Time,
+    },
+    FullDisk {
+        machine: usize,
+        lasts: Time,
+    },
+    FailingDisk {
+        machine: usize,
+        what: DiskFault,
+        after: u64,
+        lasts: Time,
+    },
+    MendDisk {
+        machine: usize,
+    },
+    RotLog {
+        machine: usize,
+    },
+    RotState {
+        machine: usize,
+    },
+    /// The state applies one entry wrongly, and nothing fails.
+    Stray {
+        machine: usize,
+    },
+    Backup {
+        machine: usize,
+    },
+    MoveLeader {
+        machine: usize,
+    },
+    Add {
+        machine: usize,
+        learner: bool,
+    },
+    Promote {
+        machine: usize,
+    },
+    Remove {
+        machine: usize,
+    },
+}
+
+impl World {
+    pub fn inflict_after(&mut self, delay: Time, fault: Fault) {
+        self.agenda.after(delay, Event::Fault(fault));
+    }
+
+    pub fn inflict(&mut self, fault: Fault) -> Checked {
+        if self.healed && !matches!(fault, Fault::MendDisk { .. }) {
+            return Ok(());
+        }
+        story!("FAULT {fault:?}");
+        let now = self.now();
+        match fault {
+            // A spare that nobody has started stays off.
+            Fault::Stop { machine, .. } if self.machines[machine].runs == 0 => {}
+            Fault::Stop { machine, how, down } => {
+                self.stop(machine, how)?;
+                self.boot_after(machine, down);
+            }
+            Fault::Harm { machine, harm } => {
+                self.machines[machine].harms.push(harm);
+                self.machines[machine].harmed |= harm.loses_data();
+            }
+            Fault::Trap { machine, changes } => match &mut self.machines[machine] {
+                it if it.process.is_some() => it.disk.halt_after(changes),
+                it => it.boot_trap = Some(changes),
+            },
+            Fault::Pause { machine, lasts } => {
+                let it = &mut self.machines[machine];
+                it.paused_until = if it.process.is_some() { now + lasts } else { 0 };
+            }
+            Fault::Cut { from, to, lasts } => self.cut(from, to, now + lasts),
+            Fault::Isolate { side, lasts } => {
+                self.cut(side, side.others(), now + lasts);
+                self.cut(side.others(), side, now + lasts);
+            }
+            Fault::Reconnect => self.cut(Set::ALL, Set::ALL, 0),
+            Fault::SlowDisk { machine, step, lasts } => {
+                self.machines[machine].slow = (now + lasts, step);
+            }
+            Fault::FullDisk { machine, lasts } => {
+                let disk = &self.machines[machine].disk;
+                disk.set_capacity(Some(disk.used_bytes()));
+                self.fail_disk(machine, lasts);
+            }
+            Fault::FailingDisk { machine, what, after, lasts } => {
+                self.machines[machine].disk.fail_after(what, after);
+                self.fail_disk(machine, lasts);
+            }
+            Fault::MendDisk { machine } => self.machines[machine].disk.set_capacity(None),
+            Fault::RotLog { machine } => self.rot_log(machine),
+            Fault::RotState { machine } | Fault::Stray { machine } => {
+                let it = &mut self.machines[machine];
+                let Some(process) = &mut it.process else { return Ok(()) };
+                if matches!(fault, Fault::Stray { .. }) {
+                    (process.applier.will_stray, it.harmed) = (true, true);
+                } else if it.stored.position().index.0 > 0 {
+                    (process.applier.state.rotten, it.stored.rotten, it.harmed) =
+                        (true, true, true);
+                }
+            }
+            Fault::Backup { machine } => self.take_backup(machine),
+            Fault::MoveLeader { machine } => self.operate_on(machine, Job::MoveLeader),
+            Fault::Add { machine, learner } => self.add(machine, learner),
+            Fault::Promote { machine } => {
+                self.operate_on(machine, |id| Job::Change(Change::Promote(id)));
+            }
+            Fault::Remove { machine } => {
+                self.operate_on(machine, |id| Job::Change(Change::Remove(id)));
+            }
+        }
+        Ok(())
+    }
+
+    fn cut(&mut self, from: Set, to: Set, until: Time) {
+        for (sender, row) in self.cut_until.iter_mut().enumerate() {
+            for (receiver, cut) in row.iter_mut().enumerate() {
+                if from.has(sender) && to.has(receiver) {
+                    *cut = until;
+                }
+            }
+        }
+    }
+
+    fn fail_disk(&mut self, machine: usize, lasts: Time) {
+        let until = self.now() + lasts;
+        let it = &mut self.machines[machine];
+        it.failing_until = it.failing_until.max(until + 1);
+        self.inflict_after(lasts, Fault::MendDisk { machine });
+    }
+
+    fn operate_on(&mut self, machine: usize, job: impl Fn(tidemark_replica::DiskId) -> Job) {
+        let members = self.history.membership().map_or(&[][..], |it| &it.members);
+        let member = members.iter().find(|it| it.peer_address == address_of(machine));
+        if let Some(job) = member.map(|member| job(member.public_id())) {
+            self.operate(job);
+        }
+    }
+
+    fn operate(&mut self, job: Job) {
+        let anyone = self.any_machine();
+        let through = self.leader().filter(|_| self.rng.u8(..4) != 0).unwrap_or(anyone);
+        self.call(through, job);
+    }
+
+    /// From now on, every command line lists every machine.
+    fn add(&mut self, machine: usize, learner: bool) {
+        if self.history.tip().index.0 == 0 {
+            return;
+        }
+        self.machines.iter_mut().for_each(|it| it.joins = true);
+        if self.machines[machine].runs == 0 && self.machines[machine].boot_at.is_none() {
+            self.boot_after(machine, 1);
+        }
+        self.operate(Job::Change(Change::Add { peer_address: address_of(machine), learner }));
+    }
+}

@@ -1,0 +1,311 @@
+//! What can happen to a disk, and the two cases that nothing could detect.
+//!
+//! - Rot above the mark on disk, once the runtime copy is gone too, looks like a torn write. Such
+//!   damage is tried on a copy of the disk, and left out.
+//! - A rollback in place after a reboot is known only to witnesses. If the node can find a majority
+//!   without one, its disk is emptied just before it would take part.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use fastrand::Rng;
+use tidemark_disk::{DirImage, Disk, Restore};
+use tidemark_log::{Error, FaultDisk, Index, Inspection, Log, Meta, Position, Term};
+use tidemark_node::clerk::{Letter, Task};
+use tidemark_replica::{DiskId, Identity, Pledge};
+
+use super::calls::CallId;
+use super::fault::Stop;
+use super::machine::{LOG_DIR, RUNTIME_DIR, log_config, number_of};
+use super::plan::{Sabotage, pick};
+use super::process::Process;
+use super::sight::Sight;
+use super::state::State;
+use super::trace::story;
+use super::violation::{Checked, require};
+use super::world::World;
+
+/// Where a segment's records begin.
+const RECORDS_OFFSET: u64 = 12 << 10;
+
+/// What a disk suffers while its process is down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    /// The last segment is damaged this many bytes before its end.
+    Tail(Damage, u64),
+    /// The runtime directory is emptied. Alone, that loses nothing.
+    RuntimeLost,
+    /// One of the two copies of the vote is damaged. Nor does that.
+    OneMetaLost,
+    MetaLost,
+    ListLost,
+    StateLost,
+    Emptied,
+    /// The backup comes back: of the log, of the state, or of both.
+    OldCopy {
+        log: Option<Restore>,
+        state: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    Flipped,
+    Zeroed,
+    Truncated,
+    Deleted,
+}
+
+impl Harm {
+    pub fn tail(rng: &mut Rng) -> Self {
+        use Damage::{Deleted, Flipped, Truncated, Zeroed};
+        let damage = pick(rng, [Flipped, Flipped, Zeroed, Zeroed, Truncated, Truncated, Deleted]);
+        let depth = pick(rng, [20, 300, 4000, 16_000]);
+        Self::Tail(damage, rng.u64(1..depth))
+    }
+
+    pub fn loses_data(self) -> bool {
+        !matches!(self, Self::RuntimeLost | Self::OneMetaLost)
+    }
+}
+
+pub struct Backup {
+    log: DirImage,
+    state: State,
+}
+
+/// How far along a disk is, as its witnesses see it.
+#[derive(Clone, Copy, Default, serde::Deserialize)]
+struct Standing {
+    opens: u64,
+    ballot: (Term, bool),
+    settled: Index,
+}
+
+/// A disk that went back in time, with no sign of it on its own machine.
+pub struct Rollback {
+    pub disk: DiskId,
+    /// What each other disk had saved about it.
+    witnesses: Vec<(DiskId, Standing)>,
+    /// The most that its present process can have been before.
+    standing: Standing,
+}
+
+impl Rollback {
+    pub fn note_boot(&mut self, identity: &Identity, meta: &Meta, last: Position) {
+        self.standing = Standing {
+            opens: identity.opens - 1,
+            ballot: (meta.term, meta.vote.is_some()),
+            settled: last.index.max(identity.doubt.unwrap_or_default().index),
+        };
+    }
+
+    fn is_known_to(&self, disk: DiskId) -> bool {
+        let own = self.standing;
+        self.witnesses.iter().any(|(witness, it)| {
+            *witness == disk
+                && (it.opens > own.opens || it.ballot > own.ballot || it.settled > own.settled)
+        })
+    }
+}
+
+fn inspect(disk: &FaultDisk) -> Option<Inspection> {
+    Log::inspect(Arc::new(disk.clone()), Path::new(LOG_DIR)).ok()
+}
+
+fn in_log(name: &str) -> PathBuf {
+    Path::new(LOG_DIR).join(name)
+}
+
+/// A copy to try things on, which meets none of the faults that are waiting for the original.
+fn scratch(disk: &FaultDisk) -> FaultDisk {
+    let copy = disk.fork();
+    copy.crash();
+    copy
+}
+
+impl World {
+    pub fn take_backup(&mut self, machine: usize) {
+        let it = &mut self.machines[machine];
+        let log = it.disk.copy_dir(Path::new(LOG_DIR)).ok();
+        it.backup = log.map(|log| Backup { log, state: it.stored.clone() });
+    }
+
+    /// Flips a bit in a record of a sealed segment, if the log has one.
+    pub fn rot_log(&mut self, machine: usize) {
+        let disk = self.machines[machine].disk.clone();
+        let trial = scratch(&disk);
+        let Some(before) = inspect(&trial) else { return };
+        let mut names = trial.list(Path::new(LOG_DIR)).unwrap_or_default();
+        names.retain(|name| Path::new(name).extension().is_some_and(|it| it == "seg"));
+        let Some(path) = self.rng.choice(names).map(|name| in_log(&name)) else { return };
+        let offset = RECORDS_OFFSET + pick(&mut self.rng, [5, 40, 400]);
+        let _ = trial.flip_bit(&path, offset);
+        let Some(after) = inspect(&trial).filter(|it| it.terms == before.terms) else { return };
+        let is_new =
+            |error: &Error| matches!(error, Error::Damaged { path: at, .. } if *at == path);
+        if let Some(error) = after.entries().filter_map(Result::err).find(is_new) {
+            story!("n{machine} rots: {error}");
+            let _ = disk.flip_bit(&path, offset);
+            (self.machines[machine].rotten, self.machines[machine].harmed) = (true, true);
+            self.history.note_forgetting(machine, self.now());
+        }
+    }
+
+    pub fn suffer_harms(&mut self, machine: usize) {
+        let mut harms = std::mem::take(&mut self.machines[machine].harms);
+        harms.sort_by_key(|harm| *harm != Harm::RuntimeLost);
+        for harm in harms {
+            story!("suffers {harm:?}");
+            if harm.loses_data() && harm != Harm::StateLost {
+                self.history.note_forgetting(machine, self.now());
+            }
+            // A file that is not there cannot be harmed.
+            let _ = self.suffer(machine, harm);
+        }
+        // The store notices some rot as it opens, and then starts empty.
+        if self.machines[machine].stored.rotten && self.rng.bool() {
+            self.machines[machine].stored = State::default();
+        }
+    }
+
+    fn suffer(&mut self, machine: usize, harm: Harm) -> std::io::Result<()> {
+        let it = &mut self.machines[machine];
+        let spoil = |name: &str| it.disk.overwrite(&in_log(name), 0, b"spoilt");
+        match harm {
+            Harm::Tail(damage, depth) => return self.damage_tail(machine, damage, depth),
+            Harm::RuntimeLost => {
+                it.disk.delete(Path::new(RUNTIME_DIR))?;
+                it.has_runtime = false;
+            }
+            // Only a boot that completed is known to have left both copies good.
+            Harm::OneMetaLost if !it.has_runtime || it.failing_until > 0 => {}
+            Harm::OneMetaLost => {
+                spoil(pick(&mut self.rng, ["meta.a", "meta.b"]))?;
+                it.has_runtime = false;
+            }
+            Harm::MetaLost => {
+                spoil("meta.a").and(spoil("meta.b"))?;
+                it.saved.clear();
+            }
+            Harm::ListLost => spoil("list.a").and(spoil("list.b"))?,
+            Harm::StateLost => it.stored = State::default(),
+            Harm::Emptied => return self.empty(machine),
+            Harm::OldCopy { log, state } => return self.restore(machine, log, state),
+        }
+        Ok(())
+    }
+
+    /// Whether the next boot is sure to see the runtime directory, and to record what it shows.
+    fn will_see_runtime(&self, machine: usize) -> bool {
+        let it = &self.machines[machine];
+        it.has_runtime && it.boot_trap.is_none() && it.failing_until <= self.now()
+    }
+
+    fn damage_tail(&mut self, machine: usize, damage: Damage, depth: u64) -> std::io::Result<()> {
+        let trial = scratch(&self.machines[machine].disk);
+        let Some(before) = inspect(&trial) else { return Ok(()) };
+        let Some(tail) = &before.tail else { return Ok(()) };
+        let (path, offset) = (&tail.path, tail.end_offset.saturating_sub(depth));
+        match damage {
+            Damage::Flipped => trial.flip_bit(path, offset)?,
+            Damage::Zeroed => trial.overwrite(path, offset, &vec![0; depth as usize])?,
+            Damage::Truncated => trial.truncate(path, offset)?,
+            Damage::Deleted => trial.delete(path)?,
+        }
+        let left = inspect(&trial).map_or(Index(0), |after| after.terms.last().index);
+        let looks_torn = (before.flushed_mark.index..before.terms.last().index).contains(&left);
+        if looks_torn && !self.will_see_runtime(machine) {
+            story!("or rather does not: nothing could tell");
+            self.see(machine, Sight::UndetectableTail);
+        } else {
+            (self.machines[machine].disk, self.machines[machine].rotten) = (trial, true);
+        }
+        Ok(())
+    }
+
+    /// If every founder's disk were empty, they would rightly found a new cluster.
+    fn empty(&mut self, machine: usize) -> std::io::Result<()> {
+        let remembers = |other: usize| {
+            let it = &self.machines[other];
+            let may_forget = it.backup.is_some() && it.harmed;
+            other != machine && !may_forget && it.saved_identity().is_some_and(|it| it.used)
+        };
+        let anchored = (0..self.plan.founders).any(remembers);
+        let it = &mut self.machines[machine];
+        it.joins |= !anchored;
+        let old = it.saved_identity().filter(|it| it.seated);
+        (it.stored, it.rollback) = (State::default(), None);
+        it.saved.clear();
+        it.disk.delete(Path::new(LOG_DIR))?;
+        if let Some(old) = old.filter(|_| self.plan.without == Some(Sabotage::NewId)) {
+            let meta = Meta { host: old.encode(), ..Meta::default() };
+            let found = Log::examine(Arc::new(it.disk.clone()), log_config(self.plan.tier));
+            let _ = found.and_then(|found| found.accept_stepped(meta)?.close());
+        }
+        Ok(())
+    }
+
+    fn restore(
+        &mut self,
+        machine: usize,
+        log: Option<Restore>,
+        state: bool,
+    ) -> std::io::Result<()> {
+        let unseen = log == Some(Restore::InPlace) && !self.will_see_runtime(machine);
+        let it = &mut self.machines[machine];
+        let Some(backup) = &it.backup else { return Ok(()) };
+        if state {
+            it.stored = backup.state.clone();
+        }
+        let Some(how) = log else { return Ok(()) };
+        it.disk.restore_dir(Path::new(LOG_DIR), &backup.log, how)?;
+        it.saved = inspect(&scratch(&it.disk)).and_then(|it| it.meta).unwrap_or_default().host;
+        // The copy may be from before the cluster was founded.
+        (it.rotten, it.joins) = (true, true);
+        let restored = it.saved_identity().map(|identity| identity.disk);
+        // What it had witnessed of others is gone.
+        for other in self.machines.iter_mut().filter_map(|it| it.rollback.as_mut()) {
+            other.witnesses.retain(|(witness, _)| Some(*witness) != restored);
+        }
+        let rollback = restored.filter(|_| unseen).map(|disk| {
+            let witnesses = self.machines.iter().filter_map(|other| {
+                let mut saved: serde_json::Value = serde_json::from_slice(&other.saved).ok()?;
+                let standing = saved["witnessed"].get_mut(disk.0.to_string())?.take();
+                Some((other.saved_identity()?.disk, serde_json::from_value(standing).ok()?))
+            });
+            Rollback { disk, witnesses: witnesses.collect(), standing: Standing::default() }
+        });
+        self.machines[machine].rollback = rollback;
+        Ok(())
+    }
+
+    /// Returns whether the process may go on to do these tasks.
+    pub fn vet_rollback(&mut self, process: &mut Process, tasks: &[Task<CallId>]) -> Checked<bool> {
+        let (machine, replica) = (process.machine, process.clerk.replica());
+        let Some(rollback) = &self.machines[machine].rollback else { return Ok(true) };
+        let pledges = |task: &Task<CallId>| matches!(task, Task::Send(_, Letter::Replica(it)) if it.pledge() != Pledge::Nothing);
+        if !replica.may_answer() && !replica.is_leader() && !tasks.iter().any(pledges) {
+            return Ok(true);
+        }
+        let membership = &replica.identity().membership;
+        let unaware = membership.voters().filter(|voter| {
+            // A witness drops what it knew of a disk that is no longer a member.
+            let forgot = self.machines[number_of(&voter.name)]
+                .saved_identity()
+                .is_none_or(|it| it.membership.member(rollback.disk).is_none());
+            forgot || !rollback.is_known_to(voter.disk)
+        });
+        let undetectable = unaware.count() >= membership.majority();
+        require!(
+            undetectable,
+            OldDisk,
+            "n{machine} takes part, and every majority knows it is old"
+        );
+        story!("is an old copy that no majority need know of; it is emptied instead");
+        self.see(machine, Sight::UndetectableCopy);
+        self.machines[machine].harms.push(Harm::Emptied);
+        process.ended = Some(Stop::Kill);
+        Ok(false)
+    }
+}

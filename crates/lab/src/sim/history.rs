@@ -1,0 +1,283 @@
+//! Every entry that any log was ever given, and which of them were committed.
+//!
+//! A position names one entry with one predecessor, so the entries form a tree and a log is a path
+//! in it. What is committed is one such path, the *trunk*. It only ever grows, except when a relaxed
+//! cluster loses its end, and then this checks that the tier allows the loss.
+
+use std::collections::BTreeMap;
+
+use tidemark_ledger::{Effects, MemoryState};
+use tidemark_log::{Entry, Index, Position, Term, Tier};
+use tidemark_replica::{DiskId, Kind, Loss, Member, Membership};
+
+use super::agenda::Time;
+use super::machine::number_of;
+use super::trace::{At, story};
+use super::violation::{Checked, broken, crash, require};
+
+pub struct Record {
+    pub entry: Entry,
+    pub parent: Position,
+    /// What applying the path to here gives.
+    pub state: MemoryState,
+    /// The last entry on that path that changed a key.
+    pub last_write: Index,
+    pub ever_committed: bool,
+    born: Time,
+    /// The disks on which it was ever written, and ever durable.
+    written: Vec<DiskId>,
+    durable: Vec<DiskId>,
+}
+
+pub struct History {
+    tier: Tier,
+    records: BTreeMap<Position, Record>,
+    trunk: Vec<Position>,
+    /// Committed entries that were lost, by index.
+    lost: Vec<Position>,
+    /// The losses that any node has reported.
+    reported: Vec<Loss>,
+    /// The highest tidemark that any node has shown.
+    tidemark: Index,
+    /// When each machine last had cause to forget entries.
+    forgot_at: BTreeMap<usize, Time>,
+    /// The founding membership and each committed one, oldest first.
+    memberships: Vec<Membership>,
+}
+
+impl History {
+    pub fn new(tier: Tier) -> Self {
+        let root = Record {
+            entry: Entry::default(),
+            parent: Position::default(),
+            state: MemoryState::default(),
+            last_write: Index(0),
+            ever_committed: true,
+            born: 0,
+            written: Vec::new(),
+            durable: Vec::new(),
+        };
+        Self {
+            tier,
+            records: BTreeMap::from([(Position::default(), root)]),
+            trunk: vec![Position::default()],
+            lost: Vec::new(),
+            reported: Vec::new(),
+            tidemark: Index(0),
+            forgot_at: BTreeMap::new(),
+            memberships: Vec::new(),
+        }
+    }
+
+    pub fn record(&self, position: Position) -> Checked<&Record> {
+        let missing = || broken!(OneHistory, "no leader ever made the entry {}", At(position));
+        self.records.get(&position).map_or_else(missing, Ok)
+    }
+
+    pub fn tip(&self) -> Position {
+        self.trunk[self.trunk.len() - 1]
+    }
+
+    pub fn is_on_trunk(&self, position: Position) -> bool {
+        self.trunk.get(position.index.0 as usize) == Some(&position)
+    }
+
+    /// Whether the leader of a later term has put another entry at that index, or before it.
+    pub fn is_contested(&self, position: Position) -> bool {
+        let mut later = self.records.range(position..).map(|(later, _)| later);
+        later.any(|later| later.term > position.term && later.index <= position.index)
+    }
+
+    pub fn has_lost_entries(&self) -> bool {
+        !self.lost.is_empty()
+    }
+
+    /// The entries that were ever committed at `index`: one, unless there was a loss.
+    pub fn committed_at(&self, index: Index) -> impl Iterator<Item = &Record> {
+        let lost = self.lost.iter().filter(move |lost| lost.index == index);
+        self.trunk.get(index.0 as usize).into_iter().chain(lost).map(|at| &self.records[at])
+    }
+
+    /// The latest committed membership.
+    pub fn membership(&self) -> Option<&Membership> {
+        self.memberships.last()
+    }
+
+    pub fn memberships(&self) -> &[Membership] {
+        &self.memberships
+    }
+
+    pub fn ever_had(&self, disk: DiskId, test: impl Fn(&Member) -> bool) -> bool {
+        self.memberships.iter().any(|membership| membership.member(disk).is_some_and(&test))
+    }
+
+    /// The entry at `index` in the log that ends at `last`.
+    pub fn ancestor(&self, mut last: Position, index: Index) -> Position {
+        while last.index > index {
+            last = self.records[&last].parent;
+        }
+        last
+    }
+
+    /// A log that ends at `parent` is given `entry`.
+    pub fn note_entry(&mut self, parent: Position, entry: &Entry, now: Time) -> Checked {
+        let position = entry.position();
+        if let Some(known) = self.records.get(&position) {
+            let same = known.entry == *entry && known.parent == parent;
+            require!(same, OneHistory, "two logs differ at or before {}", At(position));
+            return Ok(());
+        }
+        let before = self.record(parent)?;
+        let mut state = before.state.clone();
+        state.apply(std::slice::from_ref(entry)).map_err(crash)?;
+        let writes = Effects::of(entry).next().is_some();
+        let record = Record {
+            entry: entry.clone(),
+            parent,
+            state,
+            last_write: if writes { entry.index } else { before.last_write },
+            ever_committed: false,
+            born: now,
+            written: Vec::new(),
+            durable: Vec::new(),
+        };
+        self.records.insert(position, record);
+        Ok(())
+    }
+
+    /// Forgets what was made in a term that never was.
+    pub fn annul(&mut self, term: Term) {
+        self.records.retain(|position, it| position.term != term || !it.written.is_empty());
+    }
+
+    /// That disk's log is written, or also durable, up to `last`.
+    pub fn note_held(&mut self, disk: DiskId, mut last: Position, durable: bool) {
+        while let Some(record) = self.records.get_mut(&last)
+            && !(if durable { &record.durable } else { &record.written }).contains(&disk)
+        {
+            if !record.written.contains(&disk) {
+                record.written.push(disk);
+            }
+            if durable {
+                record.durable.push(disk);
+            }
+            last = record.parent;
+        }
+    }
+
+    /// The disks that have held an entry as the tier demands for an acknowledgement.
+    pub fn holders<'a>(&self, record: &'a Record) -> &'a [DiskId] {
+        if self.tier == Tier::Strict { &record.durable } else { &record.written }
+    }
+
+    pub fn note_forgetting(&mut self, machine: usize, now: Time) {
+        self.forgot_at.insert(machine, now);
+    }
+
+    pub fn note_report(&mut self, loss: Loss) -> bool {
+        let news = !self.reported.contains(&loss);
+        self.reported.extend(news.then_some(loss));
+        news
+    }
+
+    pub fn note_tidemark(&mut self, tidemark: Index) {
+        self.tidemark = self.tidemark.max(tidemark);
+    }
+
+    /// A node commits under this membership. The first to do so shows the founding one.
+    pub fn note_cluster(&mut self, membership: &Membership) -> Checked {
+        let Some(first) = self.memberships.first() else {
+            self.memberships.push(membership.clone());
+            return Ok(());
+        };
+        require!(first.charter == membership.charter, OneHistory, "a second cluster was founded");
+        Ok(())
+    }
+
+    /// A node that had the membership at `under` now holds `last` as committed. Returns the entries for which that is news, and whether
+    /// they displace others.
+    pub fn note_commit(
+        &mut self,
+        last: Position,
+        under: Position,
+    ) -> Checked<(Vec<Position>, bool)> {
+        if self.record(last)?.ever_committed {
+            return Ok((Vec::new(), false));
+        }
+        let (mut fresh, mut fork) = (Vec::new(), last);
+        while !self.is_on_trunk(fork) {
+            fresh.push(fork);
+            fork = self.records[&fork].parent;
+        }
+        fresh.reverse();
+        let displaces = fork != self.tip();
+        if displaces {
+            self.lose_after(fork, last)?;
+        }
+        // A membership takes effect on a node when that node knows it to be committed, so a leader
+        // may be one behind. It may also commit under one that this commits.
+        let behind = self.membership().is_some_and(|latest| latest.position > under);
+        let first_membership = self.memberships.len().saturating_sub(1 + usize::from(behind));
+        for position in &fresh {
+            self.extend_trunk(*position, first_membership)?;
+        }
+        Ok((fresh, displaces))
+    }
+
+    fn extend_trunk(&mut self, position: Position, first_membership: usize) -> Checked {
+        let record = &self.records[&position];
+        let holders = self.holders(record);
+        let backed = self.memberships[first_membership..].iter().any(|it| is_majority(it, holders));
+        require!(backed, Majority, "{} was committed when only {holders:?} held it", At(position));
+
+        let kind = record.entry.kind;
+        if kind != Kind::Empty as u8 && kind != Kind::Void as u8 {
+            let lost = self.lost.iter().find(|lost| lost.index == position.index);
+            if let Some(lost) = lost {
+                return broken!(Voids, "{} took the index of the lost {}", At(position), At(*lost));
+            }
+        }
+        if kind == Kind::Membership as u8 {
+            let membership = Membership::decode(&record.entry.payload);
+            self.memberships.push(membership.map_err(crash)?);
+        }
+        self.trunk.push(position);
+        self.records.entry(position).and_modify(|record| record.ever_committed = true);
+        Ok(())
+    }
+
+    /// The relaxed tier may lose an entry only if it was durable on no majority, and every voter
+    /// that held it has since lost power or been damaged.
+    fn lose_after(&mut self, fork: Position, usurper: Position) -> Checked {
+        let lost = self.trunk.split_off(fork.index.0 as usize + 1);
+        let (first, last) = (&self.records[&lost[0]], lost[lost.len() - 1]);
+        let what = format!(
+            "committing {} loses the committed entries {} to {}",
+            At(usurper),
+            At(lost[0]),
+            At(last)
+        );
+        story!("{what}");
+        require!(self.tier == Tier::Relaxed, Durability, "{what}");
+        let membership = self.membership().expect("entries were committed");
+        let flushed = is_majority(membership, &first.durable);
+        require!(!flushed, Durability, "{what}, though {:?} had flushed the first", first.durable);
+        let tidemark = self.tidemark;
+        require!(fork.index >= tidemark, Durability, "{what}, below the tidemark {tidemark}");
+        for voter in membership.voters() {
+            let machine = number_of(&voter.name);
+            let forgot = self.forgot_at.get(&machine).is_some_and(|at| *at >= first.born);
+            let kept = first.written.contains(&voter.disk) && !forgot;
+            require!(!kept, Durability, "{what}, though n{machine} never lost the first");
+        }
+        let covers = |loss: &Loss| loss.from <= lost[0].index && last.index <= loss.through;
+        require!(self.reported.iter().any(covers), Voids, "{what}, and no report covers them");
+        self.lost.extend(lost);
+        Ok(())
+    }
+}
+
+fn is_majority(membership: &Membership, disks: &[DiskId]) -> bool {
+    let among = membership.voters().filter(|voter| disks.contains(&voter.disk));
+    among.count() >= membership.majority()
+}

@@ -1,0 +1,133 @@
+//! A machine: what outlasts its process.
+
+use std::fmt;
+use std::path::Path;
+
+use bytes::Bytes;
+use tidemark_log::{FaultDisk, Tier};
+use tidemark_replica::{Identity, Name};
+
+use super::agenda::Time;
+use super::harm::{Backup, Harm, Rollback};
+use super::process::Process;
+use super::state::State;
+
+pub const LOG_DIR: &str = "/data/log";
+pub const RUNTIME_DIR: &str = "/run";
+
+/// Some of the machines.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Set(u8);
+
+impl Set {
+    pub const NONE: Self = Self(0);
+    pub const ALL: Self = Self(u8::MAX);
+
+    pub fn of(machines: impl IntoIterator<Item = usize>) -> Self {
+        Self(machines.into_iter().fold(0, |bits, machine| bits | 1 << machine))
+    }
+
+    pub fn has(self, machine: usize) -> bool {
+        self.0 & (1 << machine) != 0
+    }
+
+    pub fn add(&mut self, machine: usize) {
+        self.0 |= 1 << machine;
+    }
+
+    pub fn others(self) -> Self {
+        Self(!self.0)
+    }
+}
+
+impl fmt::Debug for Set {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        // There are at most seven machines, so the eighth bit marks a complement.
+        let (words, listed) = if self.has(7) { ("all but ", self.others()) } else { ("", *self) };
+        let names: Vec<Name> = (0..7).filter(|it| listed.has(*it)).map(name_of).collect();
+        write!(f, "{words}[{}]", names.join(" "))
+    }
+}
+
+pub fn name_of(machine: usize) -> Name {
+    format!("n{machine}").into()
+}
+
+/// The reverse of [`name_of`], which also serves for an address.
+pub fn number_of(name: &str) -> usize {
+    usize::from(name.as_bytes()[1] - b'0')
+}
+
+#[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
+pub struct Machine {
+    pub name: Name,
+    pub disk: FaultDisk,
+    /// The state as it was last flushed.
+    pub stored: State,
+    pub process: Option<Box<Process>>,
+    /// How many processes it has started.
+    pub runs: u64,
+    /// When it is started next, if it is down and anyone means to.
+    pub boot_at: Option<Time>,
+    pub paused_until: Time,
+    /// Until then, each operation of its log takes up to this long.
+    pub slow: (Time, Time),
+    /// Until then, its disk may refuse writes.
+    pub failing_until: Time,
+    /// How many changes of the disk the next boot survives.
+    pub boot_trap: Option<u64>,
+    /// Whether the runtime directory is as its last process left it.
+    pub has_runtime: bool,
+    /// What its disk suffers before the next boot.
+    pub harms: Vec<Harm>,
+    /// It has been harmed, and has not yet been seen to be a sound voter again.
+    pub harmed: bool,
+    /// Its log may have rot that a scrub would find.
+    pub rotten: bool,
+    /// Whether it has been told of every machine, and to found no cluster.
+    pub joins: bool,
+    pub backup: Option<Backup>,
+    pub rollback: Option<Rollback>,
+    /// The latest identity that is known to be on its disk.
+    pub saved: Bytes,
+}
+
+impl Machine {
+    pub fn new(number: usize, seed: u64) -> Self {
+        let disk = FaultDisk::new(seed);
+        disk.mount_volatile(Path::new(RUNTIME_DIR)).expect("a new disk does not fail");
+        Self {
+            name: name_of(number),
+            disk,
+            stored: State::default(),
+            process: None,
+            runs: 0,
+            boot_at: None,
+            paused_until: 0,
+            slow: (0, 0),
+            failing_until: 0,
+            boot_trap: None,
+            has_runtime: false,
+            harms: Vec::new(),
+            harmed: false,
+            rotten: false,
+            joins: false,
+            backup: None,
+            rollback: None,
+            saved: Bytes::new(),
+        }
+    }
+
+    pub fn saved_identity(&self) -> Option<Identity> {
+        Identity::decode(&self.saved).ok()
+    }
+}
+
+pub fn log_config(tier: Tier) -> tidemark_log::Config {
+    tidemark_log::Config {
+        tier,
+        segment_size: 4 << 10,
+        recycled_segments_max: 2,
+        ..tidemark_log::Config::new(LOG_DIR, RUNTIME_DIR)
+    }
+}

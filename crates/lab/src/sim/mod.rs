@@ -1,0 +1,119 @@
+//! The deterministic simulator: `docs/simulator.md` says what it runs, checks and leaves out.
+//!
+//! | Part | Files |
+//! |---|---|
+//! | A run | `run`, `soak`, `plan`, `trace`, `sight` |
+//! | The world | `world`, `agenda`, `machine` |
+//! | The host of the real code | `boot`, `process`, `state` |
+//! | Faults | `fault`, `harm`, and the `nemesis` that picks them |
+//! | Checks | `history`, `conduct`, `calls`, `watch`, `healing`, `violation` |
+
+mod agenda;
+mod boot;
+mod calls;
+mod conduct;
+mod fault;
+mod harm;
+mod healing;
+mod history;
+mod machine;
+mod nemesis;
+mod plan;
+mod process;
+mod run;
+mod sight;
+mod soak;
+mod state;
+mod trace;
+mod violation;
+mod watch;
+mod world;
+
+use std::time::Instant;
+
+use anyhow::bail;
+
+use self::plan::Sabotage;
+use self::run::{digest, simulate_traced};
+use self::sight::Sight;
+use self::soak::Soak;
+
+/// Runs the real replica, clerk, log and ledger under seeded faults, on a virtual network and clock.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// How many seeds. A single one is told as a story.
+    #[arg(long, default_value_t = 1)]
+    seeds: u64,
+    /// Tell a single seed with every letter, call and write.
+    #[arg(long)]
+    detail: bool,
+    /// Break this rule, to see what comes of it.
+    #[arg(long, value_name = "RULE")]
+    without: Option<Sabotage>,
+    /// Break each rule in turn, and count the seeds that notice.
+    #[arg(long, conflicts_with = "without")]
+    without_each: bool,
+    /// Stop after this many seeds have failed.
+    #[arg(long, default_value_t = 10)]
+    failures_max: usize,
+    /// How many seeds run at once [default: one for each core].
+    #[arg(long)]
+    threads: Option<usize>,
+}
+
+/// Fails if a promise was broken.
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let seeds = args.seed..args.seed + args.seeds;
+    let threads =
+        args.threads.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
+    if args.without_each {
+        for sabotage in Sabotage::all() {
+            let soak = Soak::run(seeds.clone(), Some(sabotage), threads, args.failures_max, |_| {});
+            let first =
+                soak.failures.first_key_value().map(|(seed, it)| format!("seed {seed}: {it}"));
+            let first = first.as_deref().and_then(|it| it.lines().next()).unwrap_or_default();
+            println!(
+                "{:27} {:3} of {:6}  {first}",
+                sabotage.name(),
+                soak.failures.len(),
+                soak.runs
+            );
+        }
+        return Ok(());
+    }
+    if args.seeds == 1 {
+        return tell(args.seed, args);
+    }
+
+    let began = Instant::now();
+    let soak = Soak::run(seeds, args.without, threads, args.failures_max, |soak| {
+        if soak.runs.is_multiple_of(args.seeds.div_ceil(20).max(1000)) {
+            eprintln!("{} of {} seeds, {} failed", soak.runs, args.seeds, soak.failures.len());
+        }
+    });
+    for (sight, words) in Sight::ALL {
+        println!("{:12}  {words}", soak.tally.of(*sight));
+    }
+    let (runs, failed) = (soak.runs, soak.failures.len());
+    println!("{runs} seeds and {} steps in {:.0?}: {failed} failed", soak.steps, began.elapsed());
+    for (seed, violation) in &soak.failures {
+        println!("seed {seed}: {violation}");
+    }
+    soak.failures.first_key_value().map_or(Ok(()), |(seed, _)| tell(*seed, args))
+}
+
+fn tell(seed: u64, args: &Args) -> anyhow::Result<()> {
+    let (run, mut lines) = simulate_traced(seed, args.without);
+    if args.detail {
+        for line in &mut lines {
+            line.level = trace::Level::Story;
+        }
+    }
+    println!("{}", digest(&lines));
+    let Some(violation) = run.violation else { return Ok(()) };
+    let without = args.without.map_or(String::new(), |it| format!(" --without {}", it.name()));
+    bail!("{violation}\nReplay it with: tidemark-lab sim --seed {seed}{without} --detail")
+}

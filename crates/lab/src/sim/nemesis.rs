@@ -1,0 +1,354 @@
+//! Chooses the faults of a random run.
+//!
+//! Faults drawn evenly seldom line up into anything dangerous. So each seed has a few kinds of
+//! trouble only, some of which are plots of several steps, and it may lie in wait for a moment such
+//! as a vote or an install.
+
+use fastrand::Rng;
+use tidemark_disk::{Fault as DiskFault, Restore};
+use tidemark_log::Tier;
+
+use super::agenda::{TICK, Time};
+use super::fault::{Fault, Stop};
+use super::harm::Harm;
+use super::machine::{Set, number_of};
+use super::plan::pick;
+use super::sight::Sight;
+use super::world::World;
+
+type Trouble = fn(&mut Nemesis, &mut World);
+
+const TROUBLES: [Trouble; 18] = [
+    Nemesis::crash,
+    Nemesis::crash_several,
+    Nemesis::crash_several,
+    Nemesis::pause,
+    Nemesis::partition,
+    Nemesis::partition,
+    Nemesis::vex_disk,
+    Nemesis::damage,
+    Nemesis::damage,
+    Nemesis::rot,
+    Nemesis::old_copy,
+    Nemesis::reshape,
+    Nemesis::move_leader,
+    Nemesis::depose,
+    Nemesis::forget_among_the_behind,
+    Nemesis::forget_among_the_behind,
+    Nemesis::lose_what_a_learner_saw,
+    Nemesis::leave_behind,
+];
+
+const MOMENTS: [Sight; 11] = [
+    Sight::Voted,
+    Sight::Elected,
+    Sight::ElectedInDoubt,
+    Sight::Cut,
+    Sight::Trimmed,
+    Sight::Reset,
+    Sight::Doubt,
+    Sight::DoubtEnded,
+    Sight::Installed,
+    Sight::MembershipAppended,
+    Sight::WriteAnswered,
+];
+
+pub struct Nemesis {
+    rng: Rng,
+    troubles: Vec<Trouble>,
+    moments: Vec<Sight>,
+    /// It harms more disks than the cluster is promised to survive unaided.
+    reckless: bool,
+    gap_max: Time,
+    next_at: Time,
+    /// It strikes at a moment no sooner than this, so that the cluster gets somewhere.
+    lurks_from: Time,
+    pub ends_at: Time,
+}
+
+impl Nemesis {
+    pub fn new(seed: u64) -> Self {
+        let mut rng = Rng::with_seed(seed.rotate_left(32) ^ u64::from_le_bytes(*b"nemesis!"));
+        let (troubles, moments) = (rng.usize(1..=5), rng.usize(..=3));
+        Self {
+            troubles: (0..troubles).map(|_| pick(&mut rng, TROUBLES)).collect(),
+            moments: (0..moments).map(|_| pick(&mut rng, MOMENTS)).collect(),
+            reckless: rng.u8(..4) == 0,
+            gap_max: pick(&mut rng, [15, 50, 100]) * TICK,
+            next_at: pick(&mut rng, [0, 15, 30, 30]) * TICK,
+            lurks_from: 0,
+            ends_at: rng.u64(120..400) * TICK,
+            rng,
+        }
+    }
+
+    /// To be called after every step.
+    pub fn act(&mut self, world: &mut World) {
+        let now = world.now();
+        if now >= self.next_at {
+            self.next_at = now + self.rng.u64(1..self.gap_max);
+            self.troubles[self.rng.usize(..self.troubles.len())](self, world);
+        }
+        let moment = world.sights.iter().find(|(_, sight)| self.moments.contains(sight));
+        if let Some(&(machine, _)) = moment.filter(|_| now >= self.lurks_from && self.rng.bool()) {
+            self.lurks_from = now + self.rng.u64(..50 * TICK);
+            self.ambush(world, machine);
+        }
+    }
+
+    fn ambush(&mut self, world: &mut World, machine: usize) {
+        let soon = pick(&mut self.rng, [0, 0, TICK / 4, TICK, 4 * TICK]);
+        let (delay, lasts) = (self.rng.u64(..=soon), self.span());
+        match self.rng.u8(..7) {
+            0 | 1 => self.stop(world, delay, machine),
+            2 => world.inflict_after(delay, Fault::Trap { machine, changes: self.rng.u64(..12) }),
+            3 => world.inflict_after(delay, Fault::Isolate { side: Set::of([machine]), lasts }),
+            4 => world.inflict_after(delay, Fault::Pause { machine, lasts }),
+            5 => self.black_out(world, delay, Set::ALL),
+            _ => self.forget(world, delay, machine, lasts / 8),
+        }
+    }
+
+    fn span(&mut self) -> Time {
+        let ticks = pick(&mut self.rng, [3, 20, 50, 120]);
+        self.rng.u64(1..ticks * TICK)
+    }
+
+    fn victim(&mut self, world: &World) -> usize {
+        let anyone = self.rng.usize(..world.machines.len());
+        world.leader().filter(|_| self.rng.u8(..3) == 0).unwrap_or(anyone)
+    }
+
+    fn some(&mut self, world: &World) -> Set {
+        Set::of((0..world.machines.len()).filter(|_| self.rng.bool()))
+    }
+
+    /// The machines of the voters, in any order.
+    fn voters(&mut self, world: &World) -> Vec<usize> {
+        let mut voters: Vec<usize> = match world.history.membership() {
+            Some(membership) => membership.voters().map(|it| number_of(&it.name)).collect(),
+            None => (0..world.plan.founders).collect(),
+        };
+        self.rng.shuffle(&mut voters);
+        voters
+    }
+
+    fn may_harm(&mut self, world: &World, machine: usize) -> bool {
+        let voters = self.voters(world);
+        let sound = voters.iter().filter(|it| **it != machine && !world.machines[**it].harmed);
+        world.history.tip().index.0 > 0 && (self.reckless || sound.count() > voters.len() / 2)
+    }
+
+    fn stop(&mut self, world: &mut World, delay: Time, machine: usize) {
+        let how = pick(
+            &mut self.rng,
+            [Stop::Kill, Stop::Kill, Stop::PowerLoss, Stop::PowerLoss, Stop::Clean],
+        );
+        world.inflict_after(delay, Fault::Stop { machine, how, down: self.span() / 2 + 1 });
+    }
+
+    fn black_out(&mut self, world: &mut World, delay: Time, machines: Set) {
+        let down_max = self.span() / 2 + 2;
+        for machine in (0..world.machines.len()).filter(|it| machines.has(*it)) {
+            let (how, down) = (Stop::PowerLoss, self.rng.u64(1..down_max));
+            world.inflict_after(delay, Fault::Stop { machine, how, down });
+        }
+    }
+
+    /// Stops a machine and harms its disk, or only cuts its power if the cluster cannot spare it.
+    fn harm(&mut self, world: &mut World, delay: Time, machine: usize, harm: Harm, down: Time) {
+        let mut how = pick(&mut self.rng, [Stop::Kill, Stop::Kill, Stop::PowerLoss, Stop::Clean]);
+        if !harm.loses_data() || self.may_harm(world, machine) {
+            // It counts from now, or several plots could each take the last disk to spare.
+            world.machines[machine].harmed |= harm.loses_data();
+            world.inflict_after(delay, Fault::Harm { machine, harm });
+        } else {
+            how = Stop::PowerLoss;
+        }
+        world.inflict_after(delay, Fault::Stop { machine, how, down: down + 1 });
+        if self.rng.u8(..5) == 0 {
+            world.inflict_after(delay, Fault::Trap { machine, changes: self.rng.u64(..40) });
+        }
+    }
+
+    /// Makes a machine lose the end of its log.
+    fn forget(&mut self, world: &mut World, delay: Time, machine: usize, down: Time) {
+        if world.plan.tier == Tier::Relaxed && self.rng.u8(..4) != 0 {
+            return world.inflict_after(delay, Fault::Stop { machine, how: Stop::PowerLoss, down });
+        }
+        let harm = if self.rng.u8(..8) == 0 { Harm::Emptied } else { Harm::tail(&mut self.rng) };
+        self.harm(world, delay, machine, harm, down);
+    }
+
+    fn crash(&mut self, world: &mut World) {
+        let machine = self.victim(world);
+        if self.rng.u8(..3) == 0 {
+            world.inflict_after(0, Fault::Trap { machine, changes: self.rng.u64(..40) });
+        } else {
+            self.stop(world, 0, machine);
+        }
+    }
+
+    fn crash_several(&mut self, world: &mut World) {
+        let machines = if self.rng.bool() { Set::ALL } else { self.some(world) };
+        if self.rng.u8(..4) != 0 {
+            return self.black_out(world, 0, machines);
+        }
+        for machine in (0..world.machines.len()).filter(|it| machines.has(*it)) {
+            self.stop(world, 0, machine);
+        }
+    }
+
+    fn pause(&mut self, world: &mut World) {
+        let fault = Fault::Pause { machine: self.victim(world), lasts: self.span() };
+        world.inflict_after(0, fault);
+    }
+
+    fn partition(&mut self, world: &mut World) {
+        let (one, other) = (Set::of([self.victim(world)]), Set::of([self.victim(world)]));
+        let (some, lasts) = (self.some(world), self.span());
+        let cut = |from, to| Fault::Cut { from, to, lasts };
+        let faults = match self.rng.u8(..6) {
+            0 => vec![Fault::Isolate { side: one, lasts }],
+            1 => vec![Fault::Isolate { side: some, lasts }],
+            2 => vec![cut(one, Set::ALL)],
+            3 => vec![cut(Set::ALL, one)],
+            4 => vec![cut(one, other), cut(other, one)],
+            _ => vec![cut(some, self.some(world))],
+        };
+        for fault in faults {
+            world.inflict_after(0, fault);
+        }
+    }
+
+    fn vex_disk(&mut self, world: &mut World) {
+        let (machine, lasts) = (self.victim(world), self.span());
+        let what = pick(&mut self.rng, [DiskFault::Write, DiskFault::Flush]);
+        let fault = match self.rng.u8(..4) {
+            0 => Fault::SlowDisk { machine, step: 6 * TICK, lasts },
+            1 => Fault::SlowDisk { machine, step: 10_000 * TICK, lasts },
+            _ if world.plan.tier == Tier::Relaxed && !self.may_harm(world, machine) => return,
+            2 => Fault::FullDisk { machine, lasts },
+            _ => Fault::FailingDisk { machine, what, after: self.rng.u64(..10), lasts },
+        };
+        world.inflict_after(0, fault);
+    }
+
+    fn damage(&mut self, world: &mut World) {
+        let (machine, down) = (self.victim(world), self.span() / 2);
+        let harm = match self.rng.u8(..12) {
+            0 => Harm::RuntimeLost,
+            1 => Harm::OneMetaLost,
+            2 => Harm::MetaLost,
+            3 => Harm::ListLost,
+            4 | 5 => Harm::StateLost,
+            6 | 7 => Harm::Emptied,
+            _ => Harm::tail(&mut self.rng),
+        };
+        self.harm(world, 0, machine, harm, down);
+    }
+
+    fn rot(&mut self, world: &mut World) {
+        let machine = self.victim(world);
+        let (log, state) = (Fault::RotLog { machine }, Fault::RotState { machine });
+        if self.may_harm(world, machine) {
+            world
+                .inflict_after(0, pick(&mut self.rng, [log, log, state, Fault::Stray { machine }]));
+        }
+    }
+
+    fn old_copy(&mut self, world: &mut World) {
+        let machine = self.victim(world);
+        if world.machines[machine].backup.is_none() || self.rng.u8(..4) == 0 {
+            return world.inflict_after(0, Fault::Backup { machine });
+        }
+        let (new_files, in_place) = (Some(Restore::NewFiles), Some(Restore::InPlace));
+        let log = pick(&mut self.rng, [new_files, new_files, in_place, in_place, in_place, None]);
+        let harm = Harm::OldCopy { log, state: log.is_none() || self.rng.u8(..4) != 0 };
+        let down = self.span() / 2;
+        self.harm(world, 0, machine, harm, down);
+    }
+
+    fn reshape(&mut self, world: &mut World) {
+        let Some(membership) = world.history.membership() else { return };
+        let machine = self.rng.usize(..world.machines.len());
+        let seat = membership.members.iter().find(|it| number_of(&it.peer_address) == machine);
+        let fault = match seat {
+            None => Fault::Add { machine, learner: self.rng.bool() },
+            Some(it) if !membership.is_voter(it.disk) && self.rng.bool() => {
+                Fault::Promote { machine }
+            }
+            Some(_) if membership.members.len() >= world.plan.founders => Fault::Remove { machine },
+            Some(_) => return,
+        };
+        world.inflict_after(0, fault);
+    }
+
+    /// Leadership goes away and comes back while reads of the first term are still under way.
+    fn move_leader(&mut self, world: &mut World) {
+        world.inflict_after(0, Fault::MoveLeader { machine: self.voters(world)[0] });
+        if let Some(machine) = world.leader().filter(|_| self.rng.bool()) {
+            world.inflict_after(self.rng.u64(..12 * TICK), Fault::MoveLeader { machine });
+        }
+    }
+
+    /// A leader goes on evaluating alone, and later leads again.
+    fn depose(&mut self, world: &mut World) {
+        let Some(machine) = world.leader() else { return };
+        let lasts = self.rng.u64(14..40) * TICK;
+        world.inflict_after(0, Fault::Isolate { side: Set::of([machine]), lasts });
+        world.inflict_after(lasts + self.rng.u64(..12 * TICK), Fault::MoveLeader { machine });
+    }
+
+    /// A bare majority commits alone. Then some of it forget, and meet those who never heard.
+    fn forget_among_the_behind(&mut self, world: &mut World) {
+        let Some(leader) = world.leader() else { return };
+        let mut ahead = self.voters(world);
+        let minority = ahead.len().saturating_sub(1) / 2;
+        let behind: Vec<usize> =
+            ahead.iter().copied().filter(|it| *it != leader).take(minority).collect();
+        ahead.retain(|it| !behind.contains(it));
+        let (lead, lasts) = (self.rng.u64(TICK..20 * TICK), self.rng.u64(20..70) * TICK);
+        world.inflict_after(
+            0,
+            Fault::Isolate { side: Set::of(behind.iter().copied()), lasts: lead },
+        );
+
+        let (forgetful, rest) = ahead.split_at(pick(&mut self.rng, [1, 1, 1, ahead.len()]));
+        world.inflict_after(lead, Fault::Isolate { side: Set::of(rest.iter().copied()), lasts });
+        for &machine in forgetful {
+            let down = self.rng.u64(1..4 * TICK);
+            self.forget(world, lead, machine, down);
+            if self.rng.u8(..3) == 0 {
+                let again = lead + down + self.rng.u64(1..3 * TICK);
+                let how = pick(&mut self.rng, [Stop::Kill, Stop::PowerLoss]);
+                world.inflict_after(again, Fault::Stop { machine, how, down: 1 });
+            }
+        }
+        // Sometimes it first hears a little from the old leader.
+        if self.rng.u8(..3) == 0 {
+            let glimpse = lead + self.rng.u64(..6 * TICK);
+            let (from, to) = (Set::of(rest.iter().copied()), Set::of(forgetful.iter().copied()));
+            world.inflict_after(lead, Fault::Cut { from, to, lasts: 0 });
+            world.inflict_after(lead, Fault::Cut { from: to, to: from, lasts: 0 });
+            world.inflict_after(glimpse, Fault::Isolate { side: from, lasts });
+        }
+        self.next_at = self.next_at.max(world.now() + lead + lasts / 2);
+    }
+
+    /// The voters all lose power, and a learner does not.
+    fn lose_what_a_learner_saw(&mut self, world: &mut World) {
+        let (machine, voters) = (world.machines.len() - 1, self.voters(world));
+        if world.machines[machine].runs == 0 {
+            return world.inflict_after(0, Fault::Add { machine, learner: true });
+        }
+        self.black_out(world, 0, Set::of(voters));
+    }
+
+    /// One machine is away for long enough to need a checkpoint.
+    fn leave_behind(&mut self, world: &mut World) {
+        let (side, lasts) = (Set::of([self.victim(world)]), self.rng.u64(30..100) * TICK);
+        world.inflict_after(0, Fault::Isolate { side, lasts });
+        self.next_at = self.next_at.max(world.now() + lasts);
+    }
+}

@@ -1,0 +1,192 @@
+//! Everything about a run that is fixed before it starts.
+//!
+//! Each seed gets a cluster of its own shape and speed. Limits are tiny, so that what takes a
+//! server gigabytes takes a run a few dozen entries.
+
+use std::str::FromStr;
+
+use fastrand::Rng;
+use tidemark_ledger::sabotage;
+use tidemark_log::Tier;
+use tidemark_node::clerk::{self, Limits};
+use tidemark_replica::Rule;
+
+use super::agenda::{Latency, TICK, Time};
+
+/// A rule to break on purpose, to show that the checks would notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sabotage {
+    /// A clause of the rules of doubt.
+    Replica(Rule),
+    /// A rule by which answers are held back.
+    Clerk(clerk::Rule),
+    /// A rule of the overlay.
+    Ledger(sabotage::Rule),
+    /// Rule 7: an empty disk comes back under the id of the one that it replaces.
+    NewId,
+}
+
+impl Sabotage {
+    /// Every rule that can be broken.
+    pub fn all() -> impl Iterator<Item = Self> {
+        (Rule::ALL.map(Self::Replica).into_iter())
+            .chain([Self::NewId])
+            .chain(clerk::Rule::ALL.map(Self::Clerk))
+            .chain(sabotage::Rule::ALL.map(Self::Ledger))
+    }
+
+    /// The rule's name in the code.
+    pub fn name(self) -> String {
+        match self {
+            Self::Replica(rule) => format!("{rule:?}"),
+            Self::Clerk(rule) => format!("{rule:?}"),
+            Self::Ledger(rule) => format!("{rule:?}"),
+            Self::NewId => "NewId".to_owned(),
+        }
+    }
+}
+
+impl FromStr for Sabotage {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        Self::all().find(|it| it.name().eq_ignore_ascii_case(name)).ok_or_else(|| {
+            format!("choose one of {}", Self::all().map(Self::name).collect::<Vec<_>>().join(", "))
+        })
+    }
+}
+
+/// How long things take, and how the network misbehaves apart from partitions.
+#[derive(Clone, Copy, Debug)]
+pub struct Weather {
+    pub network: Latency,
+    pub lost_per_mille: u32,
+    pub repeated_per_mille: u32,
+    pub disk: Latency,
+    /// The relaxed tier's timer.
+    pub unflushed_max: Time,
+    pub apply: Latency,
+    pub read: Latency,
+    pub fetch: Latency,
+}
+
+impl Weather {
+    /// As it is once everything has healed.
+    pub const FAIR: Self = Self {
+        network: Latency::QUICK,
+        lost_per_mille: 0,
+        repeated_per_mille: 0,
+        disk: Latency::QUICK,
+        unflushed_max: 2 * TICK,
+        apply: Latency::QUICK,
+        read: Latency::QUICK,
+        fetch: Latency { usual_max: 2 * TICK, ..Latency::QUICK },
+    };
+
+    fn draw(rng: &mut Rng) -> Self {
+        let mut latency = |usual: [Time; 4], stalls: [u32; 4]| Latency {
+            usual_max: pick(rng, usual),
+            stalls_per_mille: pick(rng, stalls),
+            stall_max: pick(rng, [5, 20, 60]) * TICK,
+        };
+        Self {
+            network: latency([50, 100, 400, 1500], [0, 0, 5, 40]),
+            disk: latency([50, 100, 400, 1000], [0, 0, 0, 5]),
+            apply: latency([50, 200, 1000, 6000], [0, 0, 10, 80]),
+            read: latency([50, 200, 1000, 3000], [0, 0, 10, 80]),
+            fetch: latency([500, 2000, 8000, 30_000], [0; 4]),
+            lost_per_mille: pick(rng, [0, 0, 0, 10, 80]),
+            repeated_per_mille: pick(rng, [0, 10, 100]),
+            unflushed_max: pick(rng, [2, 8, 40]) * TICK,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub seed: u64,
+    pub without: Option<Sabotage>,
+    pub tier: Tier,
+    /// The initial members. They are the first machines.
+    pub founders: usize,
+    /// Machines that stay off until an operator adds them.
+    pub spares: usize,
+    pub window: u64,
+    pub retain_bytes: u64,
+    pub pin_bytes_max: u64,
+    pub recent_bytes_max: usize,
+    pub backlog_bytes_max: usize,
+    pub lag_entries_max: u64,
+    pub limits: Limits,
+    /// The state is flushed whenever it has applied this many entries.
+    pub flush_entries: u64,
+    pub keys: u8,
+    pub value_bytes_max: usize,
+    /// The longest pause between two calls.
+    pub call_gap_max: Time,
+    pub weather: Weather,
+}
+
+impl Plan {
+    /// A cluster in fair weather, for a story to start from.
+    #[cfg(any())]
+    pub fn plain(tier: Tier, founders: usize) -> Self {
+        Self {
+            tier,
+            founders,
+            spares: 2,
+            window: 8,
+            retain_bytes: 1 << 30,
+            recent_bytes_max: 1 << 20,
+            backlog_bytes_max: 1 << 20,
+            lag_entries_max: 64,
+            limits: Self::limits(64, 64),
+            flush_entries: 1 << 30,
+            value_bytes_max: 300,
+            weather: Weather::FAIR,
+            ..Self::draw(0, None)
+        }
+    }
+
+    pub fn draw(seed: u64, without: Option<Sabotage>) -> Self {
+        let rng = &mut Rng::with_seed(seed);
+        Self {
+            seed,
+            without,
+            tier: pick(rng, [Tier::Strict, Tier::Relaxed]),
+            founders: pick(rng, [1, 3, 3, 3, 3, 3, 3, 5, 5, 5]),
+            spares: pick(rng, [0, 0, 0, 1, 2]),
+            window: pick(rng, [2, 4, 8, 32]),
+            retain_bytes: pick(rng, [0, 0, 8 << 10, 1 << 30]),
+            pin_bytes_max: pick(rng, [0, 8 << 10, 1 << 30]),
+            recent_bytes_max: pick(rng, [0, 2 << 10, 1 << 20]),
+            backlog_bytes_max: pick(rng, [2 << 10, 1 << 20, 1 << 20]),
+            lag_entries_max: pick(rng, [4, 16, 64]),
+            limits: Self::limits(pick(rng, [2, 8, 64]), pick(rng, [4, 64, 64])),
+            flush_entries: pick(rng, [1, 8, 32, 1 << 30]),
+            keys: pick(rng, [1, 3, 6]),
+            value_bytes_max: pick(rng, [16, 600, 1500]),
+            call_gap_max: pick(rng, [1, 2, 2, 4, 12]) * TICK,
+            weather: Weather::draw(rng),
+        }
+    }
+
+    fn limits(window_max: usize, unapplied_max: u64) -> Limits {
+        Limits {
+            queue_max: 4 * window_max,
+            queue_bytes_max: 1 << 20,
+            window_max,
+            unapplied_max,
+            overlay_bytes_max: 1 << 20,
+            entry_bytes_max: 4000,
+        }
+    }
+
+    pub fn machines(&self) -> usize {
+        self.founders + self.spares
+    }
+}
+
+pub fn pick<T: Copy, const N: usize>(rng: &mut Rng, choices: [T; N]) -> T {
+    choices[rng.usize(..N)]
+}

@@ -1,0 +1,453 @@
+//! A running node: the real clerk, replica and log, with the server's threads played by events.
+//!
+//! This is the simulator's counterpart of the server's driver. Whatever another thread would do is
+//! a [`Work`] that comes due later, so it can be overtaken, and dies with its process.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidemark_ledger::{Prefetched, Refusal, View, prefetch, read};
+use tidemark_log::{Entry, Error, Index, Notice, Op, Position, Step, SteppedLog, Ticket, Tier};
+use tidemark_node::clerk::{
+    Answer, CALL_TICKS_MAX, Clerk, Done, Evaluation, Letter, Origin, Read, Task,
+};
+use tidemark_replica::{Action, Kind, Pledge};
+
+use super::agenda::{Latency, TICK, Time};
+use super::calls::CallId;
+use super::fault::Stop;
+use super::machine::{Set, number_of};
+use super::sight::Sight;
+use super::state::{Applier, Chore};
+use super::trace::{At, detail, story};
+use super::violation::{Checked, broken, require};
+use super::watch::Seen;
+use super::world::{Event, World};
+
+const STEPS: [Step; 4] = [Step::Write, Step::Flush, Step::Mark, Step::Background];
+
+/// The clerk's deadline does not run while a call is with a reader, which can stall several times.
+const ANSWER_TICKS_MAX: u64 = 2 * CALL_TICKS_MAX;
+
+pub enum Work {
+    Tick,
+    Poll,
+    Letter(usize, Letter),
+    Call(CallId),
+    /// The connection to that machine may have come up or gone down.
+    Link(usize),
+    Log(Step),
+    /// The relaxed tier's timer.
+    FlushTimer,
+    /// The oldest of the log's notices arrives.
+    Notice,
+    State(Chore),
+    Prefetch(Evaluation<CallId>),
+    Prefetched(Evaluation<CallId>, Prefetched),
+    Read(Read<CallId>),
+    Served(Origin<CallId>, Answer),
+    ReadLog(Index, Index),
+    LogRead(Index, Vec<Entry>),
+}
+
+/// What an operation of the log makes true once it is done.
+enum Submitted {
+    Entries(Position),
+    Identity(bytes::Bytes),
+}
+
+pub struct Process {
+    pub machine: usize,
+    pub clerk: Clerk<CallId>,
+    pub log: SteppedLog,
+    pub applier: Applier,
+    pub seen: Seen,
+    /// Why it is over, once it is.
+    pub ended: Option<Stop>,
+    /// The end of the log, with all that was submitted.
+    pub last: Position,
+    submitted: VecDeque<(Ticket, Submitted)>,
+    notices: VecDeque<Notice>,
+    /// The steps of the log that are on the agenda, and then its timer.
+    stepping: [bool; 5],
+    polling: bool,
+    links: Set,
+    ticks: u64,
+    /// The tick at which each open call arrived.
+    open_calls: BTreeMap<CallId, u64>,
+}
+
+impl Process {
+    pub fn new(machine: usize, clerk: Clerk<CallId>, log: SteppedLog, applier: Applier) -> Self {
+        Self {
+            machine,
+            seen: Seen::at_boot(clerk.replica()),
+            last: log.reader().terms().last(),
+            clerk,
+            log,
+            applier,
+            ended: None,
+            submitted: VecDeque::new(),
+            notices: VecDeque::new(),
+            stepping: [false; 5],
+            polling: false,
+            links: Set::NONE,
+            ticks: 0,
+            open_calls: BTreeMap::new(),
+        }
+    }
+}
+
+impl World {
+    pub fn schedule(&mut self, machine: usize, delay: Time, work: Work) {
+        let run = self.machines[machine].runs;
+        self.agenda.after(delay, Event::Work { machine, run, work });
+    }
+
+    pub fn schedule_with(&mut self, machine: usize, latency: Latency, work: Work) {
+        let delay = latency.draw(&mut self.rng);
+        self.schedule(machine, delay, work);
+    }
+
+    pub fn run(&mut self, machine: usize, work: Work) -> Checked {
+        let Some(mut process) = self.machines[machine].process.take() else { return Ok(()) };
+        let worked = self.work(&mut process, work);
+        self.plan_log_steps(&mut process);
+        let ended = process.ended;
+        self.machines[machine].process = Some(process);
+        worked?;
+        ended.map_or(Ok(()), |how| self.stop_and_restart(machine, how))
+    }
+
+    fn work(&mut self, process: &mut Process, work: Work) -> Checked {
+        let machine = process.machine;
+        match work {
+            Work::Poll => {
+                process.polling = false;
+                return self.poll(process);
+            }
+            Work::Tick => self.tick(process)?,
+            Work::Letter(from, letter) => {
+                if let Letter::Replica(message) = &letter {
+                    detail!("from n{from}: {message}");
+                }
+                process.clerk.handle_letter(&self.machines[from].name, letter);
+            }
+            Work::Call(id) => {
+                process.open_calls.insert(id, process.ticks);
+                process.clerk.handle_call(id, self.calls.all[id].job.clone());
+            }
+            Work::Link(peer) => self.follow_link(process, peer),
+            Work::Log(step) => {
+                process.stepping[step as usize] = false;
+                return self.step_log(process, step);
+            }
+            Work::FlushTimer => {
+                process.stepping[STEPS.len()] = false;
+                return self.step_log(process, Step::Flush);
+            }
+            Work::Notice => {
+                let notice = process.notices.pop_front().expect("one event for each notice");
+                process.clerk.replica_mut().handle_notice(&notice);
+            }
+            Work::State(chore) => {
+                if !self.do_chore(process, chore)? {
+                    return Ok(());
+                }
+            }
+            Work::Prefetch(evaluation) => {
+                let prefetched = prefetch(&process.applier, evaluation.request());
+                let work = Work::Prefetched(evaluation, prefetched);
+                self.schedule_with(machine, self.weather.read, work);
+                return Ok(());
+            }
+            Work::Prefetched(evaluation, rows) => process.clerk.handle_prefetched(evaluation, rows),
+            Work::Read(Read { origin, request, at_least }) => {
+                let view = &process.applier;
+                let current = view.applied().index >= at_least;
+                let response =
+                    if current { read(view, &request) } else { Err(Refusal::StateUnreadable) };
+                let served = Work::Served(origin, response.map(Done::Kv).map_err(Into::into));
+                self.schedule_with(machine, Latency::QUICK, served);
+                return Ok(());
+            }
+            Work::Served(origin, answer) => process.clerk.answer(origin, answer),
+            Work::ReadLog(from, through) => self.read_log(process, from, through),
+            Work::LogRead(from, entries) => {
+                process.clerk.replica_mut().handle_log_read(from, entries);
+            }
+        }
+        // The driver takes all the events that are waiting before it polls.
+        if process.polling {
+            Ok(())
+        } else if self.rng.u8(..8) == 0 {
+            process.polling = true;
+            self.schedule_with(machine, Latency::QUICK, Work::Poll);
+            Ok(())
+        } else {
+            self.poll(process)
+        }
+    }
+
+    fn tick(&mut self, process: &mut Process) -> Checked {
+        let machine = process.machine;
+        let jitter = self.rng.u64(..TICK / 10);
+        self.schedule(machine, TICK - TICK / 20 + jitter, Work::Tick);
+        process.ticks += 1;
+        process.clerk.tick();
+        if let Some((id, since)) = process.open_calls.first_key_value() {
+            let in_time = process.ticks <= since + ANSWER_TICKS_MAX;
+            require!(in_time, Liveness, "n{machine} never answered call {id}");
+        }
+        // A partition is noticed late, or never.
+        let peer = self.any_machine();
+        self.follow_link(process, peer);
+        self.scrub(process);
+        self.watch_tick(process);
+        Ok(())
+    }
+
+    fn follow_link(&mut self, process: &mut Process, peer: usize) {
+        let other = &self.machines[peer];
+        let up = other.process.is_some() && !self.is_cut(process.machine, peer);
+        if up == process.links.has(peer) {
+            return;
+        }
+        if !up {
+            process.links = Set::of((0..7).filter(|it| *it != peer && process.links.has(*it)));
+            process.clerk.handle_link_down(&other.name);
+        } else if process.clerk.replica().addresses().contains_key(&other.name) {
+            process.links.add(peer);
+            process.clerk.handle_link_up(&other.name);
+        }
+    }
+
+    fn poll(&mut self, process: &mut Process) -> Checked {
+        let mut tasks = Vec::new();
+        process.clerk.poll(&mut tasks);
+        if !self.vet_rollback(process, &tasks)? {
+            return Ok(());
+        }
+        // The checks must know of an entry before they hear that it is committed.
+        let is_for_log = |task: &mut Task<CallId>| matches!(task, Task::Replica(Action::Log(_)));
+        for task in tasks.extract_if(.., is_for_log) {
+            self.perform(process, task)?;
+        }
+        self.watch(process)?;
+        for task in tasks {
+            self.perform(process, task)?;
+        }
+        process.applier.open_gate(process.clerk.replica().settled());
+        self.plan_chores(process);
+        Ok(())
+    }
+
+    fn perform(&mut self, process: &mut Process, task: Task<CallId>) -> Checked {
+        let (machine, weather) = (process.machine, self.weather);
+        match task {
+            Task::Send(to, letter) => {
+                if let Letter::Replica(message) = &letter {
+                    let (disk, pledge) =
+                        (process.clerk.replica().identity().disk, message.pledge());
+                    self.conduct.note_pledge((machine, disk), pledge, &self.history)?;
+                    if let Pledge::Vote(..) = pledge {
+                        self.see(machine, Sight::Voted);
+                    }
+                }
+                self.send(machine, number_of(&to), letter)?;
+            }
+            Task::Answer(id, answer) => {
+                process.open_calls.remove(&id);
+                self.answer(machine, process.clerk.replica(), id, answer)?;
+            }
+            Task::Prefetch(it) => self.schedule_with(machine, weather.read, Work::Prefetch(it)),
+            Task::Read(it) => self.schedule_with(machine, weather.read, Work::Read(it)),
+            Task::Replica(Action::Log(op)) => self.submit(process, op)?,
+            Task::Replica(Action::Apply { through, entries }) => {
+                // The server drops the entries when its queue is full, and reads them back.
+                let dropped = self.rng.u8(..8) == 0;
+                process.applier.enqueue(through, if dropped { Vec::new() } else { entries });
+            }
+            Task::Replica(Action::ReadLog { from, through }) => {
+                self.schedule_with(machine, weather.read, Work::ReadLog(from, through));
+            }
+            Task::Replica(Action::FlushState) => process.applier.want_flush(),
+            Task::Replica(Action::FetchState { from, disk, at_least }) => {
+                self.begin_fetch(process, (number_of(&from), disk), at_least)?;
+            }
+            Task::Replica(Action::Restart) => process.ended = Some(Stop::Clean),
+            Task::Replica(action @ (Action::Quit(_) | Action::Send(..))) => {
+                return broken!(NoCrash, "n{machine} asked for {action:?}");
+            }
+        }
+        Ok(())
+    }
+
+    fn submit(&mut self, process: &mut Process, op: Op) -> Checked {
+        let machine = process.machine;
+        let mut outcome = None;
+        match &op {
+            Op::Append(entries) => {
+                for entry in entries {
+                    self.history.note_entry(process.last, entry, self.now())?;
+                    process.last = entry.position();
+                    if entry.kind == Kind::Membership as u8 {
+                        self.see(machine, Sight::MembershipAppended);
+                    }
+                }
+                detail!("appends {} to {}", At(entries[0].position()), At(process.last));
+                outcome = Some(Submitted::Entries(process.last));
+            }
+            Op::Cut { from } => {
+                story!("cuts its log from {from} on; it ended at {}", At(process.last));
+                process.last = self.history.ancestor(process.last, *from - 1);
+                self.see(machine, Sight::Cut);
+            }
+            Op::Reset(base) => {
+                story!("restarts its log after {}; it ended at {}", At(*base), At(process.last));
+                let committed = self.history.record(*base)?.ever_committed;
+                require!(
+                    committed,
+                    OneHistory,
+                    "n{machine} skipped to the uncommitted {}",
+                    At(*base)
+                );
+                process.last = *base;
+                outcome = Some(Submitted::Entries(*base));
+                self.see(machine, Sight::Reset);
+            }
+            Op::Save(meta) => outcome = Some(Submitted::Identity(meta.host.clone())),
+            Op::Trim { .. } | Op::Flush => {}
+        }
+        match process.log.submit(op) {
+            Ok(ticket) => process.submitted.extend(outcome.map(|outcome| (ticket, outcome))),
+            Err(error) => {
+                return broken!(NoCrash, "n{machine}'s log refused an operation: {error}");
+            }
+        }
+        Ok(())
+    }
+
+    fn plan_log_steps(&mut self, process: &mut Process) {
+        let machine = process.machine;
+        for step in STEPS {
+            if process.stepping[step as usize] || !process.log.wants(step) {
+                continue;
+            }
+            let (slow_until, slow_max) = self.machines[machine].slow;
+            let slowness = match slow_until.saturating_sub(self.now()) {
+                0 => 0,
+                left => self.rng.u64(..=slow_max).min(left),
+            };
+            let delay = slowness + self.weather.disk.draw(&mut self.rng);
+            if step != Step::Flush || process.log.flush_is_due() {
+                process.stepping[step as usize] = true;
+                // Unless it is slow, a write goes to the page cache, and the mark waits for a lull.
+                let delay = if step == Step::Mark { delay + TICK / 2 } else { delay };
+                self.schedule(machine, delay, Work::Log(step));
+            } else if !std::mem::replace(&mut process.stepping[STEPS.len()], true) {
+                self.schedule(machine, delay + self.weather.unflushed_max, Work::FlushTimer);
+            }
+        }
+    }
+
+    fn step_log(&mut self, process: &mut Process, step: Step) -> Checked {
+        let machine = process.machine;
+        if !process.log.wants(step) {
+            return Ok(());
+        }
+        for notice in process.log.step(step) {
+            match &notice {
+                Notice::Written { ticket } => self.note_done(process, *ticket, false),
+                Notice::Durable { ticket } => self.note_done(process, *ticket, true),
+                Notice::Trimmed { base } => {
+                    detail!("trims its log through {}", At(*base));
+                    self.see(machine, Sight::Trimmed);
+                }
+                Notice::Failed(error) => {
+                    story!("stops: {error}");
+                    self.see(machine, Sight::LogFailed);
+                    process.ended = Some(self.stop_after_failure(machine, error)?);
+                    return Ok(());
+                }
+            }
+            process.notices.push_back(notice);
+            self.schedule_with(machine, Latency::QUICK, Work::Notice);
+        }
+        Ok(())
+    }
+
+    /// How a process ends whose log has failed. Only a fault of the disk may be the cause.
+    pub fn stop_after_failure(&mut self, machine: usize, error: &Error) -> Checked<Stop> {
+        let now = self.now();
+        let it = &mut self.machines[machine];
+        if it.disk.is_halted() {
+            return Ok(if self.rng.bool() { Stop::PowerLoss } else { Stop::Kill });
+        }
+        require!(it.failing_until > 0, NoCrash, "n{machine}'s log failed on a sound disk: {error}");
+        if self.plan.tier == Tier::Relaxed {
+            // A failed flush may have dropped what was acknowledged.
+            it.harmed = true;
+            self.history.note_forgetting(machine, now);
+        }
+        Ok(Stop::Kill)
+    }
+
+    /// Tells the checks what is on the disk, whatever the replica believes.
+    fn note_done(&mut self, process: &mut Process, through: Ticket, durable: bool) {
+        let machine = process.machine;
+        for (_, done) in process.submitted.iter().take_while(|(ticket, _)| *ticket <= through) {
+            match done {
+                Submitted::Entries(last) => {
+                    detail!("has {} {}", At(*last), if durable { "durable" } else { "written" });
+                    self.history.note_held(process.clerk.replica().identity().disk, *last, durable);
+                }
+                Submitted::Identity(bytes) if durable => {
+                    self.machines[machine].saved = bytes.clone();
+                }
+                Submitted::Identity(_) => {}
+            }
+        }
+        while process.submitted.pop_front_if(|(ticket, _)| durable && *ticket <= through).is_some()
+        {
+        }
+    }
+
+    fn read_log(&mut self, process: &mut Process, from: Index, through: Index) {
+        let bytes_max = self.rng.usize(1..8 << 10);
+        let read = process.log.reader().bulk().entries(from, through, bytes_max);
+        if let Err(Error::Damaged { through, .. }) = read {
+            self.report_rot(process, through);
+        }
+        self.see(process.machine, Sight::OldEntriesRead);
+        let work = Work::LogRead(from, read.unwrap_or_default());
+        self.schedule_with(process.machine, self.weather.read, work);
+    }
+
+    pub fn report_rot(&mut self, process: &mut Process, through: Index) {
+        self.see(process.machine, Sight::LogRotFound);
+        process.clerk.replica_mut().handle_rot(through);
+    }
+
+    /// Now and then makes a whole pass over a log or a state that may be rotten.
+    fn scrub(&mut self, process: &mut Process) {
+        let machine = process.machine;
+        let rotten = self.machines[machine].rotten;
+        if !(rotten || process.applier.is_rotten()) || self.rng.u8(..24) != 0 {
+            return;
+        }
+        self.scrub_state(process);
+        let (reader, mut next, mut found) = (process.log.reader(), Some(Index(0)), false);
+        while let Some(from) = next.filter(|_| rotten) {
+            next = match reader.scrub(from, 1 << 20) {
+                Ok(next) => next,
+                Err(Error::Damaged { through, .. }) => {
+                    found = true;
+                    self.report_rot(process, through);
+                    Some(through + 1)
+                }
+                Err(_) => return,
+            };
+        }
+        self.machines[machine].rotten = found;
+    }
+}

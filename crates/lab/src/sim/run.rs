@@ -1,0 +1,85 @@
+//! One seed, from founding to healing.
+
+use std::cell::RefCell;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Once;
+
+use super::nemesis::Nemesis;
+use super::plan::{Plan, Sabotage};
+use super::sight::Tally;
+use super::trace::{self, Level, Line, story};
+use super::violation::{Checked, Violation, broken};
+use super::world::World;
+
+/// How many of a failure's last lines are shown in full detail.
+const DETAIL_LINES: usize = 40;
+
+/// What came of a seed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run {
+    /// The first promise that was broken.
+    pub violation: Option<Violation>,
+    /// What it reached.
+    pub tally: Tally,
+    /// How many events it took.
+    pub steps: u64,
+    /// The same for two runs only if they went the same way.
+    pub fingerprint: u64,
+}
+
+/// Runs one seed.
+pub fn simulate(seed: u64, without: Option<Sabotage>) -> Run {
+    let mut world = World::new(Plan::draw(seed, without));
+    story!("{:?}", world.plan);
+    let violation = guarded(|| {
+        let mut nemesis = Nemesis::new(seed);
+        while world.now() < nemesis.ends_at {
+            world.step()?;
+            nemesis.act(&mut world);
+        }
+        let end = world.heal()?;
+        story!("END: {end:?}{}", world.describe());
+        world.tally.count(end);
+        Ok(())
+    })
+    .err();
+    Run { violation, steps: world.steps, fingerprint: world.fingerprint(), tally: world.tally }
+}
+
+/// Runs one seed, and tells what happened.
+pub fn simulate_traced(seed: u64, without: Option<Sabotage>) -> (Run, Vec<Line>) {
+    trace::record(|| simulate(seed, without))
+}
+
+/// The story, and then the last moments in detail.
+pub fn digest(lines: &[Line]) -> String {
+    let detailed_from = lines.len().saturating_sub(DETAIL_LINES);
+    let shown = lines
+        .iter()
+        .enumerate()
+        .filter(|(at, it)| it.level == Level::Story || *at >= detailed_from);
+    shown.map(|(_, line)| line.text.as_str()).collect::<Vec<_>>().join("\n")
+}
+
+thread_local! {
+    /// `Some` while a panic on this thread is a finding, and then what it said.
+    static PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
+}
+
+/// Turns a panic into a violation, without printing it.
+pub(super) fn guarded(run: impl FnOnce() -> Checked) -> Checked {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |info| {
+            PANIC.with_borrow_mut(|said| match said {
+                Some(said) => *said = info.to_string(),
+                None => usual(info),
+            });
+        }));
+    });
+    PANIC.set(Some(String::new()));
+    let result = panic::catch_unwind(AssertUnwindSafe(run));
+    let said = PANIC.take().unwrap_or_default();
+    result.unwrap_or_else(|_| broken!(NoCrash, "{}", said.replace('\n', " ")))
+}

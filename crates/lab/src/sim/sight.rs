@@ -1,0 +1,85 @@
+//! The rare things that a run can reach. Counting them shows what a soak has really tried, and
+//! the nemesis lies in wait for some.
+
+macro_rules! sights {
+    ($($name:ident: $words:literal,)+) => {
+        /// Something worth counting.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Sight { $(#[doc = $words] $name,)+ }
+
+        impl Sight {
+            /// Each, with what it means.
+            pub const ALL: &[(Self, &str)] = &[$((Self::$name, $words),)+];
+        }
+    };
+}
+
+sights! {
+    WriteAnswered: "writes acknowledged",
+    ReadAnswered: "reads answered",
+    ClaimRefused: "writes answered that wrote nothing",
+    NotApplied: "calls answered \"not applied\"",
+    OutcomeUnknown: "calls answered \"outcome unknown\"",
+    Booted: "boots",
+    BootFailed: "boots cut short by a crash or a failing disk",
+    Killed: "kills",
+    PowerLost: "power losses",
+    LogFailed: "logs stopped in the middle of an operation",
+    Voted: "votes sent",
+    Elected: "leaders elected",
+    ElectedInDoubt: "leaders elected with votes in doubt (relaxed)",
+    LeaderMoved: "leaders moved on request",
+    Cut: "suffixes cut",
+    Trimmed: "logs trimmed",
+    Reset: "logs restarted past their end",
+    OldEntriesRead: "reads of old entries for a follower",
+    Replayed: "batches applied from the log",
+    Torn: "boots on a torn tail",
+    Doubt: "boots on a log that is possibly lost",
+    DoubtAgain: "of those, already in doubt",
+    DoubtWithoutMark: "of those, damaged and without the runtime copy",
+    DoubtEnded: "doubts ended",
+    EntriesLost: "losses of committed entries (relaxed)",
+    StateAhead: "boots with the state ahead of the log",
+    MetaLost: "logs set aside for want of a vote",
+    CopyFound: "old copies revealed by their files or the runtime directory",
+    CopyWitnessed: "new ids taken on a peer's word",
+    Wiped: "disks wiped because their history was wrong",
+    Diverged: "of those, after a loss (relaxed)",
+    LogRotFound: "rot found in a log",
+    StateRotFound: "rot found in a state",
+    Installed: "checkpoints installed",
+    FetchFailed: "fetches failed",
+    MembershipAppended: "membership entries appended",
+    Reshaped: "changes of membership by an operator",
+    UndetectableTail: "left out: rot above the mark on disk, without the runtime copy",
+    UndetectableCopy: "left out: rollbacks that too few voters had witnessed",
+    UndetectableStray: "runs cut short: a majority's states had strayed",
+    Healed: "runs that healed",
+    AwaitsOperator: "runs that rightly waited for an operator",
+}
+
+/// How often each [`Sight`] was seen.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tally([u64; Sight::ALL.len()]);
+
+impl Default for Tally {
+    fn default() -> Self {
+        Self([0; Sight::ALL.len()])
+    }
+}
+
+impl Tally {
+    /// How often it was seen.
+    pub fn of(&self, sight: Sight) -> u64 {
+        self.0[sight as usize]
+    }
+
+    pub(super) fn count(&mut self, sight: Sight) {
+        self.0[sight as usize] += 1;
+    }
+
+    pub(super) fn add(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(sum, count)| *sum += count);
+    }
+}

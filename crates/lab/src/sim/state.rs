@@ -1,0 +1,355 @@
+//! The state: the ledger's `MemoryState`, with the server's apply thread, flushes and transfers.
+//!
+//! As on RocksDB, a crash leaves the state as it was last flushed, a flush waits at the gate until
+//! the log under it is settled, and installing a checkpoint has one commit point.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tidemark_ledger::{Keys, MemoryState, Progress, Refusal, Span, View, Visitor};
+use tidemark_log::{Entry, Error, Index, Position};
+use tidemark_replica::{DiskId, Kind};
+
+use super::agenda::{Latency, TICK, Time};
+use super::process::{Process, Work};
+use super::sight::Sight;
+use super::trace::{At, detail, story};
+use super::violation::{Checked, crash, require};
+use super::world::World;
+
+/// The server compares hashes every 4,096 entries, which no run would reach.
+const HASH_INTERVAL: u64 = 8;
+/// How long a donor may take to have flushed the index that is asked for.
+const DONOR_WAIT: Time = 40 * TICK;
+
+#[derive(Clone, Debug, Default)]
+pub struct State {
+    pub memory: MemoryState,
+    /// It once applied something other than the log's entry, so its running hash is wrong.
+    pub strayed: bool,
+    /// A file of it fails its checksum.
+    pub rotten: bool,
+}
+
+impl State {
+    pub fn position(&self) -> Position {
+        self.memory.progress().position
+    }
+}
+
+/// A request for a checkpoint, which only that disk in that machine may answer.
+#[derive(Clone, Copy)]
+pub struct Ask {
+    donor: (usize, DiskId),
+    at_least: Index,
+    flushing: bool,
+    until: Time,
+}
+
+pub enum Chore {
+    Apply,
+    Flushed(State),
+    Ask(Ask),
+    Install(State),
+    /// The oldest of the reports arrives.
+    Report,
+}
+
+enum Report {
+    Applied(Progress),
+    Hash(Progress),
+    Flushed(Index),
+    Blocked { need: Index, rot: bool },
+    Installed(Position, Option<Bytes>),
+    FetchFailed,
+    Damaged,
+}
+
+#[derive(Default)]
+#[expect(clippy::struct_excessive_bools, reason = "one for each thread that the server has")]
+pub struct Applier {
+    pub state: State,
+    /// Rot has been found. Nothing is read or applied until the state is replaced.
+    halted: bool,
+    /// The next entry will be applied wrongly.
+    pub will_stray: bool,
+    through: Index,
+    queue: VecDeque<Entry>,
+    applying: bool,
+    gate: Index,
+    flush_wanted: bool,
+    /// A flush that waits at the gate, and whether one is past it.
+    gated: Option<State>,
+    flushing: bool,
+    fetching: bool,
+    reports: VecDeque<Report>,
+}
+
+impl Applier {
+    pub fn new(state: State) -> Self {
+        Self { state, ..Self::default() }
+    }
+
+    pub fn enqueue(&mut self, through: Index, entries: Vec<Entry>) {
+        self.through = self.through.max(through);
+        self.queue.extend(entries);
+    }
+
+    pub fn open_gate(&mut self, through: Index) {
+        self.gate = self.gate.max(through);
+    }
+
+    pub fn want_flush(&mut self) {
+        self.flush_wanted = true;
+    }
+
+    pub fn is_rotten(&self) -> bool {
+        self.state.rotten
+    }
+
+    /// What a clean stop leaves on the disk, if the gate lets it.
+    pub fn last_flush(&self) -> Option<State> {
+        (!self.halted && self.state.position().index <= self.gate).then(|| self.state.clone())
+    }
+
+    fn readable(&self) -> Result<&MemoryState, Refusal> {
+        if self.halted { Err(Refusal::StateUnreadable) } else { Ok(&self.state.memory) }
+    }
+}
+
+impl Keys for Applier {
+    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        self.readable()?.scan(span, visit)
+    }
+
+    fn value(&self, key: &[u8]) -> Result<Bytes, Refusal> {
+        self.readable()?.value(key)
+    }
+}
+
+impl View for Applier {
+    fn applied(&self) -> Position {
+        self.state.position()
+    }
+}
+
+impl World {
+    /// Sets going whatever the state has to do.
+    pub fn plan_chores(&mut self, process: &mut Process) {
+        let (machine, applier) = (process.machine, &mut process.applier);
+        let (applied, stored) = (applier.applied().index, self.machines[machine].stored.position());
+        if applier.halted {
+            return;
+        }
+        if applier.through > applied && !std::mem::replace(&mut applier.applying, true) {
+            self.schedule_with(machine, self.weather.apply, Work::State(Chore::Apply));
+        }
+        let due = applier.flush_wanted || applied >= stored.index + self.plan.flush_entries;
+        if due && applied > stored.index && applier.gated.is_none() && !applier.flushing {
+            (applier.gated, applier.flush_wanted) = (Some(applier.state.clone()), false);
+            if applied > applier.gate {
+                process.clerk.replica_mut().flush_log();
+            }
+        }
+        let gate = applier.gate;
+        if let Some(state) = applier.gated.take_if(|state| state.position().index <= gate) {
+            applier.flushing = true;
+            self.schedule_with(machine, self.weather.apply, Work::State(Chore::Flushed(state)));
+        }
+    }
+
+    /// Returns whether the replica has been told something.
+    pub fn do_chore(&mut self, process: &mut Process, chore: Chore) -> Checked<bool> {
+        match chore {
+            Chore::Apply => self.apply(process)?,
+            Chore::Flushed(state) => {
+                process.applier.flushing = false;
+                let (stored, index) =
+                    (&mut self.machines[process.machine].stored, state.position().index);
+                // An install may have overtaken it.
+                if index > stored.position().index {
+                    detail!("has flushed its state at {}", At(state.position()));
+                    *stored = State { rotten: process.applier.state.rotten, ..state };
+                    self.report(process, Report::Flushed(index));
+                }
+            }
+            Chore::Ask(ask) => self.ask_donor(process, ask),
+            Chore::Install(state) => self.install(process, state),
+            Chore::Report => {
+                self.take_report(process);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn report(&mut self, process: &mut Process, report: Report) {
+        process.applier.reports.push_back(report);
+        self.schedule_with(process.machine, Latency::QUICK, Work::State(Chore::Report));
+    }
+
+    fn take_report(&mut self, process: &mut Process) {
+        let report = process.applier.reports.pop_front().expect("one event for each report");
+        let replica = process.clerk.replica_mut();
+        match report {
+            Report::Applied(it) => replica.handle_applied(it.position.index, it.hash),
+            Report::Hash(it) => replica.handle_hash(it.position.index, it.hash),
+            Report::Flushed(index) => replica.handle_state_flushed(index),
+            Report::Blocked { need, rot } => {
+                replica.handle_apply_blocked(need);
+                if rot {
+                    self.report_rot(process, need);
+                }
+            }
+            Report::Installed(position, membership) => {
+                replica.handle_installed(position, membership.as_deref());
+                replica.handle_fetch_ended(true);
+                process.applier.fetching = false;
+            }
+            Report::FetchFailed => {
+                replica.handle_fetch_ended(false);
+                process.applier.fetching = false;
+                self.see(process.machine, Sight::FetchFailed);
+            }
+            Report::Damaged => replica.handle_state_damaged(),
+        }
+    }
+
+    fn apply(&mut self, process: &mut Process) -> Checked {
+        let (machine, applier) = (process.machine, &mut process.applier);
+        applier.applying = false;
+        let applied = applier.applied().index;
+        if applier.halted || applier.through <= applied {
+            return Ok(());
+        }
+        while applier.queue.pop_front_if(|entry| entry.index <= applied).is_some() {}
+        let (mut batch, batch_max) = (Vec::<Entry>::new(), self.rng.u64(1..40));
+        let follows =
+            |entry: &mut Entry, count: u64| count < batch_max && entry.index == applied + count + 1;
+        while let Some(entry) = applier.queue.pop_front_if(|it| follows(it, batch.len() as u64)) {
+            batch.push(entry);
+        }
+        if batch.is_empty() {
+            let through = applier.queue.front().map_or(applier.through, |first| first.index - 1);
+            match process.log.reader().entries(
+                applied + 1,
+                through.min(applied + batch_max),
+                1 << 20,
+            ) {
+                Ok(entries) => batch = entries,
+                Err(error) => {
+                    self.retry_apply(process, &error);
+                    return Ok(());
+                }
+            }
+            self.see(machine, Sight::Replayed);
+        }
+        for entry in batch {
+            self.apply_entry(process, entry)?;
+        }
+        detail!("has applied {}", At(process.applier.applied()));
+        self.report(process, Report::Applied(process.applier.state.memory.progress()));
+        Ok(())
+    }
+
+    fn retry_apply(&mut self, process: &mut Process, error: &Error) {
+        let blocked = match *error {
+            Error::Trimmed { base, .. } => Some(Report::Blocked { need: base.index, rot: false }),
+            Error::Damaged { through, .. } => Some(Report::Blocked { need: through, rot: true }),
+            _ => None,
+        };
+        let delay = if blocked.is_some() { 4 * TICK } else { TICK / 2 };
+        if let Some(report) = blocked {
+            self.report(process, report);
+        }
+        process.applier.applying = true;
+        self.schedule(process.machine, delay, Work::State(Chore::Apply));
+    }
+
+    fn apply_entry(&mut self, process: &mut Process, mut entry: Entry) -> Checked {
+        let (machine, applier, position) =
+            (process.machine, &mut process.applier, entry.position());
+        let (record, before) = (self.history.record(position)?, applier.applied());
+        let right = record.ever_committed && record.entry == entry && record.parent == before;
+        require!(right, OneHistory, "n{machine} applied {} after {}", At(position), At(before));
+        // The same effects twice leave the keys right, so that only the hash can tell.
+        if entry.kind == Kind::Effects as u8 && std::mem::take(&mut applier.will_stray) {
+            story!("applies {} wrongly", At(position));
+            entry.payload = entry.payload.repeat(2).into();
+            applier.state.strayed = true;
+        }
+        applier.state.memory.apply(&[entry]).map_err(crash)?;
+        if position.index.0.is_multiple_of(HASH_INTERVAL) {
+            let progress = applier.state.memory.progress();
+            self.report(process, Report::Hash(progress));
+        }
+        Ok(())
+    }
+
+    pub fn scrub_state(&mut self, process: &mut Process) {
+        if process.applier.state.rotten && !std::mem::replace(&mut process.applier.halted, true) {
+            story!("finds rot in its state");
+            self.see(process.machine, Sight::StateRotFound);
+            self.report(process, Report::Damaged);
+        }
+    }
+
+    pub fn begin_fetch(
+        &mut self,
+        process: &mut Process,
+        donor: (usize, DiskId),
+        at_least: Index,
+    ) -> Checked {
+        let machine = process.machine;
+        story!("asks n{} for its state, at {at_least} or later", donor.0);
+        let idle = !std::mem::replace(&mut process.applier.fetching, true);
+        require!(idle, NoCrash, "n{machine} began two fetches at once");
+        let ask =
+            Chore::Ask(Ask { donor, at_least, flushing: false, until: self.now() + DONOR_WAIT });
+        self.schedule_with(machine, self.weather.network, Work::State(ask));
+        Ok(())
+    }
+
+    fn ask_donor(&mut self, process: &mut Process, ask: Ask) {
+        let Ask { donor, mut at_least, mut flushing, until } = ask;
+        let machine = process.machine;
+        let reachable = !self.is_cut(machine, donor.0) && !self.is_cut(donor.0, machine);
+        let in_time = self.now() < until;
+        let giver = &mut self.machines[donor.0];
+        let serving = giver
+            .process
+            .as_mut()
+            .filter(|it| it.clerk.replica().identity().disk == donor.1 && !it.applier.is_rotten());
+        let Some(serving) = serving.filter(|_| reachable && in_time) else {
+            return self.report(process, Report::FetchFailed);
+        };
+        // It flushes first, so what it gives is at least what it has applied now.
+        let applied = serving.applier.applied().index;
+        if !flushing && applied >= at_least {
+            (at_least, flushing) = (applied, true);
+            serving.applier.want_flush();
+        }
+        if flushing && giver.stored.position().index >= at_least {
+            let install = Chore::Install(giver.stored.clone());
+            return self.schedule_with(machine, self.weather.fetch, Work::State(install));
+        }
+        let ask = Ask { donor, at_least, flushing, until };
+        self.schedule(machine, TICK, Work::State(Chore::Ask(ask)));
+    }
+
+    fn install(&mut self, process: &mut Process, state: State) {
+        let (machine, applier, offered) = (process.machine, &mut process.applier, state.position());
+        let applied = applier.applied().index;
+        if offered.index < applied || (offered.index == applied && !applier.halted) {
+            return self.report(process, Report::FetchFailed);
+        }
+        story!("installs a checkpoint at {}", At(offered));
+        let (progress, membership) = (state.memory.progress(), state.memory.membership());
+        self.machines[machine].harmed |= state.strayed;
+        self.machines[machine].stored = state.clone();
+        (applier.state, applier.halted, applier.gated) = (state, false, None);
+        self.see(machine, Sight::Installed);
+        self.report(process, Report::Installed(offered, membership.map(|it| it.payload)));
+        self.report(process, Report::Applied(progress));
+    }
+}

@@ -1,0 +1,116 @@
+//! What happened, in words. It costs nothing unless a run is being traced.
+//!
+//! The replica's own log lines are gathered too, so a trace reads as the nodes' logs would.
+
+use std::cell::RefCell;
+use std::fmt::{self, Write};
+
+use tidemark_log::Position;
+use tracing::{Event, Metadata, Subscriber, span};
+
+use super::agenda::{TICK, Time};
+
+/// How much a line matters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Level {
+    /// Faults, boots, elections, and whatever a node logs.
+    Story,
+    /// Every letter, call and operation of a log.
+    Detail,
+}
+
+/// One line of a trace.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Line {
+    /// How much it matters.
+    pub level: Level,
+    /// The tick, the machine, and what happened.
+    pub text: String,
+}
+
+#[derive(Default)]
+struct Trace {
+    now: Time,
+    machine: Option<usize>,
+    lines: Vec<Line>,
+}
+
+thread_local! {
+    static TRACE: RefCell<Option<Trace>> = const { RefCell::new(None) };
+}
+
+/// Runs `story`, and returns what it noted.
+pub fn record<T>(story: impl FnOnce() -> T) -> (T, Vec<Line>) {
+    TRACE.set(Some(Trace::default()));
+    let result = tracing::subscriber::with_default(Logs, story);
+    (result, TRACE.take().unwrap_or_default().lines)
+}
+
+/// Says when and where the next lines happen.
+pub fn locate(now: Time, machine: Option<usize>) {
+    TRACE.with_borrow_mut(|trace| {
+        if let Some(trace) = trace {
+            (trace.now, trace.machine) = (now, machine);
+        }
+    });
+}
+
+pub fn note(level: Level, what: fmt::Arguments<'_>) {
+    TRACE.with_borrow_mut(|trace| {
+        let Some(Trace { now, machine, lines }) = trace else { return };
+        let machine = machine.map_or("  ".to_owned(), |machine| format!("n{machine}"));
+        let text = format!("{:5}.{:03} {machine} {what}", *now / TICK, *now % TICK);
+        lines.push(Line { level, text });
+    });
+}
+
+macro_rules! story {
+    ($($what:tt)+) => {
+        $crate::sim::trace::note($crate::sim::trace::Level::Story, format_args!($($what)+))
+    };
+}
+
+macro_rules! detail {
+    ($($what:tt)+) => {
+        $crate::sim::trace::note($crate::sim::trace::Level::Detail, format_args!($($what)+))
+    };
+}
+
+pub(super) use {detail, story};
+
+/// Shows a position as `term/index`.
+pub struct At(pub Position);
+
+impl fmt::Display for At {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.0.term, self.0.index)
+    }
+}
+
+struct Logs;
+
+impl Subscriber for Logs {
+    fn enabled(&self, metadata: &Metadata<'_>) -> bool {
+        metadata.is_event()
+    }
+
+    fn event(&self, event: &Event<'_>) {
+        let mut text = String::new();
+        event.record(&mut |field: &tracing::field::Field, value: &dyn fmt::Debug| {
+            let _ = match field.name() {
+                "message" => write!(text, "{value:?}"),
+                name => write!(text, " {name}={value:?}"),
+            };
+        });
+        story!("logs: {text}");
+    }
+
+    fn new_span(&self, _: &span::Attributes<'_>) -> span::Id {
+        span::Id::from_u64(1)
+    }
+
+    fn record(&self, _: &span::Id, _: &span::Record<'_>) {}
+    fn record_follows_from(&self, _: &span::Id, _: &span::Id) {}
+    fn enter(&self, _: &span::Id) {}
+    fn exit(&self, _: &span::Id) {}
+}

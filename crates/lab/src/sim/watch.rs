@@ -1,0 +1,130 @@
+//! What is checked of a node each time it has done something.
+
+use tidemark_log::{Position, Term};
+use tidemark_replica::{Loss, Renewal, Replica};
+
+use super::process::Process;
+use super::sight::Sight;
+use super::trace::{At, detail, story};
+use super::violation::{Checked, require};
+use super::world::World;
+
+/// How a replica stood when it was last looked at.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Seen {
+    committed: Position,
+    membership: Position,
+    leads: Option<Term>,
+    doubt: Option<Position>,
+    loss: Option<Loss>,
+    renewal: Option<Renewal>,
+}
+
+impl Seen {
+    pub fn of(replica: &Replica) -> Self {
+        let identity = replica.identity();
+        Self {
+            committed: replica.committed(),
+            membership: identity.membership.position,
+            leads: replica.is_leader().then(|| replica.term()),
+            doubt: identity.doubt,
+            loss: identity.loss,
+            renewal: identity.renewal,
+        }
+    }
+
+    /// As if nothing had been looked at yet, so that what a boot decided is checked too.
+    pub fn at_boot(replica: &Replica) -> Self {
+        Self { committed: Position::default(), renewal: None, ..Self::of(replica) }
+    }
+}
+
+impl World {
+    pub fn watch(&mut self, process: &mut Process) -> Checked {
+        let (machine, replica) = (process.machine, process.clerk.replica());
+        let now = Seen::of(replica);
+        let before = std::mem::replace(&mut process.seen, now);
+        if now == before {
+            return Ok(());
+        }
+        if let Some(term) = now.leads.filter(|_| now.leads != before.leads) {
+            self.conduct
+                .note_leader(term, (replica.identity().disk, self.machines[machine].runs))?;
+            self.see(machine, Sight::Elected);
+        }
+        if now.loss.is_some_and(|loss| self.history.note_report(loss)) {
+            self.see(machine, Sight::ElectedInDoubt);
+        }
+        if before.doubt.is_some() && now.doubt.is_none() {
+            self.see(machine, Sight::DoubtEnded);
+        }
+        if now.committed != before.committed {
+            detail!("holds {} as committed", At(now.committed));
+            self.history.note_cluster(&replica.identity().membership)?;
+            let (fresh, displaces) = self.history.note_commit(now.committed, before.membership)?;
+            if displaces {
+                self.see(machine, Sight::EntriesLost);
+            }
+            for position in fresh {
+                self.calls.check_commit(self.history.record(position)?, &self.history)?;
+            }
+        }
+        match now.renewal.filter(|_| before.renewal.is_none()) {
+            Some(renewal) => self.check_renewal(process, renewal),
+            None => Ok(()),
+        }
+    }
+
+    /// Giving up an id or a history costs the cluster a voter for a while, so it needs a cause.
+    fn check_renewal(&mut self, process: &Process, renewal: Renewal) -> Checked {
+        let (machine, replica) = (process.machine, process.clerk.replica());
+        let unseated = self
+            .history
+            .membership()
+            .is_some_and(|latest| latest.member(replica.identity().disk).is_none());
+        let diverged = [replica.committed(), process.applier.state.position()]
+            .into_iter()
+            .any(|position| self.history.is_contested(position));
+        let caused = self.machines[machine].harmed || unseated || diverged || self.strays_outnumber;
+        require!(caused, NoFalseAlarm, "n{machine} is sound, and decided on {renewal:?}");
+        match renewal {
+            Renewal::NewId if !unseated => self.see(machine, Sight::CopyWitnessed),
+            Renewal::Wipe if diverged => self.see(machine, Sight::Diverged),
+            _ => {}
+        }
+        self.machines[machine].harmed = true;
+        self.history.note_forgetting(machine, self.now());
+        Ok(())
+    }
+
+    pub fn watch_tick(&mut self, process: &Process) {
+        let (machine, replica) = (process.machine, process.clerk.replica());
+        if replica.is_leader() {
+            self.history.note_tidemark(replica.progress().tidemark);
+        }
+        if process.applier.state.strayed {
+            self.strays.add(machine);
+            let majority = replica.identity().membership.majority();
+            self.strays_outnumber |= (0..7).filter(|it| self.strays.has(*it)).count() >= majority;
+        }
+        if self.machines[machine].harmed && self.is_sound(process) {
+            story!("is sound again");
+            self.machines[machine].harmed = false;
+        }
+    }
+
+    /// Whether it is a member that serves, with nothing wrong that it has yet to find.
+    pub fn is_sound(&self, process: &Process) -> bool {
+        let (it, replica) = (&self.machines[process.machine], process.clerk.replica());
+        let (identity, applier) = (replica.identity(), &process.applier);
+        let latent =
+            it.rotten || applier.is_rotten() || applier.state.strayed || applier.will_stray;
+        !latent
+            && it.harms.is_empty()
+            && it.rollback.is_none()
+            && identity.doubt.is_none()
+            && replica.waiting().is_none()
+            && self.history.is_on_trunk(applier.state.position())
+            && self.history.membership().is_some_and(|it| it.member(identity.disk).is_some())
+    }
+}
