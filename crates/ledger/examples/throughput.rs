@@ -163,10 +163,11 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let of_log = |bytes: f64| bytes / log_bytes as f64;
     println!(
-        "{workload}: {per_sec:.0} writes/s, {} MB of log, written {:.2}x, stored {:.2}x, \
+        "{workload}: {per_sec:.0} writes/s, {} MB of log, written {:.2}x, read {:.2}x, stored {:.2}x, \
          pressure {pressure:.2}, peak {:.0} MiB",
         log_bytes / 1_000_000,
         of_log(proc_field("io", "wchar:").unwrap_or(f64::NAN)),
+        of_log(proc_field("io", "rchar:").unwrap_or(f64::NAN)),
         of_log(store.stats().disk_bytes as f64),
         proc_field("status", "VmHWM:").unwrap_or(f64::NAN) / 1024.0,
     );
