@@ -45,7 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn install(backup: &Checkpoint, config: &Config) -> anyhow::Result<()> {
     let store = Store::open(&config.state_dir(), StoreConfig::default(), Arc::new(|_| true))?;
     let listing = backup.listing();
-    let incoming = store.receive(0, listing.clone())?;
+    let incoming = store.receive(listing.clone())?;
     let mut progress = Progress::start("restoring", Some(listing.bytes()));
     for (number, info) in listing.files.iter().enumerate() {
         let (mut from, mut to) = (backup.open(info)?, incoming.create(number)?);

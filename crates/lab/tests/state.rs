@@ -59,7 +59,7 @@ impl World {
     }
 
     fn receive(&self, store: &Store) -> Result<Staged, StoreError> {
-        let incoming = store.receive(1, self.checkpoint.listing().clone())?;
+        let incoming = store.receive(self.checkpoint.listing().clone())?;
         for &number in incoming.missing() {
             let mut from = self.checkpoint.open(&incoming.listing().files[number])?;
             let mut to = incoming.create(number)?;

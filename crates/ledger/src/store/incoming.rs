@@ -2,7 +2,6 @@
 //!
 //! ```text
 //! incoming/LISTING    the checkpoint being received
-//! incoming/DONOR      who was sending it
 //! incoming/part       the file being received
 //! incoming/files/     finished files
 //! ```
@@ -29,7 +28,6 @@ use super::file::digest;
 use super::{FileInfo, Listing, Store, StoreError};
 use crate::Progress;
 
-const DONOR: &str = "DONOR";
 const FILES: &str = "files";
 
 /// The sole right to `incoming/`.
@@ -67,11 +65,9 @@ impl Staged {
 }
 
 impl Store {
-    /// The donor and the checkpoint of a transfer that did not finish.
-    pub fn unfinished_transfer(&self) -> Option<(u64, Listing)> {
-        let path = self.directory.incoming();
-        let donor = u64::from_le_bytes(fs::read(path.join(DONOR)).ok()?.try_into().ok()?);
-        Some((donor, Listing::decode(&fs::read(path.join(LISTING)).ok()?)?))
+    /// The checkpoint of a transfer that did not finish.
+    pub fn unfinished_transfer(&self) -> Option<Listing> {
+        Listing::decode(&fs::read(self.directory.incoming().join(LISTING)).ok()?)
     }
 
     /// Deletes what an unfinished transfer left, unless one is running.
@@ -80,14 +76,13 @@ impl Store {
         self.throw_away(&self.directory.incoming())
     }
 
-    /// Starts to receive `listing` from `donor`, keeping the files that are already here.
-    pub fn receive(&self, donor: u64, listing: Listing) -> Result<Incoming, StoreError> {
+    /// Starts to receive `listing`, keeping the files that are already here.
+    pub fn receive(&self, listing: Listing) -> Result<Incoming, StoreError> {
         let claim = self.claim()?;
         let path = self.directory.incoming();
         self.throw_away(&self.directory.damaged())?;
 
-        let before = self.unfinished_transfer().map(|(_, before)| before);
-        let before = before.filter(|before| before.source == listing.source);
+        let before = self.unfinished_transfer().filter(|before| before.source == listing.source);
         if before.is_none() {
             self.throw_away(&path)?;
         }
@@ -110,10 +105,8 @@ impl Store {
         }
 
         let part = path.join("part");
-        for (name, bytes) in [(LISTING, &listing.encode()[..]), (DONOR, &donor.to_le_bytes())] {
-            directory::write(&part, bytes)?;
-            directory::rename(&part, &path.join(name))?;
-        }
+        directory::write(&part, &listing.encode())?;
+        directory::rename(&part, &path.join(LISTING))?;
         directory::sync(&self.directory.0)?;
         Ok(Incoming { path, listing, missing, claim })
     }

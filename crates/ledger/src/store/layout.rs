@@ -5,7 +5,6 @@
 //! 'v' key    value                                    if it is too long for its row
 //! 'p'        term index hash                          the progress, written with every batch
 //! 'm'        index payload                            the latest membership entry
-//! 'h' slot   index hash                               the hash at a recent milestone
 //! ```
 //!
 //! Long values are apart so that a put, a claim or a count never reads one.
@@ -15,7 +14,7 @@ use prost::encoding::{decode_varint, encode_varint};
 use rust_rocksdb::WriteBatch;
 use tidemark_log::{Index, Position, Term};
 
-use crate::{Effect, HASH_INTERVAL, Membership, Meta, Progress, Row};
+use crate::{Effect, Membership, Meta, Progress, Row};
 
 pub(super) const ROW: u8 = b'k';
 pub(super) const VALUE: u8 = b'v';
@@ -29,11 +28,6 @@ pub(super) const BLOB_BYTES_MIN: u64 = INLINE_BYTES_MAX as u64 + 64;
 
 pub(super) fn prefixed(prefix: u8, key: &[u8]) -> Vec<u8> {
     [&[prefix], key].concat()
-}
-
-/// The milestones take turns in 256 slots, which covers the last million entries.
-pub(super) fn milestone_key(index: Index) -> [u8; 2] {
-    [b'h', (index.0 / HASH_INTERVAL) as u8]
 }
 
 pub(super) fn decode_row<'a>(key: &'a [u8], mut bytes: &'a [u8]) -> Option<Row<'a>> {
@@ -56,10 +50,6 @@ pub(super) fn decode_progress(mut bytes: &[u8]) -> Option<Progress> {
 pub(super) fn decode_membership(mut bytes: &[u8]) -> Option<Membership> {
     let [index] = numbers(&mut bytes)?;
     Some(Membership { index: Index(index), payload: Bytes::copy_from_slice(bytes) })
-}
-
-pub(super) fn decode_milestone(mut bytes: &[u8]) -> Option<(Index, u64)> {
-    numbers(&mut bytes).map(|[index, hash]| (Index(index), hash))
 }
 
 pub(super) fn numbers<const N: usize>(bytes: &mut &[u8]) -> Option<[u64; N]> {
@@ -105,11 +95,6 @@ impl Batch {
     pub fn membership(&mut self, index: Index, payload: &[u8]) {
         self.fill(&[index.0], payload);
         self.rocks.put(MEMBERSHIP_KEY, &self.value);
-    }
-
-    pub fn milestone(&mut self, Progress { position, hash }: Progress) {
-        self.fill(&[position.index.0, hash], &[]);
-        self.rocks.put(milestone_key(position.index), &self.value);
     }
 
     pub fn progress(&mut self, Progress { position, hash }: Progress) {

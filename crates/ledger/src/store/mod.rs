@@ -194,7 +194,6 @@ impl Store {
             }
             progress.advance(entry);
             if progress.is_milestone() {
-                batch.milestone(progress);
                 milestones.push(progress);
             }
         }

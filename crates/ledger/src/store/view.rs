@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rust_rocksdb::{DBPinnableSlice, ReadOptions, Snapshot};
-use tidemark_log::{Index, Position};
+use tidemark_log::Position;
 
 use super::StoreError;
 use super::database::Database;
@@ -53,13 +53,6 @@ impl StoreView {
         let bytes = self.get(layout::MEMBERSHIP_KEY)?;
         let decode = |bytes: &[u8]| layout::decode_membership(bytes).ok_or_else(|| self.garbled());
         bytes.as_deref().map(decode).transpose()
-    }
-
-    /// The running hash at `index`, if that is one of the last 256 milestones.
-    pub fn hash_at(&self, index: Index) -> Result<Option<u64>, StoreError> {
-        let Some(bytes) = self.get(&layout::milestone_key(index))? else { return Ok(None) };
-        let (found, hash) = layout::decode_milestone(&bytes).ok_or_else(|| self.garbled())?;
-        Ok((found == index).then_some(hash))
     }
 
     pub(super) fn database(&self) -> &Arc<Database> {

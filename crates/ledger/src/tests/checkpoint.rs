@@ -18,7 +18,7 @@ fn receive_file(checkpoint: &Checkpoint, incoming: &Incoming, number: usize) {
 }
 
 fn receive(checkpoint: &Checkpoint, store: &Store) -> Staged {
-    let incoming = store.receive(1, checkpoint.listing().clone()).unwrap();
+    let incoming = store.receive(checkpoint.listing().clone()).unwrap();
     for &number in incoming.missing() {
         receive_file(checkpoint, &incoming, number);
     }
@@ -61,7 +61,7 @@ fn a_crash_around_the_commit_point_leaves_the_old_state_or_the_new() {
     copy(receiver, before);
     let store = open(before);
     assert_eq!(model.assert_prefix(&store), 50);
-    assert!(store.receive(1, checkpoint.listing().clone()).unwrap().missing().is_empty());
+    assert!(store.receive(checkpoint.listing().clone()).unwrap().missing().is_empty());
 
     copy(receiver, after);
     fs::rename(after.join("incoming/files"), after.join("db-2-ab")).unwrap();
@@ -80,7 +80,7 @@ fn files_are_kept_for_the_same_database_only() {
 
     donor.apply(&model.fill(&mut rng, 100)).unwrap();
     let newer = donor.checkpoint().unwrap();
-    let missing = |listing| receiver.receive(1, listing).unwrap().missing().len();
+    let missing = |listing| receiver.receive(listing).unwrap().missing().len();
     // The second flush's table and blob file, and the longer MANIFEST.
     assert_eq!((missing(newer.listing().clone()), newer.listing().files.len()), (3, 6));
     assert_eq!(missing(Listing { source: 7, ..newer.listing().clone() }), 6);
@@ -104,7 +104,7 @@ fn files_that_are_not_what_was_announced_are_never_staged() {
         listings[left_out + 1].files.remove(left_out);
     }
     for listing in listings {
-        let incoming = receiver.receive(1, listing.clone()).unwrap();
+        let incoming = receiver.receive(listing.clone()).unwrap();
         for &number in incoming.missing() {
             receive_file(&checkpoint, &incoming, number);
         }

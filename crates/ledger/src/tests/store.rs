@@ -41,7 +41,9 @@ fn rocksdb_and_memory_give_the_same_answers_across_flushes_and_restarts() {
     assert!(milestones.len() >= 2);
     for milestone in milestones {
         assert_eq!(milestone.position.index.0 % HASH_INTERVAL, 0);
-        assert_eq!(store.view().hash_at(milestone.position.index), Ok(Some(milestone.hash)));
+        let mut then = crate::MemoryState::default();
+        then.apply(&model.log[..milestone.position.index.0 as usize]).unwrap();
+        assert_eq!(milestone, then.progress());
     }
 }
 

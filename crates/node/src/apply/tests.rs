@@ -44,7 +44,7 @@ impl Node {
         let peer = home.store();
         peer.apply(entries).unwrap();
         let checkpoint = peer.checkpoint().unwrap();
-        let incoming = self.store.receive(1, checkpoint.listing().clone()).unwrap();
+        let incoming = self.store.receive(checkpoint.listing().clone()).unwrap();
         for (number, file) in checkpoint.listing().files.iter().enumerate() {
             let (mut from, mut to) =
                 (checkpoint.open(file).unwrap(), incoming.create(number).unwrap());

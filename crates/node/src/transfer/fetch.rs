@@ -21,7 +21,7 @@ impl Transfer {
         let _running = Running(self);
         let mut wire = Wire::new(stream, self.config.silence_max);
         let listing = self.ask(&mut wire, at_least).await?;
-        let incoming = wire.busy(self.on_disk(move |store| store.receive(donor, listing))).await?;
+        let incoming = wire.busy(self.on_disk(move |store| store.receive(listing))).await?;
 
         let (listing, missing) = (incoming.listing(), incoming.missing().to_vec());
         let (index, total_bytes) = (listing.progress.position.index, listing.bytes());
@@ -54,7 +54,7 @@ impl Transfer {
         at_least: Index,
     ) -> Result<Listing, TransferError> {
         let unfinished = self.on_disk(|store| Ok(store.unfinished_transfer())).await?;
-        let resume = unfinished.map_or(0, |(_, listing)| listing.id);
+        let resume = unfinished.map_or(0, |listing| listing.id);
         wire.send(Kind::Ask, [at_least.0, resume].map(u64::to_le_bytes).as_flattened()).await?;
 
         let listing = Listing::decode(&wire.receive(Kind::Listing).await?);

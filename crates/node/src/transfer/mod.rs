@@ -5,9 +5,9 @@
 //!
 //! - On the receiver, [`Transfer::fetch`] gives a [`Staged`](tidemark_ledger::Staged) checkpoint
 //!   for [`Applier::install`](crate::apply::Applier::install). After an error, try again: what
-//!   arrived is kept, also across a restart, as long as the donor is the same. So ask
-//!   [`Transfer::resume_from`] first, and turn to another peer only if that one declines or stays
-//!   away. Run one fetch at a time. Dropping the future is safe.
+//!   arrived is kept, also across a restart, as long as the donor is the same. So turn to
+//!   another peer only if that one declines or stays away.
+//!   Run one fetch at a time. Dropping the future is safe.
 //! - On the donor, hand the connection to [`Transfer::serve`]. If one of its own files is rotten,
 //!   its applier reports `Damaged`.
 //! - On every node, spawn [`Transfer::expire`].
@@ -114,12 +114,6 @@ impl Transfer {
     pub fn new(store: Arc<Store>, pace: Arc<Pace>, config: TransferConfig) -> Self {
         let (receivers, last_fetch) = (Semaphore::new(RECEIVERS_MAX), Mutex::new(Instant::now()));
         Self { store, pace, config, receivers, progress: Mutex::default(), last_fetch }
-    }
-
-    /// The donor of an interrupted fetch, with whom it can go on where it stopped.
-    pub async fn resume_from(&self) -> Option<u64> {
-        let unfinished = self.on_disk(|store| Ok(store.unfinished_transfer())).await;
-        unfinished.ok().flatten().map(|(donor, _)| donor)
     }
 
     /// The counters.

@@ -80,7 +80,7 @@ async fn a_donor_that_has_the_index_gives_its_state_and_one_that_lacks_it_declin
 
     receiver.install_from(&donor, 3000).await;
     assert_applied(&receiver.store, &entries);
-    assert_eq!((donor.checkpoints(), receiver.transfer.resume_from().await), (0, None));
+    assert_eq!((donor.checkpoints(), receiver.store.unfinished_transfer()), (0, None));
     let (sent, received) = (donor.transfer.progress(), receiver.transfer.progress());
     assert_eq!((sent.sent_bytes, None), (received.received_bytes, received.fetching));
 }
@@ -98,7 +98,6 @@ async fn a_transfer_finishes_though_both_ends_crash_again_and_again() {
             break staged;
         }
         (donor, receiver) = (donor.restart(PATIENT), receiver.restart(PATIENT));
-        assert_eq!(receiver.transfer.resume_from().await, Some(DONOR));
         donor.store.apply(&entries[donor.store.progress().position.index.0 as usize..]).unwrap();
         donor.store.flush_and_wait().unwrap();
     };
@@ -147,7 +146,7 @@ async fn a_rotten_file_is_not_installed_and_its_donor_learns_of_it() {
 async fn what_a_dead_peer_leaves_behind_expires_on_both_ends() {
     let (donor, receiver) = (Node::with(&history(1000, 1000)), Node::with(&[]));
     receiver.pull(&donor, 1, 1 << 20).await.unwrap_err();
-    assert_eq!((donor.checkpoints(), receiver.transfer.resume_from().await), (1, Some(DONOR)));
+    assert_eq!((donor.checkpoints(), receiver.store.unfinished_transfer().is_some()), (1, true));
 
     for node in [donor, receiver] {
         let node =
