@@ -67,9 +67,15 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             _ = terminate.recv() => Ok(()),
         }
     });
-    stop(&mut nodes);
-    for node in nodes.iter().filter(|_| temporary.is_some()) {
-        let _ = fs::remove_dir_all(default_runtime_dir(&node.data_dir));
+    for process in nodes.iter().filter_map(|node| node.process.as_ref()) {
+        let _ = kill_process(Pid::from_child(process), Signal::TERM);
+    }
+    let deadline = Instant::now() + STOP_TIME_MAX;
+    for node in &mut nodes {
+        // A log that was closed has no use for its runtime directory.
+        if node.ends_cleanly(deadline) || temporary.is_some() {
+            let _ = fs::remove_dir_all(default_runtime_dir(&node.data_dir));
+        }
     }
     outcome
 }
@@ -129,22 +135,6 @@ fn announce(args: &Args, dir: &Path, nodes: &[Node]) {
     println!("  tidemark status --endpoints {endpoints} --watch");
 }
 
-fn stop(nodes: &mut [Node]) {
-    let mut processes: Vec<_> = nodes.iter_mut().filter_map(|node| node.process.take()).collect();
-    for process in &processes {
-        let _ = kill_process(Pid::from_child(process), Signal::TERM);
-    }
-    let started = Instant::now();
-    for process in &mut processes {
-        while matches!(process.try_wait(), Ok(None)) {
-            if started.elapsed() > STOP_TIME_MAX {
-                let _ = process.kill();
-            }
-            std::thread::sleep(POLL);
-        }
-    }
-}
-
 /// Beside its data directory `n1` are its messages, `n1.log`, and its process id, `n1.pid`.
 struct Node {
     name: String,
@@ -193,6 +183,16 @@ impl Node {
         let process = self.command.stdout(messages.try_clone()?).stderr(messages).spawn()?;
         let pid = self.process.insert(process).id();
         Ok(fs::write(self.data_dir.with_extension("pid"), format!("{pid}\n"))?)
+    }
+
+    /// Waits for the node's end, and kills it at the deadline.
+    fn ends_cleanly(&mut self, deadline: Instant) -> bool {
+        let Some(mut process) = self.process.take() else { return false };
+        while matches!(process.try_wait(), Ok(None)) && Instant::now() < deadline {
+            std::thread::sleep(POLL);
+        }
+        let _ = process.kill();
+        process.wait().is_ok_and(|status| status.success())
     }
 
     /// Says, once, how the node ended.

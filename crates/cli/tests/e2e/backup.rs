@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use crate::cluster::Cluster;
+use crate::node::Node;
 use crate::program::{assert_says, tidemark};
 use crate::tools::{contents, flip_a_bit};
 
@@ -40,6 +41,25 @@ async fn a_restored_cluster_has_the_data_a_new_identity_and_only_new_revisions()
 
     new.nodes[0].kill();
     new.write(3, 10).await;
+    new.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn without_a_majority_a_backup_must_be_asked_for_as_local() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(5, 10).await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.nodes[1..].iter_mut().for_each(Node::kill);
+    cluster.nodes[0].await_status("not ready", |status| !status.ready).await;
+    let backup = cluster.dir.path().join("backup");
+    assert_says(&back_up(&cluster, &backup).await.unwrap_err(), "--local");
+    assert!(!backup.exists());
+    back_up(&cluster, Path::new(&format!("{} --local", backup.display()))).await.unwrap();
+
+    let mut new = Cluster::plan(1, "127.0.0.1", "");
+    restore(&backup, &new, 0).await.unwrap();
+    new.start_all().await;
+    new.acknowledged = cluster.acknowledged;
     new.assert_nothing_is_lost().await;
 }
 

@@ -1,5 +1,7 @@
 //! Bad input gets a clear error, and the node goes on.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use etcd_client::{GetOptions, Txn, TxnOp};
 use fastrand::Rng;
@@ -21,6 +23,24 @@ fn seeded() -> Rng {
 
 fn noise(rng: &mut Rng, bytes: usize) -> Vec<u8> {
     std::iter::repeat_with(|| rng.u8(..)).take(bytes).collect()
+}
+
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// POST, http and a literal path, in HPACK.
+fn headers(path: &str) -> Vec<u8> {
+    [&[0x83, 0x86, 4, path.len() as u8], path.as_bytes()].concat()
+}
+
+fn assert_within_memory_limit(node: &Node) {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", node.pid())).unwrap();
+    let peak = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
+    assert!(peak.parse::<u64>().unwrap() < 128 << 10, "{peak} KiB is over --memory-limit");
 }
 
 async fn assert_goes_on(cluster: &mut Cluster) {
@@ -60,13 +80,7 @@ async fn a_range_too_large_to_return_says_to_set_a_limit() {
 #[tokio::test]
 async fn garbage_on_any_port_is_harmless() {
     let (mut cluster, mut rng) = (Cluster::start(3, "").await, seeded());
-    let openings: [&[u8]; 5] = [
-        b"",
-        b"GET / HTTP/1.1\r\n",
-        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0",
-        b"\x16\x03\x01",
-        &[0xff; 64],
-    ];
+    let openings: [&[u8]; 5] = [b"", b"GET / HTTP/1.1\r\n", PREFACE, b"\x16\x03\x01", &[0xff; 64]];
     let mut left_open = Vec::new();
     for Node { client, peer, http, .. } in &cluster.nodes {
         for (address, opening) in
@@ -89,23 +103,16 @@ async fn garbage_on_any_port_is_harmless() {
 async fn fuzzed_frames_are_harmless() {
     let (mut cluster, mut rng) = (Cluster::start(1, "").await, seeded());
     for _ in 0..500 {
-        let mut wire = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
+        let mut wire = PREFACE.to_vec();
         for _ in 0..rng.u32(1..20) {
             let path = rng.choice([method::PUT, method::WATCH, method::TXN, "/"]).unwrap();
             let (kind, flags, payload) = match rng.u32(..8) {
-                // POST, http, and a literal path.
-                0..3 => (
-                    1,
-                    4 | rng.u8(..2),
-                    [&[0x83, 0x86, 4, path.len() as u8], path.as_bytes()].concat(),
-                ),
+                0..3 => (1, 4 | rng.u8(..2), headers(path)),
                 3..6 => (0, rng.u8(..2), mutated_request(&mut rng).1.into()),
                 6 => (rng.choice([3, 8]).unwrap(), 0, rng.u32(..9).to_be_bytes().into()),
                 _ => (rng.u8(..12), rng.u8(..), noise(&mut rng, 8)),
             };
-            wire.extend(&(payload.len() as u32).to_be_bytes()[1..]);
-            wire.extend([kind, flags, 0, 0, 0, 1 + 2 * rng.u8(..3)]);
-            wire.extend(payload);
+            wire.extend(frame(kind, flags, 1 + 2 * rng.u32(..3), &payload));
         }
         let mut socket = TcpStream::connect(&cluster.nodes[0].client).await.unwrap();
         let _ = socket.write_all(&wire).await;
@@ -205,14 +212,30 @@ async fn a_client_that_never_reads_fills_neither_memory_nor_the_door() {
         }
     }
     assert!(unread.len() < 32 && unread.len() + refused == 1000, "{} are held", unread.len());
-    let status = std::fs::read_to_string(format!("/proc/{}/status", node.pid())).unwrap();
-    let peak = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
-    assert!(peak.parse::<u64>().unwrap() < 128 << 10, "{peak} KiB is over --memory-limit");
+    assert_within_memory_limit(node);
 
     let mut modest = node.connect().await;
     modest.put("small", "is served meanwhile", None).await.unwrap();
     node.await_message("does not send or read").await;
     eventually("a large read", async || modest.get("key/000000", None).await).await;
+}
+
+#[tokio::test]
+async fn refusals_that_nobody_reads_do_not_pile_up() {
+    let mut cluster = Cluster::start(1, "").await;
+    let calls = (0..60_000).flat_map(|call| frame(1, 5, 1 + 2 * call, &headers("/")));
+    let flood = [PREFACE, &calls.collect::<Vec<_>>()].concat();
+    let mut deaf = Vec::new();
+    for _ in 0..24 {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(4096).unwrap();
+        let mut socket = socket.connect(cluster.nodes[0].client.parse().unwrap()).await.unwrap();
+        let _ = tokio::time::timeout(Duration::from_millis(200), socket.write_all(&flood)).await;
+        deaf.push(socket);
+    }
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_goes_on(&mut cluster).await;
+    assert_within_memory_limit(&cluster.nodes[0]);
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 use std::fs;
 
 use serde_json::Value;
+use tidemark_node::config::{Config, Settings};
 
 use crate::cluster::Cluster;
 use crate::program::{command, eventually, repository, run};
@@ -57,6 +58,13 @@ async fn the_alert_rules_fire_when_they_should_and_the_dashboard_is_json() {
     run(promtool.arg(repository("deploy/alerts-test.yml")), "").await.unwrap();
     let dashboard = fs::read_to_string(repository("deploy/dashboard.json")).unwrap();
     assert!(serde_json::from_str::<Value>(&dashboard).unwrap()["panels"].is_array());
+}
+
+#[test]
+fn the_sample_configuration_is_valid() {
+    let (config, data_dir) = (Some(repository("deploy/tidemark.toml")), Some("/var/lib/x".into()));
+    let config = Config::new(Settings { config, data_dir, ..Settings::default() }).unwrap();
+    assert_eq!(config.advertise_client.to_string(), "n1.example:2379");
 }
 
 #[tokio::test]

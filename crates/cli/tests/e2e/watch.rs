@@ -47,7 +47,10 @@ async fn a_watch_replays_the_past_and_follows_the_present_across_an_election() {
     let node = &cluster.nodes[follower];
     let mut from_start = watch(node, "key/", prefix.clone().with_start_revision(1)).await;
     let mut from_middle = watch(node, "key/", prefix.clone().with_start_revision(middle)).await;
-    let mut from_now = watch(node, "key/", prefix).await;
+    let mut from_now = Vec::new();
+    for _ in 0..50 {
+        from_now.push(watch(node, "key/", prefix.clone()).await);
+    }
     let now = cluster.acknowledged["key/000049"].0 + 1;
 
     cluster.write(20, 300).await;
@@ -55,7 +58,9 @@ async fn a_watch_replays_the_past_and_follows_the_present_across_an_election() {
     cluster.write(20, 300).await;
     assert_sees(&mut from_start, &cluster, 1).await;
     assert_sees(&mut from_middle, &cluster, middle).await;
-    assert_sees(&mut from_now, &cluster, now).await;
+    for stream in &mut from_now {
+        assert_sees(stream, &cluster, now).await;
+    }
 }
 
 #[tokio::test]
@@ -122,6 +127,13 @@ async fn one_stream_carries_filters_cancellation_progress_and_refusals() {
     client.delete("a", None).await.unwrap();
     let report = next(&mut stream).await;
     assert_eq!((report.watch_id(), report.events().len()), (id, 0));
+}
+
+#[tokio::test]
+async fn etcdctl_is_told_when_the_node_that_it_watches_is_cut_off() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.nodes[1..].iter_mut().for_each(Node::kill);
+    assert_says(&etcdctl(&cluster.endpoints(), "watch slot").await.unwrap_err(), "no leader");
 }
 
 #[tokio::test]

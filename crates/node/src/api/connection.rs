@@ -30,7 +30,7 @@ const STREAMS_MAX: u32 = 16_384;
 const WINDOW_BYTES: u32 = 4 << 20;
 const HEADER_BYTES_MAX: u32 = 16 << 10;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Longer than the backend takes over any call.
+/// Longer than the backend takes over any call, with the default election timeout.
 const AUDIT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Serves until the client leaves. An error is one that an operator may want to hear of.

@@ -3,17 +3,22 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_etcd::pb::Event;
 use tidemark_ledger::Effects;
 use tidemark_log::{Error, Index, Reader};
+use tokio::sync::watch;
 
 use super::watchers::BATCH_BYTES;
+use crate::backend::Backend;
 use crate::failure::Failure;
 
 /// Void entries have no bytes, so a read is bounded in entries too.
 const READ_ENTRIES_MAX: u64 = 4096;
+/// Under load, watchers get what came in this long in one response.
+const RELAY_PAUSE: Duration = Duration::from_millis(1);
 const KEPT_READS_MAX: usize = 256;
 
 /// The events of the entries from `first` to `last`, in order.
@@ -37,11 +42,33 @@ pub(super) enum Read {
 pub(in crate::api) struct Feed {
     kept: Mutex<VecDeque<Arc<Changes>>>,
     kept_bytes_max: usize,
+    relay: Mutex<watch::Sender<u64>>,
 }
 
 impl Feed {
     pub(in crate::api) fn new(kept_bytes_max: usize) -> Self {
-        Self { kept: Mutex::default(), kept_bytes_max }
+        Self { kept: Mutex::default(), kept_bytes_max, relay: Mutex::default() }
+    }
+
+    /// The applied index, at second hand: the driver then wakes one task however many streams
+    /// there are, and none if there are none. Call it on the watch thread.
+    pub(super) fn applied(&self, backend: &impl Backend) -> watch::Receiver<u64> {
+        let mut relay = self.relay.lock();
+        if relay.is_closed() {
+            let mut source = backend.applied();
+            *relay = watch::Sender::new(*source.borrow_and_update());
+            let relay = relay.clone();
+            tokio::spawn(async move {
+                loop {
+                    tokio::select! {
+                        Ok(()) = source.changed() => relay.send_replace(*source.borrow()),
+                        () = relay.closed() => return,
+                    };
+                    tokio::time::sleep(RELAY_PAUSE).await;
+                }
+            });
+        }
+        relay.subscribe()
     }
 
     /// Reads on from `from`, blocking. What is read far behind `applied` is background work: it

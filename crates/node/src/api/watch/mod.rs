@@ -72,7 +72,7 @@ struct Stream<B> {
 
 impl<B: Backend> Stream<B> {
     async fn run(&mut self, mut requests: Requests) -> Result<(), Failure> {
-        let mut applied = self.service.backend.applied();
+        let mut applied = self.service.feed.applied(&*self.service.backend);
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut leader_seen, mut progress_sent) = (Instant::now(), Instant::now());
