@@ -216,7 +216,7 @@ async fn a_client_that_never_reads_fills_neither_memory_nor_the_door() {
 
     let mut modest = node.connect().await;
     modest.put("small", "is served meanwhile", None).await.unwrap();
-    node.await_message("does not send or read").await;
+    node.await_message("memory is short").await;
     eventually("a large read", async || modest.get("key/000000", None).await).await;
 }
 

@@ -59,6 +59,17 @@ impl Account {
         charge
     }
 
+    /// How many calls a connection may have open: more than a node serves at once, so that
+    /// overload is refused and not queued in the client. 16,384 by default.
+    pub(super) fn streams_max(&self) -> usize {
+        (self.budget.limit_bytes >> 14).min(1 << 14)
+    }
+
+    /// About how many charges are out. Every open call has one.
+    pub(super) fn charges(self: &Arc<Self>) -> usize {
+        Arc::strong_count(self)
+    }
+
     /// Whether the connection should be closed: memory is short, and it has sat on some since the
     /// last audit.
     pub(super) fn fails_audit(&self) -> bool {
@@ -81,6 +92,12 @@ pub(super) struct Charge {
 }
 
 impl Charge {
+    /// Whether the budget is so far overdrawn that whoever adds to the debt must go.
+    pub(super) fn is_ruinous(&self) -> bool {
+        let Budget { limit_bytes, held_bytes } = &*self.account.budget;
+        self.bytes > HARMLESS_BYTES && held_bytes.load(Relaxed) > limit_bytes / 2 * 3
+    }
+
     pub(super) fn grow(&mut self, bytes: usize) -> Result<(), Failure> {
         if !self.account.affords(bytes) {
             return Err(Failure::Overloaded);

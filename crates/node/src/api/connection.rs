@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::task::coop::unconstrained;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use super::budget::Account;
+use super::budget::{Account, Charge};
 use super::call::Call;
 use super::route::{Method, route};
 use super::service::Service;
@@ -23,8 +23,8 @@ use super::socket::Socket;
 use crate::backend::Backend;
 use crate::tls::Stream;
 
-/// More than the backend admits, so that overload is refused and not queued in the client.
-const STREAMS_MAX: u32 = 16_384;
+/// What a stream takes in h2's tables.
+const STREAM_BYTES: usize = 1536;
 /// Wide enough that a large request never waits for credit, nor a small one behind it. It is not
 /// memory: calls take their bytes as they arrive, or are refused.
 const WINDOW_BYTES: u32 = 4 << 20;
@@ -32,6 +32,8 @@ const HEADER_BYTES_MAX: u32 = 16 << 10;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the backend takes over any call, with the default election timeout.
 const AUDIT_INTERVAL: Duration = Duration::from_secs(10);
+/// Time for a client that is alive to finish its calls and move to a new connection.
+const EVICTION_NOTICE: Duration = Duration::from_secs(2);
 
 /// Serves until the client leaves. An error is one that an operator may want to hear of.
 pub(super) async fn serve<B: Backend>(
@@ -40,10 +42,11 @@ pub(super) async fn serve<B: Backend>(
     account: Arc<Account>,
     mut stopping: watch::Receiver<bool>,
 ) -> Result<(), &'static str> {
+    let streams_max = account.streams_max();
     let handshake = h2::server::Builder::new()
-        .max_concurrent_streams(STREAMS_MAX)
+        .max_concurrent_streams(streams_max as u32)
         // After a pause we find many calls that timed out. That is no attack.
-        .max_pending_accept_reset_streams(STREAMS_MAX as usize)
+        .max_pending_accept_reset_streams(streams_max)
         .initial_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         .max_header_list_size(HEADER_BYTES_MAX)
@@ -58,35 +61,66 @@ pub(super) async fn serve<B: Backend>(
     let mut audits = interval(AUDIT_INTERVAL);
     audits.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut stop = pin!(stopping.wait_for(|stopping| *stopping));
-    let mut draining = false;
-    poll_fn(|cx| {
+    let (mut draining, mut evicted) = (false, false);
+    let mut tables = Tables { charge: account.overdraw(0), streams: 0 };
+    let closed = poll_fn(|cx| {
         if !draining && stop.as_mut().poll(cx).is_ready() {
             draining = true;
             connection.graceful_shutdown();
         }
         while audits.poll_tick(cx).is_ready() {
+            if evicted {
+                return Poll::Ready(());
+            }
             if account.fails_audit() {
-                return Poll::Ready(Err("memory is short, and it does not send or read"));
+                evicted = true;
+                connection.graceful_shutdown();
+                audits.reset_after(EVICTION_NOTICE);
             }
         }
         loop {
             while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {}
+            let (mut admitted, mut refused) = (0, 0);
             // This also writes what the calls have queued.
-            let mut accepted = false;
             while let Poll::Ready(next) = connection.poll_accept(cx) {
-                let Some(Ok((request, respond))) = next else { return Poll::Ready(Ok(())) };
-                accepted = true;
+                let Some(Ok((request, respond))) = next else { return Poll::Ready(()) };
                 let (head, body) = request.into_parts();
-                if let Some(call) = Call::admit(body, respond, &account, &service.metrics) {
-                    // Or a batch of replies would use up the turn that tokio gives this task,
-                    // and leave none for writing them.
-                    calls.push(unconstrained(route(&service, Method::of(&head), call)));
-                }
+                let Some(call) = Call::admit(body, respond, &account, &service.metrics) else {
+                    refused += 1;
+                    continue;
+                };
+                admitted += 1;
+                // Or a batch of replies would use up the turn that tokio gives this task, and
+                // leave none for writing them.
+                calls.push(unconstrained(route(&service, Method::of(&head), call)));
             }
-            if !accepted {
+            if !tables.grow_to(account.charges() + refused) {
+                evicted = true;
+                return Poll::Ready(());
+            }
+            if admitted == 0 {
                 return Poll::Pending;
             }
         }
-    })
-    .await
+    });
+    closed.await;
+    if evicted { Err("memory is short, and it holds some that it does not use") } else { Ok(()) }
+}
+
+/// h2's tables, which keep the size that they had when the most streams were open.
+struct Tables {
+    charge: Charge,
+    streams: usize,
+}
+
+impl Tables {
+    /// Says whether the connection may stay. They have grown already, so it cannot be refused.
+    fn grow_to(&mut self, streams: usize) -> bool {
+        if streams <= self.streams {
+            return true;
+        }
+        self.charge.overdraw((streams - self.streams) * STREAM_BYTES);
+        self.streams = streams;
+        !self.charge.is_ruinous()
+    }
 }

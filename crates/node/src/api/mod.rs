@@ -45,7 +45,7 @@ use crate::tls::ClientTls;
 pub const REQUEST_BYTES_MAX: usize = 3 << 19;
 
 const THREADS_MAX: usize = 4;
-/// How much of the memory limit it takes to allow one more connection, which idles at about 30 KiB.
+/// How much of the memory limit it takes to allow one more connection, which idles at about 22 KiB.
 const MEMORY_BYTES_PER_CONNECTION: u64 = 128 << 10;
 /// How long calls under way may take to finish when the front stops.
 const DRAIN_TIME_MAX: Duration = Duration::from_millis(500);
