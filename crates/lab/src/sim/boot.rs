@@ -85,7 +85,7 @@ impl World {
         (it.has_runtime, it.saved) = (true, meta.host.clone());
         it.rollback.take_if(|rollback| rollback.disk != disk);
         if let Some(rollback) = &mut it.rollback {
-            rollback.note_boot(&start.identity, &meta, terms.last())
+            rollback.note_boot(&start.identity, &meta, terms.last());
         } else {
             self.conduct.check_boot((machine, disk), &meta)?;
             for term in self.conduct.annul_terms(disk, meta.term) {

@@ -99,7 +99,8 @@ impl World {
 
     pub fn watch_tick(&mut self, process: &Process) {
         let (machine, replica) = (process.machine, process.clerk.replica());
-        if replica.is_leader() {
+        // Only once the checks have seen the commits that it rests on.
+        if replica.is_leader() && replica.committed() == process.seen.committed {
             self.history.note_tidemark(replica.progress().tidemark);
         }
         if process.applier.state.strayed {
