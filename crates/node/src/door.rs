@@ -21,6 +21,10 @@ use crate::status::{MemberStatus, Status};
 /// What a call costs in memory beyond its request.
 const CALL_OVERHEAD_BYTES: usize = 2 << 10;
 
+/// Five doors this wide fill the leader's queue, and no more. So under overload the excess is
+/// refused where it arrives, and costs the leader nothing.
+pub(crate) const WRITES_MAX: usize = 3072;
+
 /// A client that waits for an answer. It holds its room until it has one, even if it goes away.
 #[derive(Debug)]
 pub(crate) struct Caller {
@@ -36,19 +40,27 @@ impl Caller {
 
 #[derive(Debug)]
 struct Room {
-    used_bytes: Arc<AtomicUsize>,
+    used: Arc<Used>,
     bytes: usize,
+    writes: usize,
+}
+
+#[derive(Debug, Default)]
+struct Used {
+    bytes: AtomicUsize,
+    writes: AtomicUsize,
 }
 
 impl Drop for Room {
     fn drop(&mut self) {
-        self.used_bytes.fetch_sub(self.bytes, Relaxed);
+        self.used.bytes.fetch_sub(self.bytes, Relaxed);
+        self.used.writes.fetch_sub(self.writes, Relaxed);
     }
 }
 
 pub(crate) struct Door {
     inbox: Inbox,
-    used_bytes: Arc<AtomicUsize>,
+    used: Arc<Used>,
     bytes_max: usize,
     status: Mutex<Status>,
     /// The members' disks, which differ from their ids if an operator added them.
@@ -68,8 +80,8 @@ pub(crate) struct Files {
 
 impl Door {
     pub fn new(inbox: Inbox, bytes_max: usize, files: Files) -> Self {
-        let (used_bytes, status, disks, header) = Default::default();
-        Self { inbox, used_bytes, bytes_max, status, disks, header, files }
+        let (used, status, disks, header) = Default::default();
+        Self { inbox, used, bytes_max, status, disks, header, files }
     }
 
     pub fn publish(&self, status: Status) {
@@ -85,17 +97,25 @@ impl Door {
         *self.disks.lock() = disks;
     }
 
+    pub fn is_ready(&self) -> bool {
+        self.status.lock().ready
+    }
+
     pub fn is_member(&self, disk: DiskId) -> bool {
         self.disks.lock().contains(&disk)
     }
 
     async fn call(&self, job: Job, bytes: usize) -> Answer {
-        let room = Room { used_bytes: self.used_bytes.clone(), bytes: bytes + CALL_OVERHEAD_BYTES };
-        if self.used_bytes.fetch_add(room.bytes, Relaxed) > self.bytes_max {
+        let is_read = job.is_read();
+        let (bytes, writes) = (bytes + CALL_OVERHEAD_BYTES, usize::from(!is_read));
+        let room = Room { used: self.used.clone(), bytes, writes };
+        let used_bytes = self.used.bytes.fetch_add(bytes, Relaxed);
+        let used_writes = self.used.writes.fetch_add(writes, Relaxed);
+        if used_bytes > self.bytes_max || (!is_read && used_writes >= WRITES_MAX) {
             return Err(Failure::Overloaded);
         }
         let (answer, answered) = oneshot::channel();
-        let failure = if job.is_read() { Failure::Unavailable } else { Failure::OutcomeUnknown };
+        let failure = if is_read { Failure::Unavailable } else { Failure::OutcomeUnknown };
         self.inbox.post(Event::Call(Caller { answer, _room: room }, job));
         answered.await.unwrap_or_else(|_| Err(failure("this node is stopping".to_owned())))
     }

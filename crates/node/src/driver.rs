@@ -117,6 +117,7 @@ impl Driver {
             }
             Event::Net(NetEvent::Up(name)) => self.clerk.handle_link_up(&name),
             Event::Net(NetEvent::Down(name)) => self.clerk.handle_link_down(&name),
+            Event::Net(NetEvent::InboundOpened(name)) => self.links.hurry(&name),
             Event::Net(NetEvent::InboundClosed(name)) => self.clerk.handle_letters_lost(&name),
             Event::Log(Notice::Failed(error)) => return Err(Err(error.into())),
             Event::Log(notice) => {

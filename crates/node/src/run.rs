@@ -1,12 +1,13 @@
 //! A node from start to stop: its threads, and the order in which they end.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use tidemark_ledger::StoreError;
 use tidemark_log::Log;
 use tidemark_replica::BootError;
+use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
@@ -130,7 +131,7 @@ impl Disks {
 impl Node {
     fn start(config: &Config, background: &Handle) -> Result<Self, NodeError> {
         // Before the disk is touched, so that a mistake in the flags changes nothing.
-        let listeners = Listeners::bind(config)?;
+        drop(Listeners::bind(config)?);
         let peers = api::listen("--listen-peer", &config.listen_peer)?;
         let tls = PeerTls::load(config)?;
         tls::warn_if_exposed("--listen-peer", peers.local_addr()?, tls.is_on());
@@ -216,26 +217,42 @@ impl Node {
             round: Round::default(),
         };
 
-        let runtime = Builder::new_current_thread().enable_all().thread_name("resolve").build()?;
         let members = door.clone();
         let donate = move |socket| {
             let members = members.clone();
             catch_up.donate(socket, move |disk| members.is_member(disk));
         };
-        let peers = {
-            let _entered = runtime.enter();
-            tokio::net::TcpListener::from_std(peers)?
+        let accepting = inbox.clone();
+        let accept = async move {
+            net::accept(TcpListener::from_std(peers)?, greeter, accepting, donate).await;
+            io::Result::Ok(())
         };
-        runtime.spawn(net::accept(peers, greeter, inbox.clone(), donate));
-        let (tick, (end, ended)) = (config.tick(), oneshot::channel());
-        thread::Builder::new().name("driver".into()).spawn(move || {
-            // As a task, so that a wake-up from a socket on this thread costs no system call.
-            let outcome = runtime.block_on(runtime.spawn(driver.run(events, tick)));
-            runtime.shutdown_background();
-            drop(outcome.map(|outcome| end.send(outcome)));
-        })?;
+        let ended = spawn_driver(driver.run(events, config.tick()), accept)?;
 
-        let front = Front::start(config, listeners, door, metrics)?;
+        // A client's balancer uses a node as soon as it can connect. So it cannot, for the moment
+        // that a healthy cluster takes to find this node.
+        let patience = Instant::now() + 2 * config.election_timeout;
+        while !door.is_ready() && Instant::now() < patience {
+            thread::sleep(Duration::from_millis(2));
+        }
+        let front = Front::start(config, Listeners::bind(config)?, door, metrics)?;
         Ok(Self { front, inbox, ended, disks: Disks { log, applier, gate, scrubber } })
     }
+}
+
+/// Starts the driver's thread, whose runtime also serves the sockets to the other members.
+fn spawn_driver(
+    drive: impl Future<Output = Result<Exit, NodeError>> + Send + 'static,
+    accept: impl Future<Output = io::Result<()>> + Send + 'static,
+) -> io::Result<oneshot::Receiver<Result<Exit, NodeError>>> {
+    let runtime = Builder::new_current_thread().enable_all().thread_name("resolve").build()?;
+    let (end, ended) = oneshot::channel();
+    thread::Builder::new().name("driver".into()).spawn(move || {
+        runtime.spawn(accept);
+        // As a task, so that a wake-up from a socket on this thread costs no system call.
+        let outcome = runtime.block_on(runtime.spawn(drive));
+        runtime.shutdown_background();
+        drop(outcome.map(|outcome| end.send(outcome)));
+    })?;
+    Ok(ended)
 }

@@ -1,8 +1,8 @@
 //! How the memory limit and the other settings become each part's bounds.
 //!
-//! The shares of the limit: the state 1/2, the front's bodies 1/8, open calls 1/16, and 1/64 each
-//! for the log's recent entries, its backlog, the overlay, the leader's queue, the applier's queue
-//! and each connection's. Several of those hold the same bytes.
+//! The shares of the limit: the state 1/2, the front's bodies 1/8, open calls 1/16, the leader's
+//! queue and each connection's 1/32, and 1/64 each for the log's recent entries, its backlog, the
+//! overlay and the applier's queue. Several of those hold the same bytes.
 
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use tidemark_replica::{ELECTION_TICKS, WINDOW_DEFAULT};
 use crate::apply::ApplyConfig;
 use crate::clerk::Limits;
 use crate::config::{Config, Durability};
+use crate::door;
 use crate::pace::{Pace, PaceConfig};
 use crate::scrub::ScrubConfig;
 
@@ -80,8 +81,8 @@ impl Config {
 
     pub(crate) fn for_clerk(&self) -> Limits {
         Limits {
-            queue_max: 8192,
-            queue_bytes_max: self.queue_bytes_max(),
+            queue_max: 5 * door::WRITES_MAX,
+            queue_bytes_max: 2 * self.queue_bytes_max(),
             window_max: 2048,
             unapplied_max: 8192,
             overlay_bytes_max: self.queue_bytes_max(),

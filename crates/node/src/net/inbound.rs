@@ -60,6 +60,7 @@ impl Reception {
             return Ok(());
         }
         let (stream, hello) = self.greeter.greet(socket).await?;
+        self.inbox.post(Event::Net(NetEvent::InboundOpened(hello.name.clone())));
         let ended = self.read_letters(stream, &hello.name).await;
         self.inbox.post(Event::Net(NetEvent::InboundClosed(hello.name)));
         ended

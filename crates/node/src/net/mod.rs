@@ -26,6 +26,8 @@ pub(crate) enum NetEvent {
     Up(Name),
     /// They are not any more.
     Down(Name),
+    /// It has dialled us, so it is worth dialling.
+    InboundOpened(Name),
     /// One of its connections to us has ended.
     InboundClosed(Name),
 }

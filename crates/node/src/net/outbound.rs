@@ -66,6 +66,13 @@ impl Links {
         }
     }
 
+    /// Cuts short the pause before the next attempt to connect to this name.
+    pub fn hurry(&self, name: &Name) {
+        if let Some(link) = self.by_name.get(name) {
+            link.lanes[0].wake.notify_one();
+        }
+    }
+
     /// Queues a letter. A peer that lets its queue fill loses the connection, since no later
     /// letter may arrive without the clerk hearing that an earlier one did not.
     pub fn send(&self, to: &Name, letter: &Letter) {
@@ -116,7 +123,7 @@ async fn keep_up(
             told = error.to_string();
             tracing::info!("no connection to {name} at {address}: {told}");
         }
-        tokio::time::sleep(pause).await;
+        drop(tokio::time::timeout(pause, lanes[0].wake.notified()).await);
         pause = REDIAL_MAX.min(2 * pause);
     }
 }

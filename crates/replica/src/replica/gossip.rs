@@ -174,6 +174,18 @@ impl Replica {
             self.identity.witnessed.insert(disk, report.standing);
             self.note_unsaved(Unsaved::Lazy);
         }
+        let was_vetted = |it: &Member| {
+            self.peers
+                .latest(it)
+                .is_some_and(|old| old.vetted && old.stamp.boot == report.stamp.boot)
+        };
+        if report.vetted
+            && self.is_leader()
+            && !self.membership().member(disk).is_some_and(was_vetted)
+        {
+            // It has ignored us until now, and its clients wait for it to learn who leads.
+            self.raft.ping();
+        }
         self.note_loss(report.loss);
         self.state.audit.note_claims(disk, &report.hashes);
         if let Some(orders) = report.orders
@@ -251,6 +263,7 @@ impl Replica {
         self.gossip.vetted = self.membership().voters().filter(heard).count()
             >= self.membership().majority()
             || !self.config.keeps(Rule::Vetting);
+        self.gossip.news |= self.gossip.vetted;
     }
 
     /// The names that this node would found a cluster with, if it may.
