@@ -144,12 +144,11 @@ impl File for RealFile {
     }
 
     fn evict(&self) -> io::Result<()> {
-        Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
+        self.evict_from(0)
     }
 
-    fn evict_range(&self, offset: u64, len: u64) -> io::Result<()> {
-        let Some(len) = std::num::NonZero::new(len) else { return Ok(()) };
-        Ok(rustix::fs::fadvise(&self.file, offset, Some(len), Advice::DontNeed)?)
+    fn evict_from(&self, offset: u64) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(&self.file, offset, None, Advice::DontNeed)?)
     }
 }
 

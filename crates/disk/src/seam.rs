@@ -58,8 +58,8 @@ pub trait File: Debug + Send + Sync {
     fn stat(&self) -> io::Result<Stat>;
     /// Drops the file's clean pages from the page cache.
     fn evict(&self) -> io::Result<()>;
-    /// Drops some of them. It is only advice, and does nothing unless it is overridden.
-    fn evict_range(&self, _offset: u64, _len: u64) -> io::Result<()> {
+    /// Drops those from `offset` on. It is only advice, and does nothing unless it is overridden.
+    fn evict_from(&self, _offset: u64) -> io::Result<()> {
         Ok(())
     }
 }

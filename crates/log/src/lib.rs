@@ -52,6 +52,7 @@
 //! runs them on threads, and [`SteppedLog`] when it is told to. The repository's `docs/log.md` has
 //! the crash argument for each operation.
 
+mod bell;
 mod config;
 mod engine;
 mod entry;
@@ -59,6 +60,7 @@ mod error;
 mod format;
 mod layout;
 mod log;
+mod mutex;
 mod op;
 mod open;
 mod position;

@@ -11,11 +11,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidemark_disk::{Disk, Lock};
 
+use crate::bell::Bell;
 use crate::engine::{Engine, Pace, Writer};
 use crate::error::Context;
+use crate::mutex::Mutex;
 use crate::{
     Config, Entry, Error, Found, Index, Inspection, Meta, Op, Position, Reader, Result, Stats,
     Ticket, Tier,
@@ -46,30 +47,6 @@ struct Shared {
     writer_bell: Bell,
     flusher_bell: Bell,
     keeper_bell: Bell,
-}
-
-/// Wakes one thread. A ring that finds it awake ends its next wait at once.
-#[derive(Debug, Default)]
-struct Bell {
-    rung: Mutex<bool>,
-    condvar: Condvar,
-}
-
-impl Bell {
-    fn ring(&self) {
-        *self.rung.lock() = true;
-        self.condvar.notify_one();
-    }
-
-    fn wait(&self, deadline: Option<Instant>) {
-        let mut rung = self.rung.lock();
-        match deadline {
-            _ if *rung => {}
-            Some(deadline) => drop(self.condvar.wait_until(&mut rung, deadline)),
-            None => self.condvar.wait(&mut rung),
-        }
-        *rung = false;
-    }
 }
 
 impl Log {
@@ -280,14 +257,10 @@ impl Shared {
 
     fn run_keeper(&self) -> Result<()> {
         while !self.is_closing()? {
-            let started = Instant::now();
-            let mut keeper = self.engine.keeper.lock();
-            let pace = keeper.step(&self.engine)?;
-            // A writer that waits for the lock goes before the next step.
-            MutexGuard::unlock_fair(keeper);
+            let pace = self.engine.keeper.lock().step(&self.engine)?;
             self.keeper_bell.wait(match pace {
                 Pace::Idle => None,
-                Pace::After(pause) => Some(started + pause),
+                Pace::After(pause) => Some(Instant::now() + pause),
             });
         }
         Ok(())

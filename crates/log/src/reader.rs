@@ -8,13 +8,13 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use tidemark_disk::{AlignedBuf, Disk, File, Mode};
 
 use crate::engine::Catalog;
 use crate::format::head::{self, Point, Points};
 use crate::format::list::{Segment, SegmentId};
 use crate::format::{BLOCK, record};
+use crate::mutex::Mutex;
 use crate::scanner::Scanner;
 use crate::{Entry, Error, Index, Result, Term, Terms, layout};
 

@@ -15,8 +15,8 @@ use super::traffic::payload_bytes;
 use super::{bare, peers};
 
 pub const BATCH_BYTES_MAX: u64 = 4 << 20;
-/// What a log that trims keeps.
-pub const RETAIN_BYTES: u64 = 64 << 20;
+/// What a log that trims keeps: enough for its segments to leave the page cache, as a node's do.
+pub const RETAIN_BYTES: u64 = 256 << 20;
 const LINGER: Duration = Duration::from_micros(100);
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]

@@ -19,7 +19,7 @@ const STREAM_BYTES_PER_SECOND: f64 = 200e6;
 /// Every contender gets this long, untimed, to create its first files.
 const WARM_UP: Duration = Duration::from_millis(500);
 /// One that recycles gets this much before that, to have files to recycle.
-const RECYCLING_BYTES: u64 = 600 << 20;
+const RECYCLING_BYTES: u64 = 1 << 30;
 
 /// A new directory, on a disk that is done with whatever was removed before.
 pub fn scratch(dir: &Path) -> Result<TempDir> {
@@ -133,28 +133,22 @@ pub fn interference(dir: &Path, length: Duration, old_entries: u64) -> Result<()
     let (timing, streamed) = (timing?, streamed? / 1e6);
     println!(" reading {timing}: p99 x{:.2}, {streamed:.0} MB/s", ratio(&timing));
 
-    let files = || Ok::<_, std::io::Error>(std::fs::read_dir(dir.path().join("log"))?.count());
-    let (files_before, start) = (files()?, Instant::now());
+    let size = || -> std::io::Result<u64> {
+        let files = std::fs::read_dir(dir.path().join("log"))?;
+        Ok(files
+            .filter_map(|file| file.ok()?.metadata().ok())
+            .map(|file| file.len() / 1_000_000)
+            .sum())
+    };
+    let (size_before, start) = (size()?, Instant::now());
     running.trim(old_entries, 0)?;
     let call = start.elapsed().as_micros();
-    // For as long as files are being deleted, and no longer: a quiet stretch would flatter it.
-    let mut look_at = Duration::from_millis(200);
-    let timing = load::paced(&mut running, &traffic, RATE, |running, elapsed| {
-        if elapsed < look_at {
-            return Ok(true);
-        }
-        look_at += Duration::from_millis(50);
-        let log = running.log().context("a log")?;
-        let (stats, config) = (log.stats(), log.config());
-        let kept = (config.recycled_segments_max as u64 + 4) * config.segment_size;
-        Ok(stats.disk_bytes > stats.log_bytes + kept || reader.terms().base().index.0 == 0)
-    })?;
-    let (deleted, seconds) = (files_before.saturating_sub(files()?), start.elapsed().as_secs_f64());
-    println!(
-        " trimming {timing}: p99 x{:.2}, call {call} µs, {deleted} files in {seconds:.1} s",
-        ratio(&timing)
-    );
-    println!(" afterwards {}", for_a_time(&mut running, &traffic, RATE, length)?);
+    let timing = for_a_time(&mut running, &traffic, RATE, length)?;
+    let base = reader.terms().base().index;
+    println!(" trimming {timing}: p99 x{:.2}, call {call} µs, {base} gone", ratio(&timing));
+    let size_busy = size()?;
+    thread::sleep(Duration::from_secs(1));
+    println!(" MB on disk: {size_before}, then {size_busy}, and {} after a quiet second", size()?);
     finish(running, &traffic, old_entries + 1)
 }
 

@@ -23,19 +23,25 @@ use crate::{Config, Notice, Result, Terms, layout};
 const SPARES: usize = 2;
 /// A flush that arrives behind one piece hardly notices it.
 const PIECE_BYTES: u64 = 128 << 10;
+/// Long enough for a writer that waits for the keeper's lock to get it.
+const LIST_PAUSE: Duration = Duration::from_micros(100);
 /// Evicting a whole segment keeps a core in the kernel for 4 ms, and the writer may be woken on it.
-const EVICTION_BYTES: u64 = 2 << 20;
-const EVICTION_PAUSE: Duration = Duration::from_micros(250);
-/// The file system's journal gets a rest between two deletions.
-const DELETION_PAUSE: Duration = Duration::from_millis(4);
-const DELETION_BYTES: u64 = 1 << 20;
+const EVICTION_BYTES: u64 = 256 << 10;
+const EVICTION_PAUSE: Duration = Duration::from_micros(200);
+/// Deleting a whole segment can stall the disk for 12 ms. A busy log hardly needs to, because its
+/// appends use the free files up, so it deletes a small piece after each pause and a quiet one more.
+const DELETION_PAUSE: Duration = Duration::from_millis(100);
+const DELETION_BYTES_BUSY: u64 = 1 << 20;
+const DELETION_BYTES_QUIET: u64 = 16 << 20;
+/// This many entries in one such pause make a log busy.
+const BUSY_ENTRIES: u64 = 100;
 
 /// When the keeper wants its next step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Pace {
     /// When it is called.
     Idle,
-    /// This long after the start of the last one.
+    /// After this pause.
     After(Duration),
 }
 
@@ -48,6 +54,8 @@ pub(crate) struct Keeper {
     /// Sealed segments that are in the page cache, as (number, how far), the oldest first.
     cached: VecDeque<(u64, u64)>,
     zeroes: AlignedBuf,
+    /// The durable index at the last deletion.
+    deleted_at: u64,
     closed: bool,
 }
 
@@ -55,7 +63,15 @@ impl Keeper {
     pub fn new(list_files: Twin, mut free: Vec<(u64, u64)>, next_number: u64) -> Self {
         free.sort_unstable();
         let zeroes = AlignedBuf::zeroed(PIECE_BYTES as usize);
-        Self { list_files, free, next_number, cached: VecDeque::new(), zeroes, closed: false }
+        Self {
+            list_files,
+            free,
+            next_number,
+            cached: VecDeque::new(),
+            zeroes,
+            deleted_at: 0,
+            closed: false,
+        }
     }
 
     /// Does the most urgent piece of work.
@@ -64,7 +80,7 @@ impl Keeper {
             let pace = if self.closed {
                 Pace::Idle
             } else if self.update_list(engine)? {
-                Pace::After(Duration::ZERO)
+                Pace::After(LIST_PAUSE)
             } else if self.evict(engine) {
                 Pace::After(EVICTION_PAUSE)
             } else if let Some(pause) = self.prepare(engine)? {
@@ -165,6 +181,7 @@ impl Keeper {
     fn create_spare(&mut self, engine: &Engine) -> Result<Spare> {
         let number = self.free.pop().map_or(self.next_number, |(_, number)| number);
         self.next_number = self.next_number.max(number + 1);
+        self.cached.retain(|&(cached, _)| cached != number);
         Spare::create(&*engine.disk, &engine.config, number)
     }
 
@@ -190,19 +207,20 @@ impl Keeper {
 
     /// Drops a piece of the oldest segment that is still in the page cache, from its end.
     fn evict(&mut self, engine: &Engine) -> bool {
-        if self.cached.len() <= engine.config.cached_segments_max {
+        let excess = self.cached.len().saturating_sub(engine.config.cached_segments_max) as u64;
+        let Some((number, end)) = self.cached.front_mut().filter(|_| excess > 0) else {
             return false;
-        }
-        let (number, end) = &mut self.cached[0];
-        *end = (*end - 1) / EVICTION_BYTES * EVICTION_BYTES;
+        };
+        // The further behind, the larger the piece.
+        *end = end.saturating_sub(EVICTION_BYTES * excess);
         // Only advice, and the file may be gone by now.
         let file = engine.disk.open(&layout::segment_path(&engine.config.dir, *number), Mode::Read);
-        let _ = file.and_then(|file| file.evict_range(*end, EVICTION_BYTES));
+        let _ = file.and_then(|file| file.evict_from(*end));
         self.cached.pop_front_if(|(_, end)| *end == 0);
         true
     }
 
-    /// Adds a piece to the next spare, and says how long that should have taken.
+    /// Adds a piece to the next spare, and says how long to pause.
     fn prepare(&mut self, engine: &Engine) -> Result<Option<Duration>> {
         let (config, file_len) = (&engine.config, engine.config.file_len());
         let catalog = engine.catalog.lock();
@@ -234,7 +252,10 @@ impl Keeper {
         }
         let (len, number) = &mut self.free[0];
         let path = layout::segment_path(&engine.config.dir, *number);
-        *len = len.saturating_sub(DELETION_BYTES);
+        let durable = engine.catalog.lock().durable.index.0;
+        let busy =
+            durable.abs_diff(std::mem::replace(&mut self.deleted_at, durable)) >= BUSY_ENTRIES;
+        *len = len.saturating_sub(if busy { DELETION_BYTES_BUSY } else { DELETION_BYTES_QUIET });
         let deleted = if *len > 0 {
             engine.disk.open(&path, Mode::Write).and_then(|file| file.set_len(*len))
         } else {

@@ -18,7 +18,6 @@ mod writer;
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
-use parking_lot::Mutex;
 use tidemark_disk::Disk;
 
 pub(crate) use catalog::Catalog;
@@ -26,6 +25,7 @@ pub(crate) use flusher::Flusher;
 pub(crate) use keeper::{Keeper, Pace, shorten};
 pub(crate) use writer::Writer;
 
+use crate::mutex::Mutex;
 use crate::runtime::RuntimeFile;
 use crate::{Config, Error, Notice, Op, Reader, Result, Stats, Ticket};
 

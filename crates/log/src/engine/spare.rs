@@ -8,12 +8,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::Mutex;
 use tidemark_disk::{Disk, File, Mode};
 
 use crate::error::Context;
 use crate::format::list::SegmentId;
 use crate::format::{BLOCK, Salt, head};
+use crate::mutex::Mutex;
 use crate::{Config, Position, Result, layout};
 
 /// An open segment's file.

@@ -3,7 +3,6 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use tidemark_disk::Disk;
 
 use super::survey::{Survey, Tail};
@@ -11,6 +10,7 @@ use super::verdict::{self, Evidence, Verdict};
 use crate::engine::Catalog;
 use crate::error::Context;
 use crate::format::meta::{self, MetaRecord};
+use crate::mutex::Mutex;
 use crate::twin::{Look, Twin};
 use crate::{Entry, Error, Index, Meta, Position, Reader, Result, Terms, Tier, layout};
 

@@ -1,0 +1,44 @@
+//! How one thread tells another that there is work.
+
+use std::sync::Condvar;
+use std::time::Instant;
+
+use crate::mutex::Mutex;
+
+/// Wakes one thread. A ring that finds it awake ends its next wait at once.
+#[derive(Debug, Default)]
+pub(crate) struct Bell {
+    state: Mutex<BellState>,
+    condvar: Condvar,
+}
+
+#[derive(Debug, Default)]
+struct BellState {
+    rung: bool,
+    asleep: bool,
+}
+
+const UNPOISONED: &str = "nothing can panic under a bell's lock";
+
+impl Bell {
+    pub fn ring(&self) {
+        let mut state = self.state.lock();
+        state.rung = true;
+        // Waking costs a system call, and under load nobody is asleep.
+        if std::mem::take(&mut state.asleep) {
+            drop(state);
+            self.condvar.notify_one();
+        }
+    }
+
+    pub fn wait(&self, deadline: Option<Instant>) {
+        let mut state = self.state.lock();
+        state.asleep = true;
+        let silent = |state: &mut BellState| !state.rung;
+        let mut state = match deadline.map(|at| at.saturating_duration_since(Instant::now())) {
+            Some(time) => self.condvar.wait_timeout_while(state, time, silent).expect(UNPOISONED).0,
+            None => self.condvar.wait_while(state, silent).expect(UNPOISONED),
+        };
+        *state = BellState::default();
+    }
+}
