@@ -110,7 +110,11 @@ impl Stage {
                 let is_copy = |name: &str| name.starts_with("meta.") || name.starts_with("list.");
                 self.rot_one_of(&files(&dir.join("log"), is_copy)?)?
             }
-            _ => self.damage_tail(node, damage)?,
+            _ => {
+                let scale = 1 << self.rng.u32(..TAIL_BYTES_LOG2_MAX);
+                let length = self.rng.u64(scale..2 * scale);
+                return self.damage_tail(node, damage, length);
+            }
         };
         if Damage::DISKS.contains(&damage) {
             self.absolve(node);
@@ -129,16 +133,17 @@ impl Stage {
         Ok(())
     }
 
-    fn damage_tail(&mut self, node: usize, damage: Damage) -> Result<Option<String>> {
-        let scale = 1 << self.rng.u32(..TAIL_BYTES_LOG2_MAX);
-        let (length, mut noise) = (self.rng.u64(scale..2 * scale), self.rng.fork());
+    /// Damages the last `length` bytes of a stopped node's log, as far as they are in one file.
+    pub fn damage_tail(&mut self, node: usize, damage: Damage, length: u64) -> Result<()> {
+        let mut noise = self.rng.fork();
         let tail = self.survey(node)?.tail.filter(|tail| tail.end_offset > 0);
-        let Some(tail) = tail else { return Ok(None) };
+        let Some(tail) = tail else { return Ok(()) };
         let (path, end) = (self.data_dir(node).join(tail.path), tail.end_offset);
         if damage == Damage::MissingTail {
             fs::remove_file(&path)?;
             flush_parent(&path)?;
-            return Ok(Some(path.display().to_string()));
+            self.record(damage.name(), &[node], &path.display().to_string());
+            return Ok(());
         }
         let start = end.saturating_sub(length);
         let file = OpenOptions::new().read(true).write(true).open(&path)?;
@@ -153,7 +158,8 @@ impl Stage {
             }
         }
         file.sync_all()?;
-        Ok(Some(format!("at {start} of {end} in {}", path.display())))
+        self.record(damage.name(), &[node], &format!("at {start} of {end} in {}", path.display()));
+        Ok(())
     }
 
     /// Flips one bit among the bytes in use. A running node may delete the file first.

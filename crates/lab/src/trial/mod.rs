@@ -167,8 +167,15 @@ impl Trial {
         let patience = if healthy { SERVICE_LIMIT } else { Duration::from_secs(2) };
         let reader = self.monitor.accounts().leader().unwrap_or(0);
         let local = (0..self.http.len()).map(|node| (node, true));
-        for (node, local) in [(reader, false)].into_iter().chain(local) {
-            if let Err(error) = self.load.scan(node, local, patience)
+        let scans = std::thread::scope(|scope| {
+            let load = &self.load;
+            let scan =
+                |(node, local)| scope.spawn(move || (node, load.scan(node, local, patience)));
+            let scans: Vec<_> = [(reader, false)].into_iter().chain(local).map(scan).collect();
+            scans.into_iter().map(|scan| scan.join().expect("a scan panicked")).collect::<Vec<_>>()
+        });
+        for (node, scan) in scans {
+            if let Err(error) = scan
                 && healthy
             {
                 let story = format!("{} cannot be read at the end: {error}", node_name(node));

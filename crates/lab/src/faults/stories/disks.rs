@@ -10,6 +10,8 @@ use crate::faults::damage::{Backup, Damage};
 use crate::faults::stage::{MAJORITY, Stage};
 use crate::trial::RECOVERY_LIMIT;
 
+const VALUE_BYTES_MIN: u64 = 200;
+
 /// A full, failing or hung disk costs that node only, and a leader with one gives way.
 pub(super) fn bad_disk(stage: &mut Stage) -> Result<()> {
     let (victims, _) = stage.minority();
@@ -123,6 +125,7 @@ fn forgetful_meets_two_behind(stage: &mut Stage, damage: Damage) -> Result<()> {
     let [forgetful, a, b, behind @ ..] = nodes;
     let backup = backup_for(stage, forgetful, damage)?;
     stage.separate("partition", &behind, &[forgetful, a, b]);
+    let writes_shared = stage.trial.load.progress().writes;
     stage.expect_service()?;
     stage.wait(200..800)?;
     if stage.rng.bool() {
@@ -135,7 +138,14 @@ fn forgetful_meets_two_behind(stage: &mut Stage, damage: Damage) -> Result<()> {
         stage.kill(&[forgetful])?;
         stage.lose_runtime_dir(forgetful)?;
     }
-    stage.damage(forgetful, damage, &backup)?;
+    if Damage::TAILS.contains(&damage) {
+        // The worst cut takes acknowledged writes, but none that the two could remember it having.
+        let unshared_bytes = (stage.trial.load.progress().writes - writes_shared) * VALUE_BYTES_MIN;
+        let length = unshared_bytes * stage.rng.u64(30..100) / 100;
+        stage.damage_tail(forgetful, damage, length.max(1))?;
+    } else {
+        stage.damage(forgetful, damage, &backup)?;
+    }
     // The held bytes would bring the two up to date.
     for node in behind {
         stage.reset_connections(node);
