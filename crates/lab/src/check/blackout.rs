@@ -3,7 +3,7 @@
 //! The newest write that anybody saw afterwards marks where the suffix begins. Only what lies
 //! beyond both that and the tidemark is forgiven, so a hole further down is still a lost write.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use crate::history::{Blackout, Key, Operation, Outcome, Request};
 
@@ -24,7 +24,16 @@ pub(super) fn forgive(operations: &mut [Operation], blackout: Blackout) -> Vec<i
     let answered = operations.iter().filter(|op| ended(op)).filter_map(Operation::answer);
     let newest = answered.map(|answer| answer.revision).max().unwrap_or(0);
     let later = operations.iter().filter(|op| op.sent > blackout.at).filter_map(Operation::answer);
-    let survivors = later.flat_map(|answer| &answer.found).map(|found| found.revision);
+    // A swap that nobody heard back from may be seen later, and vouches for the write that it named.
+    let named: HashMap<u32, i64> = (operations.iter())
+        .filter_map(|operation| match operation.request {
+            Request::Swap(_, expected) => Some((operation.id, expected)),
+            _ => None,
+        })
+        .collect();
+    let survivors = later.flat_map(|answer| &answer.found).flat_map(|found| {
+        [found.revision].into_iter().chain(found.writer.and_then(|id| named.get(&id)).copied())
+    });
     let kept = survivors.filter(|&revision| revision <= newest).fold(blackout.tidemark, i64::max);
 
     let mut doubtful = Vec::new();

@@ -235,6 +235,19 @@ fn a_blackout_may_not_leave_a_hole_or_reach_below_the_tidemark() {
 }
 
 #[test]
+fn an_unanswered_swap_that_survives_a_blackout_vouches_for_all_before_it() {
+    for (first_survives, broken) in [(true, &[][..]), (false, &[Promise::WritesStay])] {
+        let mut story = Story::default();
+        let first = story.create(1, 5);
+        story.create(2, 6);
+        let swap = found(2, story.add(Swap(2, 6), Outcome::Unknown), 7, 2);
+        story.blackout(0);
+        story.read(0..9, 50, &[first, swap][usize::from(!first_survives)..]);
+        assert_eq!(story.broken(), broken);
+    }
+}
+
+#[test]
 fn a_revision_lost_in_a_blackout_is_never_used_again() {
     let mut story = Story::default();
     story.create(1, 5);
