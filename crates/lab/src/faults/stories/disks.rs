@@ -138,8 +138,8 @@ fn forgetful_meets_two_behind(stage: &mut Stage, damage: Damage) -> Result<()> {
         stage.kill(&[forgetful])?;
         stage.lose_runtime_dir(forgetful)?;
     }
-    if Damage::TAILS.contains(&damage) {
-        // The worst cut takes acknowledged writes, but none that the two could remember it having.
+    if Damage::TAILS.contains(&damage) && stage.rng.bool() {
+        // A cut that takes acknowledged writes, but none that the two could remember it having.
         let unshared_bytes = (stage.trial.load.progress().writes - writes_shared) * VALUE_BYTES_MIN;
         let length = unshared_bytes * stage.rng.u64(30..100) / 100;
         stage.damage_tail(forgetful, damage, length.max(1))?;
