@@ -65,6 +65,7 @@ impl Store {
         let _not_rubbish_yet = self.outgoing.lock();
         let id = fastrand::u64(1..);
         let path = self.checkpoint_path(id);
+        self.directory.ensure()?;
         fs::create_dir(&path).at(&path)?;
 
         let files = LiveFiles::pinned(&database, |live| {

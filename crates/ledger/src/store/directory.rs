@@ -42,6 +42,15 @@ impl Directory {
         Ok(directory)
     }
 
+    /// Makes the directories again if they were deleted under a running node, which could
+    /// otherwise never install the state that it fetches in place of the lost one.
+    pub fn ensure(&self) -> Result<(), StoreError> {
+        if !(self.outgoing().exists() && self.trash().exists()) {
+            Self::create(&self.0)?;
+        }
+        Ok(())
+    }
+
     pub fn new_database(&self) -> PathBuf {
         self.0.join("new")
     }
@@ -87,6 +96,7 @@ impl Directory {
 
     /// Moves `path`, if it is there, to the trash.
     pub fn throw_away(&self, path: &Path) -> Result<(), StoreError> {
+        self.ensure()?;
         match rename(path, &self.trash().join(format!("{:016x}", fastrand::u64(..)))) {
             Err(error) if error.is_damage() && !path.exists() => Ok(()),
             moved => moved,

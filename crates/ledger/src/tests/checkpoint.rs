@@ -17,7 +17,7 @@ fn receive_file(checkpoint: &Checkpoint, incoming: &Incoming, number: usize) {
     to.finish().unwrap();
 }
 
-fn receive(checkpoint: &Checkpoint, store: &Store) -> Staged {
+pub(super) fn receive(checkpoint: &Checkpoint, store: &Store) -> Staged {
     let incoming = store.receive(checkpoint.listing().clone()).unwrap();
     for &number in incoming.missing() {
         receive_file(checkpoint, &incoming, number);

@@ -162,3 +162,26 @@ fn the_scrub_reads_every_byte_and_blames_nobody_for_compaction() {
     assert!(files_named(dir.path(), "MANIFEST")[0].metadata().unwrap().len() > 32 << 10);
     store.poll().unwrap();
 }
+
+#[test]
+fn a_directory_deleted_under_a_running_state_is_rebuilt_either_way() {
+    let (model, donor) = stopped_state();
+    let checkpoint = open(donor.path()).checkpoint().unwrap();
+    for from_a_peer in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("state");
+        let store = open(&path);
+        store.apply(&model.log[..100]).unwrap();
+        fs::remove_dir_all(&path).unwrap();
+        assert!(store.flush_and_wait().unwrap_err().is_damage());
+        if from_a_peer {
+            assert_eq!(store.install(super::checkpoint::receive(&checkpoint, &store)), Ok(true));
+        } else {
+            store.discard().unwrap();
+            store.apply(&model.log).unwrap();
+        }
+        store.checkpoint().unwrap();
+        drop(store);
+        assert_eq!(model.assert_prefix(&open(&path)), 300);
+    }
+}
