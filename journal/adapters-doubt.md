@@ -28,3 +28,7 @@ losing data. Neither has an "open or create".
 **Can the tests fail?** Five rules were taken out of the raft-rs adapter by hand, one at a time: holding messages, the
 floor, the rewind, the saved commit index, and the reset at open. Each failed at least one test. The random test was
 itself wrong at first: it took `ProposalDropped`, the normal answer to a forwarded proposal without a leader, for a fault.
+
+**A bug that they found.** In 3 of 120 runs a healed raft-rs cluster had no leader after 200 ticks. It was not stuck: a
+member with a short log kept raising the term, and each time reset the timer of the only one that could win. Doubt
+makes such hopeless candidates common, so the adapter now turns pre-vote on. The tests were not changed.

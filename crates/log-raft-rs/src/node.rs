@@ -49,8 +49,8 @@ impl Node {
     /// Opens a member's log.
     ///
     /// `founders` is the cluster's first configuration, also for a member that joins later.
-    /// `raft_config.applied` is ignored. `wake` is called on the log's threads when it is time to
-    /// [`poll`](Self::poll), and must not block.
+    /// `raft_config.applied` is ignored, and pre-vote is always on. `wake` is called on the log's
+    /// threads when it is time to [`poll`](Self::poll), and must not block.
     ///
     /// # Panics
     /// If `raft_config` or `founders` is invalid.
@@ -69,8 +69,11 @@ impl Node {
         })?;
         let applied = store.record.snapshot_position().index.0;
         let restored = (applied > 0).then(|| store.record.snapshot.clone());
-        let raw = RawNode::new(&raft::Config { applied, ..raft_config.clone() }, store, logger)
-            .expect("the settings of raft-rs are valid");
+        // A candidate that a node in doubt refuses cannot win. Without pre-vote it would raise the
+        // term again and again, each time putting off the one member that can.
+        let raft_config = raft::Config { applied, pre_vote: true, ..raft_config.clone() };
+        let raw =
+            RawNode::new(&raft_config, store, logger).expect("the settings of raft-rs are valid");
         let (durable, persisting, held) = Default::default();
         Ok(Self { raw, news, durable, persisting, held, applied, restored })
     }
