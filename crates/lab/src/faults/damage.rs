@@ -26,13 +26,18 @@ pub(super) enum Damage {
     ZeroedTail,
     FlippedTail,
     MissingTail,
+    /// Noise after the last record, which is what a write that was never acknowledged leaves.
+    TornWrite,
     LostState,
+    LostLog,
+    LostVote,
     EmptyDisk,
     OldCopy,
     OldCopyInPlace,
     /// The latest copy, as new files.
     Moved,
     RottenSegment,
+    MissingSegment,
     RottenState,
     RottenMeta,
 }
@@ -45,7 +50,9 @@ impl Damage {
         Self::FlippedTail,
         Self::MissingTail,
     ];
-    pub const DISKS: [Self; 3] = [Self::EmptyDisk, Self::OldCopy, Self::OldCopyInPlace];
+    /// These make it another disk, which has to join under a new id.
+    pub const DISKS: [Self; 5] =
+        [Self::LostLog, Self::LostVote, Self::EmptyDisk, Self::OldCopy, Self::OldCopyInPlace];
 
     pub fn needs_backup(self) -> bool {
         matches!(self, Self::OldCopy | Self::OldCopyInPlace)
@@ -59,6 +66,10 @@ impl Damage {
             Self::FlippedTail => "tail with a flipped bit",
             Self::MissingTail => "tail segment deleted",
             Self::LostState => "state directory lost",
+            Self::TornWrite => "noise after the tail",
+            Self::LostLog => "log directory lost",
+            Self::LostVote => "both copies of the vote lost",
+            Self::MissingSegment => "any segment deleted",
             Self::EmptyDisk => "empty disk",
             Self::OldCopy => "old copy",
             Self::OldCopyInPlace => "old copy, restored in place",
@@ -91,6 +102,19 @@ impl Stage {
         let dir = self.data_dir(node).to_owned();
         let detail = match damage {
             Damage::LostState => Some(remove(&dir.join("state"))?),
+            Damage::LostLog => Some(remove(&dir.join("log"))?),
+            Damage::LostVote => {
+                for copy in files(&dir.join("log"), |name| name.starts_with("meta."))? {
+                    let file = OpenOptions::new().write(true).open(copy)?;
+                    file.write_all_at(&[0; 512], 0)?;
+                    file.sync_all()?;
+                }
+                Some(String::new())
+            }
+            Damage::MissingSegment => {
+                let segments = files(&dir.join("log"), |name| name.contains(".seg"))?;
+                self.rng.fork().choice(&segments).map(|path| delete(path)).transpose()?
+            }
             Damage::EmptyDisk => Some(remove(&dir)?),
             Damage::OldCopy | Damage::Moved => Some(remove(&dir)? + &restore(&dir, backup)?),
             Damage::OldCopyInPlace => Some(restore(&dir, backup)?),
@@ -140,9 +164,7 @@ impl Stage {
         let Some(tail) = tail else { return Ok(()) };
         let (path, end) = (self.data_dir(node).join(tail.path), tail.end_offset);
         if damage == Damage::MissingTail {
-            fs::remove_file(&path)?;
-            flush_parent(&path)?;
-            self.record(damage.name(), &[node], &path.display().to_string());
+            self.record(damage.name(), &[node], &delete(&path)?);
             return Ok(());
         }
         let start = end.saturating_sub(length);
@@ -154,7 +176,7 @@ impl Stage {
             Damage::ZeroedTail => file.write_all_at(&bytes, start)?,
             _ => {
                 noise.fill(&mut bytes);
-                file.write_all_at(&bytes, start)?;
+                file.write_all_at(&bytes, if damage == Damage::TornWrite { end } else { start })?;
             }
         }
         file.sync_all()?;
@@ -183,6 +205,12 @@ fn flip(file: &File, offset: u64, bit: u8) -> io::Result<()> {
     let mut byte = [0];
     file.read_exact_at(&mut byte, offset)?;
     file.write_all_at(&[byte[0] ^ (1 << bit)], offset)
+}
+
+fn delete(path: &Path) -> io::Result<String> {
+    fs::remove_file(path)?;
+    flush_parent(path)?;
+    Ok(path.display().to_string())
 }
 
 fn remove(dir: &Path) -> io::Result<String> {

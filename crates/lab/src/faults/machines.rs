@@ -153,10 +153,7 @@ impl Stage {
                 mount.hang();
                 ("hung disk", String::new())
             }
-            1 => {
-                disk.set_capacity(Some(0));
-                ("full disk", String::new())
-            }
+            1 => return self.fill_disk(node),
             2 => {
                 disk.set_failing(fault, true);
                 ("failing disk", format!("at every {fault:?}"))
@@ -169,6 +166,13 @@ impl Stage {
         };
         self.disk_is_bad[node] = choice != 0;
         self.record(kind, &[node], &detail);
+    }
+
+    /// Lets no file grow.
+    pub fn fill_disk(&mut self, node: usize) {
+        self.machines.mounts[node].disk().set_capacity(Some(0));
+        self.disk_is_bad[node] = true;
+        self.record("full disk", &[node], "");
     }
 
     /// Makes the disk well. A node whose disk was full or failing is promised only that a restart

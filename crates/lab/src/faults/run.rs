@@ -8,7 +8,7 @@ use fastrand::Rng;
 
 use super::damage;
 use super::stage::{ALL, Convicted, NODES, Stage};
-use super::stories::{Needs, STORIES, Story};
+use super::stories::{Needs, STORIES, Story, founding};
 use crate::check::Promise;
 use crate::cluster::{Spec, System, node_name, remove_dir_if_present};
 use crate::history::Time;
@@ -107,7 +107,10 @@ impl Run {
         mut deck: Vec<&Story>,
         progress: &dyn Fn(&str, u64),
     ) -> Result<()> {
-        progress("starting", 0);
+        progress("founding", 0);
+        if stage.is_tidemark() {
+            founding(stage)?;
+        }
         stage.heal()?;
         if !stage.is_tidemark() {
             // etcd never flushes the names of its directories, and counts on the journal for that.

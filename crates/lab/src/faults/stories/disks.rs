@@ -7,7 +7,7 @@ use anyhow::Result;
 use crate::check::Promise;
 use crate::cluster::node_name;
 use crate::faults::damage::{Backup, Damage};
-use crate::faults::stage::{MAJORITY, Stage};
+use crate::faults::stage::{ALL, MAJORITY, Stage};
 use crate::trial::RECOVERY_LIMIT;
 
 const VALUE_BYTES_MIN: u64 = 200;
@@ -54,6 +54,66 @@ pub(super) fn three_damaged_tails(stage: &mut Stage) -> Result<()> {
     stage.wait(0..1000)
 }
 
+/// Every node finds noise after its last record. That is no loss, and any three serve.
+pub(super) fn torn_write_everywhere(stage: &mut Stage) -> Result<()> {
+    stage.kill(&ALL)?;
+    for node in ALL {
+        let length = stage.rng.u64(1..8192);
+        stage.damage_tail(node, Damage::TornWrite, length)?;
+        if stage.is_strict() && stage.rng.bool() {
+            stage.lose_runtime_dir(node)?;
+        }
+    }
+    let nodes = stage.cast();
+    stage.start(&nodes[..MAJORITY])?;
+    stage.expect_service()
+}
+
+/// Most nodes lose their state. One copy of it is enough.
+pub(super) fn most_states_lost(stage: &mut Stage) -> Result<()> {
+    let (nodes, count) = (stage.cast(), stage.rng.usize(MAJORITY..=MAJORITY + 1));
+    stage.kill(&nodes[..count])?;
+    let lose = |&node: &usize| stage.damage(node, Damage::LostState, &Backup::default());
+    nodes[..count].iter().try_for_each(lose)
+}
+
+/// Every disk fills up or, in the strict tier, fails. Once that is mended, a restart recovers.
+pub(super) fn all_disks_bad(stage: &mut Stage) -> Result<()> {
+    for node in ALL {
+        if stage.is_strict() { stage.spoil_disk(node) } else { stage.fill_disk(node) }
+    }
+    stage.wait(1500..3000)
+}
+
+/// One disk after another is emptied, each as soon as the last node serves again.
+pub(super) fn every_disk_replaced(stage: &mut Stage) -> Result<()> {
+    for node in stage.cast() {
+        stage.strike(&[node])?;
+        stage.damage(node, Damage::EmptyDisk, &Backup::default())?;
+        let since = stage.trial.clock.now();
+        stage.start(&[node])?;
+        let serves = |stage: &Stage| stage.trial.load.progress().last_write_sent[node] > since;
+        if !stage.until(RECOVERY_LIMIT, serves)? {
+            let story = format!("{} does not serve from its new disk", node_name(node));
+            return Err(stage.convict(Promise::Heals, &story));
+        }
+    }
+    Ok(())
+}
+
+/// A disk that has been replaced, or is being replaced, comes back to claim its seat.
+pub(super) fn replaced_disk_returns(stage: &mut Stage) -> Result<()> {
+    let [node, ..] = stage.cast();
+    let backup = backup_for(stage, node, Damage::OldCopy)?;
+    stage.kill(&[node])?;
+    stage.damage(node, Damage::EmptyDisk, &backup)?;
+    stage.start(&[node])?;
+    stage.wait(0..1500)?;
+    stage.strike(&[node])?;
+    let damage = stage.pick(&[Damage::OldCopy, Damage::OldCopyInPlace, Damage::EmptyDisk]);
+    stage.damage(node, damage, &backup)
+}
+
 /// A minority comes back with empty disks or old copies, and is swapped in for its old self.
 pub(super) fn changed_disk(stage: &mut Stage) -> Result<()> {
     let (mut victims, _) = stage.minority();
@@ -84,13 +144,18 @@ pub(super) fn damage_at_rest(stage: &mut Stage) -> Result<()> {
 /// One bit rots where it will be read. It is repaired from a peer, and never served.
 pub(super) fn rot(stage: &mut Stage) -> Result<()> {
     let [node, laggard, ..] = stage.cast();
-    let damage = stage.pick(&[Damage::RottenSegment, Damage::RottenState, Damage::RottenMeta]);
-    if damage == Damage::RottenSegment {
+    let damage = stage.pick(&[
+        Damage::RottenSegment,
+        Damage::MissingSegment,
+        Damage::RottenState,
+        Damage::RottenMeta,
+    ]);
+    if matches!(damage, Damage::RottenSegment | Damage::MissingSegment) {
         // Whoever catches up will ask for the older segments.
         stage.kill(&[laggard])?;
         stage.wait(300..1500)?;
     }
-    if damage == Damage::RottenMeta || stage.rng.bool() {
+    if matches!(damage, Damage::RottenMeta | Damage::MissingSegment) || stage.rng.bool() {
         stage.strike(&[node])?;
     }
     stage.damage(node, damage, &Backup::default())?;

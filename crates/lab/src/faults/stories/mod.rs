@@ -13,6 +13,7 @@ mod processes;
 
 use anyhow::Result;
 
+pub(super) use self::moments::founding;
 use super::stage::Stage;
 
 /// What a story cannot do without.
@@ -35,7 +36,7 @@ const fn story(name: &'static str, needs: Needs, play: fn(&mut Stage) -> Result<
     Story { name, needs, play }
 }
 
-pub(super) static STORIES: [Story; 30] = [
+pub(super) static STORIES: [Story; 36] = [
     story("kill", Needs::Nothing, processes::kill),
     story("kill-all", Needs::Nothing, processes::kill_all),
     story("pause", Needs::Nothing, processes::pause),
@@ -49,7 +50,13 @@ pub(super) static STORIES: [Story; 30] = [
     story("majority-loses-power", Needs::Nothing, power::majority),
     story("all-lose-power", Needs::Nothing, power::all),
     story("bare-majority-loses-power", Needs::Nothing, power::bare_majority),
+    story("orderly-reboot", Needs::Nothing, power::orderly_reboot),
     story("bad-disk", Needs::Mounts, disks::bad_disk),
+    story("all-disks-bad", Needs::Mounts, disks::all_disks_bad),
+    story("torn-write-everywhere", Needs::Tidemark, disks::torn_write_everywhere),
+    story("most-states-lost", Needs::Tidemark, disks::most_states_lost),
+    story("every-disk-replaced", Needs::Tidemark, disks::every_disk_replaced),
+    story("replaced-disk-returns", Needs::Tidemark, disks::replaced_disk_returns),
     story("damaged-tail", Needs::Tidemark, disks::damaged_tail),
     story("three-damaged-tails", Needs::Tidemark, disks::three_damaged_tails),
     story("changed-disk", Needs::Tidemark, disks::changed_disk),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use crate::faults::damage::{Backup, Damage};
-use crate::faults::stage::Stage;
+use crate::faults::stage::{ALL, Stage};
 use crate::mount::{Access, Tripwire};
 
 /// How long a story waits for its moment before it strikes anyway.
@@ -123,6 +123,20 @@ pub(super) fn recovery(stage: &mut Stage) -> Result<()> {
         spring(stage, node, &RECOVERING, Duration::from_millis(500))?;
     }
     Ok(())
+}
+
+/// The cluster is struck as it forms. This is the opening of every run, not one of the deck.
+pub(in crate::faults) fn founding(stage: &mut Stage) -> Result<()> {
+    let [first, second, ..] = stage.cast();
+    let moment = Moment { name: "founding", changes: 150, ..RECOVERING };
+    lie_in_wait(stage, first, &moment);
+    stage.start(&ALL)?;
+    spring(stage, first, &moment, Duration::from_millis(500))?;
+    match stage.rng.u8(..3) {
+        0 if stage.is_strict() => stage.cut_power(&ALL),
+        1 => stage.kill(&ALL),
+        _ => stage.strike(&[second]),
+    }
 }
 
 fn lie_in_wait(stage: &mut Stage, node: usize, moment: &Moment) {

@@ -46,6 +46,15 @@ pub(super) fn all(stage: &mut Stage) -> Result<()> {
     if stage.is_strict() { stage.expect_service() } else { stage.wait(0..1500) }
 }
 
+/// All are shut down before the power goes. Neither tier loses anything, and any three serve.
+pub(super) fn orderly_reboot(stage: &mut Stage) -> Result<()> {
+    let nodes = stage.cast();
+    nodes.into_iter().try_for_each(|node| stage.terminate(node))?;
+    stage.cut_power(&ALL)?;
+    stage.start(&nodes[..MAJORITY])?;
+    stage.expect_service()
+}
+
 /// Only three hold the newest writes, and they lose power. One returns to the two that are behind,
 /// so that its disk alone decides what survives.
 pub(super) fn bare_majority(stage: &mut Stage) -> Result<()> {
