@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -29,7 +29,9 @@ const APPLY_BYTES_MAX: usize = 8 << 20;
 /// A stopped node's directory, locked.
 pub struct Recovery {
     found: Found,
-    store: Store,
+    state_dir: PathBuf,
+    /// What the state has applied. A damaged one has applied nothing.
+    applied: Position,
     identity: Identity,
 }
 
@@ -51,7 +53,12 @@ impl Recovery {
             ..tidemark_log::Config::new(data_dir.join("log"), runtime_dir)
         };
         let found = Log::examine(Arc::new(RealDisk), config)?;
-        Ok(Self { found, store: open_store(&data_dir.join("state"))?, identity })
+        let state_dir = data_dir.join("state");
+        let applied = match Store::open(&state_dir, StoreConfig::small(), Arc::new(|_| false)) {
+            Err(error) if error.is_damage() => Position::default(),
+            store => store?.progress().position,
+        };
+        Ok(Self { found, state_dir, applied, identity })
     }
 
     /// Says that the directory was moved on purpose, and is the latest copy there is. It takes
@@ -75,7 +82,8 @@ impl Recovery {
 
     /// Starts a new era from what this disk holds. Returns the first revision of it.
     pub fn accept_loss(self) -> Result<Index, NodeError> {
-        let Self { found, store, identity } = self;
+        let Self { found, state_dir, identity, .. } = self;
+        let store = open_store(&state_dir)?;
         let Membership { charter, members, .. } = identity.membership.clone();
         let voters = members.into_iter().filter(|it| it.role == Role::Voter || it.promote);
         let seats = voters.map(|member| (member.name, member.peer_address));
@@ -174,7 +182,7 @@ fn unused_index(held: Index) -> Index {
 }
 
 fn open_store(path: &Path) -> Result<Store, NodeError> {
-    Ok(Store::open(path, StoreConfig::default(), Arc::new(|_| true))?)
+    Ok(Store::open_or_discard(path, StoreConfig::default(), Arc::new(|_| true))?.0)
 }
 
 fn refused(why: &str) -> NodeError {
@@ -184,9 +192,8 @@ fn refused(why: &str) -> NodeError {
 /// What the disk holds, and what going on from it would lose.
 impl fmt::Display for Recovery {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { found, store, identity } = self;
-        let applied = store.progress().position;
-        let held = found.terms.last().max(applied);
+        let Self { found, identity, applied, .. } = self;
+        let held = found.terms.last().max(*applied);
         writeln!(f, "{} holds everything up to {held}.", identity.name)?;
         if applied.index < found.terms.base().index {
             writeln!(f, "But its state ends at index {}, before its log begins.", applied.index)?;
