@@ -12,6 +12,8 @@ pub(crate) const TAG_PUT: u8 = 2;
 pub(crate) const TAG_DELETE_RANGE: u8 = 3;
 pub(crate) const TAG_TXN: u8 = 4;
 
+const NARROW_KEYS_MAX: usize = 8;
+
 /// One call of etcd's `KV` service.
 #[derive(Clone, Debug, PartialEq)]
 #[expect(missing_docs, reason = "the variants are etcd's methods")]
@@ -51,6 +53,27 @@ impl Request {
             Self::Put(_) | Self::DeleteRange(_) => false,
             Self::Txn(txn) => {
                 only_reads(txn, |range| range.serializable) && !only_reads(txn, |_| false)
+            }
+        }
+    }
+
+    /// Whether it names a range, or many keys. Only such a request can read for long, or hold
+    /// more than a few values in memory.
+    pub fn is_wide(&self) -> bool {
+        match self {
+            Self::Range(range) => !range.range_end.is_empty(),
+            Self::Put(_) => false,
+            Self::DeleteRange(delete) => !delete.range_end.is_empty(),
+            Self::Txn(txn) => {
+                let is_wide = |op: &Op| match op {
+                    Op::RequestRange(range) => !range.range_end.is_empty(),
+                    Op::RequestPut(_) => false,
+                    Op::RequestDeleteRange(delete) => !delete.range_end.is_empty(),
+                    Op::RequestTxn(_) => true,
+                };
+                txn.compare.len() + txn.success.len() + txn.failure.len() > NARROW_KEYS_MAX
+                    || txn.compare.iter().any(|compare| !compare.range_end.is_empty())
+                    || ops(&txn.success).chain(ops(&txn.failure)).any(is_wide)
             }
         }
     }

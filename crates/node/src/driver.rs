@@ -13,15 +13,14 @@ use tokio::time::MissedTickBehavior;
 
 use crate::apply::{Applier, Report};
 use crate::catch_up::CatchUp;
-use crate::clerk::{Clerk, Evaluation, Read, Task};
+use crate::clerk::{Clerk, Task};
 use crate::door::Caller;
 use crate::event::Event;
 use crate::gate::Gate;
 use crate::metrics::{Metrics, Stage};
 use crate::net::{Links, NetEvent};
-use crate::pool::Pool;
 use crate::publisher::Publisher;
-use crate::readers::{Prefetcher, Server};
+use crate::readers::Readers;
 use crate::run::{Exit, NodeError};
 use crate::stopwatch::Stopwatch;
 
@@ -34,8 +33,7 @@ pub(crate) struct Driver {
     pub applier: Arc<Applier>,
     pub gate: Arc<Gate>,
     pub links: Links,
-    pub prefetchers: Pool<Prefetcher>,
-    pub servers: Pool<Server>,
+    pub readers: Readers,
     pub catch_up: CatchUp,
     pub publisher: Publisher,
     pub stopwatch: Stopwatch,
@@ -44,12 +42,10 @@ pub(crate) struct Driver {
     pub round: Round,
 }
 
-/// What one round gathers, kept between rounds for its buffers.
+/// What is kept from one round to the next.
 #[derive(Default)]
 pub(crate) struct Round {
     tasks: Vec<Task<Caller>>,
-    evaluations: Vec<Evaluation<Caller>>,
-    reads: Vec<Read<Caller>>,
     /// Who waits for this node to stop leading.
     retiring: Option<oneshot::Sender<()>>,
 }
@@ -95,8 +91,7 @@ impl Driver {
             self.perform(task, now)?;
         }
         self.round.tasks = tasks;
-        self.prefetchers.submit(now, &mut self.round.evaluations);
-        self.servers.submit(now, &mut self.round.reads);
+        self.readers.submit(now);
 
         let replica = self.clerk.replica();
         self.gate.open_through(replica.settled());
@@ -195,8 +190,8 @@ impl Driver {
                 self.links.send(&to, &letter);
             }
             Task::Answer(caller, answer) => caller.answer(answer),
-            Task::Prefetch(evaluation) => self.round.evaluations.push(evaluation),
-            Task::Read(read) => self.round.reads.push(read),
+            Task::Prefetch(evaluation) => self.readers.prefetch(evaluation),
+            Task::Read(read) => self.readers.serve(read),
             Task::Replica(action) => self.act(action, now)?,
         }
         Ok(())

@@ -27,7 +27,10 @@ pub(crate) trait Work: Send + Sync + 'static {
     fn deliver(&self, since: Instant, outputs: Vec<Self::Output>);
 }
 
-pub(crate) struct Pool<W: Work>(Arc<Shared<W>>);
+pub(crate) struct Pool<W: Work> {
+    shared: Arc<Shared<W>>,
+    gathered: Vec<W::Job>,
+}
 
 struct Shared<W: Work> {
     name: &'static str,
@@ -55,27 +58,33 @@ impl<W: Work> Pool<W> {
             stirred: Instant::now(),
             closed: false,
         };
-        Self(Arc::new(Shared { name, work, threads_max, state: Mutex::new(state) }))
+        let shared = Arc::new(Shared { name, work, threads_max, state: Mutex::new(state) });
+        Self { shared, gathered: Vec::new() }
     }
 
-    /// Takes all of `jobs`. The caller bounds how many it has outstanding.
-    pub fn submit(&self, now: Instant, jobs: &mut Vec<W::Job>) {
-        if jobs.is_empty() {
+    /// Keeps a job for the next `submit`. The caller bounds how many it has outstanding.
+    pub fn gather(&mut self, job: W::Job) {
+        self.gathered.push(job);
+    }
+
+    /// Hands the gathered jobs to the threads, with one lock and at most one wake-up.
+    pub fn submit(&mut self, now: Instant) {
+        if self.gathered.is_empty() {
             return;
         }
-        let mut state = self.0.state.lock();
-        state.jobs.extend(jobs.drain(..).map(|job| (now, job)));
+        let mut state = self.shared.state.lock();
+        state.jobs.extend(self.gathered.drain(..).map(|job| (now, job)));
         let attended = state.idle.len() < state.threads && state.stirred + SLOW > now;
         drop(state);
         if !attended {
-            self.0.wake_one();
+            self.shared.wake_one();
         }
     }
 }
 
 impl<W: Work> Drop for Pool<W> {
     fn drop(&mut self) {
-        let mut state = self.0.state.lock();
+        let mut state = self.shared.state.lock();
         state.closed = true;
         state.jobs.clear();
         state.idle.drain(..).for_each(|thread| thread.unpark());

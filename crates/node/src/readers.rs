@@ -1,4 +1,7 @@
-//! The two kinds of read of the state. Each has a pool, so a long scan never holds up a write.
+//! Reads of the state: for a write to be judged against, and for a client.
+//!
+//! Each kind has two pools. Single keys get many threads, since they may all be waiting for the
+//! disk. Ranges get few, so that long scans can neither hold up the rest nor fill the memory.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -8,12 +11,43 @@ use tidemark_ledger::{Prefetched, Refusal, Store, View, prefetch, read};
 use crate::clerk::{Done, Evaluation, Origin, Read};
 use crate::door::Caller;
 use crate::event::{Event, Inbox};
-use crate::pool::Work;
+use crate::pool::{Pool, Work};
+
+/// Narrow, then wide.
+pub(crate) struct Readers {
+    prefetchers: [Pool<Prefetcher>; 2],
+    servers: [Pool<Server>; 2],
+}
+
+impl Readers {
+    pub fn new(threads_max: [usize; 2], store: &Arc<Store>, inbox: &Inbox) -> Self {
+        let prefetcher = || Prefetcher { store: store.clone(), inbox: inbox.clone() };
+        let server = || Server { store: store.clone(), inbox: inbox.clone() };
+        Self {
+            prefetchers: threads_max.map(|threads| Pool::new("prefetch", threads, prefetcher())),
+            servers: threads_max.map(|threads| Pool::new("read", threads, server())),
+        }
+    }
+
+    pub fn prefetch(&mut self, evaluation: Evaluation<Caller>) {
+        self.prefetchers[usize::from(evaluation.request().is_wide())].gather(evaluation);
+    }
+
+    pub fn serve(&mut self, read: Read<Caller>) {
+        self.servers[usize::from(read.request.is_wide())].gather(read);
+    }
+
+    /// Starts everything that has been given since the last call.
+    pub fn submit(&mut self, now: Instant) {
+        self.prefetchers.iter_mut().for_each(|pool| pool.submit(now));
+        self.servers.iter_mut().for_each(|pool| pool.submit(now));
+    }
+}
 
 /// Reads what a write will be judged against.
-pub(crate) struct Prefetcher {
-    pub store: Arc<Store>,
-    pub inbox: Inbox,
+struct Prefetcher {
+    store: Arc<Store>,
+    inbox: Inbox,
 }
 
 impl Work for Prefetcher {
@@ -31,9 +65,9 @@ impl Work for Prefetcher {
 }
 
 /// Serves clients' reads.
-pub(crate) struct Server {
-    pub store: Arc<Store>,
-    pub inbox: Inbox,
+struct Server {
+    store: Arc<Store>,
+    inbox: Inbox,
 }
 
 impl Work for Server {

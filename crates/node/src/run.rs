@@ -24,9 +24,8 @@ use crate::gate::Gate;
 use crate::metrics::Metrics;
 use crate::net::{self, Greeter, Links};
 use crate::open::{Opened, open};
-use crate::pool::Pool;
 use crate::publisher::{Publisher, Seen};
-use crate::readers::{Prefetcher, Server};
+use crate::readers::Readers;
 use crate::scrub::Scrubber;
 use crate::stopwatch::Stopwatch;
 use crate::tls::{self, PeerTls, TlsError};
@@ -196,19 +195,13 @@ impl Node {
         };
         publisher.publish(&replica);
 
-        let readers = config.reader_threads();
         let driver = Driver {
             clerk: Clerk::new(replica, config.for_clerk(), fastrand::u64(..), None),
             log: log.clone(),
             applier: applier.clone(),
             gate: gate.clone(),
             links: Links::new(greeter.clone(), inbox.clone(), 2 * config.queue_bytes_max()),
-            prefetchers: Pool::new(
-                "prefetch",
-                readers,
-                Prefetcher { store: store.clone(), inbox: inbox.clone() },
-            ),
-            servers: Pool::new("read", readers, Server { store, inbox: inbox.clone() }),
+            readers: Readers::new(config.reader_threads(), &store, &inbox),
             catch_up: catch_up.clone(),
             publisher,
             stopwatch: Stopwatch::new(metrics.clone(), pace),

@@ -42,9 +42,11 @@ impl Config {
         self.election_timeout / ELECTION_TICKS as u32
     }
 
-    /// Enough cold reads at once to keep a fast disk busy. They are started only when needed.
-    pub(crate) fn reader_threads(&self) -> usize {
-        (self.memory_limit_bytes as usize / (64 * MIB)).clamp(1, 32)
+    /// For single keys, enough cold reads at once to keep a fast disk busy. For ranges, which can
+    /// hold 40 MiB each, a few. They are started only when needed.
+    pub(crate) fn reader_threads(&self) -> [usize; 2] {
+        let one_for_each = |bytes: usize| (self.memory_limit_bytes as usize / bytes).max(1);
+        [one_for_each(64 * MIB).min(32), one_for_each(512 * MIB).min(8)]
     }
 
     pub(crate) fn for_log(&self) -> tidemark_log::Config {
