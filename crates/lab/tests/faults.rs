@@ -75,6 +75,12 @@ fn etcd_passes_the_same_checks_when_no_disk_is_harmed() {
 }
 
 #[test]
+fn a_fleet_on_one_machine_ends_with_one_report() {
+    let said = assert_passes(&mut lab(&out_dir("small-fleet"), "fleet --clusters 2 --seconds 3"));
+    assert!(said.contains("2 clusters: "), "{said}");
+}
+
+#[test]
 fn a_fleet_on_many_hosts_outlasts_a_reboot_and_its_merge_misses_nothing() {
     let out = out_dir("fleet");
     remove_dir_if_present(&out).unwrap();
@@ -83,7 +89,7 @@ fn a_fleet_on_many_hosts_outlasts_a_reboot_and_its_merge_misses_nothing() {
     let (hosts, now) = (hosts.join(","), SystemTime::now().duration_since(UNIX_EPOCH).unwrap());
     let start = |place: usize| {
         let arguments = format!(
-            "fleet --clusters 2 --seconds 16 --settle-seconds 30 --hosts {hosts} --place {place} \
+            "fleet --clusters 2 --rate 100 --seconds 16 --settle-seconds 30 --hosts {hosts} --place {place} \
              --start-at {}",
             now.as_secs() + 2
         );

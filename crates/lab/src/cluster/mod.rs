@@ -30,7 +30,7 @@ use tempfile::TempDir;
 use self::block::Block;
 use self::links::Dialler;
 pub use self::links::Links;
-pub use self::process::Process;
+pub use self::process::{MMAP_THRESHOLD, Process};
 pub use self::system::{Seat, System, Tier, node_name};
 
 const CLIENT_PORT: u16 = 2379;

@@ -10,6 +10,9 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
+/// A setting of glibc's that the runner may have for itself, and does not pass on to a node.
+pub const MMAP_THRESHOLD: &str = "MALLOC_MMAP_THRESHOLD_";
+
 /// A running, paused or just-exited process. Dropping it kills it.
 pub struct Process {
     child: Child,
@@ -25,7 +28,8 @@ impl Process {
         // `setpriv` asks the kernel to kill the node if we are killed, and then becomes the node.
         let mut command = Command::new("setpriv");
         command.args(["--pdeathsig", "KILL", "--"]).arg(program).args(arguments);
-        command.env("NO_COLOR", "1").stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        command.env("NO_COLOR", "1").env_remove(MMAP_THRESHOLD);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child = spawn_from_lasting_thread(command)
             .with_context(|| format!("cannot start {} through setpriv", program.display()))?;
         Ok(Self { child })

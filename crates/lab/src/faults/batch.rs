@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use super::{Run, command_for};
+use super::Run;
 use crate::trial::{Report, Summary};
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
@@ -18,7 +18,7 @@ const STAGGER: Duration = Duration::from_millis(100);
 
 /// Plays the runs, `jobs` at a time. Fails if any broke a promise, after printing how to
 /// repeat each such run alone.
-pub fn play_all(runs: &[Run], jobs: usize) -> Result<()> {
+pub(super) fn play_all(runs: &[Run], jobs: usize) -> Result<()> {
     raise_open_files_limit();
     let (next, start) = (AtomicUsize::new(0), Instant::now());
     // By run: what it is doing, and how many writes it has had acknowledged.
@@ -66,7 +66,7 @@ pub fn play_all(runs: &[Run], jobs: usize) -> Result<()> {
     });
     println!("{}", Summary(&reports));
     for run in &failed {
-        println!("To repeat: {}", command_for(run));
+        println!("To repeat: {}", run.command());
     }
     ensure!(failed.is_empty(), "{} of {} runs failed", failed.len(), runs.len());
     Ok(())

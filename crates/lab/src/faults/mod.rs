@@ -15,14 +15,14 @@ mod run;
 mod stage;
 mod stories;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use clap::ValueEnum;
 use clap::builder::PossibleValuesParser;
 
-pub use self::batch::{play_all, raise_open_files_limit};
+use self::batch::play_all;
+pub use self::batch::raise_open_files_limit;
 pub use self::run::{Disks, Run};
 pub use self::stage::NODES;
 use crate::cluster::{System, Tier};
@@ -45,6 +45,9 @@ pub struct Args {
     /// Begin stories for this long [default: play each story once]
     #[arg(long)]
     pub seconds: Option<u64>,
+    /// Leave the cluster alone for up to this many seconds before each story
+    #[arg(long, default_value_t = 0)]
+    pub respite: u64,
     /// Play only these stories
     #[arg(long, value_delimiter = ',', value_parser = PossibleValuesParser::new(story_names()))]
     pub story: Vec<String>,
@@ -102,20 +105,9 @@ pub fn best_disks() -> Disks {
     Disks::Plain
 }
 
-/// The command that plays this run again, alone.
-fn command_for(run: &Run) -> String {
-    let Terms { system, tier, seed, rate, sizes } = run.terms;
-    let name = |value: Option<clap::builder::PossibleValue>| value.map(|v| v.get_name().to_owned());
-    let flags = [
-        ("seconds", run.duration.map(|duration| duration.as_secs().to_string())),
-        ("story", (!run.stories.is_empty()).then(|| run.stories.join(","))),
-        ("sizes", name(sizes.to_possible_value())),
-        ("disks", name(run.disks.to_possible_value())),
-        ("system", (system != System::Tidemark).then(|| system.to_string())),
-    ];
-    let flags = flags.into_iter().filter_map(|(flag, value)| Some(format!(" --{flag} {}", value?)));
-    let command = format!("tidemark-lab faults --seed {seed} --runs 1 --tier {tier} --rate {rate}");
-    command + &flags.collect::<String>()
+/// Where the run with this seed leaves its files.
+pub fn run_dir(out: &Path, seed: u64) -> PathBuf {
+    out.join(format!("seed-{seed}"))
 }
 
 /// Runs the command.
@@ -132,7 +124,8 @@ pub fn run(args: &Args) -> Result<()> {
             disks,
             stories: args.story.clone(),
             duration: args.seconds.map(Duration::from_secs),
-            dir: args.out.join(format!("seed-{seed}")),
+            dir: run_dir(&args.out, seed),
+            respite: Duration::from_secs(args.respite),
         }
     });
     play_all(&runs.collect::<Vec<_>>(), args.jobs)

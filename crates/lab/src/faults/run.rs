@@ -1,9 +1,11 @@
 //! One cluster's run: stories from a shuffled deck, healing after each, and the verdict.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use clap::builder::PossibleValue;
 use fastrand::Rng;
 
 use super::damage;
@@ -42,6 +44,8 @@ pub struct Run {
     pub stories: Vec<String>,
     /// Stories are begun for this long. Without it, each is played once.
     pub duration: Option<Duration>,
+    /// The most that the cluster is left alone for before each story, beyond a moment.
+    pub respite: Duration,
     /// Emptied, and then holds the timeline, the report and the nodes' output.
     pub dir: PathBuf,
 }
@@ -50,7 +54,7 @@ impl Run {
     /// Plays it, telling `progress` what is going on. An error means that it could not be set up.
     pub fn play(&self, progress: &dyn Fn(&str, u64)) -> Result<Report> {
         let deck = self.deck()?;
-        clear(&self.dir)?;
+        self.clear_dir()?;
         let spec = Spec {
             binary: self.binary.clone(),
             tier: self.terms.tier,
@@ -86,6 +90,41 @@ impl Run {
             remove_dir_if_present(&self.dir.join(node_name(node)))?;
         }
         Ok(report)
+    }
+
+    /// The command that plays this run again, alone.
+    pub fn command(&self) -> String {
+        format!(
+            "tidemark-lab faults --runs=1 --tier={} {}",
+            self.terms.tier,
+            self.flags().join(" ")
+        )
+    }
+
+    /// The flags that decide it, but for the tier.
+    pub fn flags(&self) -> Vec<String> {
+        let Terms { system, seed, rate, sizes, .. } = self.terms;
+        let name = |value: Option<PossibleValue>| value.map(|value| value.get_name().to_owned());
+        let seconds = |time: Duration| time.as_secs().to_string();
+        let flags = [
+            ("seed", Some(seed.to_string())),
+            ("rate", Some(rate.to_string())),
+            ("sizes", name(sizes.to_possible_value())),
+            ("disks", name(self.disks.to_possible_value())),
+            ("seconds", self.duration.map(seconds)),
+            ("respite", (!self.respite.is_zero()).then(|| seconds(self.respite))),
+            ("story", (!self.stories.is_empty()).then(|| self.stories.join(","))),
+            ("system", (system != System::Tidemark).then(|| system.to_string())),
+        ];
+        flags.into_iter().filter_map(|(flag, value)| Some(format!("--{flag}={}", value?))).collect()
+    }
+
+    /// Removes what an earlier run left, dead mounts included.
+    pub fn clear_dir(&self) -> Result<()> {
+        for node in ALL {
+            mount::clear_stale(&self.dir.join(node_name(node)));
+        }
+        Ok(remove_dir_if_present(&self.dir)?)
     }
 
     fn deck(&self) -> Result<Vec<&'static Story>> {
@@ -133,7 +172,7 @@ impl Run {
                 stage.rng = dealer.fork();
                 progress(story.name, stage.trial.load.progress().writes);
                 stage.trial.timeline.note(format!("story: {}", story.name));
-                stage.wait(100..400)?;
+                stage.wait(100..400 + self.respite.as_millis() as u64)?;
                 (story.play)(stage)?;
                 stage.trial.load.set_resting(false);
                 let recovery = stage.heal()?;
@@ -168,11 +207,4 @@ fn excuse_conviction(stage: &mut Stage, result: Result<()>) {
     {
         stage.trial.convict(Promise::Conclusive, &format!("the runner failed: {error:#}"));
     }
-}
-
-fn clear(dir: &Path) -> Result<()> {
-    for node in ALL {
-        mount::clear_stale(&dir.join(node_name(node)));
-    }
-    Ok(remove_dir_if_present(dir)?)
 }

@@ -12,17 +12,17 @@
 mod driver;
 mod journal;
 mod keeper;
+mod local;
 mod merge;
 mod plan;
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Result;
 
 use self::plan::Plan;
 use crate::cluster::{System, Tier};
-use crate::faults::{self, Disks, Run};
+use crate::faults::{self, Disks};
 use crate::load::Sizes;
 use crate::trial::Terms;
 
@@ -39,7 +39,7 @@ pub struct Args {
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
     /// Writes a second to each cluster
-    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
     /// [default: strict for an even seed, relaxed for an odd one]
     #[arg(long)]
@@ -121,15 +121,5 @@ pub fn run(args: &Args) -> Result<()> {
         let plan = Plan::new(args)?;
         return if plan.is_driver() { driver::run(&plan) } else { keeper::run(&plan) };
     }
-    let disks = args.disks.unwrap_or_else(faults::best_disks);
-    let runs = (0..args.clusters).map(|cluster| Run {
-        terms: args.terms(cluster),
-        binary: args.binary(),
-        arguments: faults::node_arguments(args.rate),
-        disks,
-        stories: Vec::new(),
-        duration: Some(Duration::from_secs(args.seconds)),
-        dir: args.cluster_dir(cluster),
-    });
-    faults::play_all(&runs.collect::<Vec<_>>(), args.clusters)
+    local::run(args)
 }
