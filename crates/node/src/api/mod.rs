@@ -44,7 +44,8 @@ use crate::tls::ClientTls;
 /// etcd's default `--max-request-bytes`.
 pub const REQUEST_BYTES_MAX: usize = 3 << 19;
 
-const THREADS_MAX: usize = 4;
+/// Most of the cost of a call is in waking a thread, and fewer threads wake less often.
+const THREADS_MAX: usize = 2;
 /// How much of the memory limit it takes to allow one more connection, which idles at about 22 KiB.
 const MEMORY_BYTES_PER_CONNECTION: u64 = 128 << 10;
 /// How long calls under way may take to finish when the front stops.
