@@ -7,7 +7,7 @@ use anyhow::Result;
 use rustix::process::Signal;
 use tidemark_disk::Fault;
 
-use super::stage::{FLUSH_TIME, Life, Stage, names};
+use super::stage::{FLUSH_TIME, Life, MAJORITY, Stage, names};
 use crate::check::Promise;
 use crate::cluster::node_name;
 use crate::history::Blackout;
@@ -67,6 +67,9 @@ impl Stage {
             self.machines.cluster.clear_runtime_dir(node)?;
             if let Some(mount) = self.machines.mounts.get_mut(node) {
                 mount.disk().set_forgetting(forgets_all);
+                // The log allows for noise in a sector that was being written. RocksDB does not, and
+                // needs a peer that was spared.
+                mount.disk().set_garbling(nodes.len() < MAJORITY);
                 mount.power_cycle()?;
                 self.inspections.all_is_durable(node);
             }
