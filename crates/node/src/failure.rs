@@ -3,8 +3,8 @@
 //! Each says whether a write certainly did not happen or may have, twice over: a write that may
 //! have happened has the code `UNKNOWN` and the words "outcome unknown", and nothing else has.
 //!
-//! The two codes that seem to fit better are both resent by stock clients. etcd's Java client and
-//! gRPC retry policies resend on `UNAVAILABLE`. etcd's Go client takes `DEADLINE_EXCEEDED` or
+//! The two codes that seem to fit better are both resent by stock clients. gRPC's retry policies
+//! resend on `UNAVAILABLE`. etcd's Go client takes `DEADLINE_EXCEEDED` or
 //! `CANCELLED` from a server for a timeout of one attempt, and resends even a write.
 
 use tidemark_ledger::Refusal;

@@ -6,7 +6,7 @@ use std::net::{TcpListener, ToSocketAddrs};
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
 
 use crate::config::{Address, Config};
-use crate::tls::{self, ClientTls, TlsError};
+use crate::tls::{ClientTls, TlsError};
 
 /// Thousands of clients reconnect at once when another member dies. The standard library's
 /// backlog of 128 would make most of them wait a second for TCP to try again.
@@ -70,9 +70,6 @@ impl Listeners {
         let tls = ClientTls::load(config)?;
         let client = listen("--listen-client", &config.listen_client)?;
         let http = listen("--listen-http", &config.listen_http)?;
-        if let Ok(bound) = client.local_addr() {
-            tls::warn_if_exposed("--listen-client", bound, tls.is_on());
-        }
         Ok(Self { client, http, tls })
     }
 }

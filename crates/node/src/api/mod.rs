@@ -39,7 +39,7 @@ use worker::Worker;
 use crate::backend::Backend;
 use crate::config::Config;
 use crate::metrics::Metrics;
-use crate::tls::ClientTls;
+use crate::tls::{ClientTls, warn_if_exposed};
 
 /// etcd's default `--max-request-bytes`.
 pub const REQUEST_BYTES_MAX: usize = 3 << 19;
@@ -68,6 +68,7 @@ impl Front {
         backend: Arc<B>,
         metrics: Arc<Metrics>,
     ) -> io::Result<Self> {
+        warn_if_exposed("--listen-client", listeners.client.local_addr()?, listeners.tls.is_on());
         let readers = Worker::start("front-readers".to_owned())?;
         let service = Arc::new(Service::new(config, backend, metrics, readers.handle.clone()));
         let mut workers = (0..config.threads(THREADS_MAX))
