@@ -57,8 +57,6 @@ pub struct Config {
     pub recycled_segments_max: usize,
     /// How many sealed segments are left in the page cache for readers. Default: 2.
     pub cached_segments_max: usize,
-    /// Whether appends bypass the page cache. Default: no.
-    pub direct_writes: bool,
 }
 
 impl Config {
@@ -77,7 +75,6 @@ impl Config {
             prepare_bytes_per_second: 256 << 20,
             recycled_segments_max: 8,
             cached_segments_max: 2,
-            direct_writes: false,
         }
     }
 

@@ -27,8 +27,6 @@ pub enum Contender {
     TidemarkFresh,
     /// Never trimmed, and without pre-writing.
     TidemarkGrowing,
-    /// As `tidemark`, past the page cache.
-    TidemarkDirect,
     /// As `tidemark`, but relaxed, and timed to written.
     TidemarkRelaxed,
     /// A buffered write and `fdatasync` on a pre-written file.
@@ -100,7 +98,7 @@ pub fn config(dir: &Path) -> Config {
 
 impl Contender {
     pub fn recycles(self) -> bool {
-        let ours = matches!(self, Self::Tidemark | Self::TidemarkDirect | Self::TidemarkRelaxed);
+        let ours = matches!(self, Self::Tidemark | Self::TidemarkRelaxed);
         ours || matches!(self, Self::RaftEngine | Self::Okaywal)
     }
 
@@ -112,10 +110,6 @@ impl Contender {
             Self::TidemarkGrowing => {
                 config.prepare_bytes_per_second = 0;
                 return Running::tidemark(config, false);
-            }
-            Self::TidemarkDirect => {
-                config.direct_writes = true;
-                return Running::tidemark(config, true);
             }
             Self::TidemarkRelaxed => {
                 config.tier = Tier::Relaxed;

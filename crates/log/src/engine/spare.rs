@@ -49,11 +49,8 @@ impl Spare {
     pub fn create(disk: &dyn Disk, config: &Config, number: u64) -> Result<Self> {
         let path = layout::segment_path(&config.dir, number);
         let is_new = disk.stat(&path).is_err();
-        let mut handle = disk.open(&path, Mode::Create).context("create", &path)?;
+        let handle = disk.open(&path, Mode::Create).context("create", &path)?;
         let filler = disk.open(&path, Mode::WriteDirect).context("open", &path)?;
-        if config.direct_writes {
-            handle = filler.clone();
-        }
         let len = handle.stat().context("examine", &path)?.len;
         if len > config.file_len() {
             handle.set_len(config.file_len()).context("shorten", &path)?;

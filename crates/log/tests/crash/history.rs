@@ -50,7 +50,7 @@ impl History {
         config.unflushed_entries_max = rng.choice([4, 4096]).unwrap();
         config.recycled_segments_max = rng.usize(..3);
         config.cached_segments_max = rng.usize(..3);
-        config.direct_writes = rng.bool();
+        config.prepare_bytes_per_second = u64::from(rng.bool());
         let (mut log, state) = self.examiner.reopen(&self.disk, &self.model, before)?;
         self.model = Model::new(state, self.examiner.is_relaxed());
 
