@@ -94,7 +94,12 @@ impl Twin {
     ) -> Result<(Self, Option<T>)> {
         let mut twin = Self::new(disk, dir, (names, magic));
         let read = |side: &Side| read_copy(&**disk, &side.path, magic, look, decode);
-        let mut readings = [read(&twin.copies[0])?, read(&twin.copies[1])?];
+        let mut readings = match [read(&twin.copies[0]), read(&twin.copies[1])] {
+            // A bad sector in one copy is what the other is for. With no other, it may yet pass.
+            [good @ Ok(Some(_)), Err(Error::Io { action: "read", .. })] => [good?, None],
+            [Err(Error::Io { action: "read", .. }), good @ Ok(Some(_))] => [None, good?],
+            [first, second] => [first?, second?],
+        };
         let saves = readings.each_ref().map(|reading| reading.as_ref().map(|r| r.saves));
         if saves[0] > saves[1] {
             twin.copies.reverse();

@@ -136,3 +136,17 @@ fn a_read_error_at_open_is_never_taken_for_the_end_of_the_log() {
         }
     }
 }
+
+#[test]
+fn a_read_error_in_one_copy_is_survived_and_in_the_only_copy_is_not_taken_for_its_loss() {
+    let rig = Rig::killed_at(10);
+    // The first four reads are of the two copies of the meta record and of the list.
+    for successes in 0..4 {
+        rig.disk.fail_after(Fault::Read, successes);
+        let found = rig.examine().unwrap();
+        assert_eq!((found.meta, found.verdict), (crate::rig::vote(9), Verdict::Clean));
+    }
+    rig.disk.delete(&rig.path("meta.b")).unwrap();
+    rig.disk.fail_after(Fault::Read, 0);
+    assert!(matches!(rig.examine(), Err(Error::Io { .. })));
+}
