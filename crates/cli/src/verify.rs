@@ -50,7 +50,11 @@ fn check_log(log: &Inspection) -> Vec<String> {
     match &log.verdict {
         // Any relaxed node that was killed looks like this. Its runtime directory knows better.
         Verdict::Clean | Verdict::PossiblyLost { reason: Loss::CacheLost, .. } => {}
-        Verdict::Torn { .. } => println!("The last write was cut short. It was never acknowledged"),
+        // The mark on disk trails the last flush, so from here the two cannot be told apart.
+        Verdict::Torn { path, offset } => faults.push(format!(
+            "the last write, at {offset} in {}, was cut short by a crash or has been damaged",
+            path.display()
+        )),
         Verdict::PossiblyLost { reason, .. } => faults.push(reason.to_string()),
     }
     let mut progress = Progress::start("verifying the log", None);

@@ -126,7 +126,12 @@ async fn inspect_shows_the_same_entries_on_every_node_and_changes_nothing() {
     let inspect = format!("inspect {} --json", dir.display());
     let whole = json(&inspect).await;
     assert_eq!(whole["first_index"], before.first_index);
-    assert_eq!(whole["last_index"], before.written_index);
+    // Between the status and the kill, the leader may have recorded a member's client address.
+    let lines = tidemark(&format!("inspect {} --entries", dir.display())).await.unwrap();
+    let all: Vec<Value> = lines.lines().map(|line| line.parse().unwrap()).collect();
+    assert_eq!(whole["last_index"], all.len());
+    let later = &all[before.written_index as usize..];
+    assert!(later.iter().all(|it| it["kind"] == tidemark_ledger::kind::MEMBERSHIP), "{later:?}");
     assert_eq!((&whole["term"], &whole["vote"]), (&before.term.into(), &before.member_id.into()));
 
     let tail = Path::new(whole["tail"]["path"].as_str().unwrap());
