@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_log::Index;
+use tidemark_log::{Index, Term};
 
 use crate::{DiskId, Membership};
 
@@ -16,7 +16,8 @@ pub(crate) struct Audit {
     regular: BTreeMap<Index, u64>,
     /// And where it stands now, which is where the others stand once the cluster is quiet.
     current: Option<(Index, u64)>,
-    claims: BTreeMap<Index, BTreeMap<DiskId, u64>>,
+    /// Each with the term that its peer was in.
+    claims: BTreeMap<Index, BTreeMap<DiskId, (Term, u64)>>,
 }
 
 impl Audit {
@@ -42,9 +43,9 @@ impl Audit {
         regular.chain(self.current).collect()
     }
 
-    pub fn note_claims(&mut self, peer: DiskId, hashes: &[(Index, u64)]) {
+    pub fn note_claims(&mut self, peer: DiskId, term: Term, hashes: &[(Index, u64)]) {
         for (index, hash) in hashes.iter().take(TOLD_MAX + 1) {
-            self.claims.entry(*index).or_default().insert(peer, *hash);
+            self.claims.entry(*index).or_default().insert(peer, (term, *hash));
             if self.claims.len() > INDEXES_MAX {
                 self.claims.pop_first();
             }
@@ -53,14 +54,26 @@ impl Audit {
 
     /// An index at which a majority of the voters agree on a hash that is not ours. They must
     /// agree: if everybody differed from everybody, nobody's state should be thrown away.
-    pub fn outvoted_at(&self, membership: &Membership) -> Option<Index> {
+    ///
+    /// A claim from before the term of our entry is about another, which a relaxed cluster lost.
+    pub fn outvoted_at(
+        &self,
+        membership: &Membership,
+        term_at: impl Fn(Index) -> Term,
+    ) -> Option<Index> {
         self.claims.iter().find_map(|(index, claims)| {
             let current = self.current.filter(|(at, _)| at == index).map(|(_, hash)| hash);
             let own = self.regular.get(index).copied().or(current)?;
             let backers = |hash: u64| {
-                membership.voters().filter(|voter| claims.get(&voter.disk) == Some(&hash)).count()
+                let backs = |it: &&(Term, u64)| it.1 == hash && it.0 >= term_at(*index);
+                membership
+                    .voters()
+                    .filter_map(|voter| claims.get(&voter.disk))
+                    .filter(backs)
+                    .count()
             };
-            let outvotes = |hash: &u64| *hash != own && backers(*hash) >= membership.majority();
+            let outvotes =
+                |&(_, hash): &(Term, u64)| hash != own && backers(hash) >= membership.majority();
             claims.values().any(outvotes).then_some(*index)
         })
     }

@@ -78,7 +78,8 @@ pub enum Rule {
     MajorityOfMarks,
     /// 5: at most W entries are acknowledged past the flush.
     Window,
-    /// 5: a term's first entry and a membership are flushed before they are acknowledged.
+    /// 5: a term's first entry, and all from a membership until it is adopted, is flushed before
+    /// it is acknowledged.
     FlushFirstEntry,
     /// 5: a leader elected in doubt appends W void entries.
     Voids,

@@ -51,8 +51,12 @@ pub(crate) struct Report {
     pub membership: Membership,
 
     pub standing: Standing,
+    /// The furthest that its disk can have been before this process.
+    pub at_start: Standing,
     pub vetted: bool,
     pub term: Term,
+    /// Its log starts after this, which is committed.
+    pub base: Position,
     pub last: Position,
     pub doubt: Option<Position>,
     /// Zero if its state is damaged.

@@ -105,8 +105,10 @@ impl Replica {
                 ballot: self.durability.ballot(),
                 settled: self.settled(),
             },
+            at_start: self.gossip.at_start,
             vetted: self.gossip.vetted,
             term: self.term(),
+            base: self.storage().terms.base(),
             last: self.last(),
             doubt: self.identity.doubt,
             applied: if self.state.damaged { Index(0) } else { self.state.applied },
@@ -169,8 +171,13 @@ impl Replica {
         if !self.note_opens(disk, report.standing.opens) {
             return;
         }
-        let witnessed = self.identity.witnessed.get(&disk);
-        if witnessed.is_none_or(|it| *it != report.standing && report.standing.covers(it)) {
+        // What shows a disk to be an old copy is kept, however far that copy has got since.
+        let advances = |it: &Standing| {
+            (it.boot == report.standing.boot || report.at_start.covers(it))
+                && *it != report.standing
+                && report.standing.covers(it)
+        };
+        if self.identity.witnessed.get(&disk).is_none_or(advances) {
             self.identity.witnessed.insert(disk, report.standing);
             self.note_unsaved(Unsaved::Lazy);
         }
@@ -186,8 +193,13 @@ impl Replica {
             // It has ignored us until now, and its clients wait for it to learn who leads.
             self.raft.ping();
         }
+        // That voter may need our state as of its base, and no leader may know any more that our
+        // log agrees so far.
+        if self.takes_part() && self.membership().is_voter(disk) {
+            self.handle_commit(report.base);
+        }
         self.note_loss(report.loss);
-        self.state.audit.note_claims(disk, &report.hashes);
+        self.state.audit.note_claims(disk, report.term, &report.hashes);
         if let Some(orders) = report.orders
             && echoes
             && self.takes_part()
@@ -313,8 +325,9 @@ impl Replica {
         }
         self.gossip.target = Some((self.term(), orders.target));
         self.end_doubt_if_caught_up();
-        if let Some(floor) = orders.behind {
-            self.handle_behind(floor, orders.skip_to);
+        match orders.behind {
+            Some(floor) => self.handle_behind(floor, orders.skip_to),
+            None => self.state.behind = None,
         }
     }
 

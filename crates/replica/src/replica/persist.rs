@@ -233,9 +233,11 @@ impl Replica {
             let mut term = self.storage().terms.term(entries[0].index - 1);
             for entry in &entries {
                 let opens_term = term.replace(entry.term) != Some(entry.term);
-                if (opens_term || entry.kind == Kind::Membership as u8)
-                    && self.config.keeps(Rule::FlushFirstEntry)
-                {
+                // A membership, and whatever follows it until this node has adopted it. Those may
+                // commit with a new voter, whom this node would not ask if it then lost power.
+                let reshaping =
+                    self.identity.pending.iter().any(|it| it.position.index <= entry.index);
+                if (opens_term || reshaping) && self.config.keeps(Rule::FlushFirstEntry) {
                     self.durability.note_barrier(entry.index);
                     flush = true;
                 }

@@ -138,6 +138,11 @@ impl Replica {
             next.members[at].client_address.clone_from(&self.config.client_address);
             return (next != *self.membership()).then_some(next);
         }
+        if member.name == self.config.name {
+            // It stood in for this very disk, which is back and leads.
+            next.members.remove(at);
+            return Some(next);
+        }
         let (name, report) = (self.peers.occupants(self.now))
             .find(|(name, report)| member.is_seat_of(name, &report.peer_address))?;
         let disk = report.stamp.disk;

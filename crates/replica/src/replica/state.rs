@@ -31,8 +31,9 @@ pub(super) struct State {
     pub damaged: bool,
     /// The last index of the log that is known to be unreadable.
     pub rot: Index,
-    /// Since when the leader has called this node behind, without letting it skip.
-    behind_since: Option<u64>,
+    /// Where the leader's log starts, while it calls this node behind without letting it skip, and
+    /// since when. The next leader's may start sooner, and it may have no later state to give.
+    pub behind: Option<(Index, u64)>,
     fetch: Fetch,
     pub audit: Audit,
 }
@@ -56,7 +57,7 @@ impl State {
             needed: Index(0),
             damaged: false,
             rot: Index(0),
-            behind_since: None,
+            behind: None,
             fetch: Fetch::default(),
             audit: Audit::default(),
         }
@@ -91,7 +92,8 @@ impl Replica {
 
     /// Applying cannot go on from this node's log: it needs a checkpoint that reaches `needed`.
     pub fn handle_apply_blocked(&mut self, needed: Index) {
-        self.state.needed = self.state.needed.max(needed);
+        // No state can be had of an entry that never commits.
+        self.state.needed = self.state.needed.max(needed.min(self.committed().index));
     }
 
     /// The state has failed a checksum. It stays where it is until a checkpoint replaces it.
@@ -159,7 +161,10 @@ impl Replica {
     }
 
     pub(super) fn needed(&self) -> Index {
-        self.state.needed.max(self.storage().terms.base().index)
+        // The leader usually allows a skip within a report or two, so give it time.
+        let behind = self.state.behind.filter(|(_, since)| self.now >= since + ELECTION_TICKS);
+        let floor = behind.map_or(Index(0), |(floor, _)| floor);
+        self.state.needed.max(self.storage().terms.base().index).max(floor)
     }
 
     /// Rule 6: what the state has applied is committed, whatever the log says.
@@ -185,12 +190,9 @@ impl Replica {
     pub(super) fn handle_behind(&mut self, floor: Position, skip_to: Option<Position>) {
         if !self.handle_commit(floor) && floor.index > self.committed().index {
             let Some(skip_to) = skip_to else {
-                // The log must stay until a checkpoint replaces it. The leader usually allows
-                // the skip within a report or two, so give it time.
-                let since = *self.state.behind_since.get_or_insert(self.now);
-                if self.now >= since + ELECTION_TICKS {
-                    self.handle_apply_blocked(floor.index);
-                }
+                // The log must stay until a checkpoint replaces it.
+                let since = self.state.behind.map_or(self.now, |(_, since)| since);
+                self.state.behind = Some((floor.index, since));
                 return;
             };
             // Following the live log while the checkpoint comes means that a transfer finishes
@@ -198,7 +200,7 @@ impl Replica {
             tracing::info!(index = skip_to.index.0, "behind the leader's log; following from here");
             self.restart_log(skip_to);
         }
-        self.state.behind_since = None;
+        self.state.behind = None;
         self.owe(self.raft.leader_id, self.committed().index);
     }
 
@@ -223,7 +225,9 @@ impl Replica {
         if self.me().is_none() || self.identity.renewal.is_some() {
             return;
         }
-        if let Some(index) = self.state.audit.outvoted_at(self.membership()) {
+        let terms = &self.storage().terms;
+        let term_at = |index: Index| terms.term(index).unwrap_or(terms.base().term);
+        if let Some(index) = self.state.audit.outvoted_at(self.membership(), term_at) {
             let why = format!("this node's state differs from a majority's at index {index}");
             return self.renew(Renewal::Wipe, &why);
         }
@@ -233,7 +237,8 @@ impl Replica {
 
     fn trim(&mut self) {
         let base = self.storage().terms.base().index;
-        let through = self.state.flushed.min(self.settled());
+        // Above the tidemark, a relaxed entry may be on this disk alone, and must outlive the state.
+        let through = self.state.flushed.min(self.settled()).min(self.tidemark());
         let rotten = self.state.rot > base;
         if rotten
             && self.state.applied > self.state.flushed.max(self.state.rot - 1)
@@ -258,7 +263,9 @@ impl Replica {
 
     fn fetch_if_needed(&mut self) {
         let fetch = &self.state.fetch;
-        if fetch.running || fetch.failed.is_some_and(|at| self.now < at + ELECTION_TICKS) {
+        let resting = fetch.failed.is_some_and(|at| self.now < at + ELECTION_TICKS);
+        // A checkpoint on a disk that has yet to record its cluster would be wiped by the next boot.
+        if fetch.running || resting || self.durability.is_saving() {
             return;
         }
         let donor = if self.is_whole() { None } else { self.choose_donor() };

@@ -145,6 +145,9 @@ impl Replica {
         let ballot = |voter: &Member| match self.voting.grants.get(&voter.disk) {
             // The voter has held the log against its mark; ours is compared in `judge`.
             Some(_) if self.config.tier == Tier::Strict => Ballot::Sure,
+            // Its reports would tell of a membership that we have missed, and so of a voter that
+            // may hold what this one lost.
+            Some((_, Some(_))) if !self.has_heard_since_restart(voter) => Ballot::Missing,
             Some((_, doubt)) => Ballot::granted(*doubt),
             None if voter.disk != self.identity.disk => self.ballot_of_silent(voter),
             None if self.config.keeps(Rule::OwnVoteAboveMark) => {
@@ -154,6 +157,11 @@ impl Replica {
         };
         let ballots: Vec<Ballot> = self.membership().voters().map(ballot).collect();
         judge(&self.config, self.last(), &ballots)
+    }
+
+    fn has_heard_since_restart(&self, voter: &Member) -> bool {
+        self.peers.latest(voter).map(|report| report.standing.opens)
+            == self.outbox.opens(voter.disk)
     }
 
     pub(super) fn ballot_of_silent(&self, voter: &Member) -> Ballot {
