@@ -146,3 +146,83 @@ impl Durability {
         self.unwritten_bytes
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A log that ends at 10.
+    fn opened(window: u64) -> Durability {
+        let mut durability = Durability::new(Index(10), (Term(1), false));
+        durability.set_window(window);
+        durability
+    }
+
+    fn append(durability: &mut Durability, last: u64) -> Ticket {
+        let ticket = durability.issue();
+        durability.note_append(Index(last), 100);
+        ticket
+    }
+
+    #[test]
+    fn a_strict_entry_is_acknowledged_only_once_it_is_durable() {
+        let mut durability = opened(0);
+        let (first, second) = (append(&mut durability, 12), append(&mut durability, 15));
+        assert_eq!(durability.unwritten_bytes(), 200);
+        durability.handle_written(second);
+        assert_eq!((durability.acknowledgeable(), durability.unwritten_bytes()), (Index(10), 0));
+        durability.handle_durable(first);
+        assert_eq!((durability.acknowledgeable(), durability.written()), (Index(12), Index(15)));
+    }
+
+    #[test]
+    fn a_relaxed_entry_is_acknowledged_once_it_is_written_and_within_the_window() {
+        let mut durability = opened(4);
+        let (first, second) = (append(&mut durability, 12), append(&mut durability, 20));
+        assert_eq!(durability.acknowledgeable(), Index(10));
+        durability.handle_written(first);
+        assert_eq!(durability.acknowledgeable(), Index(12));
+        durability.handle_written(second);
+        assert_eq!(durability.acknowledgeable(), Index(14));
+        durability.handle_durable(first);
+        assert_eq!(durability.acknowledgeable(), Index(16));
+    }
+
+    #[test]
+    fn nothing_from_a_barrier_on_is_acknowledged_before_it_is_durable() {
+        let mut durability = opened(100);
+        durability.note_barrier(Index(13));
+        let (first, second) = (append(&mut durability, 13), append(&mut durability, 20));
+        durability.handle_written(second);
+        assert_eq!(durability.acknowledgeable(), Index(12));
+        durability.handle_durable(first);
+        assert_eq!(durability.acknowledgeable(), Index(20));
+    }
+
+    #[test]
+    fn a_notice_for_entries_that_were_cut_vouches_for_nothing() {
+        let mut durability = opened(0);
+        let replaced = append(&mut durability, 20);
+        let cut = durability.issue();
+        durability.note_cut(Index(8));
+        let replacement = append(&mut durability, 20);
+        durability.handle_durable(replaced);
+        assert_eq!(durability.acknowledgeable(), Index(8));
+        assert_eq!(durability.readable_limit(), Some(Index(8)));
+        durability.handle_durable(cut);
+        assert_eq!((durability.acknowledgeable(), durability.readable_limit()), (Index(8), None));
+        durability.handle_durable(replacement);
+        assert_eq!(durability.acknowledgeable(), Index(20));
+    }
+
+    #[test]
+    fn a_vote_counts_as_flushed_only_once_its_save_is_durable() {
+        let mut durability = opened(100);
+        let save = durability.issue();
+        durability.note_binding_save((Term(2), true));
+        durability.handle_written(save);
+        assert_eq!((durability.is_saving(), durability.ballot()), (true, (Term(1), false)));
+        durability.handle_durable(save);
+        assert_eq!((durability.is_saving(), durability.ballot()), (false, (Term(2), true)));
+    }
+}

@@ -67,3 +67,71 @@ pub(crate) fn judge(config: &Config, last: Position, ballots: &[Ballot]) -> Outc
         Tier::Strict | Tier::Relaxed => Outcome::NotWon,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One letter for each voter: `S`ure, `G`one, `-` for missing, and in doubt with a mark
+    /// `b`elow, `a`t or `o`ver the candidate's log, or with `i`nfinity in its term.
+    fn outcome(tier: Tier, ballots: &str) -> Outcome {
+        let at = |index| Position { term: Term(3), index: Index(index) };
+        let ballot = |letter| match letter {
+            'S' => Ballot::Sure,
+            'G' => Ballot::Gone,
+            'b' => Ballot::InDoubt(end_of(Term(2))),
+            'a' => Ballot::InDoubt(at(10)),
+            'o' => Ballot::InDoubt(at(11)),
+            'i' => Ballot::InDoubt(end_of(Term(3))),
+            _ => Ballot::Missing,
+        };
+        let config = Config {
+            name: "n0".into(),
+            initial_cluster: [].into(),
+            client_address: String::new(),
+            tier,
+            join: false,
+            window: 0,
+            retain_bytes: 0,
+            pin_bytes_max: 0,
+            recent_bytes_max: 0,
+            backlog_bytes_max: 0,
+            lag_entries_max: 0,
+            seed: 0,
+            without: None,
+        };
+        judge(&config, at(10), &ballots.chars().map(ballot).collect::<Vec<_>>())
+    }
+
+    fn assert_all(tier: Tier, expected: Outcome, elections: &[&str]) {
+        for ballots in elections {
+            assert_eq!(outcome(tier, ballots), expected, "{tier}: {ballots}");
+        }
+    }
+
+    #[test]
+    fn a_sure_majority_wins_in_either_tier() {
+        for tier in [Tier::Strict, Tier::Relaxed] {
+            assert_all(tier, Outcome::Won, &["S", "SS-", "SSG", "SSS--", "SSSii"]);
+            assert_all(tier, Outcome::NotWon, &["S-", "S--", "SGG", "SS--", "SSGGG"]);
+        }
+    }
+
+    #[test]
+    fn a_strict_vote_in_doubt_counts_only_for_a_log_that_reaches_its_mark() {
+        assert_all(Tier::Strict, Outcome::Won, &["a", "Sa-", "ab-", "SSa--", "SSaoo"]);
+        assert_all(Tier::Strict, Outcome::NotWon, &["o", "So-", "Sio", "SSo--", "SSiio"]);
+    }
+
+    #[test]
+    fn a_relaxed_vote_in_doubt_counts_only_if_every_disk_that_exists_grants() {
+        assert_all(Tier::Relaxed, Outcome::WonInDoubt, &["a", "Saa", "SaG", "bbbbb", "SaaGG"]);
+        assert_all(Tier::Relaxed, Outcome::NotWon, &["Sa-", "SSaa-", "SaaG-", "aGG"]);
+    }
+
+    #[test]
+    fn nobody_wins_a_relaxed_election_if_a_majority_may_have_flushed_more() {
+        assert_all(Tier::Relaxed, Outcome::WonInDoubt, &["Sao", "aaaoi", "aaaoG"]);
+        assert_all(Tier::Relaxed, Outcome::NotWon, &["o", "Soi", "SoG", "SSooG", "SaiGG"]);
+    }
+}

@@ -105,7 +105,7 @@ impl World {
     }
 
     fn examine(&mut self, machine: usize) -> Result<Found, Error> {
-        let (disk, config) = (self.machines[machine].disk.clone(), log_config(self.plan.tier));
+        let (disk, config) = (self.machines[machine].disk.clone(), log_config(&self.plan));
         let examine = || Log::examine(Arc::new(disk.clone()), config.clone());
         match examine() {
             Err(Error::MetaLost { .. }) => {
@@ -118,7 +118,7 @@ impl World {
     }
 
     fn set_aside(&self, machine: usize) -> Result<(), Error> {
-        Log::set_aside(Arc::new(self.machines[machine].disk.clone()), log_config(self.plan.tier))
+        Log::set_aside(Arc::new(self.machines[machine].disk.clone()), log_config(&self.plan))
     }
 
     fn note_found(&mut self, machine: usize, found: &Found, start: &Start) {
@@ -186,6 +186,8 @@ impl World {
     /// The machine need not be running: it can lose power all the same.
     pub fn stop(&mut self, machine: usize, mut how: Stop) -> Checked {
         let process = self.machines[machine].process.take();
+        let progress = process.as_ref().map(|it| it.clerk.replica().progress());
+        let unflushed = progress.is_some_and(|it| it.written > it.durable);
         if let Some(process) = process.filter(|_| how == Stop::Clean) {
             let Process { clerk, log, applier, last, .. } = *process;
             if let Some(state) = applier.last_flush() {
@@ -198,10 +200,12 @@ impl World {
         }
         story!("n{machine} is down: {how:?}");
         let now = self.now();
+        if how == Stop::PowerLoss {
+            self.lose_power(machine, unflushed);
+        }
         let it = &mut self.machines[machine];
         (it.runs, it.paused_until) = (it.runs + 1, 0);
         if how == Stop::PowerLoss {
-            it.disk.power_loss();
             it.has_runtime = false;
             self.history.note_forgetting(machine, now);
             self.see(machine, Sight::PowerLost);

@@ -2,7 +2,7 @@
 
 use tidemark_disk::Fault as DiskFault;
 use tidemark_node::clerk::Job;
-use tidemark_replica::Change;
+use tidemark_replica::{Change, DiskId, Replica};
 
 use super::agenda::Time;
 use super::boot::address_of;
@@ -53,11 +53,20 @@ pub enum Fault {
         side: Set,
         lasts: Time,
     },
-    Reconnect,
     /// Each operation of the log takes up to `step`. A large one is a hung disk.
     SlowDisk {
         machine: usize,
         step: Time,
+        lasts: Time,
+    },
+    /// Writes reach the page cache as fast as ever, and no flush of entries ends.
+    HungFlush {
+        machine: usize,
+        lasts: Time,
+    },
+    /// Nothing is applied.
+    HungState {
+        machine: usize,
         lasts: Time,
     },
     FullDisk {
@@ -136,9 +145,14 @@ impl World {
                 self.cut(side, side.others(), now + lasts);
                 self.cut(side.others(), side, now + lasts);
             }
-            Fault::Reconnect => self.cut(Set::ALL, Set::ALL, 0),
             Fault::SlowDisk { machine, step, lasts } => {
                 self.machines[machine].slow = (now + lasts, step);
+            }
+            Fault::HungFlush { machine, lasts } => {
+                self.machines[machine].flushes_from = now + lasts;
+            }
+            Fault::HungState { machine, lasts } => {
+                self.machines[machine].applies_from = now + lasts;
             }
             Fault::FullDisk { machine, lasts } => {
                 let disk = &self.machines[machine].disk;
@@ -150,7 +164,7 @@ impl World {
                 self.fail_disk(machine, lasts);
             }
             Fault::MendDisk { machine } => self.machines[machine].disk.set_capacity(None),
-            Fault::RotLog { machine } => self.rot_log(machine),
+            Fault::RotLog { machine } => self.rot_log(machine, None),
             Fault::RotState { machine } | Fault::Stray { machine } => {
                 let it = &mut self.machines[machine];
                 let Some(process) = &mut it.process else { return Ok(()) };
@@ -174,7 +188,7 @@ impl World {
         Ok(())
     }
 
-    fn cut(&mut self, from: Set, to: Set, until: Time) {
+    pub fn cut(&mut self, from: Set, to: Set, until: Time) {
         for (sender, row) in self.cut_until.iter_mut().enumerate() {
             for (receiver, cut) in row.iter_mut().enumerate() {
                 if from.has(sender) && to.has(receiver) {
@@ -191,7 +205,7 @@ impl World {
         self.inflict_after(lasts, Fault::MendDisk { machine });
     }
 
-    fn operate_on(&mut self, machine: usize, job: impl Fn(tidemark_replica::DiskId) -> Job) {
+    fn operate_on(&mut self, machine: usize, job: impl Fn(DiskId) -> Job) {
         let members = self.history.membership().map_or(&[][..], |it| &it.members);
         let member = members.iter().find(|it| it.peer_address == address_of(machine));
         if let Some(job) = member.map(|member| job(member.public_id())) {
@@ -201,7 +215,9 @@ impl World {
 
     fn operate(&mut self, job: Job) {
         let anyone = self.any_machine();
-        let through = self.leader().filter(|_| self.rng.u8(..4) != 0).unwrap_or(anyone);
+        let directly =
+            self.rng.u8(..4) != 0 || !self.replica(anyone).is_some_and(Replica::may_answer);
+        let through = self.leader().filter(|_| directly).unwrap_or(anyone);
         self.call(through, job);
     }
 

@@ -8,9 +8,10 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use fastrand::Rng;
 use tidemark_disk::{DirImage, Disk, Restore};
-use tidemark_log::{Error, FaultDisk, Index, Inspection, Log, Meta, Position, Term};
+use tidemark_log::{Error, FaultDisk, Index, Inspection, Log, Meta, Position, Term, Tier};
 use tidemark_node::clerk::{Letter, Task};
 use tidemark_replica::{DiskId, Identity, Pledge};
 
@@ -41,6 +42,10 @@ pub enum Harm {
     ListLost,
     StateLost,
     Emptied,
+    /// The node starts on an empty directory, because its disk is not mounted.
+    Unmounted,
+    /// That disk is back, and whatever stood in for it is gone.
+    Remounted,
     /// The backup comes back: of the log, of the state, or of both.
     OldCopy {
         log: Option<Restore>,
@@ -72,6 +77,13 @@ impl Harm {
 pub struct Backup {
     log: DirImage,
     state: State,
+}
+
+/// A disk that is not mounted.
+pub struct Shelved {
+    disk: FaultDisk,
+    state: State,
+    saved: Bytes,
 }
 
 /// How far along a disk is, as its witnesses see it.
@@ -125,14 +137,26 @@ fn scratch(disk: &FaultDisk) -> FaultDisk {
 }
 
 impl World {
+    pub fn lose_power(&mut self, machine: usize, unflushed: bool) {
+        let disk = &mut self.machines[machine].disk;
+        disk.set_garbling(self.rng.bool());
+        if !unflushed || self.plan.tier == Tier::Strict {
+            return disk.power_loss();
+        }
+        let outcomes =
+            (0..self.plan.power_losses_tried).map(|_| disk.fork()).inspect(FaultDisk::power_loss);
+        let worst = outcomes.min_by_key(|outcome| inspect(outcome).map(|it| it.terms.last()));
+        *disk = worst.expect("at least one is tried");
+    }
+
     pub fn take_backup(&mut self, machine: usize) {
         let it = &mut self.machines[machine];
         let log = it.disk.copy_dir(Path::new(LOG_DIR)).ok();
         it.backup = log.map(|log| Backup { log, state: it.stored.clone() });
     }
 
-    /// Flips a bit in a record of a sealed segment, if the log has one.
-    pub fn rot_log(&mut self, machine: usize) {
+    /// Flips a bit in a record of a sealed segment, if the log has one, and if that hits the `target`.
+    pub fn rot_log(&mut self, machine: usize, target: Option<Index>) {
         let disk = self.machines[machine].disk.clone();
         let trial = scratch(&disk);
         let Some(before) = inspect(&trial) else { return };
@@ -142,8 +166,10 @@ impl World {
         let offset = RECORDS_OFFSET + pick(&mut self.rng, [5, 40, 400]);
         let _ = trial.flip_bit(&path, offset);
         let Some(after) = inspect(&trial).filter(|it| it.terms == before.terms) else { return };
-        let is_new =
-            |error: &Error| matches!(error, Error::Damaged { path: at, .. } if *at == path);
+        let is_new = |error: &Error| {
+            let Error::Damaged { path: at, from, through, .. } = error else { return false };
+            *at == path && target.is_none_or(|it| (*from..=*through).contains(&it))
+        };
         if let Some(error) = after.entries().filter_map(Result::err).find(is_new) {
             story!("n{machine} rots: {error}");
             let _ = disk.flip_bit(&path, offset);
@@ -154,7 +180,9 @@ impl World {
 
     pub fn suffer_harms(&mut self, machine: usize) {
         let mut harms = std::mem::take(&mut self.machines[machine].harms);
-        harms.sort_by_key(|harm| *harm != Harm::RuntimeLost);
+        // These take the runtime directory with them, which decides what the others may do.
+        harms
+            .sort_by_key(|it| !matches!(it, Harm::RuntimeLost | Harm::Unmounted | Harm::Remounted));
         for harm in harms {
             story!("suffers {harm:?}");
             if harm.loses_data() && harm != Harm::StateLost {
@@ -190,7 +218,20 @@ impl World {
             }
             Harm::ListLost => spoil("list.a").and(spoil("list.b"))?,
             Harm::StateLost => it.stored = State::default(),
-            Harm::Emptied => return self.empty(machine),
+            Harm::Unmounted if it.rollback.is_none() => {
+                let (disk, state, saved) = (scratch(&it.disk), it.stored.clone(), it.saved.clone());
+                disk.set_capacity(None);
+                it.shelved = Some(Shelved { disk, state, saved });
+                return self.empty(machine);
+            }
+            Harm::Emptied | Harm::Unmounted => return self.empty(machine),
+            Harm::Remounted => {
+                if let Some(Shelved { disk, state, saved }) = it.shelved.take() {
+                    disk.power_loss();
+                    (it.disk, it.stored, it.saved, it.rollback) = (disk, state, saved, None);
+                    (it.rotten, it.has_runtime) = (true, false);
+                }
+            }
             Harm::OldCopy { log, state } => return self.restore(machine, log, state),
         }
         Ok(())
@@ -228,7 +269,7 @@ impl World {
     fn empty(&mut self, machine: usize) -> std::io::Result<()> {
         let remembers = |other: usize| {
             let it = &self.machines[other];
-            let may_forget = it.backup.is_some() && it.harmed;
+            let may_forget = it.harmed && (it.backup.is_some() || it.shelved.is_some());
             other != machine && !may_forget && it.saved_identity().is_some_and(|it| it.used)
         };
         let anchored = (0..self.plan.founders).any(remembers);
@@ -240,7 +281,7 @@ impl World {
         it.disk.delete(Path::new(LOG_DIR))?;
         if let Some(old) = old.filter(|_| self.plan.without == Some(Sabotage::NewId)) {
             let meta = Meta { host: old.encode(), ..Meta::default() };
-            let found = Log::examine(Arc::new(it.disk.clone()), log_config(self.plan.tier));
+            let found = Log::examine(Arc::new(it.disk.clone()), log_config(&self.plan));
             let _ = found.and_then(|found| found.accept_stepped(meta)?.close());
         }
         Ok(())

@@ -1,16 +1,18 @@
 //! The end of every run: the faults stop, and the cluster must come back by itself.
 //!
-//! It is excused only if too few of its voters have sound disks, and it says so.
+//! It is excused only if it says that it waits for an operator, and either too few of its voters have
+//! sound disks or a committed entry has been destroyed on all.
 
 use std::fmt::Write;
 
-use tidemark_replica::{Role, Waiting};
+use tidemark_log::{Index, Tier};
+use tidemark_replica::{Member, Role, Waiting};
 
 use super::agenda::{TICK, Time};
 use super::calls::Ask;
-use super::fault::Fault;
-use super::machine::number_of;
+use super::machine::{Set, number_of};
 use super::plan::Weather;
+use super::process::Process;
 use super::sight::Sight;
 use super::trace::{self, story};
 use super::violation::{Checked, broken};
@@ -33,51 +35,75 @@ impl World {
 
     /// Returns how it ended.
     pub fn heal(&mut self) -> Checked<Sight> {
+        self.mend();
+        let began = self.now();
+        // Catching up must not depend on clients: a cluster may have none for hours.
+        if let Some(end) =
+            self.await_healing(None, |world| world.has_caught_up(world.history.tip().index))?
+        {
+            return Ok(end);
+        }
+        let tip = self.history.tip().index;
+        let end = self.await_healing(Some(Ask::Put), |world| {
+            let members = world.history.membership().map_or(&[][..], |it| &it.members);
+            let serves = |it: &Member| world.served_at[number_of(&it.peer_address)] > began;
+            members.iter().all(serves)
+                && world.calls.has_written_since(began)
+                && world.has_caught_up(tip + 1)
+        })?;
+        Ok(end.unwrap_or(Sight::Healed))
+    }
+
+    fn mend(&mut self) {
         trace::locate(self.now(), None);
-        self.inflict(Fault::Reconnect)?;
         story!("HEALING");
+        self.cut(Set::ALL, Set::ALL, 0);
         (self.healed, self.loaded, self.weather, self.censor) = (true, false, Weather::FAIR, None);
         for machine in 0..self.machines.len() {
             let it = &mut self.machines[machine];
-            (it.slow, it.boot_trap) = ((0, 0), None);
+            (it.slow, it.flushes_from, it.applies_from, it.boot_trap) = ((0, 0), 0, 0, None);
             it.disk.set_capacity(None);
-            if it.process.is_some() && !it.harms.is_empty() {
+            if let Some(process) = &mut it.process {
+                process.applier.will_stray = false;
                 it.harms.clear();
             }
             if it.boot_at.is_some() {
                 self.boot_after(machine, 1);
             }
         }
+    }
+
+    /// Reads from every machine, and maybe writes, until `done`. Returns the excuse if there is one.
+    fn await_healing(
+        &mut self,
+        write: Option<Ask>,
+        done: impl Fn(&Self) -> bool,
+    ) -> Checked<Option<Sight>> {
         let (began, mut excused_since) = (self.now(), None);
-        let mut goal = None;
         while self.now() < began + HEALING_MAX {
             for machine in 0..self.machines.len() {
-                self.ask(
-                    machine,
-                    if self.served_at[machine] > began { Ask::Put } else { Ask::Read },
-                );
+                self.ask(machine, Ask::Read);
+                if let Some(write) = write {
+                    self.ask(machine, write);
+                }
             }
             self.run_for(ROUND)?;
-            let last_write = self.history.record(self.history.tip())?;
-            if goal.is_none() && self.calls.has_written_since(began) {
-                goal = Some(last_write.entry.index);
-            }
-            if goal.is_some_and(|goal| self.has_healed(began, goal)) {
-                return Ok(Sight::Healed);
+            if done(self) {
+                return Ok(None);
             }
             if self.majority_has(true) {
-                return Ok(Sight::UndetectableStray);
+                return Ok(Some(Sight::UndetectableStray));
             }
             excused_since = self.has_excuse().then(|| excused_since.unwrap_or(self.now()));
             if excused_since.is_some_and(|since| self.now() >= since + EXCUSE_MIN) {
-                return Ok(Sight::AwaitsOperator);
+                return Ok(Some(Sight::AwaitsOperator));
             }
         }
         broken!(Liveness, "the cluster has not healed{}", self.describe())
     }
 
-    /// Every member is sound, has caught up, has served, and knows of any loss.
-    fn has_healed(&self, began: Time, goal: tidemark_log::Index) -> bool {
+    /// Every member is sound, has applied that much, and knows of any loss.
+    pub fn has_caught_up(&self, goal: Index) -> bool {
         let Some(membership) = self.history.membership() else { return false };
         let tolerated = !self.majority_has(false);
         membership.members.iter().all(|member| {
@@ -88,7 +114,6 @@ impl World {
                 && replica.identity().disk == member.disk
                 && (member.role == Role::Voter || !member.promote)
                 && replica.applied() >= goal
-                && self.served_at[machine] > began
                 && (replica.identity().loss.is_some() || !self.history.has_lost_entries())
         })
     }
@@ -121,7 +146,28 @@ impl World {
                 Some(Waiting::Fetching { donor: None, .. }) => none_whole,
                 _ => false,
             };
-        sound < membership.majority() && voters().any(calls_for_operator)
+        // A relaxed entry can be on one disk only, if the others that had it lost power.
+        let destroyed = self.plan.tier == Tier::Relaxed
+            && sound < voters().count()
+            && self.rebuildable() < self.history.tip().index;
+        (sound < membership.majority() || destroyed) && voters().any(calls_for_operator)
+    }
+
+    /// How far the trunk could be rebuilt from all the sound states and readable logs together.
+    fn rebuildable(&self) -> Index {
+        let processes = || self.machines.iter().filter_map(|it| it.process.as_ref());
+        let states =
+            processes().filter(|it| !it.applier.is_rotten()).map(|it| it.applier.state.position());
+        let mut reached =
+            states.filter(|it| self.history.is_on_trunk(*it)).max().unwrap_or_default().index;
+        let holds = |process: &Process, index| {
+            let read = process.log.reader().entries(index, index, 0);
+            read.is_ok_and(|entries| self.history.is_on_trunk(entries[0].position()))
+        };
+        while processes().any(|it| holds(it, reached + 1)) {
+            reached = reached + 1;
+        }
+        reached
     }
 
     pub fn describe(&self) -> String {

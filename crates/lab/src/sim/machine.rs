@@ -4,11 +4,12 @@ use std::fmt;
 use std::path::Path;
 
 use bytes::Bytes;
-use tidemark_log::{FaultDisk, Tier};
+use tidemark_log::FaultDisk;
 use tidemark_replica::{Identity, Name};
 
 use super::agenda::Time;
-use super::harm::{Backup, Harm, Rollback};
+use super::harm::{Backup, Harm, Rollback, Shelved};
+use super::plan::Plan;
 use super::process::Process;
 use super::state::State;
 
@@ -72,6 +73,9 @@ pub struct Machine {
     pub paused_until: Time,
     /// Until then, each operation of its log takes up to this long.
     pub slow: (Time, Time),
+    /// Until then, it flushes no entries, and applies none.
+    pub flushes_from: Time,
+    pub applies_from: Time,
     /// Until then, its disk may refuse writes.
     pub failing_until: Time,
     /// How many changes of the disk the next boot survives.
@@ -87,6 +91,7 @@ pub struct Machine {
     /// Whether it has been told of every machine, and to found no cluster.
     pub joins: bool,
     pub backup: Option<Backup>,
+    pub shelved: Option<Shelved>,
     pub rollback: Option<Rollback>,
     /// The latest identity that is known to be on its disk.
     pub saved: Bytes,
@@ -105,6 +110,8 @@ impl Machine {
             boot_at: None,
             paused_until: 0,
             slow: (0, 0),
+            flushes_from: 0,
+            applies_from: 0,
             failing_until: 0,
             boot_trap: None,
             has_runtime: false,
@@ -113,6 +120,7 @@ impl Machine {
             rotten: false,
             joins: false,
             backup: None,
+            shelved: None,
             rollback: None,
             saved: Bytes::new(),
         }
@@ -123,10 +131,10 @@ impl Machine {
     }
 }
 
-pub fn log_config(tier: Tier) -> tidemark_log::Config {
+pub fn log_config(plan: &Plan) -> tidemark_log::Config {
     tidemark_log::Config {
-        tier,
-        segment_size: 4 << 10,
+        tier: plan.tier,
+        segment_size: plan.segment_size,
         recycled_segments_max: 2,
         ..tidemark_log::Config::new(LOG_DIR, RUNTIME_DIR)
     }

@@ -24,6 +24,8 @@ mod run;
 mod sight;
 mod soak;
 mod state;
+#[cfg(test)]
+mod tests;
 mod trace;
 mod violation;
 mod watch;

@@ -18,7 +18,7 @@ use super::world::World;
 
 type Trouble = fn(&mut Nemesis, &mut World);
 
-const TROUBLES: [Trouble; 18] = [
+const TROUBLES: [Trouble; 19] = [
     Nemesis::crash,
     Nemesis::crash_several,
     Nemesis::crash_several,
@@ -30,6 +30,7 @@ const TROUBLES: [Trouble; 18] = [
     Nemesis::damage,
     Nemesis::rot,
     Nemesis::old_copy,
+    Nemesis::unmount,
     Nemesis::reshape,
     Nemesis::move_leader,
     Nemesis::depose,
@@ -192,7 +193,12 @@ impl Nemesis {
     fn crash_several(&mut self, world: &mut World) {
         let machines = if self.rng.bool() { Set::ALL } else { self.some(world) };
         if self.rng.u8(..4) != 0 {
-            return self.black_out(world, 0, machines);
+            // Sometimes their flushes hang first, so that there is more to lose.
+            let lasts = pick(&mut self.rng, [0, 0, 0, 20 * TICK]);
+            for machine in (0..world.machines.len()).filter(|it| lasts > 0 && machines.has(*it)) {
+                world.inflict_after(0, Fault::HungFlush { machine, lasts });
+            }
+            return self.black_out(world, lasts, machines);
         }
         for machine in (0..world.machines.len()).filter(|it| machines.has(*it)) {
             self.stop(world, 0, machine);
@@ -224,7 +230,9 @@ impl Nemesis {
     fn vex_disk(&mut self, world: &mut World) {
         let (machine, lasts) = (self.victim(world), self.span());
         let what = pick(&mut self.rng, [DiskFault::Write, DiskFault::Flush]);
-        let fault = match self.rng.u8(..4) {
+        let fault = match self.rng.u8(..6) {
+            4 => Fault::HungFlush { machine, lasts },
+            5 => Fault::HungState { machine, lasts },
             0 => Fault::SlowDisk { machine, step: 6 * TICK, lasts },
             1 => Fault::SlowDisk { machine, step: 10_000 * TICK, lasts },
             _ if world.plan.tier == Tier::Relaxed && !self.may_harm(world, machine) => return,
@@ -267,6 +275,14 @@ impl Nemesis {
         let harm = Harm::OldCopy { log, state: log.is_none() || self.rng.u8(..4) != 0 };
         let down = self.span() / 2;
         self.harm(world, 0, machine, harm, down);
+    }
+
+    fn unmount(&mut self, world: &mut World) {
+        let (machine, down, away) = (self.victim(world), self.span() / 4, self.span() / 2);
+        if self.may_harm(world, machine) {
+            self.harm(world, 0, machine, Harm::Unmounted, down);
+            self.harm(world, down + away, machine, Harm::Remounted, down);
+        }
     }
 
     fn reshape(&mut self, world: &mut World) {

@@ -112,6 +112,8 @@ pub struct Plan {
     /// Machines that stay off until an operator adds them.
     pub spares: usize,
     pub window: u64,
+    /// A flush pads its block, so the smallest segment takes only one.
+    pub segment_size: u64,
     pub retain_bytes: u64,
     pub pin_bytes_max: u64,
     pub recent_bytes_max: usize,
@@ -120,6 +122,8 @@ pub struct Plan {
     pub limits: Limits,
     /// The state is flushed whenever it has applied this many entries.
     pub flush_entries: u64,
+    /// A relaxed power loss is the worst of this many, since most keep what was written.
+    pub power_losses_tried: usize,
     pub keys: u8,
     pub value_bytes_max: usize,
     /// The longest pause between two calls.
@@ -129,13 +133,18 @@ pub struct Plan {
 
 impl Plan {
     /// A cluster in fair weather, for a story to start from.
-    #[cfg(any())]
+    #[cfg(test)]
     pub fn plain(tier: Tier, founders: usize) -> Self {
         Self {
             tier,
+            keys: 6,
+            power_losses_tried: 8,
+            pin_bytes_max: 0,
+            call_gap_max: TICK,
             founders,
             spares: 2,
             window: 8,
+            segment_size: 4 << 10,
             retain_bytes: 1 << 30,
             recent_bytes_max: 1 << 20,
             backlog_bytes_max: 1 << 20,
@@ -168,6 +177,8 @@ impl Plan {
             value_bytes_max: pick(rng, [16, 600, 1500]),
             call_gap_max: pick(rng, [1, 2, 2, 4, 12]) * TICK,
             weather: Weather::draw(rng),
+            segment_size: pick(rng, [4 << 10, 4 << 10, 12 << 10, 32 << 10]),
+            power_losses_tried: pick(rng, [1, 4]),
         }
     }
 

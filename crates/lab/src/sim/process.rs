@@ -137,6 +137,16 @@ impl World {
                 process.clerk.handle_call(id, self.calls.all[id].job.clone());
             }
             Work::Link(peer) => self.follow_link(process, peer),
+            Work::Log(Step::Flush) | Work::FlushTimer
+                if self.now() < self.machines[machine].flushes_from =>
+            {
+                self.schedule(machine, TICK, work);
+                return Ok(());
+            }
+            Work::State(Chore::Apply) if self.now() < self.machines[machine].applies_from => {
+                self.schedule(machine, TICK, work);
+                return Ok(());
+            }
             Work::Log(step) => {
                 process.stepping[step as usize] = false;
                 return self.step_log(process, step);

@@ -67,7 +67,7 @@ thread_local! {
 }
 
 /// Turns a panic into a violation, without printing it.
-pub(super) fn guarded(run: impl FnOnce() -> Checked) -> Checked {
+pub fn guarded<T>(run: impl FnOnce() -> Checked<T>) -> Checked<T> {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let usual = panic::take_hook();

@@ -6,6 +6,7 @@ use std::cell::RefCell;
 use std::fmt::{self, Write};
 
 use tidemark_log::Position;
+use tracing::subscriber::Interest;
 use tracing::{Event, Metadata, Subscriber, span};
 
 use super::agenda::{TICK, Time};
@@ -41,8 +42,11 @@ thread_local! {
 
 /// Runs `story`, and returns what it noted.
 pub fn record<T>(story: impl FnOnce() -> T) -> (T, Vec<Line>) {
+    // `tracing` remembers for all threads whether a line is wanted, so one thread's own subscriber
+    // would miss those that another reached first.
+    let _already_set = tracing::subscriber::set_global_default(Logs);
     TRACE.set(Some(Trace::default()));
-    let result = tracing::subscriber::with_default(Logs, story);
+    let result = story();
     (result, TRACE.take().unwrap_or_default().lines)
 }
 
@@ -90,8 +94,12 @@ impl fmt::Display for At {
 struct Logs;
 
 impl Subscriber for Logs {
+    fn register_callsite(&self, _: &'static Metadata<'static>) -> Interest {
+        Interest::sometimes()
+    }
+
     fn enabled(&self, metadata: &Metadata<'_>) -> bool {
-        metadata.is_event()
+        metadata.is_event() && TRACE.with_borrow(Option::is_some)
     }
 
     fn event(&self, event: &Event<'_>) {

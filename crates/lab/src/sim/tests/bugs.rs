@@ -1,0 +1,285 @@
+//! Each bug that the simulator has found, as a story. `journal/sim-bugs-found.md` has the causes.
+
+use tidemark_disk::Restore;
+use tidemark_log::Index;
+use tidemark_log::Tier::{Relaxed, Strict};
+use tidemark_node::clerk::Job;
+use tidemark_replica::{Change, Pledge};
+
+use super::rules::lazy;
+use super::story::{A_WHILE, LONG, ends_in, heals, is_append, pledge};
+use crate::sim::agenda::TICK;
+use crate::sim::calls::Ask;
+use crate::sim::fault::{Fault, Stop};
+use crate::sim::harm::Harm;
+use crate::sim::plan::{Plan, Weather};
+use crate::sim::sight::Sight;
+use crate::sim::violation::Checked;
+use crate::sim::world::World;
+
+/// It flushes its state at once, and keeps no log behind it.
+fn trimming(founders: usize) -> Plan {
+    Plan { flush_entries: 1, retain_bytes: 0, ..Plan::plain(Strict, founders) }
+}
+
+impl World {
+    /// Writes until the log of that machine starts after `index`.
+    fn write_until_trimmed(&mut self, leader: usize, index: Index) -> Checked {
+        while self.node(leader).progress().trimmed <= index {
+            self.write(leader, 1)?;
+        }
+        Ok(())
+    }
+
+    fn base(&self, machine: usize) -> Index {
+        self.node(machine).progress().trimmed
+    }
+}
+
+#[test]
+fn a_follower_that_lost_many_appends_is_sent_them_again_from_the_disk() {
+    heals(&Plan { recent_bytes_max: 0, ..Plan::plain(Strict, 3) }, |world| {
+        let [leader, unlucky, _] = world.cast();
+        world.write(leader, 1)?;
+        world.censor(move |_, to, letter| to == unlucky && is_append(letter));
+        // More than the leader keeps in flight, so that the next one is old when its turn comes.
+        world.write(leader, 100)
+    });
+}
+
+#[test]
+fn a_leader_with_rot_in_entries_that_it_alone_holds_gives_them_up() {
+    heals(
+        &Plan { recent_bytes_max: 0, value_bytes_max: 1500, ..Plan::plain(Strict, 3) },
+        |world| {
+            let [leader, ..] = world.cast::<3>();
+            world.censor(|_, _, letter| is_append(letter));
+            for _ in 0..30 {
+                world.ask(leader, Ask::Put);
+                world.run_for(TICK)?;
+            }
+            world.rot(leader, world.history.tip().index + 1)
+        },
+    );
+}
+
+#[test]
+fn a_relaxed_log_that_ends_below_its_exact_mark_is_not_taken_for_a_power_loss() {
+    ends_in(Sight::AwaitsOperator, &Plan::plain(Relaxed, 1), |world| {
+        world.run_for(10 * TICK)?;
+        world.inflict(Fault::Backup { machine: 0 })?;
+        world.write(0, 20)?;
+        world.restart(
+            &[0],
+            Stop::Kill,
+            &[Harm::OldCopy { log: Some(Restore::InPlace), state: true }],
+        )
+    });
+}
+
+#[test]
+fn a_relaxed_log_keeps_what_no_majority_has_flushed() {
+    heals(
+        &Plan {
+            flush_entries: 1,
+            retain_bytes: 0,
+            window: 32,
+            value_bytes_max: 1500,
+            ..Plan::plain(Relaxed, 3)
+        },
+        |world| {
+            let [leader, second, third] = world.cast();
+            world.run_for(10 * TICK)?;
+            world.hang_flushes(&[second, third], LONG)?;
+            world.write(leader, 15)?;
+            world.run_for(20 * TICK)?;
+            world.isolate(&[leader]);
+
+            world.restart(&[second, third], Stop::PowerLoss, &[])?;
+            world.restart(&[leader], Stop::Kill, &[Harm::StateLost])
+        },
+    );
+}
+
+#[test]
+fn a_disk_that_is_back_and_leads_dismisses_its_own_stand_in() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [leader, seat, _] = world.cast();
+        world.hang_states(&[seat], LONG)?;
+        world.restart(&[seat], Stop::Kill, &[Harm::Unmounted])?;
+        world.until("it is admitted", |it| {
+            it.history.membership().is_some_and(|it| it.members.len() == 4)
+        })?;
+        // The leader brings the disk up to date without hearing that it is back.
+        world.censor(move |from, to, letter| {
+            (from, to) == (seat, leader) && pledge(letter) == Pledge::Nothing
+        });
+        world.restart(&[seat], Stop::Kill, &[Harm::Remounted])?;
+        world.hang_states(&[seat], 0)?;
+        world.until("it is up to date", |it| it.last(seat) == it.last(leader))?;
+        world.isolate(&[leader]);
+        world.run_for(A_WHILE)
+    });
+}
+
+#[test]
+fn a_witness_remembers_an_old_copy_that_has_counted_its_way_back() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [_, copy, _] = world.cast();
+        world.inflict(Fault::Backup { machine: copy })?;
+        world.restart(&[copy], Stop::Kill, &[])?;
+        world.run_for(2 * A_WHILE)?;
+        // Its next open has the same number as the one that the others saw.
+        world.restart(&[copy], Stop::Clean, &[])?;
+        world.restart(
+            &[copy],
+            Stop::PowerLoss,
+            &[Harm::OldCopy { log: Some(Restore::InPlace), state: false }],
+        )?;
+        world.until("it is found out", |it| it.tally.of(Sight::CopyWitnessed) > 0)
+    });
+}
+
+#[test]
+fn a_checkpoint_does_not_answer_for_the_hashes_of_the_state_that_it_replaced() {
+    heals(&Plan { flush_entries: 1, ..Plan::plain(Strict, 3) }, |world| {
+        let [leader, stray, away] = world.cast();
+        world.isolate(&[away]);
+        world.inflict(Fault::Stray { machine: stray })?;
+        world.write(leader, 10)?;
+        world.inflict(Fault::RotState { machine: stray })?;
+        world.until("it has a sound state", |it| !it.machines[stray].harmed)
+    });
+}
+
+#[test]
+fn hashes_of_lost_entries_outvote_nobody() {
+    heals(&Plan { window: 32, ..lazy(3) }, |world| {
+        let learner = world.add_learner()?;
+        let [leader, ..] = world.cast::<3>();
+        world.censor(move |_, to, letter| to == learner && is_append(letter));
+        world.hang_flushes(&[0, 1, 2], 20 * TICK)?;
+        world.write(leader, 9)?;
+        world.run_for(10 * TICK)?;
+        world.restart(&[0, 1, 2], Stop::PowerLoss, &[])?;
+        // It applies the voids before it hears what the voters make of them.
+        world.censor(move |_, to, letter| to == learner && pledge(letter) == Pledge::Nothing);
+        world.run_for(A_WHILE)
+    });
+}
+
+#[test]
+fn a_disk_that_has_yet_to_record_its_cluster_installs_no_checkpoint() {
+    heals(&trimming(3), |world| {
+        let [leader, slow, _] = world.cast();
+        world.write_until_trimmed(leader, Index(2))?;
+        world.restart(&[slow], Stop::Kill, &[Harm::Emptied])?;
+        world.inflict(Fault::SlowDisk { machine: slow, step: LONG, lasts: 2 * A_WHILE })?;
+        world.run_for(20 * TICK)?;
+        world.write_until_trimmed(leader, world.last(leader).index + 1)?;
+        world.run_for(A_WHILE)?;
+        assert_eq!(world.tally.of(Sight::Installed), 0);
+        world.restart(&[slow], Stop::Kill, &[])
+    });
+}
+
+/// Leaves `skipper` with no state and a log that starts where only the log of `laggard` and the
+/// state of the leader reach. Then the leader goes on without `laggard`, and loses its state.
+fn strand_two_followers(world: &mut World, laggard_forgets_its_commit: bool) -> Checked {
+    let [leader, skipper, laggard] = world.cast();
+    world.isolate(&[skipper]);
+    world.write_until_trimmed(leader, Index(10))?;
+    world.run_for(10 * TICK)?;
+    world.weather.fetch.usual_max = LONG;
+    world.isolate_only(&[]);
+    world.until("it skips", |it| it.base(skipper) > Index(2))?;
+    world.run_for(10 * TICK)?;
+    world.isolate(&[laggard]);
+    world.write_until_trimmed(leader, world.last(laggard).index)?;
+    if laggard_forgets_its_commit {
+        world.restart(&[laggard], Stop::Kill, &[])?;
+    }
+    world.inflict(Fault::RotState { machine: leader })?;
+    world.until("the rot is found", |it| !it.node(leader).is_whole())?;
+    world.isolate_only(&[]);
+    world.run_for(A_WHILE)?;
+    world.weather = Weather::FAIR;
+    world.restart(&[skipper], Stop::Kill, &[])
+}
+
+#[test]
+fn a_node_that_waits_for_a_checkpoint_still_gives_its_own() {
+    heals(&trimming(3), |world| strand_two_followers(world, false));
+}
+
+#[test]
+fn a_node_applies_as_far_as_another_needs_although_no_leader_can_tell_it_to() {
+    heals(&Plan { flush_entries: 25, ..trimming(3) }, |world| strand_two_followers(world, true));
+}
+
+#[test]
+fn a_follower_does_not_wait_for_a_state_that_only_a_lost_leader_had() {
+    heals(&trimming(3), |world| {
+        let [first, second, behind] = world.cast();
+        world.isolate(&[behind]);
+        world.write_until_trimmed(first, Index(10))?;
+        // `second` goes on acknowledging, and applies no more.
+        world.hang_states(&[second], LONG)?;
+        world.write_until_trimmed(first, world.last(first).index)?;
+        // Without reports from `second`, the leader cannot let `behind` skip.
+        world.censor(move |from, _, letter| from == second && pledge(letter) == Pledge::Nothing);
+        world.run_for(30 * TICK)?;
+        world.weather.fetch.usual_max = LONG;
+        world.isolate_only(&[]);
+        world.until("it needs a checkpoint", |it| !it.node(behind).is_whole())?;
+        world.weather = Weather::FAIR;
+        world.restart(&[first], Stop::Kill, &[Harm::Emptied])?;
+        // It restarts without knowing what is committed, and cannot commit without `behind`.
+        world.restart(&[second], Stop::Kill, &[])
+    });
+}
+
+/// Promotes a third voter. `other` acknowledges that, late, and hears nothing after it. Returns the
+/// leader, `other` and the new voter.
+fn promote_behind_ones_back(world: &mut World) -> Checked<[usize; 3]> {
+    let new = world.add_learner()?;
+    let [leader, other] = world.cast();
+    let identity = world.node(new).identity();
+    let id = identity.membership.member(identity.disk).expect("it has joined").public_id();
+    let before = world.last(leader);
+    world.inflict(Fault::Pause { machine: other, lasts: 6 * TICK })?;
+    world.call(leader, Job::Change(Change::Promote(id)));
+    world.until("it is proposed", |it| it.last(leader) > before)?;
+    world.run_for(TICK)?;
+    world.censor(move |_, to, _| to == other);
+    Ok([leader, other, new])
+}
+
+#[test]
+fn a_write_that_commits_with_a_promotion_survives_one_power_loss() {
+    heals(&lazy(2), |world| {
+        let [leader, _, new] = promote_behind_ones_back(world)?;
+        world.write(leader, 1)?;
+        world.censor = None;
+        world.isolate(&[new]);
+        world.restart(&[leader], Stop::PowerLoss, &[])?;
+        world.run_for(A_WHILE)
+    });
+}
+
+#[test]
+fn a_candidate_that_missed_a_promotion_cannot_win_without_the_new_voter() {
+    heals(&lazy(2), |world| {
+        let [leader, other, new] = promote_behind_ones_back(world)?;
+        world.run_for(8 * TICK)?;
+        world.hang_flushes(&[leader], 4 * TICK)?;
+        world.write(leader, 1)?;
+        world.restart(&[leader], Stop::PowerLoss, &[])?;
+        // `other` can only vote and be voted for, and `new` can only report.
+        world.censor(move |from, to, letter| match pledge(letter) {
+            Pledge::Nothing => to == other,
+            _ => from == new || to == new,
+        });
+        world.run_for(A_WHILE)
+    });
+}

@@ -1,0 +1,8 @@
+//! Random seeds, and stories: scripted runs under the same checks, which must then heal.
+
+mod bugs;
+mod decoders;
+mod rules;
+mod seeds;
+mod story;
+mod traps;

@@ -1,0 +1,149 @@
+//! Taking out any one rule breaks a promise. Random seeds show that for most. Where they need
+//! thousands of runs, a story does, which keeps every promise as long as the rule stays.
+
+use tidemark_log::Tier::{Relaxed, Strict};
+use tidemark_replica::Rule;
+
+use super::seeds::threads;
+use super::story::{A_WHILE, Story, breaks, ends_in, heals};
+use crate::sim::agenda::TICK;
+use crate::sim::calls::Ask;
+use crate::sim::fault::Stop;
+use crate::sim::harm::{Damage, Harm};
+use crate::sim::plan::{Plan, Sabotage, Weather};
+use crate::sim::sight::Sight;
+use crate::sim::soak::Soak;
+use crate::sim::violation::Promise;
+
+const BY_STORY: [Rule; 7] = [
+    Rule::Rewind,
+    Rule::UnknownMark,
+    Rule::MajorityOfMarks,
+    Rule::Window,
+    Rule::FlushFirstEntry,
+    Rule::DiscardDiverged,
+    Rule::AllNew,
+];
+
+/// The log makes a save durable only with every entry before it, so the end of a doubt can never
+/// outlast its target, nor be voted on sooner. The clause is for a log that does not.
+const REDUNDANT: Rule = Rule::DoubtTargetDurable;
+
+#[test]
+fn random_runs_notice_the_absence_of_every_other_rule() {
+    let by_seed = Sabotage::all().filter(|sabotage| {
+        !matches!(sabotage, Sabotage::Replica(rule) if BY_STORY.contains(rule) || *rule == REDUNDANT)
+    });
+    for sabotage in by_seed {
+        let soak = Soak::run(0..10_000, Some(sabotage), threads(), 1, |_| {});
+        assert!(!soak.failures.is_empty(), "nothing noticed the absence of {sabotage:?}");
+    }
+}
+
+fn needs(rule: Rule, promise: Promise, plan: &Plan, story: Story) {
+    heals(plan, story);
+    breaks(promise, Sabotage::Replica(rule), plan, story);
+}
+
+/// A relaxed cluster that flushes only when a rule makes it.
+pub fn lazy(founders: usize) -> Plan {
+    let weather = Weather { unflushed_max: 5 * A_WHILE, ..Weather::FAIR };
+    Plan { weather, ..Plan::plain(Relaxed, founders) }
+}
+
+/// Trap 2 as well: the leader's heartbeats name a commit index that the follower no longer has.
+#[test]
+fn a_follower_that_lost_its_tail_catches_up_in_an_idle_cluster() {
+    needs(Rule::Rewind, Promise::Liveness, &Plan::plain(Strict, 3), |world| {
+        let [leader, follower, _] = world.cast();
+        world.write(leader, 3)?;
+        world.tear(&[follower], Stop::Kill)
+    });
+}
+
+#[test]
+fn a_damaged_log_without_its_runtime_copy_may_have_acknowledged_more_than_its_mark() {
+    let plan = Plan { segment_size: 64 << 10, ..Plan::plain(Strict, 3) };
+    needs(Rule::UnknownMark, Promise::Durability, &plan, |world| {
+        let [leader, forgetful, behind] = world.cast();
+        world.write(leader, 3)?;
+        world.catch_up()?;
+        // The mark on disk trails the last write, and that is the only one that `behind` lacks.
+        world.isolate(&[behind]);
+        world.write(leader, 1)?;
+        world.isolate_only(&[leader]);
+        world.restart(&[forgetful], Stop::PowerLoss, &[Harm::Tail(Damage::Zeroed, 4800)])?;
+        world.run_for(A_WHILE)
+    });
+}
+
+#[test]
+fn a_relaxed_cluster_that_lost_flushed_entries_waits_for_the_operator() {
+    let story: Story = |world| {
+        let [leader, ..] = world.cast::<3>();
+        world.write(leader, 3)?;
+        world.tear(&[0, 1, 2], Stop::PowerLoss)?;
+        world.run_for(A_WHILE)
+    };
+    let plan = Plan::plain(Relaxed, 3);
+    ends_in(Sight::AwaitsOperator, &plan, story);
+    breaks(Promise::Durability, Sabotage::Replica(Rule::MajorityOfMarks), &plan, story);
+}
+
+#[test]
+fn voids_cover_every_lost_index_however_slow_the_flushes_were() {
+    needs(Rule::Window, Promise::Voids, &lazy(3), |world| {
+        let [leader, ..] = world.cast::<3>();
+        world.hang_flushes(&[0, 1, 2], 3 * world.plan.window * TICK + A_WHILE / 4)?;
+        for _ in 0..3 * world.plan.window {
+            world.ask(leader, Ask::Put);
+            world.run_for(TICK)?;
+        }
+
+        world.restart(&[0, 1, 2], Stop::PowerLoss, &[])
+    });
+}
+
+/// Had `second` and `third` not flushed the first entry of their term, `first` would win the last
+/// election with a log that is longer, and in which other writes have the indexes of theirs.
+#[test]
+fn a_leader_from_before_a_lost_term_cannot_give_its_indexes_to_other_writes() {
+    needs(Rule::FlushFirstEntry, Promise::Voids, &lazy(3), |world| {
+        let [first, second, third] = world.cast();
+        world.isolate(&[first]);
+        for _ in 0..6 {
+            world.ask(first, Ask::Put);
+        }
+        world.until("another leads", |it| it.leader().is_some_and(|it| it != first))?;
+        let leader = world.leader().expect("awaited");
+        world.write(leader, 1)?;
+        world.isolate_only(&[]);
+        world.restart(&[first, second, third], Stop::PowerLoss, &[])
+    });
+}
+
+#[test]
+fn a_learner_that_applied_lost_writes_starts_afresh() {
+    needs(Rule::DiscardDiverged, Promise::Liveness, &lazy(3), |world| {
+        world.add_learner()?;
+        let [leader, ..] = world.cast::<3>();
+        world.hang_flushes(&[0, 1, 2], 10 * TICK)?;
+        world.write(leader, 2)?;
+        world.catch_up()?;
+        world.restart(&[0, 1, 2], Stop::PowerLoss, &[])?;
+        world.run_for(A_WHILE)
+    });
+}
+
+#[test]
+fn two_empty_disks_of_three_found_no_second_cluster() {
+    let story: Story = |world| {
+        world.write(0, 1)?;
+        world.isolate(&[2]);
+        world.restart(&[0, 1], Stop::Kill, &[Harm::Emptied])?;
+        world.run_for(A_WHILE)
+    };
+    let plan = Plan::plain(Strict, 3);
+    ends_in(Sight::AwaitsOperator, &plan, story);
+    breaks(Promise::OneLeader, Sabotage::Replica(Rule::AllNew), &plan, story);
+}

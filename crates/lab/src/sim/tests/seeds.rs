@@ -1,0 +1,34 @@
+//! A share of the soak, and what makes it worth running.
+
+use crate::sim::run::{simulate, simulate_traced};
+use crate::sim::sight::Sight;
+use crate::sim::soak::Soak;
+
+pub fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+#[test]
+fn random_runs_keep_every_promise_and_reach_every_rare_branch() {
+    let soak = Soak::run(0..3000, None, threads(), 1, |_| {});
+    assert!(
+        soak.failures.is_empty(),
+        "replay with `tidemark-lab sim --seed`: {:#?}",
+        soak.failures
+    );
+    for (sight, words) in Sight::ALL {
+        assert!(soak.tally.of(*sight) > 0, "no run had any {words}");
+    }
+}
+
+/// Trap 7: raft-rs draws its election timeouts from the thread's generator.
+#[test]
+fn a_seed_replays_exactly_on_any_thread_whether_traced_or_not() {
+    for seed in 0..40 {
+        let (traced, lines) = simulate_traced(seed, None);
+        let elsewhere = std::thread::spawn(move || simulate_traced(seed, None)).join().unwrap();
+        assert!((&traced, &lines) == (&elsewhere.0, &elsewhere.1), "seed {seed}");
+        assert_eq!(traced, simulate(seed, None), "seed {seed}");
+        assert_ne!(traced.fingerprint, simulate(seed + 1, None).fingerprint);
+    }
+}

@@ -1,0 +1,179 @@
+//! The words in which stories are told.
+
+use tidemark_log::{Index, Position};
+use tidemark_node::clerk::{Answer, Letter};
+use tidemark_replica::{Pledge, Replica};
+
+use crate::sim::agenda::{TICK, Time};
+use crate::sim::calls::{Ask, CallId};
+use crate::sim::fault::{Fault, Stop};
+use crate::sim::harm::{Damage, Harm};
+use crate::sim::machine::Set;
+use crate::sim::plan::{Plan, Sabotage};
+use crate::sim::run::{digest, guarded};
+use crate::sim::sight::Sight;
+use crate::sim::trace;
+use crate::sim::violation::{Checked, Promise, require};
+use crate::sim::world::World;
+
+/// Until the story says otherwise, or the cluster is healed.
+pub const LONG: Time = 1_000_000 * TICK;
+/// Enough for several elections.
+pub const A_WHILE: Time = 100 * TICK;
+
+/// What a power loss keeps, and who wins an election, is up to the seed. So a story is told often.
+const TELLINGS: u64 = 24;
+
+pub type Story = fn(&mut World) -> Checked;
+
+fn tell(plan: Plan, story: Story) -> Checked<Sight> {
+    let mut world = World::new(plan);
+    world.loaded = false;
+    guarded(|| {
+        world.until("the cluster is founded", |it| it.has_caught_up(Index(2)))?;
+        story(&mut world)?;
+        world.heal()
+    })
+}
+
+/// Every telling keeps every promise, and ends so.
+pub fn ends_in(end: Sight, plan: &Plan, story: Story) {
+    for seed in 0..TELLINGS {
+        let plan = Plan { seed, ..plan.clone() };
+        if tell(plan.clone(), story) != Ok(end) {
+            let (outcome, lines) = trace::record(|| tell(plan, story));
+            panic!("{}\ntelling {seed} ended in {outcome:?}", digest(&lines));
+        }
+    }
+}
+
+pub fn heals(plan: &Plan, story: Story) {
+    ends_in(Sight::Healed, plan, story);
+}
+
+/// Without the rule, some telling breaks that promise.
+pub fn breaks(promise: Promise, without: Sabotage, plan: &Plan, story: Story) {
+    let tellings = (0..TELLINGS)
+        .map(|seed| tell(Plan { seed, without: Some(without), ..plan.clone() }, story));
+    let outcomes: Vec<_> = tellings.collect();
+    let broke = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.promise == promise));
+    assert!(broke, "without {without:?}: {outcomes:#?}");
+}
+
+pub fn pledge(letter: &Letter) -> Pledge {
+    if let Letter::Replica(message) = letter { message.pledge() } else { Pledge::Part }
+}
+
+pub fn is_append(letter: &Letter) -> bool {
+    matches!(letter, Letter::Replica(message) if message.is_bulk())
+}
+
+impl World {
+    pub fn until(&mut self, what: &str, done: impl Fn(&Self) -> bool) -> Checked {
+        let deadline = self.now() + 6 * A_WHILE;
+        while !done(self) {
+            require!(
+                self.now() < deadline,
+                Liveness,
+                "it never happens that {what}{}",
+                self.describe()
+            );
+            self.step()?;
+        }
+        Ok(())
+    }
+
+    pub fn node(&self, machine: usize) -> &Replica {
+        self.replica(machine).expect("the story has left it running")
+    }
+
+    pub fn last(&self, machine: usize) -> Position {
+        self.machines[machine].process.as_ref().map(|it| it.last).unwrap_or_default()
+    }
+
+    /// The leader, and then the other founders.
+    pub fn cast<const N: usize>(&self) -> [usize; N] {
+        let leader = self.leader().expect("the story has a leader here");
+        std::array::from_fn(|at| (leader + at) % N)
+    }
+
+    pub fn answer_to(&mut self, id: CallId) -> Checked<Answer> {
+        self.until("the call is answered", |it| it.calls.all[id].answer.is_some())?;
+        Ok(self.calls.all[id].answer.clone().expect("awaited"))
+    }
+
+    /// Returns at the moment when the last of them is acknowledged.
+    pub fn write(&mut self, machine: usize, count: usize) -> Checked {
+        for _ in 0..count {
+            let id = self.ask(machine, Ask::Put);
+            let answer = self.answer_to(id)?;
+            require!(answer.is_ok(), Liveness, "a write failed: {answer:?}");
+        }
+        Ok(())
+    }
+
+    pub fn catch_up(&mut self) -> Checked {
+        self.until("everyone catches up", |it| it.has_caught_up(it.history.tip().index))
+    }
+
+    pub fn isolate(&mut self, side: &[usize]) {
+        let side = Set::of(side.iter().copied());
+        self.cut(side, side.others(), LONG);
+        self.cut(side.others(), side, LONG);
+    }
+
+    /// Ends every partition, except that these are cut off.
+    pub fn isolate_only(&mut self, side: &[usize]) {
+        self.cut(Set::ALL, Set::ALL, 0);
+        self.isolate(side);
+    }
+
+    pub fn hang_flushes(&mut self, machines: &[usize], lasts: Time) -> Checked {
+        machines.iter().try_for_each(|&machine| self.inflict(Fault::HungFlush { machine, lasts }))
+    }
+
+    pub fn hang_states(&mut self, machines: &[usize], lasts: Time) -> Checked {
+        machines.iter().try_for_each(|&machine| self.inflict(Fault::HungState { machine, lasts }))
+    }
+
+    pub fn censor(&mut self, censor: impl Fn(usize, usize, &Letter) -> bool + 'static) {
+        self.censor = Some(Box::new(censor));
+    }
+
+    /// Stops them all at once, harms their disks, and starts them again.
+    pub fn restart(&mut self, machines: &[usize], how: Stop, harms: &[Harm]) -> Checked {
+        for &machine in machines {
+            self.inflict(Fault::Stop { machine, how, down: 1 })?;
+            harms.iter().try_for_each(|&harm| self.inflict(Fault::Harm { machine, harm }))?;
+        }
+        self.until("they start", |it| machines.iter().all(|at| it.replica(*at).is_some()))
+    }
+
+    /// Loses the last entry, once the mark on disk covers it.
+    pub fn tear(&mut self, machines: &[usize], how: Stop) -> Checked {
+        self.run_for(4 * TICK)?;
+        self.restart(machines, how, &[Harm::Tail(Damage::Flipped, 1)])
+    }
+
+    /// Adds a spare, and returns once it has caught up.
+    pub fn add_learner(&mut self) -> Checked<usize> {
+        let machine = self.plan.founders;
+        self.inflict(Fault::Add { machine, learner: true })?;
+        self.until("it joins", |it| it.replica(machine).is_some_and(Replica::may_answer))?;
+        self.catch_up()?;
+        self.run_for(10 * TICK)?;
+        Ok(machine)
+    }
+
+    /// Rots the segment that holds this index, which must be sealed.
+    pub fn rot(&mut self, machine: usize, index: Index) -> Checked {
+        let reader = self.machines[machine].process.as_ref().expect("it runs").log.reader();
+        for _ in 0..1000 {
+            self.rot_log(machine, Some(index));
+            if reader.entries(index, index, 0).is_err() {
+                return Ok(());
+            }
+        }
+        crate::sim::violation::broken!(Liveness, "entry {index} will not rot")
+    }
+}

@@ -1,0 +1,133 @@
+//! What raft-rs does to a host that uses it as it comes, and that this host must not let it.
+//!
+//! Trap 2 (a lost tail) is in `rules`, 7 (random timeouts) in `seeds`, 8 (protobuf) in `decoders`.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use tidemark_log::Tier::Strict;
+use tidemark_node::clerk::Letter;
+
+use super::story::{A_WHILE, LONG, heals};
+use crate::sim::agenda::TICK;
+use crate::sim::calls::Ask;
+use crate::sim::fault::{Fault, Stop};
+use crate::sim::harm::Harm;
+use crate::sim::plan::Plan;
+use crate::sim::sight::Sight;
+use crate::sim::world::{Event, World};
+
+/// Trap 1. The checks of every answer would catch the stale read.
+#[test]
+fn old_confirmations_never_let_a_deposed_leader_answer_a_read() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [old, follower, _] = world.cast();
+        let tape = Rc::new(RefCell::new(Vec::new()));
+        let recorder = tape.clone();
+        world.censor(move |from, to, letter| {
+            if to == old && matches!(letter, Letter::Replica(_)) {
+                recorder.borrow_mut().push((from, letter.clone()));
+            }
+            false
+        });
+        for _ in 0..4 {
+            let read = world.ask(old, Ask::Read);
+            assert!(world.answer_to(read)?.is_ok());
+            world.run_for(TICK)?;
+        }
+        world.censor = None;
+        world.isolate(&[old]);
+
+        let mut read = None;
+        for round in 0..40 {
+            for (from, letter) in tape.borrow().iter().cloned() {
+                world.agenda.after(0, Event::Letter { from, to: old, sent: 0, letter });
+            }
+            world.run_for(2 * TICK)?;
+            if round == 30 {
+                world.write(follower, 1)?;
+                read = Some(world.ask(old, Ask::Read));
+            }
+        }
+        assert!(world.node(old).is_leader(), "the old answers should have kept it in office");
+        assert!(world.calls.all[read.expect("asked")].answer.is_none());
+        Ok(())
+    });
+}
+
+/// Trap 3. The replica's storage panics if raft-rs reads entries for anything but sending them.
+#[test]
+fn a_node_campaigns_without_reading_its_backlog() {
+    heals(&Plan { recent_bytes_max: 0, ..Plan::plain(Strict, 3) }, |world| {
+        world.write(0, 100)?;
+        world.catch_up()?;
+        world.hang_states(&[0, 1, 2], LONG)?;
+        let reads = |world: &World| {
+            [Sight::OldEntriesRead, Sight::Replayed].map(|sight| world.tally.of(sight))
+        };
+        let before = reads(world);
+        world.restart(&[0, 1, 2], Stop::Kill, &[])?;
+        world.until("one leads", |it| {
+            it.leader().is_some_and(|at| it.node(at).committed() == it.last(at))
+        })?;
+        // The second election is among nodes that know their backlog to be committed.
+        world.run_for(4 * TICK)?;
+        let [first, ..] = world.cast::<3>();
+        world.isolate(&[first]);
+        world.until("another leads", |it| it.leader().is_some_and(|it| it != first))?;
+        assert_eq!(world.node(world.cast::<3>()[0]).applied().0, 0);
+        assert_eq!(reads(world), before);
+        Ok(())
+    });
+}
+
+/// Trap 4.
+#[test]
+fn a_leader_whose_state_stalls_takes_no_more_than_a_bounded_backlog() {
+    heals(&Plan { recent_bytes_max: 0, ..Plan::plain(Strict, 3) }, |world| {
+        let [leader, ..] = world.cast::<3>();
+        world.hang_states(&[0, 1, 2], LONG)?;
+        for _ in 0..200 {
+            world.ask(leader, Ask::Put);
+            world.run_for(TICK / 2)?;
+        }
+        let (progress, limit) = (world.node(leader).progress(), world.plan.limits.unapplied_max);
+        let backlog = progress.committed.0 - progress.applied.0;
+        assert!((limit - 2..=limit + 2).contains(&backlog), "{progress:?}");
+        Ok(())
+    });
+}
+
+/// Trap 5: the log keeps no commit index at all.
+#[test]
+fn a_node_starts_with_its_state_ahead_of_any_commit_that_it_knows() {
+    heals(&Plan { flush_entries: 1, ..Plan::plain(Strict, 3) }, |world| {
+        world.write(0, 5)?;
+        world.catch_up()?;
+        let applied = world.history.tip();
+        world.isolate(&[0]);
+        world.restart(&[0], Stop::Clean, &[])?;
+        assert_eq!(world.node(0).committed(), applied);
+        world.restart(&[0], Stop::Kill, &[Harm::ListLost])?;
+        assert_eq!(world.node(0).committed(), applied);
+        Ok(())
+    });
+}
+
+/// Trap 6.
+#[test]
+fn followers_whose_disks_hang_still_answer_their_leader() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [leader, second, third] = world.cast();
+        for machine in [second, third] {
+            world.inflict(Fault::SlowDisk { machine, step: LONG, lasts: 2 * A_WHILE })?;
+        }
+        let (term, write) = (world.node(leader).term(), world.ask(leader, Ask::Put));
+        world.run_for(A_WHILE)?;
+        let read = world.ask(second, Ask::Read);
+        assert!(world.answer_to(read)?.is_ok());
+        assert!(world.calls.all[write].answer.is_none());
+        assert_eq!((world.leader(), world.node(leader).term()), (Some(leader), term));
+        Ok(())
+    });
+}

@@ -1,0 +1,164 @@
+//! The table at the top of `boot.rs`, row by row.
+
+use std::sync::Arc;
+
+use tidemark_log::{
+    Copied, FaultDisk, Found, Index, Log, Loss, Meta, Position, Term, Tier, Verdict,
+};
+use tidemark_replica::{
+    Boot, BootError, Charter, Config, DiskId, Identity, Membership, Renewal, Start, StateFound,
+    boot,
+};
+
+const ID: DiskId = DiskId(7);
+const VOTE: Option<u64> = Some(9);
+
+fn at(term: u64, index: u64) -> Position {
+    Position { term: Term(term), index: Index(index) }
+}
+
+fn config(tier: Tier) -> Config {
+    Config {
+        name: "n0".into(),
+        initial_cluster: [].into(),
+        client_address: String::new(),
+        tier,
+        join: false,
+        window: 8,
+        retain_bytes: 0,
+        pin_bytes_max: 0,
+        recent_bytes_max: 0,
+        backlog_bytes_max: 0,
+        lag_entries_max: 0,
+        seed: 1,
+        without: None,
+    }
+}
+
+fn empty() -> Found {
+    Log::examine(Arc::new(FaultDisk::new(0)), tidemark_log::Config::new("/log", "/run")).unwrap()
+}
+
+/// The disk of a member that has voted in term 5.
+fn member(tier: Tier, change: impl FnOnce(&mut Identity)) -> Found {
+    let mut identity = Identity::blank("n0".into(), ID, true);
+    (identity.seated, identity.opens) = (true, 3);
+    identity.membership.charter = Some(Charter { cluster_id: 1, tier, window: 8 });
+    change(&mut identity);
+    let mut found = empty();
+    found.meta = Meta { term: Term(5), vote: VOTE, host: identity.encode() };
+    found
+}
+
+/// Its mark on disk is 4/20.
+fn lost(exact_mark: Option<Position>, ended_below_flushed_mark: bool) -> Verdict {
+    let (reason, flushed_mark) = (Loss::CacheLost, at(4, 20));
+    Verdict::PossiblyLost { reason, exact_mark, flushed_mark, ended_below_flushed_mark }
+}
+
+fn start(tier: Tier, found: &Found, state: StateFound) -> Start {
+    match boot(&config(tier), found, state) {
+        Ok(Boot::Start(start)) => *start,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn only_a_disk_that_never_held_anything_is_new() {
+    let new = start(Tier::Strict, &empty(), StateFound::default()).identity;
+    assert_eq!((new.used, new.seated, new.doubt), (false, false, None));
+
+    let mut set_aside = empty();
+    set_aside.had_predecessor = true;
+    assert!(start(Tier::Strict, &set_aside, StateFound::default()).identity.used);
+    let state = StateFound { applied: at(1, 1), membership: None };
+    assert!(start(Tier::Strict, &empty(), state).identity.used);
+}
+
+#[test]
+fn a_clean_or_torn_log_keeps_its_id_and_its_vote() {
+    for verdict in [Verdict::Clean, Verdict::Torn { path: "segment".into(), offset: 0 }] {
+        let mut found = member(Tier::Strict, |_| {});
+        found.verdict = verdict;
+        let start = start(Tier::Strict, &found, StateFound::default());
+        assert_eq!(
+            (start.identity.disk, start.identity.opens, start.identity.doubt),
+            (ID, 4, None)
+        );
+        assert_eq!((start.meta().term, start.meta().vote), (Term(5), VOTE));
+    }
+}
+
+#[test]
+fn a_log_that_is_possibly_lost_saves_a_mark_that_covers_what_its_tier_promises() {
+    let (exact, unknown) = (at(4, 23), at(5, u64::MAX));
+    let rows = [
+        (Tier::Strict, lost(Some(exact), true), exact),
+        (Tier::Strict, lost(Some(exact), false), exact),
+        (Tier::Strict, lost(None, true), unknown),
+        (Tier::Relaxed, lost(None, false), at(4, 20)),
+        (Tier::Relaxed, lost(None, true), unknown),
+        (Tier::Relaxed, lost(Some(exact), false), exact),
+    ];
+    for (tier, verdict, mark) in rows {
+        let mut found = member(tier, |_| {});
+        found.verdict = verdict;
+        let saved =
+            Identity::decode(&start(tier, &found, StateFound::default()).meta().host).unwrap();
+        assert_eq!((saved.disk, saved.doubt), (ID, Some(mark)), "{tier}: {:?}", found.verdict);
+    }
+}
+
+#[test]
+fn a_doubt_outlives_a_restart_and_a_second_one_never_lowers_it() {
+    for verdict in [Verdict::Clean, lost(Some(at(4, 23)), true)] {
+        let mut found = member(Tier::Strict, |identity| identity.doubt = Some(at(4, 30)));
+        found.verdict = verdict;
+        assert_eq!(
+            start(Tier::Strict, &found, StateFound::default()).identity.doubt,
+            Some(at(4, 30))
+        );
+    }
+}
+
+#[test]
+fn a_copy_takes_a_new_id_and_sets_its_promises_aside() {
+    let mut copied = member(Tier::Strict, |_| {});
+    copied.copied = Some(Copied::OtherFiles);
+    let told = member(Tier::Strict, |identity| identity.renewal = Some(Renewal::NewId));
+    for mut found in [copied, told] {
+        found.verdict = lost(Some(at(4, 23)), true);
+        let start = start(Tier::Strict, &found, StateFound::default());
+        assert_eq!(start.meta().vote, None);
+        let Identity { disk, used, seated, doubt, former, renewal, .. } = start.identity;
+        assert_ne!(disk, ID);
+        assert_eq!((used, seated, doubt, renewal), (true, false, None, None));
+        let former = former.unwrap();
+        assert_eq!((former.disk, former.vote, former.doubt), (ID, VOTE, Some(at(4, 23))));
+    }
+}
+
+#[test]
+fn a_wrong_history_is_wiped_and_a_foreign_state_discarded() {
+    let config = config(Tier::Strict);
+    let wrong = member(Tier::Strict, |identity| identity.renewal = Some(Renewal::Wipe));
+    assert!(matches!(boot(&config, &wrong, StateFound::default()), Ok(Boot::Wipe)));
+
+    let charter = Some(Charter { cluster_id: 2, tier: Tier::Strict, window: 8 });
+    let membership = Some(Membership { charter, ..Membership::default() }.encode());
+    let foreign = StateFound { applied: at(1, 2), membership };
+    assert!(matches!(
+        boot(&config, &member(Tier::Strict, |_| {}), foreign),
+        Ok(Boot::DiscardState)
+    ));
+}
+
+#[test]
+fn a_command_line_that_contradicts_the_disk_is_refused() {
+    let refusal = |found| boot(&config(Tier::Strict), &found, StateFound::default()).unwrap_err();
+    assert!(matches!(refusal(member(Tier::Relaxed, |_| {})), BootError::OtherTier(Tier::Relaxed)));
+    let renamed = member(Tier::Strict, |identity| identity.name = "n1".into());
+    assert!(matches!(refusal(renamed), BootError::OtherName(_)));
+    let interrupted = member(Tier::Strict, |identity| identity.renewal = Some(Renewal::Recovering));
+    assert!(matches!(refusal(interrupted), BootError::Recovering));
+}

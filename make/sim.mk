@@ -1,0 +1,14 @@
+# The deterministic simulator: see docs/simulator.md. `make test` runs the first 3,000 seeds.
+
+SIM_SEED ?= 0
+SIM_SEEDS ?= 100000
+
+.PHONY: sim-soak sim-rules
+
+# About half an hour of one core.
+sim-soak: build
+	target/release/tidemark-lab sim --seed $(SIM_SEED) --seeds $(SIM_SEEDS)
+
+# Breaks each rule in turn, and counts the seeds that notice.
+sim-rules: build
+	target/release/tidemark-lab sim --without-each --seed $(SIM_SEED) --seeds 10000 --failures-max 20
