@@ -127,7 +127,8 @@ impl fmt::Display for Waiting {
             Self::Fetching { at_least, donor: None } => write!(
                 f,
                 "this node needs the state as of revision {at_least}, and is looking for a voter \
-                 that has it. If this lasts, start any that are down"
+                 that has it. If this lasts, start any that are down; if none is, see \
+                 `tidemark recover`, or restore a backup"
             ),
             Self::Regrowing { voters_min } => write!(
                 f,

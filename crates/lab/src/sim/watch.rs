@@ -42,6 +42,9 @@ impl Seen {
 impl World {
     pub fn watch(&mut self, process: &mut Process) -> Checked {
         let (machine, replica) = (process.machine, process.clerk.replica());
+        if process.applier.state.strayed {
+            self.strays.add(machine);
+        }
         let now = Seen::of(replica);
         let before = std::mem::replace(&mut process.seen, now);
         if now == before {
@@ -85,7 +88,9 @@ impl World {
         let diverged = [replica.committed(), process.applier.state.position()]
             .into_iter()
             .any(|position| self.history.is_contested(position));
-        let caused = self.machines[machine].harmed || unseated || diverged || self.strays_outnumber;
+        let strays = (0..7).filter(|it| self.strays.has(*it)).count();
+        let outvoted_by_strays = strays >= replica.identity().membership.majority();
+        let caused = self.machines[machine].harmed || unseated || diverged || outvoted_by_strays;
         require!(caused, NoFalseAlarm, "n{machine} is sound, and decided on {renewal:?}");
         match renewal {
             Renewal::NewId if !unseated => self.see(machine, Sight::CopyWitnessed),
@@ -103,11 +108,7 @@ impl World {
         if replica.is_leader() && replica.committed() == process.seen.committed {
             self.history.note_tidemark(replica.progress().tidemark);
         }
-        if process.applier.state.strayed {
-            self.strays.add(machine);
-            let majority = replica.identity().membership.majority();
-            self.strays_outnumber |= (0..7).filter(|it| self.strays.has(*it)).count() >= majority;
-        }
+
         if self.machines[machine].harmed && self.is_sound(process) {
             story!("is sound again");
             self.machines[machine].harmed = false;

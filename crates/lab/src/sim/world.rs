@@ -63,9 +63,9 @@ pub struct World {
     pub calls: Calls,
     /// When the latest call began that each machine has answered with a majority behind it.
     pub served_at: Vec<Time>,
-    /// The machines whose state has ever strayed, and whether they could have outvoted the rest.
+    /// The machines whose state has ever strayed.
     pub strays: Set,
-    pub strays_outnumber: bool,
+
     pub tally: Tally,
     /// What the last step brought about, and where.
     pub sights: Vec<(usize, Sight)>,
@@ -96,7 +96,7 @@ impl World {
             calls: Calls::default(),
             served_at: vec![0; count],
             strays: Set::NONE,
-            strays_outnumber: false,
+
             tally: Tally::default(),
             sights: Vec::new(),
             steps: 0,

@@ -37,8 +37,7 @@ impl Replica {
             });
         }
         if !self.is_whole() {
-            let donor = self.identity.donor.clone();
-            return Some(Waiting::Fetching { at_least: self.needed(), donor });
+            return Some(Waiting::Fetching { at_least: self.needed(), donor: self.donor() });
         }
         if !self.may_answer() {
             return Some(Waiting::Joining);

@@ -49,6 +49,8 @@ pub enum ChangeError {
     NotCaughtUp,
     #[error("the members that would be left and that answer are not a majority")]
     WouldLoseMajority,
+    #[error("none of the voters that would be left has the state yet")]
+    WouldLoseState,
 }
 
 impl Replica {
@@ -94,6 +96,13 @@ impl Replica {
                 };
                 if next.voters().filter(answers).count() < next.majority() {
                     return Err(ChangeError::WouldLoseMajority);
+                }
+                let is_whole = |it: &Member| match self.peers.present(it, self.now) {
+                    Some(report) => report.whole,
+                    None => it.disk == self.identity.disk && self.is_whole(),
+                };
+                if removed.role == Role::Voter && !next.voters().any(is_whole) {
+                    return Err(ChangeError::WouldLoseState);
                 }
             }
         }

@@ -281,8 +281,13 @@ impl Replica {
         }
     }
 
+    /// The chosen donor, unless it can no longer give.
+    pub(super) fn donor(&self) -> Option<Name> {
+        self.identity.donor.clone().filter(|name| self.donors().any(|it| it.name == *name))
+    }
+
     /// Only a voter may give: what it has flushed is in every later leader's log.
-    fn choose_donor(&self) -> Option<(Name, DiskId)> {
+    fn donors(&self) -> impl Iterator<Item = &Member> {
         let able = |voter: &&Member| {
             self.peers.present(voter, self.now).is_some_and(|report| {
                 // One that waits for a checkpoint itself may still have the state that we need.
@@ -290,7 +295,11 @@ impl Replica {
                 report.applied + soon >= self.needed().max(Index(1))
             })
         };
-        let mut donors: Vec<&Member> = self.membership().voters().filter(able).collect();
+        self.membership().voters().filter(able)
+    }
+
+    fn choose_donor(&self) -> Option<(Name, DiskId)> {
+        let mut donors: Vec<&Member> = self.donors().collect();
         donors.sort_by_key(|voter| (voter.disk.0 == self.raft.leader_id, &voter.name));
 
         let fetch = &self.state.fetch;

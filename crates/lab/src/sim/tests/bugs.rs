@@ -4,7 +4,8 @@ use tidemark_disk::Restore;
 use tidemark_log::Index;
 use tidemark_log::Tier::{Relaxed, Strict};
 use tidemark_node::clerk::Job;
-use tidemark_replica::{Change, Pledge};
+use tidemark_node::failure::Failure;
+use tidemark_replica::{Change, Pledge, Waiting};
 
 use super::rules::lazy;
 use super::story::{A_WHILE, LONG, ends_in, heals, is_append, pledge};
@@ -281,5 +282,38 @@ fn a_candidate_that_missed_a_promotion_cannot_win_without_the_new_voter() {
             _ => from == new || to == new,
         });
         world.run_for(A_WHILE)
+    });
+}
+
+#[test]
+fn a_node_whose_donor_has_lost_its_state_too_calls_for_the_operator() {
+    ends_in(Sight::AwaitsOperator, &trimming(2), |world| {
+        let [leader, other] = world.cast();
+        world.write_until_trimmed(leader, Index(10))?;
+        world.weather.fetch.usual_max = LONG;
+        world.restart(&[other], Stop::Kill, &[Harm::StateLost])?;
+        world.until("it picks a donor", |it| it.node(other).identity().donor.is_some())?;
+        world.inflict(Fault::RotState { machine: leader })?;
+        world.until("the rot is found", |it| !it.node(leader).is_whole())?;
+        world.run_for(10 * TICK)?;
+        let waiting = world.node(other).waiting();
+        assert!(matches!(waiting, Some(Waiting::Fetching { donor: None, .. })), "{waiting:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn the_only_voter_that_has_the_state_cannot_be_removed() {
+    heals(&trimming(2), |world| {
+        let [leader, other] = world.cast();
+        world.write_until_trimmed(leader, Index(10))?;
+        world.weather.fetch.usual_max = LONG;
+        world.restart(&[other], Stop::Kill, &[Harm::StateLost])?;
+        world.run_for(10 * TICK)?;
+        let remove = Change::Remove(world.node(leader).identity().disk);
+        let call = world.call(leader, Job::Change(remove));
+        assert!(matches!(world.answer_to(call)?, Err(Failure::Rejected(_))));
+        world.weather = Weather::FAIR;
+        world.restart(&[other], Stop::Kill, &[])
     });
 }
