@@ -37,5 +37,5 @@ decides terms, votes, log matching, flow control and commits. We decide what wai
   take one network round trip. An idle leader asks outright.
 
 **The price** is that we touch fields that `RawNode` would keep in step (`committed`, `persisted`,
-`unstable.offset`, `matched`), so the version is pinned exactly. Two of the simulator's first five
-findings were stalls where our reading of old entries met raft-rs's flow control.
+`unstable.offset`, `matched`), so the version is pinned exactly. One of the simulator's first five
+findings was a stall where our reading of old entries met raft-rs's flow control.

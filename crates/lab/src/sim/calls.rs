@@ -234,7 +234,8 @@ fn check_response(
         if request.is_read_only() {
             return read(&record.state, request).is_ok_and(|it| it == *response);
         }
-        matches!(serially(request, &record.state), Outcome::Read { response: it, .. } if it == *response)
+        let outcome = serially(request, &record.state);
+        matches!(outcome, Outcome::Read { response: it, .. } if it == *response)
     };
     match history.committed_at(revision).find(gives) {
         Some(record) => Ok(record.last_write),
@@ -252,7 +253,10 @@ fn check_refusal(
     refusal: Refusal,
     history: &History,
 ) -> Checked {
-    let gives = |record: &Record| matches!(serially(request, &record.state), Outcome::Refused { refusal: it, .. } if it == refusal);
+    let gives = |record: &Record| {
+        let outcome = serially(request, &record.state);
+        matches!(outcome, Outcome::Refused { refusal: it, .. } if it == refusal)
+    };
     let mut candidates = (call.floor.0..).map(Index).map_while(|index| {
         let mut records = history.committed_at(index).peekable();
         records.peek().is_some().then_some(records)

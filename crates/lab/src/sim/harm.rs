@@ -155,7 +155,7 @@ impl World {
         it.backup = log.map(|log| Backup { log, state: it.stored.clone() });
     }
 
-    /// Flips a bit in a record of a sealed segment, if the log has one, and if that hits the `target`.
+    /// Flips a bit in a record of some sealed segment, unless that would miss the `target`.
     pub fn rot_log(&mut self, machine: usize, target: Option<Index>) {
         let disk = self.machines[machine].disk.clone();
         let trial = scratch(&disk);
@@ -325,7 +325,10 @@ impl World {
     pub fn vet_rollback(&mut self, process: &mut Process, tasks: &[Task<CallId>]) -> Checked<bool> {
         let (machine, replica) = (process.machine, process.clerk.replica());
         let Some(rollback) = &self.machines[machine].rollback else { return Ok(true) };
-        let pledges = |task: &Task<CallId>| matches!(task, Task::Send(_, Letter::Replica(it)) if it.pledge() != Pledge::Nothing);
+        let pledges = |task: &Task<CallId>| match task {
+            Task::Send(_, Letter::Replica(message)) => message.pledge() != Pledge::Nothing,
+            _ => false,
+        };
         if !replica.may_answer() && !replica.is_leader() && !tasks.iter().any(pledges) {
             return Ok(true);
         }

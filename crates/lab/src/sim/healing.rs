@@ -1,7 +1,8 @@
-//! The end of every run: the faults stop, and the cluster must come back by itself.
+//! The end of every run: the faults stop, and the cluster must come back by itself: first a
+//! bare majority, then everyone without the help of any write, then everyone under writes.
 //!
-//! It is excused only if it says that it waits for an operator, and either too few of its voters have
-//! sound disks or a committed entry has been destroyed on all.
+//! It is excused only if it says that it waits for an operator, and either too few of its voters
+//! have sound disks or a committed entry has been destroyed on all.
 
 use std::fmt::Write;
 
@@ -10,18 +11,21 @@ use tidemark_replica::{Member, Role, Waiting};
 
 use super::agenda::{TICK, Time};
 use super::calls::Ask;
+use super::fault::Stop;
 use super::machine::{Set, number_of};
 use super::plan::Weather;
 use super::process::Process;
 use super::sight::Sight;
 use super::trace::{self, story};
-use super::violation::{Checked, broken};
+use super::violation::{Checked, broken, require};
 use super::world::World;
 
 /// Thirty seconds at the server's default tick.
 const HEALING_MAX: Time = 1200 * TICK;
 /// How long a cluster must stick to its excuse.
 const EXCUSE_MIN: Time = 100 * TICK;
+/// More than the smallest backlog, which a leader with a hung disk could take.
+const MAJORITY_WRITES: u64 = 16;
 const ROUND: Time = 6 * TICK;
 
 impl World {
@@ -35,6 +39,8 @@ impl World {
 
     /// Returns how it ended.
     pub fn heal(&mut self) -> Checked<Sight> {
+        self.mend();
+        self.serve_without_a_minority()?;
         self.mend();
         let began = self.now();
         // Catching up must not depend on clients: a cluster may have none for hours.
@@ -54,6 +60,48 @@ impl World {
         Ok(end.unwrap_or(Sight::Healed))
     }
 
+    /// A sound majority must serve, whatever keeps the others away, unless rule 4 needs them.
+    fn serve_without_a_minority(&mut self) -> Checked {
+        let Some(membership) = self.history.membership().cloned() else { return Ok(()) };
+        let mut voters: Vec<usize> = membership.voters().map(|it| number_of(&it.name)).collect();
+        let leader = self.leader().filter(|_| self.rng.bool());
+        self.rng.shuffle(&mut voters);
+        voters.sort_by_key(|it| Some(*it) == leader);
+        let (present, absent) = voters.split_at(membership.majority());
+        for &machine in absent {
+            let (it, how) = (Set::of([machine]), self.rng.u8(..4));
+            story!("n{machine} is {}", ["off", "deaf", "mute", "hung"][usize::from(how)]);
+            match how {
+                0 => {
+                    self.stop(machine, Stop::PowerLoss)?;
+                    self.boot_after(machine, 2 * HEALING_MAX);
+                }
+                1 => self.cut(Set::ALL, it, Time::MAX),
+                2 => self.cut(it, Set::ALL, Time::MAX),
+                _ => self.machines[machine].writes_from = Time::MAX,
+            }
+        }
+        let (began, written) = (self.now(), self.tally.of(Sight::WriteAnswered));
+        while self.tally.of(Sight::WriteAnswered) < written + MAJORITY_WRITES {
+            let doubts =
+                |at: &usize| self.replica(*at).is_some_and(|it| it.identity().doubt.is_some());
+            if self.machines.iter().any(|it| it.harmed)
+                || self.history.membership() != Some(&membership)
+                || (self.plan.tier == Tier::Relaxed && present.iter().any(doubts))
+            {
+                return Ok(());
+            }
+            let in_time = self.now() < began + HEALING_MAX / 2;
+            require!(in_time, Liveness, "{present:?} do not serve alone{}", self.describe());
+            for &machine in present.iter().cycle().take(4) {
+                self.ask(machine, Ask::Put);
+            }
+            self.run_for(ROUND / 2)?;
+        }
+        self.tally.count(Sight::MajorityServed);
+        Ok(())
+    }
+
     fn mend(&mut self) {
         trace::locate(self.now(), None);
         story!("HEALING");
@@ -61,7 +109,8 @@ impl World {
         (self.healed, self.loaded, self.weather, self.censor) = (true, false, Weather::FAIR, None);
         for machine in 0..self.machines.len() {
             let it = &mut self.machines[machine];
-            (it.slow, it.flushes_from, it.applies_from, it.boot_trap) = ((0, 0), 0, 0, None);
+            (it.slow, it.boot_trap) = ((0, 0), None);
+            (it.writes_from, it.flushes_from, it.applies_from) = (0, 0, 0);
             it.disk.set_capacity(None);
             if let Some(process) = &mut it.process {
                 process.applier.will_stray = false;
@@ -73,7 +122,7 @@ impl World {
         }
     }
 
-    /// Reads from every machine, and maybe writes, until `done`. Returns the excuse if there is one.
+    /// Reads from every machine, and maybe writes, until `done` or until there is an excuse.
     fn await_healing(
         &mut self,
         write: Option<Ask>,
@@ -178,7 +227,8 @@ impl World {
             let role = identity.membership.member(identity.disk).map(|me| me.role);
             let _ = write!(
                 text,
-                "\n  n{machine}: {role:?} in term {}, led by {:?}, log {}..{}, committed {}, applied {}",
+                "\n  n{machine}: {role:?} in term {}, led by {:?}, log {}..{}, committed {}, \
+                 applied {}",
                 replica.term(),
                 replica.leader().map(|leader| &leader.name),
                 progress.trimmed,

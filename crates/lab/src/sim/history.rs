@@ -1,8 +1,8 @@
 //! Every entry that any log was ever given, and which of them were committed.
 //!
 //! A position names one entry with one predecessor, so the entries form a tree and a log is a path
-//! in it. What is committed is one such path, the *trunk*. It only ever grows, except when a relaxed
-//! cluster loses its end, and then this checks that the tier allows the loss.
+//! in it. What is committed is one such path, the *trunk*. It only ever grows, except when a
+//! relaxed cluster loses its end, and then this checks that the tier allows the loss.
 
 use std::collections::BTreeMap;
 
@@ -194,8 +194,8 @@ impl History {
         Ok(())
     }
 
-    /// A node that had the membership at `under` now holds `last` as committed. Returns the entries for which that is news, and whether
-    /// they displace others.
+    /// A node that had the membership at `under` now holds `last` as committed. Returns the entries
+    /// for which that is news, and whether they displace others.
     pub fn note_commit(
         &mut self,
         last: Position,

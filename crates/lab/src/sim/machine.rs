@@ -73,7 +73,8 @@ pub struct Machine {
     pub paused_until: Time,
     /// Until then, each operation of its log takes up to this long.
     pub slow: (Time, Time),
-    /// Until then, it flushes no entries, and applies none.
+    /// Until then, its log does nothing, it flushes no entries, and it applies none.
+    pub writes_from: Time,
     pub flushes_from: Time,
     pub applies_from: Time,
     /// Until then, its disk may refuse writes.
@@ -110,6 +111,7 @@ impl Machine {
             boot_at: None,
             paused_until: 0,
             slow: (0, 0),
+            writes_from: 0,
             flushes_from: 0,
             applies_from: 0,
             failing_until: 0,

@@ -4,9 +4,10 @@
 //! |---|---|
 //! | A run | `run`, `soak`, `plan`, `trace`, `sight` |
 //! | The world | `world`, `agenda`, `machine` |
-//! | The host of the real code | `boot`, `process`, `state` |
+//! | The host of the real code | `boot`, `process`, `log`, `state` |
 //! | Faults | `fault`, `harm`, and the `nemesis` that picks them |
 //! | Checks | `history`, `conduct`, `calls`, `watch`, `healing`, `violation` |
+//! | Scripted runs | `tests` |
 
 mod agenda;
 mod boot;
@@ -16,6 +17,7 @@ mod fault;
 mod harm;
 mod healing;
 mod history;
+mod log;
 mod machine;
 mod nemesis;
 mod plan;
@@ -40,7 +42,7 @@ use self::run::{digest, simulate_traced};
 use self::sight::Sight;
 use self::soak::Soak;
 
-/// Runs the real replica, clerk, log and ledger under seeded faults, on a virtual network and clock.
+/// Runs the real replica, log and ledger under seeded faults, on a virtual network and clock.
 #[derive(clap::Args)]
 pub struct Args {
     /// The first seed.

@@ -3,27 +3,26 @@
 //! This is the simulator's counterpart of the server's driver. Whatever another thread would do is
 //! a [`Work`] that comes due later, so it can be overtaken, and dies with its process.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use tidemark_ledger::{Prefetched, Refusal, View, prefetch, read};
-use tidemark_log::{Entry, Error, Index, Notice, Op, Position, Step, SteppedLog, Ticket, Tier};
+use tidemark_log::{Entry, Index, Position, Step, SteppedLog};
 use tidemark_node::clerk::{
     Answer, CALL_TICKS_MAX, Clerk, Done, Evaluation, Letter, Origin, Read, Task,
 };
-use tidemark_replica::{Action, Kind, Pledge};
+use tidemark_replica::{Action, Pledge};
 
 use super::agenda::{Latency, TICK, Time};
 use super::calls::CallId;
 use super::fault::Stop;
+use super::log::LogThreads;
 use super::machine::{Set, number_of};
 use super::sight::Sight;
 use super::state::{Applier, Chore};
-use super::trace::{At, detail, story};
+use super::trace::detail;
 use super::violation::{Checked, broken, require};
 use super::watch::Seen;
 use super::world::{Event, World};
-
-const STEPS: [Step; 4] = [Step::Write, Step::Flush, Step::Mark, Step::Background];
 
 /// The clerk's deadline does not run while a call is with a reader, which can stall several times.
 const ANSWER_TICKS_MAX: u64 = 2 * CALL_TICKS_MAX;
@@ -49,12 +48,6 @@ pub enum Work {
     LogRead(Index, Vec<Entry>),
 }
 
-/// What an operation of the log makes true once it is done.
-enum Submitted {
-    Entries(Position),
-    Identity(bytes::Bytes),
-}
-
 pub struct Process {
     pub machine: usize,
     pub clerk: Clerk<CallId>,
@@ -65,10 +58,7 @@ pub struct Process {
     pub ended: Option<Stop>,
     /// The end of the log, with all that was submitted.
     pub last: Position,
-    submitted: VecDeque<(Ticket, Submitted)>,
-    notices: VecDeque<Notice>,
-    /// The steps of the log that are on the agenda, and then its timer.
-    stepping: [bool; 5],
+    pub log_threads: LogThreads,
     polling: bool,
     links: Set,
     ticks: u64,
@@ -86,9 +76,7 @@ impl Process {
             log,
             applier,
             ended: None,
-            submitted: VecDeque::new(),
-            notices: VecDeque::new(),
-            stepping: [false; 5],
+            log_threads: LogThreads::default(),
             polling: false,
             links: Set::NONE,
             ticks: 0,
@@ -109,6 +97,17 @@ impl World {
     }
 
     pub fn run(&mut self, machine: usize, work: Work) -> Checked {
+        let it = &self.machines[machine];
+        let hangs_until = match work {
+            Work::Log(Step::Flush) | Work::FlushTimer => it.flushes_from.max(it.writes_from),
+            Work::Log(_) => it.writes_from,
+            Work::State(Chore::Apply) => it.applies_from,
+            _ => 0,
+        };
+        if self.now() < hangs_until {
+            self.schedule(machine, TICK, work);
+            return Ok(());
+        }
         let Some(mut process) = self.machines[machine].process.take() else { return Ok(()) };
         let worked = self.work(&mut process, work);
         self.plan_log_steps(&mut process);
@@ -137,26 +136,18 @@ impl World {
                 process.clerk.handle_call(id, self.calls.all[id].job.clone());
             }
             Work::Link(peer) => self.follow_link(process, peer),
-            Work::Log(Step::Flush) | Work::FlushTimer
-                if self.now() < self.machines[machine].flushes_from =>
-            {
-                self.schedule(machine, TICK, work);
-                return Ok(());
-            }
-            Work::State(Chore::Apply) if self.now() < self.machines[machine].applies_from => {
-                self.schedule(machine, TICK, work);
-                return Ok(());
-            }
+
             Work::Log(step) => {
-                process.stepping[step as usize] = false;
+                process.log_threads.stepping[step as usize] = false;
                 return self.step_log(process, step);
             }
             Work::FlushTimer => {
-                process.stepping[STEPS.len()] = false;
+                process.log_threads.timing = false;
                 return self.step_log(process, Step::Flush);
             }
             Work::Notice => {
-                let notice = process.notices.pop_front().expect("one event for each notice");
+                let notice =
+                    process.log_threads.notices.pop_front().expect("one event for each notice");
                 process.clerk.replica_mut().handle_notice(&notice);
             }
             Work::State(chore) => {
@@ -290,174 +281,5 @@ impl World {
             }
         }
         Ok(())
-    }
-
-    fn submit(&mut self, process: &mut Process, op: Op) -> Checked {
-        let machine = process.machine;
-        let mut outcome = None;
-        match &op {
-            Op::Append(entries) => {
-                for entry in entries {
-                    self.history.note_entry(process.last, entry, self.now())?;
-                    process.last = entry.position();
-                    if entry.kind == Kind::Membership as u8 {
-                        self.see(machine, Sight::MembershipAppended);
-                    }
-                }
-                detail!("appends {} to {}", At(entries[0].position()), At(process.last));
-                outcome = Some(Submitted::Entries(process.last));
-            }
-            Op::Cut { from } => {
-                story!("cuts its log from {from} on; it ended at {}", At(process.last));
-                process.last = self.history.ancestor(process.last, *from - 1);
-                self.see(machine, Sight::Cut);
-            }
-            Op::Reset(base) => {
-                story!("restarts its log after {}; it ended at {}", At(*base), At(process.last));
-                let committed = self.history.record(*base)?.ever_committed;
-                require!(
-                    committed,
-                    OneHistory,
-                    "n{machine} skipped to the uncommitted {}",
-                    At(*base)
-                );
-                process.last = *base;
-                outcome = Some(Submitted::Entries(*base));
-                self.see(machine, Sight::Reset);
-            }
-            Op::Save(meta) => outcome = Some(Submitted::Identity(meta.host.clone())),
-            Op::Trim { .. } | Op::Flush => {}
-        }
-        match process.log.submit(op) {
-            Ok(ticket) => process.submitted.extend(outcome.map(|outcome| (ticket, outcome))),
-            Err(error) => {
-                return broken!(NoCrash, "n{machine}'s log refused an operation: {error}");
-            }
-        }
-        Ok(())
-    }
-
-    fn plan_log_steps(&mut self, process: &mut Process) {
-        let machine = process.machine;
-        for step in STEPS {
-            if process.stepping[step as usize] || !process.log.wants(step) {
-                continue;
-            }
-            let (slow_until, slow_max) = self.machines[machine].slow;
-            let slowness = match slow_until.saturating_sub(self.now()) {
-                0 => 0,
-                left => self.rng.u64(..=slow_max).min(left),
-            };
-            let delay = slowness + self.weather.disk.draw(&mut self.rng);
-            if step != Step::Flush || process.log.flush_is_due() {
-                process.stepping[step as usize] = true;
-                // Unless it is slow, a write goes to the page cache, and the mark waits for a lull.
-                let delay = if step == Step::Mark { delay + TICK / 2 } else { delay };
-                self.schedule(machine, delay, Work::Log(step));
-            } else if !std::mem::replace(&mut process.stepping[STEPS.len()], true) {
-                self.schedule(machine, delay + self.weather.unflushed_max, Work::FlushTimer);
-            }
-        }
-    }
-
-    fn step_log(&mut self, process: &mut Process, step: Step) -> Checked {
-        let machine = process.machine;
-        if !process.log.wants(step) {
-            return Ok(());
-        }
-        for notice in process.log.step(step) {
-            match &notice {
-                Notice::Written { ticket } => self.note_done(process, *ticket, false),
-                Notice::Durable { ticket } => self.note_done(process, *ticket, true),
-                Notice::Trimmed { base } => {
-                    detail!("trims its log through {}", At(*base));
-                    self.see(machine, Sight::Trimmed);
-                }
-                Notice::Failed(error) => {
-                    story!("stops: {error}");
-                    self.see(machine, Sight::LogFailed);
-                    process.ended = Some(self.stop_after_failure(machine, error)?);
-                    return Ok(());
-                }
-            }
-            process.notices.push_back(notice);
-            self.schedule_with(machine, Latency::QUICK, Work::Notice);
-        }
-        Ok(())
-    }
-
-    /// How a process ends whose log has failed. Only a fault of the disk may be the cause.
-    pub fn stop_after_failure(&mut self, machine: usize, error: &Error) -> Checked<Stop> {
-        let now = self.now();
-        let it = &mut self.machines[machine];
-        if it.disk.is_halted() {
-            return Ok(if self.rng.bool() { Stop::PowerLoss } else { Stop::Kill });
-        }
-        require!(it.failing_until > 0, NoCrash, "n{machine}'s log failed on a sound disk: {error}");
-        if self.plan.tier == Tier::Relaxed {
-            // A failed flush may have dropped what was acknowledged.
-            it.harmed = true;
-            self.history.note_forgetting(machine, now);
-        }
-        Ok(Stop::Kill)
-    }
-
-    /// Tells the checks what is on the disk, whatever the replica believes.
-    fn note_done(&mut self, process: &mut Process, through: Ticket, durable: bool) {
-        let machine = process.machine;
-        for (_, done) in process.submitted.iter().take_while(|(ticket, _)| *ticket <= through) {
-            match done {
-                Submitted::Entries(last) => {
-                    detail!("has {} {}", At(*last), if durable { "durable" } else { "written" });
-                    self.history.note_held(process.clerk.replica().identity().disk, *last, durable);
-                }
-                Submitted::Identity(bytes) if durable => {
-                    self.machines[machine].saved = bytes.clone();
-                }
-                Submitted::Identity(_) => {}
-            }
-        }
-        while process.submitted.pop_front_if(|(ticket, _)| durable && *ticket <= through).is_some()
-        {
-        }
-    }
-
-    fn read_log(&mut self, process: &mut Process, from: Index, through: Index) {
-        let bytes_max = self.rng.usize(1..8 << 10);
-        let read = process.log.reader().bulk().entries(from, through, bytes_max);
-        if let Err(Error::Damaged { through, .. }) = read {
-            self.report_rot(process, through);
-        }
-        self.see(process.machine, Sight::OldEntriesRead);
-        let work = Work::LogRead(from, read.unwrap_or_default());
-        self.schedule_with(process.machine, self.weather.read, work);
-    }
-
-    pub fn report_rot(&mut self, process: &mut Process, through: Index) {
-        self.see(process.machine, Sight::LogRotFound);
-        process.clerk.replica_mut().handle_rot(through);
-    }
-
-    /// Now and then makes a whole pass over a log or a state that may be rotten.
-    fn scrub(&mut self, process: &mut Process) {
-        let machine = process.machine;
-        let rotten = self.machines[machine].rotten;
-        if !(rotten || process.applier.is_rotten()) || self.rng.u8(..24) != 0 {
-            return;
-        }
-        self.scrub_state(process);
-        let (reader, mut next, mut found) = (process.log.reader(), Some(Index(0)), false);
-        while let Some(from) = next.filter(|_| rotten) {
-            next = match reader.scrub(from, 1 << 20) {
-                Ok(next) => next,
-                Err(Error::Damaged { through, .. }) => {
-                    found = true;
-                    self.report_rot(process, through);
-                    Some(through + 1)
-                }
-                Err(_) => return,
-            };
-        }
-        self.machines[machine].rotten = found;
     }
 }

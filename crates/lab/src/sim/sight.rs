@@ -55,6 +55,7 @@ sights! {
     UndetectableTail: "left out: rot above the mark on disk, without the runtime copy",
     UndetectableCopy: "left out: rollbacks that too few voters had witnessed",
     UndetectableStray: "runs cut short: a majority's states had strayed",
+    MajorityServed: "runs in which a bare majority served",
     Healed: "runs that healed",
     AwaitsOperator: "runs that rightly waited for an operator",
 }

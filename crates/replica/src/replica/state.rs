@@ -237,7 +237,7 @@ impl Replica {
 
     fn trim(&mut self) {
         let base = self.storage().terms.base().index;
-        // Above the tidemark, a relaxed entry may be on this disk alone, and must outlive the state.
+        // Above the tidemark, a relaxed entry may be on this disk alone: it must outlive the state.
         let through = self.state.flushed.min(self.settled()).min(self.tidemark());
         let rotten = self.state.rot > base;
         if rotten
@@ -264,7 +264,7 @@ impl Replica {
     fn fetch_if_needed(&mut self) {
         let fetch = &self.state.fetch;
         let resting = fetch.failed.is_some_and(|at| self.now < at + ELECTION_TICKS);
-        // A checkpoint on a disk that has yet to record its cluster would be wiped by the next boot.
+        // The next boot would wipe a checkpoint from a disk that has yet to record its cluster.
         if fetch.running || resting || self.durability.is_saving() {
             return;
         }

@@ -31,8 +31,9 @@ const REDUNDANT: Rule = Rule::DoubtTargetDurable;
 
 #[test]
 fn random_runs_notice_the_absence_of_every_other_rule() {
-    let by_seed = Sabotage::all().filter(|sabotage| {
-        !matches!(sabotage, Sabotage::Replica(rule) if BY_STORY.contains(rule) || *rule == REDUNDANT)
+    let by_seed = Sabotage::all().filter(|sabotage| match sabotage {
+        Sabotage::Replica(rule) => !BY_STORY.contains(rule) && *rule != REDUNDANT,
+        _ => true,
     });
     for sabotage in by_seed {
         let soak = Soak::run(0..10_000, Some(sabotage), threads(), 1, |_| {});

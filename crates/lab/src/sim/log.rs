@@ -1,0 +1,211 @@
+//! The log's threads, played by events, and what the checks learn from them.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tidemark_log::{Error, Index, Notice, Op, Position, Step, Ticket, Tier};
+use tidemark_replica::Kind;
+
+use super::agenda::{Latency, TICK};
+use super::fault::Stop;
+use super::process::{Process, Work};
+use super::sight::Sight;
+use super::trace::{At, detail, story};
+use super::violation::{Checked, broken, require};
+use super::world::World;
+
+const STEPS: [Step; 4] = [Step::Write, Step::Flush, Step::Mark, Step::Background];
+
+/// What an operation of the log makes true once it is done.
+enum Submitted {
+    Entries(Position),
+    Identity(Bytes),
+}
+
+#[derive(Default)]
+pub struct LogThreads {
+    submitted: VecDeque<(Ticket, Submitted)>,
+    /// On their way to the replica, in order.
+    pub notices: VecDeque<Notice>,
+    /// Which steps are on the agenda, and whether the relaxed tier's timer is.
+    pub stepping: [bool; STEPS.len()],
+    pub timing: bool,
+}
+
+impl World {
+    pub fn submit(&mut self, process: &mut Process, op: Op) -> Checked {
+        let machine = process.machine;
+        let mut outcome = None;
+        match &op {
+            Op::Append(entries) => {
+                for entry in entries {
+                    self.history.note_entry(process.last, entry, self.now())?;
+                    process.last = entry.position();
+                    if entry.kind == Kind::Membership as u8 {
+                        self.see(machine, Sight::MembershipAppended);
+                    }
+                }
+                detail!("appends {} to {}", At(entries[0].position()), At(process.last));
+                outcome = Some(Submitted::Entries(process.last));
+            }
+            Op::Cut { from } => {
+                story!("cuts its log from {from} on; it ended at {}", At(process.last));
+                process.last = self.history.ancestor(process.last, *from - 1);
+                self.see(machine, Sight::Cut);
+            }
+            Op::Reset(base) => {
+                story!("restarts its log after {}; it ended at {}", At(*base), At(process.last));
+                let committed = self.history.record(*base)?.ever_committed;
+                require!(
+                    committed,
+                    OneHistory,
+                    "n{machine} skipped to the uncommitted {}",
+                    At(*base)
+                );
+                process.last = *base;
+                outcome = Some(Submitted::Entries(*base));
+                self.see(machine, Sight::Reset);
+            }
+            Op::Save(meta) => outcome = Some(Submitted::Identity(meta.host.clone())),
+            Op::Trim { .. } | Op::Flush => {}
+        }
+        match process.log.submit(op) {
+            Ok(ticket) => {
+                process.log_threads.submitted.extend(outcome.map(|outcome| (ticket, outcome)))
+            }
+            Err(error) => {
+                return broken!(NoCrash, "n{machine}'s log refused an operation: {error}");
+            }
+        }
+        Ok(())
+    }
+
+    pub fn plan_log_steps(&mut self, process: &mut Process) {
+        let machine = process.machine;
+        for step in STEPS {
+            if process.log_threads.stepping[step as usize] || !process.log.wants(step) {
+                continue;
+            }
+            let (slow_until, slow_max) = self.machines[machine].slow;
+            let slowness = match slow_until.saturating_sub(self.now()) {
+                0 => 0,
+                left => self.rng.u64(..=slow_max).min(left),
+            };
+            let delay = slowness + self.weather.disk.draw(&mut self.rng);
+            if step != Step::Flush || process.log.flush_is_due() {
+                process.log_threads.stepping[step as usize] = true;
+                // The mark waits for a lull.
+                let delay = if step == Step::Mark { delay + TICK / 2 } else { delay };
+                self.schedule(machine, delay, Work::Log(step));
+            } else if !std::mem::replace(&mut process.log_threads.timing, true) {
+                self.schedule(machine, delay + self.weather.unflushed_max, Work::FlushTimer);
+            }
+        }
+    }
+
+    pub fn step_log(&mut self, process: &mut Process, step: Step) -> Checked {
+        let machine = process.machine;
+        if !process.log.wants(step) {
+            return Ok(());
+        }
+        for notice in process.log.step(step) {
+            match &notice {
+                Notice::Written { ticket } => self.note_done(process, *ticket, false),
+                Notice::Durable { ticket } => self.note_done(process, *ticket, true),
+                Notice::Trimmed { base } => {
+                    detail!("trims its log through {}", At(*base));
+                    self.see(machine, Sight::Trimmed);
+                }
+                Notice::Failed(error) => {
+                    story!("stops: {error}");
+                    self.see(machine, Sight::LogFailed);
+                    process.ended = Some(self.stop_after_failure(machine, error)?);
+                    return Ok(());
+                }
+            }
+            process.log_threads.notices.push_back(notice);
+            self.schedule_with(machine, Latency::QUICK, Work::Notice);
+        }
+        Ok(())
+    }
+
+    /// How a process ends whose log has failed. Only a fault of the disk may be the cause.
+    pub fn stop_after_failure(&mut self, machine: usize, error: &Error) -> Checked<Stop> {
+        let now = self.now();
+        let it = &mut self.machines[machine];
+        if it.disk.is_halted() {
+            return Ok(if self.rng.bool() { Stop::PowerLoss } else { Stop::Kill });
+        }
+        require!(it.failing_until > 0, NoCrash, "n{machine}'s log failed on a sound disk: {error}");
+        if self.plan.tier == Tier::Relaxed {
+            // A failed flush may have dropped what was acknowledged.
+            it.harmed = true;
+            self.history.note_forgetting(machine, now);
+        }
+        Ok(Stop::Kill)
+    }
+
+    /// Tells the checks what is on the disk, whatever the replica believes.
+    fn note_done(&mut self, process: &mut Process, through: Ticket, durable: bool) {
+        let machine = process.machine;
+        for (_, done) in
+            process.log_threads.submitted.iter().take_while(|(ticket, _)| *ticket <= through)
+        {
+            match done {
+                Submitted::Entries(last) => {
+                    detail!("has {} {}", At(*last), if durable { "durable" } else { "written" });
+                    self.history.note_held(process.clerk.replica().identity().disk, *last, durable);
+                }
+                Submitted::Identity(bytes) if durable => {
+                    self.machines[machine].saved = bytes.clone();
+                }
+                Submitted::Identity(_) => {}
+            }
+        }
+        while process
+            .log_threads
+            .submitted
+            .pop_front_if(|(ticket, _)| durable && *ticket <= through)
+            .is_some()
+        {}
+    }
+
+    pub fn read_log(&mut self, process: &mut Process, from: Index, through: Index) {
+        let bytes_max = self.rng.usize(1..8 << 10);
+        let read = process.log.reader().bulk().entries(from, through, bytes_max);
+        if let Err(Error::Damaged { through, .. }) = read {
+            self.report_rot(process, through);
+        }
+        self.see(process.machine, Sight::OldEntriesRead);
+        let work = Work::LogRead(from, read.unwrap_or_default());
+        self.schedule_with(process.machine, self.weather.read, work);
+    }
+
+    pub fn report_rot(&mut self, process: &mut Process, through: Index) {
+        self.see(process.machine, Sight::LogRotFound);
+        process.clerk.replica_mut().handle_rot(through);
+    }
+
+    /// Now and then makes a whole pass over a log or a state that may be rotten.
+    pub fn scrub(&mut self, process: &mut Process) {
+        let machine = process.machine;
+        let rotten = self.machines[machine].rotten;
+        if !(rotten || process.applier.is_rotten()) || self.rng.u8(..24) != 0 {
+            return;
+        }
+        self.scrub_state(process);
+        let (reader, mut next, mut found) = (process.log.reader(), Some(Index(0)), false);
+        while let Some(from) = next.filter(|_| rotten) {
+            next = match reader.scrub(from, 1 << 20) {
+                Ok(next) => next,
+                Err(Error::Damaged { through, .. }) => {
+                    found = true;
+                    self.report_rot(process, through);
+                    Some(through + 1)
+                }
+                Err(_) => return,
+            };
+        }
+        self.machines[machine].rotten = found;
+    }
+}
