@@ -71,7 +71,7 @@ impl World {
         }
         match process.log.submit(op) {
             Ok(ticket) => {
-                process.log_threads.submitted.extend(outcome.map(|outcome| (ticket, outcome)))
+                process.log_threads.submitted.extend(outcome.map(|outcome| (ticket, outcome)));
             }
             Err(error) => {
                 return broken!(NoCrash, "n{machine}'s log refused an operation: {error}");
