@@ -13,7 +13,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use tidemark_bench::chart::{Axis, Chart, Line, Panel};
-use tidemark_log::{Log, Meta, RealDisk, Verdict};
+use tidemark_log::{Log, Meta, Op, RealDisk, Step, Verdict};
 
 use super::contender::{self, Contender, Running};
 use super::traffic::{Sizes, Traffic};
@@ -47,8 +47,7 @@ pub fn run(dir: &Path, args: &Args) -> Result<()> {
         let (dir, mut filled) = (scratch.path(), 0.0);
         for &gigabytes in &args.gigabytes {
             for _ in 0..args.repeats {
-                // Each repeat adds some, so that it has a tail of its own to find, of any length.
-                let bytes = ((gigabytes - filled) * 1e9) as u64 + fastrand::u64(1..64 << 20);
+                let bytes = ((gigabytes - filled) * 1e9) as u64;
                 filled = gigabytes;
                 in_child(dir, contender, &["--fill-bytes", &bytes.to_string()])?;
                 if contender != Contender::RaftEngine {
@@ -70,9 +69,21 @@ fn in_child(dir: &Path, contender: Contender, flags: &[&str]) -> Result<String> 
     Ok(String::from_utf8(output.stdout)?)
 }
 
-/// Does what a power loss in the last flush would have: half a record, and no runtime copy.
+/// Leaves the worst that a power loss can: a nearly full tail, half a record, and no runtime copy.
+/// It takes a stepped log to stop between a write and its flush.
 fn tear(dir: &Path) -> Result<()> {
-    let config = contender::config(dir);
+    let (config, traffic) = (contender::config(dir), Traffic::new(Sizes::Harbor));
+    let found = Log::examine(Arc::new(RealDisk), config.clone())?;
+    let mut next = found.terms.last().index.0 + 1;
+    let mut log = found.accept_stepped(Meta::default())?;
+    let full = log.stats().log_bytes + config.segment_size - (1 << 20);
+    while log.stats().log_bytes < full {
+        log.step(Step::Flush);
+        log.submit(Op::Append((next..next + 40).map(|index| traffic.entry(index)).collect()))?;
+        log.step(Step::Write);
+        next += 40;
+    }
+    drop(log);
     let tail = Log::inspect(Arc::new(RealDisk), &config.dir)?.tail.context("an entry")?;
     File::options().write(true).open(tail.path)?.write_all_at(&[0; 100], tail.end_offset - 100)?;
     Ok(fs::remove_dir_all(config.runtime_dir)?)
