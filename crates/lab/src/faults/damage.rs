@@ -5,15 +5,17 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
-use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::{fmt, io};
 
 use anyhow::Result;
 
 use super::stage::Stage;
-use crate::cluster::remove_dir_if_present;
+use crate::check::Promise;
+use crate::cluster::{node_name, remove_dir_if_present};
 use crate::history::Amnesia;
+use crate::trial::RECOVERY_LIMIT;
 
 /// The most that is damaged of a tail, as a power of two.
 const TAIL_BYTES_LOG2_MAX: u32 = 20;
@@ -81,6 +83,29 @@ impl Damage {
     }
 }
 
+/// A byte that was flipped, and what it became.
+#[derive(Clone)]
+pub(super) struct Rot {
+    path: PathBuf,
+    offset: u64,
+    byte: u8,
+}
+
+impl Rot {
+    fn is_still_there(&self) -> bool {
+        let mut byte = [0];
+        let read =
+            File::open(&self.path).and_then(|file| file.read_exact_at(&mut byte, self.offset));
+        read.is_ok() && byte[0] == self.byte
+    }
+}
+
+impl fmt::Display for Rot {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "at {} in {}", self.offset, self.path.display())
+    }
+}
+
 /// A copy of a data directory: each path's bytes, or `None` for a directory. Parents sort first.
 #[derive(Default)]
 pub(super) struct Backup(BTreeMap<PathBuf, Option<Vec<u8>>>);
@@ -118,9 +143,9 @@ impl Stage {
             Damage::EmptyDisk => Some(remove(&dir)?),
             Damage::OldCopy | Damage::Moved => Some(remove(&dir)? + &restore(&dir, backup)?),
             Damage::OldCopyInPlace => Some(restore(&dir, backup)?),
-            Damage::RottenSegment => {
-                self.rot_one_of(&files(&dir.join("log"), |name| name.contains(".seg"))?)?
-            }
+            Damage::RottenSegment => self
+                .rot_one_of(&files(&dir.join("log"), |name| name.contains(".seg"))?)?
+                .map(|rot| rot.to_string()),
             Damage::RottenState => {
                 let databases = files(&dir.join("state"), |name| name.starts_with("db-"))?;
                 let matters = |name: &str| {
@@ -128,11 +153,13 @@ impl Stage {
                 };
                 let newest =
                     databases.last().map(|database| files(database, matters)).transpose()?;
-                self.rot_one_of(&newest.unwrap_or_default())?
+                let rot = self.rot_one_of(&newest.unwrap_or_default())?;
+                self.state_rot[node].extend(rot.clone());
+                rot.map(|rot| rot.to_string())
             }
             Damage::RottenMeta => {
                 let is_copy = |name: &str| name.starts_with("meta.") || name.starts_with("list.");
-                self.rot_one_of(&files(&dir.join("log"), is_copy)?)?
+                self.rot_one_of(&files(&dir.join("log"), is_copy)?)?.map(|rot| rot.to_string())
             }
             _ => {
                 let scale = 1 << self.rng.u32(..TAIL_BYTES_LOG2_MAX);
@@ -148,6 +175,24 @@ impl Stage {
             self.record(damage.name(), &[node], &detail);
         }
         Ok(())
+    }
+
+    /// Before this node's state becomes the only copy, any rot that lies unread in it must be gone.
+    /// A start finds rot in RocksDB's own records, and the scrub has to find the rest.
+    pub fn await_scrub(&mut self, node: usize) -> Result<()> {
+        let is_sound = |stage: &Self| !stage.state_rot[node].iter().any(Rot::is_still_there);
+        if is_sound(self) {
+            return Ok(());
+        }
+        self.kill(&[node])?;
+        self.start(&[node])?;
+        if !self.until(RECOVERY_LIMIT, is_sound)? {
+            let story =
+                format!("{}'s state is still rotten after {RECOVERY_LIMIT:?}", node_name(node));
+            return Err(self.convict(Promise::Heals, &story));
+        }
+        self.record("unread rot was found and repaired", &[node], "");
+        self.heal().map(drop)
     }
 
     /// Empties a stopped node's runtime directory, which takes the exact mark with it.
@@ -185,7 +230,7 @@ impl Stage {
     }
 
     /// Flips one bit among the bytes in use. A running node may delete the file first.
-    fn rot_one_of(&mut self, paths: &[PathBuf]) -> io::Result<Option<String>> {
+    fn rot_one_of(&mut self, paths: &[PathBuf]) -> io::Result<Option<Rot>> {
         let mut rng = self.rng.fork();
         let Some(path) = rng.choice(paths) else { return Ok(None) };
         let file = match OpenOptions::new().read(true).write(true).open(path) {
@@ -195,9 +240,14 @@ impl Stage {
         let bytes = fs::read(path).unwrap_or_default();
         let Some(last) = bytes.iter().rposition(|&byte| byte != 0) else { return Ok(None) };
         let offset = rng.usize(..=last);
-        flip(&file, offset as u64, rng.u8(..8))?;
+        let bit = rng.u8(..8);
+        flip(&file, offset as u64, bit)?;
         file.sync_all()?;
-        Ok(Some(format!("at {offset} in {}", path.display())))
+        Ok(Some(Rot {
+            path: path.clone(),
+            offset: offset as u64,
+            byte: bytes[offset] ^ (1 << bit),
+        }))
     }
 }
 

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use fastrand::Rng;
 
+use super::damage::Rot;
 use super::inspection::Inspections;
 use crate::check::Promise;
 use crate::cluster::{Cluster, Spec, System, Tier, node_name};
@@ -74,6 +75,8 @@ pub(super) struct Stage {
     pub disks_lie: bool,
     /// Since when a node has had no way to a majority.
     pub isolated_since: [Option<Time>; NODES],
+    /// By node: the bits that were flipped in its state, repaired since or not.
+    pub state_rot: [Vec<Rot>; NODES],
     pub inspections: Inspections,
 }
 
@@ -96,6 +99,7 @@ impl Stage {
             disk_is_bad: [false; NODES],
             disks_lie: false,
             isolated_since: [None; NODES],
+            state_rot: Default::default(),
             inspections: Inspections::default(),
         })
     }

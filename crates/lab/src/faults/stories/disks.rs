@@ -72,6 +72,7 @@ pub(super) fn torn_write_everywhere(stage: &mut Stage) -> Result<()> {
 /// Most nodes lose their state. One copy of it is enough.
 pub(super) fn most_states_lost(stage: &mut Stage) -> Result<()> {
     let (nodes, count) = (stage.cast(), stage.rng.usize(MAJORITY..=MAJORITY + 1));
+    stage.await_scrub(nodes[count])?;
     stage.kill(&nodes[..count])?;
     let lose = |&node: &usize| stage.damage(node, Damage::LostState, &Backup::default());
     nodes[..count].iter().try_for_each(lose)
@@ -160,7 +161,7 @@ pub(super) fn rot(stage: &mut Stage) -> Result<()> {
     }
     stage.damage(node, damage, &Backup::default())?;
     if damage == Damage::RottenState {
-        // Rot that lay in wait would add up, story after story, until no peer had a good copy.
+        // Reading every key shows whether it is served.
         stage.start(&[node])?;
         if let Err(error) = stage.trial.load.scan(node, true, RECOVERY_LIMIT) {
             let story = format!("{} cannot be read after rot: {error}", node_name(node));

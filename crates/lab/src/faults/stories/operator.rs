@@ -56,6 +56,7 @@ pub(super) fn remove_and_add(stage: &mut Stage) -> Result<()> {
 pub(super) fn accept_loss(stage: &mut Stage) -> Result<()> {
     let nodes = stage.cast();
     let (emptied, survivor) = (&nodes[..MAJORITY], nodes[MAJORITY]);
+    stage.await_scrub(survivor)?;
     stage.rest()?;
     stage.kill(emptied)?;
     emptied
@@ -63,7 +64,8 @@ pub(super) fn accept_loss(stage: &mut Stage) -> Result<()> {
         .try_for_each(|&node| stage.damage(node, Damage::EmptyDisk, &Backup::default()))?;
     expect_silence(stage, emptied)?;
 
-    stage.kill(&[survivor])?;
+    // A shutdown flushes the state, so that no rot in the log can stand in the way.
+    stage.terminate(survivor)?;
     recover(stage, survivor, "--accept-loss")?;
     // Every disk is about to be discarded or to get a new id.
     stage.kill(&ALL)?;
