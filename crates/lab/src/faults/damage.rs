@@ -177,8 +177,8 @@ impl Stage {
         Ok(())
     }
 
-    /// Before this node's state becomes the only copy, any rot that lies unread in it must be gone.
-    /// A start finds rot in RocksDB's own records, and the scrub has to find the rest.
+    /// Waits until no rot lies unread in this node's state, as it must before that becomes the only
+    /// copy. A start finds rot in RocksDB's own records, and the scrub has to find the rest.
     pub fn await_scrub(&mut self, node: usize) -> Result<()> {
         let is_sound = |stage: &Self| !stage.state_rot[node].iter().any(Rot::is_still_there);
         if is_sound(self) {

@@ -160,7 +160,11 @@ pub(super) fn rot(stage: &mut Stage) -> Result<()> {
         stage.strike(&[node])?;
     }
     stage.damage(node, damage, &Backup::default())?;
-    if damage == Damage::RottenState {
+    if damage == Damage::RottenState && stage.rng.u8(..3) == 0 {
+        // With nobody reading, only the scrub can find it.
+        stage.rest()?;
+        stage.await_scrub(node)?;
+    } else if damage == Damage::RottenState {
         // Reading every key shows whether it is served.
         stage.start(&[node])?;
         if let Err(error) = stage.trial.load.scan(node, true, RECOVERY_LIMIT) {
