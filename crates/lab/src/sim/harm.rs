@@ -293,7 +293,9 @@ impl World {
         log: Option<Restore>,
         state: bool,
     ) -> std::io::Result<()> {
-        let unseen = log == Some(Restore::InPlace) && !self.will_see_runtime(machine);
+        // The runtime directory of a disk that is already rolled back shows nothing.
+        let shown = self.will_see_runtime(machine) && self.machines[machine].rollback.is_none();
+        let unseen = log == Some(Restore::InPlace) && !shown;
         let it = &mut self.machines[machine];
         let Some(backup) = &it.backup else { return Ok(()) };
         if state {

@@ -181,7 +181,11 @@ impl World {
     }
 
     fn has_excuse(&self) -> bool {
-        let Some(membership) = self.history.membership() else { return false };
+        // The only disk that knew of the latest membership may be among those that were lost.
+        let machines = || 0..self.machines.len();
+        let known = machines().filter_map(|it| Some(&self.replica(it)?.identity().membership));
+        let known = known.filter(|it| it.charter.is_some()).max_by_key(|it| it.position);
+        let Some(membership) = known.or(self.history.membership()) else { return false };
         let voters = || membership.voters().map(|voter| number_of(&voter.name));
         let sound = voters().filter(|machine| !self.machines[*machine].harmed).count();
         let none_whole = !voters().any(|machine| {
@@ -199,7 +203,7 @@ impl World {
         let destroyed = self.plan.tier == Tier::Relaxed
             && sound < voters().count()
             && self.rebuildable() < self.history.tip().index;
-        (sound < membership.majority() || destroyed) && voters().any(calls_for_operator)
+        (sound < membership.majority() || destroyed) && machines().any(calls_for_operator)
     }
 
     /// How far the trunk could be rebuilt from all the sound states and readable logs together.

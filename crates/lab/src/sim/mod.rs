@@ -95,7 +95,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let began = Instant::now();
     let soak = Soak::run(seeds, args.without, threads, args.failures_max, |soak| {
         if soak.runs.is_multiple_of(args.seeds.div_ceil(20).max(1000)) {
-            eprintln!("{} of {} seeds, {} failed", soak.runs, args.seeds, soak.failures.len());
+            let failed: Vec<_> = soak.failures.keys().collect();
+            eprintln!("{} of {} seeds; failed: {failed:?}", soak.runs, args.seeds);
         }
     });
     for (sight, words) in Sight::ALL {
