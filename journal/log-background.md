@@ -1,7 +1,7 @@
 # Keeping segment housekeeping away from appends
 
-The log's flush is within a few percent of a bare one. Everything that spoiled its p99 was
-background work. Figures are time to durable in µs, three runs each, with `harbor` sizes at
+The log's median is close to a bare flush. What spoiled its p99 was background work.
+Figures are time to durable in µs, three runs each, with `harbor` sizes at
 40,000 entries/s unless they say otherwise.
 
 ## Making a segment ready
@@ -27,7 +27,18 @@ In the log, pre-writing competes with the appends for the disk, and recycling co
 
 Pre-writing wins at the median and only a little at p99. Pieces of 32 KiB in place of 128 KiB made
 the median worse and left p99 alone (`dbf1a93`: p50 530, 520, 437 against 422, 423, 454).
-FIVE
+
+With five logs on one disk (`f95cb7b`), it is no gain at p99 at all:
+
+| | p50 | p99 |
+|---|---|---|
+| Five bare pre-written files | 542, 542, 542 | 979, 1,000, 1,062 |
+| Five logs, pre-writing | 1,049, 1,015, 925 | 2,942, 2,446, 2,169 |
+| Five logs, growing | 1,241, 1,255, 1,337 | 2,260, 2,401, 2,551 |
+
+It stays on for the median. Where the disk is short of bandwidth, `prepare_bytes_per_second = 0` halves
+the log's writes until the first trim.
+
 An append never waits for any of it. The next two segments are listed ahead of time, and the writer
 takes one however far it is prepared. When appends outrun it by a third of a segment, pre-writing
 gives up on that one: batches that large gain nothing, and need the bandwidth.

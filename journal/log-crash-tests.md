@@ -17,7 +17,7 @@ source line. The log needs no fail points, and a flush that is added later joins
 The test also keeps the log honest the other way round: a flush that nothing needs fails it. That is
 why a segment's index is never flushed.
 
-All 15 sites are caught, 11 of them by the first seed. The hardest were the flushes in `examine`,
+All 15 sites are caught, most of them by the first seed. The hardest were the flushes in `examine`,
 which need a kill and then a power loss, and the mark's own flush, which needs a power loss and damage.
 
 ## What failed
@@ -32,6 +32,9 @@ the impossible. The seeds and the workload stayed, and someone who had written n
 - **Seed 153** (`8abccaf`). The test damaged the tail during a cut, and a power loss then undid the
   cut. The damaged file was an older segment again, and the log rightly said `Damaged` for its range.
   The test now allows that for this one file, and only when it is not the tail.
+
+The fuzzer ran 1,450,220 scripts in ten minutes and found nothing. A review by reading found that a
+bad sector in one copy of the meta record failed every open although the other was good, which is fixed.
 
 A test that has never found a bug proves little by itself. The evidence that this one can is the 15
 flushes.

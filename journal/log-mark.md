@@ -25,8 +25,8 @@ Two more were ruled out on paper:
 ## Why the same file won
 
 One `fdatasync` sends both blocks to the disk together, and then empties its cache once. That costs
-0 to 25% where a second file doubles the latency. It is still most of the gap to okaywal on small
-entries, which keeps no mark.
+0 to 25% where a second file doubles the latency. It is about the size of the gap to okaywal,
+which keeps no mark.
 
 The price is that deleting the tail deletes its mark. So a segment gets valid marks *before* it is
 listed, and a listed segment without one means *possibly lost*. What remains is an old copy of the tail

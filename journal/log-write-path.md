@@ -28,9 +28,12 @@ We expected direct writes to win, and on a bare file they are level. In the log 
 
 A direct write waits for the disk, so the entries, the mark and the flush take three round trips
 instead of two, and nothing is encoded meanwhile. Buffered writes also leave the tail in the cache for
-readers, and the relaxed tier needs them anyway. So there is one path.
+readers, and the relaxed tier needs them anyway. So there is one path: `c3eff82` removed the other.
 
-The last row is what buffering cost at first. It was eviction: see [log-background.md](log-background.md).
+The last row is what buffering cost at first. Most of it was eviction: see
+[log-background.md](log-background.md). With that fixed it is 989, 1,324, 1,019, still 1.6 to 1.9 times a bare
+file. We have not found where the rest goes. The bare file stays in the page cache and has no
+checksums, while the log allocates every page that it writes.
 
 ## Who flushes
 
