@@ -2,7 +2,7 @@
 
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, Env, FileChecksumGenFactory,
-    LogLevel, Options, SstFileManager,
+    LogLevel, Options,
 };
 use rustix::process::{Resource, getrlimit};
 
@@ -174,10 +174,6 @@ impl StoreConfig {
         options.set_strict_bytes_per_sync(true);
         // RocksDB syncs no finer than it writes, and writes 1 MiB at a time unless told otherwise.
         options.set_writable_file_max_buffer_size(128 * KIB as u64);
-
-        let deletions = SstFileManager::new();
-        deletions.set_delete_rate_bytes_per_second(rate);
-        options.set_sst_file_manager(&deletions);
         Ok(())
     }
 }

@@ -6,6 +6,7 @@
 //! incoming/                   a checkpoint being received
 //! outgoing/<id>/              checkpoints being sent
 //! damaged/                    a database that would not open, until a replacement is under way
+//! held/                       a second link to each of the live database's large files
 //! trash/                      being deleted, slowly
 //! ```
 //!
@@ -34,7 +35,7 @@ pub(super) struct Directory(pub PathBuf);
 impl Directory {
     pub fn create(root: &Path) -> Result<Self, StoreError> {
         let directory = Self(root.to_owned());
-        for path in [directory.outgoing(), directory.trash()] {
+        for path in [directory.outgoing(), directory.held(), directory.trash()] {
             fs::create_dir_all(&path).at(&path)?;
         }
         sync(root)?;
@@ -65,6 +66,10 @@ impl Directory {
 
     pub fn damaged(&self) -> PathBuf {
         self.0.join("damaged")
+    }
+
+    pub fn held(&self) -> PathBuf {
+        self.0.join("held")
     }
 
     pub fn trash(&self) -> PathBuf {

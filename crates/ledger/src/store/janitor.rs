@@ -1,11 +1,15 @@
 //! Closes replaced databases and empties the trash, off everyone else's threads.
 //!
-//! Freeing many gigabytes at once stalls the file system, and the log with it, so files go one at
-//! a time. Nothing here is needed for safety: what is left over goes after the next open.
+//! Where the file system tells the disk about freed blocks, deleting one 64 MiB file stalls the
+//! log's flushes for over 10 ms. So files are shaved away a piece at a time. RocksDB deletes its
+//! own in one go, so we hold a second link to each: its unlink then frees nothing, and we do the rest.
+//!
+//! Nothing here is needed for safety: what is left over goes after the next open.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
@@ -19,7 +23,17 @@ use super::error::At;
 /// How often to look whether the last view of a replaced database is gone.
 const RETIRED_POLL: Duration = Duration::from_millis(20);
 
+/// A flush that arrives behind one piece hardly notices it.
+const PIECE_BYTES: u64 = 512 << 10;
+/// A file up to this size may as well go at once.
+const HELD_BYTES_MIN: u64 = 2 << 20;
+/// The trash is emptied over about this many seconds, within these bounds on the rate.
+const SPREAD_SECS: u64 = 4;
+const BYTES_PER_SEC_MIN: u64 = 32 << 20;
+
 enum Chore {
+    /// The files of the live database, which is here, have changed.
+    Hold(PathBuf),
     Retire(Arc<Database>),
     EmptyTrash,
     Stop,
@@ -34,7 +48,8 @@ impl Janitor {
     pub fn start(directory: Directory, bytes_per_sec: u64) -> Result<Self, StoreError> {
         let (chores, inbox) = mpsc::channel();
         let root = directory.0.clone();
-        let worker = Worker { directory, bytes_per_sec, inbox, retired: Vec::new() };
+        let worker =
+            Worker { directory, bytes_per_sec_max: bytes_per_sec, inbox, retired: Vec::new() };
         let thread = thread::Builder::new().name("state-janitor".into()).spawn(|| worker.run());
         Ok(Self { chores, thread: Some(thread.at(&root)?) })
     }
@@ -43,6 +58,11 @@ impl Janitor {
     pub fn retire(&self, database: Arc<Database>) {
         database.db.cancel_all_background_work(false);
         let _ = self.chores.send(Chore::Retire(database));
+    }
+
+    /// Links the new files of `database`, and deletes those that it has let go of.
+    pub fn hold(&self, database: &Database) {
+        let _ = self.chores.send(Chore::Hold(database.path.clone()));
     }
 
     pub fn empty_trash(&self) {
@@ -59,7 +79,7 @@ impl Drop for Janitor {
 
 struct Worker {
     directory: Directory,
-    bytes_per_sec: u64,
+    bytes_per_sec_max: u64,
     inbox: Receiver<Chore>,
     retired: Vec<Arc<Database>>,
 }
@@ -78,13 +98,16 @@ impl Worker {
             let Ok(()) = self.wait(timeout) else { return };
             self.close_retired();
             // Whatever arrives during a sweep is found by the next; the last one removes nothing.
-            let Ok(removed) = self.sweep(&self.directory.trash()) else { return };
+            let Ok(removed) = self.sweep(&self.directory.trash(), BYTES_PER_SEC_MIN) else {
+                return;
+            };
             idle = !removed;
         }
     }
 
     fn wait(&mut self, timeout: Duration) -> Result<(), Stopped> {
         match self.inbox.recv_timeout(timeout) {
+            Ok(Chore::Hold(database)) => self.hold(&database),
             Ok(Chore::Retire(database)) => self.retired.push(database),
             Ok(Chore::EmptyTrash) | Err(RecvTimeoutError::Timeout) => {}
             Ok(Chore::Stop) | Err(RecvTimeoutError::Disconnected) => return Err(Stopped),
@@ -102,19 +125,56 @@ impl Worker {
         }
     }
 
-    /// Empties `directory`, and says whether anything was removed.
-    fn sweep(&mut self, directory: &Path) -> Result<bool, Stopped> {
-        let mut removed = false;
-        for path in list(directory).unwrap_or_default() {
-            let Ok(metadata) = fs::symlink_metadata(&path) else { continue };
-            if metadata.is_dir() {
-                removed |= self.sweep(&path)? | fs::remove_dir(&path).is_ok();
-            } else {
-                removed |= fs::remove_file(&path).is_ok();
-                let freed = if metadata.nlink() > 1 { 0 } else { metadata.len() };
-                self.wait(Duration::from_secs_f64(freed as f64 / self.bytes_per_sec as f64))?;
+    /// A failure here only means that some file will be deleted abruptly.
+    fn hold(&self, database: &Path) {
+        let (held, trash) = (self.directory.held(), self.directory.trash());
+        let name =
+            |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let Ok(files) = list(database) else { return };
+        let mut let_go: BTreeSet<PathBuf> = list(&held).unwrap_or_default().into_iter().collect();
+        for file in files {
+            let link = held.join(format!("{}-{}", name(database), name(&file)));
+            if !let_go.remove(&link)
+                && file.extension().is_some_and(|it| it == "sst" || it == "blob")
+                && fs::metadata(&file).is_ok_and(|it| it.len() > HELD_BYTES_MIN)
+            {
+                let _ = fs::hard_link(&file, &link);
             }
         }
+        for link in let_go {
+            let _ = fs::rename(&link, trash.join(name(&link)));
+        }
+    }
+
+    /// Empties `directory` no slower than that, and says whether anything was removed.
+    fn sweep(&mut self, directory: &Path, bytes_per_sec_min: u64) -> Result<bool, Stopped> {
+        let paths = list(directory).unwrap_or_default();
+        let bytes: u64 =
+            paths.iter().filter_map(|it| Some(fs::symlink_metadata(it).ok()?.len())).sum();
+        let bytes_per_sec =
+            (bytes / SPREAD_SECS).max(bytes_per_sec_min).min(self.bytes_per_sec_max);
+        let mut removed = false;
+        for path in paths {
+            let Ok(metadata) = fs::symlink_metadata(&path) else { continue };
+            if metadata.is_dir() {
+                removed |= self.sweep(&path, bytes_per_sec)? | fs::remove_dir(&path).is_ok();
+                continue;
+            }
+            // With another name it is somebody's still, a checkpoint's perhaps, and must not change.
+            if metadata.is_file() && metadata.nlink() == 1 {
+                self.shave(&path, metadata.len(), bytes_per_sec)?;
+            }
+            removed |= fs::remove_file(&path).is_ok();
+        }
         Ok(removed)
+    }
+
+    fn shave(&mut self, path: &Path, mut len: u64, bytes_per_sec: u64) -> Result<(), Stopped> {
+        let Ok(file) = fs::OpenOptions::new().write(true).open(path) else { return Ok(()) };
+        while len > PIECE_BYTES && file.set_len(len - PIECE_BYTES).is_ok() {
+            len -= PIECE_BYTES;
+            self.wait(Duration::from_secs_f64(PIECE_BYTES as f64 / bytes_per_sec as f64))?;
+        }
+        Ok(())
     }
 }

@@ -94,7 +94,7 @@ impl Store {
         generations.iter().try_for_each(|replaced| directory.throw_away(&replaced.path))?;
 
         let janitor = Janitor::start(directory.clone(), config.write_bytes_per_sec)?;
-        janitor.empty_trash();
+        janitor.hold(view.database());
         let store = Self {
             stats: Mutex::new(StoreStats { flushed: view.applied(), ..StoreStats::default() }),
             view: RwLock::new(view),
@@ -256,6 +256,9 @@ impl Store {
             stats.disk_bytes =
                 number("rocksdb.live-sst-files-size") + number("rocksdb.live-blob-file-size");
         }
+        if (before.flushed, before.compacted_bytes) != (flushed, stats.compacted_bytes) {
+            self.janitor.hold(&database);
+        }
         *self.stats.lock() = stats;
         Ok(stats)
     }
@@ -288,6 +291,7 @@ impl Store {
             committed.and_then(|live| open_generation(live, &self.config, &self.cache, &self.gate));
         let view = opened.inspect_err(|error| drop(old.fail(error.clone())))?;
         *self.stats.lock() = StoreStats { flushed: view.applied(), ..StoreStats::default() };
+        self.janitor.hold(view.database());
         self.publish(view);
         self.janitor.retire(old);
         Ok(())
