@@ -4,7 +4,7 @@
 //! transaction's own earlier writes. The merge happens row by row beneath the evaluation, so
 //! limits, counts and sorting see one set of keys and need not know.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 
 use bytes::Bytes;
 use tidemark_log::Index;
@@ -20,7 +20,9 @@ pub(crate) struct Latest {
     pub content: Option<(Meta, Bytes)>,
 }
 
-pub(crate) type Layer = BTreeMap<Bytes, Latest>;
+/// Not an ordered map: every write looks up single keys several times, and few name a range. Those
+/// pay with a pass over the layer, which holds only what is on its way.
+pub(crate) type Layer = HashMap<Bytes, Latest>;
 
 /// `below`, as `above` changes it.
 pub(crate) struct Layered<'a, K> {
@@ -36,7 +38,9 @@ impl<K: Keys> Keys for Layered<'_, K> {
                 None => self.below.scan(span, visit),
             };
         }
-        let mut above = self.above.range::<[u8], _>(span.bounds()).peekable();
+        let mut above: Vec<_> = self.above.iter().filter(|(key, _)| span.contains(key)).collect();
+        above.sort_unstable_by_key(|&(key, _)| key);
+        let mut above = above.into_iter().peekable();
         self.below.scan(span, &mut |row| {
             while let Some((key, latest)) = above.next_if(|(key, _)| key[..] <= *row.key) {
                 show(key, latest, visit)?;

@@ -18,7 +18,7 @@
 //!   outcome only when `saw` is committed and leadership is confirmed.
 
 use std::collections::VecDeque;
-use std::collections::btree_map::Entry as Slot;
+use std::collections::hash_map::Entry as Slot;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
