@@ -17,6 +17,8 @@ const MEMTABLES_MAX: u8 = 5;
 /// Bounds the replay after a crash, which is usually one memtable's worth and at most all of them.
 const MEMTABLE_BYTES_MAX: usize = 64 * MIB;
 
+const WRITE_PIECE_BYTES: u64 = 64 << 10;
+
 /// For each sign that compaction lags: where pressure starts, and where it reaches 1. RocksDB's
 /// own brakes, which are abrupt, are set beyond.
 const LEVEL_0_FILES: (u64, u64) = (16, 48);
@@ -32,7 +34,8 @@ pub struct StoreConfig {
     pub open_files_max: usize,
     /// Threads for compaction, at low priority. Flushes have one more, at normal priority.
     pub compaction_threads: usize,
-    /// Caps what flushes and compactions write, and separately how fast files are deleted.
+    /// What flushes and compactions write while they keep up. For as long as they use it all it
+    /// rises, by 5% every 100 ms, so it smooths their bursts without capping the throughput.
     pub write_bytes_per_sec: u64,
 }
 
@@ -58,7 +61,7 @@ impl StoreConfig {
             // An open table holds some tens of KB that the cache does not account for.
             open_files_max: (memory_bytes / (256 * KIB)).min(files_allowed / 4).max(32),
             compaction_threads: (memory_bytes / (256 * MIB)).clamp(1, 4),
-            write_bytes_per_sec: 384 * MIB as u64,
+            write_bytes_per_sec: 128 * MIB as u64,
         }
     }
 
@@ -168,12 +171,12 @@ impl StoreConfig {
         options.set_max_background_jobs(int(self.compaction_threads + 1));
         options.set_avoid_unnecessary_blocking_io(true);
 
-        let rate = self.write_bytes_per_sec.cast_signed();
-        options.set_ratelimiter(rate, 1_000, 10);
-        options.set_bytes_per_sync(128 * KIB as u64);
+        // RocksDB is given the ceiling, and rests at a twentieth of it.
+        options.set_auto_tuned_ratelimiter(20 * self.write_bytes_per_sec.cast_signed(), 1_000, 10);
+        options.set_bytes_per_sync(WRITE_PIECE_BYTES);
         options.set_strict_bytes_per_sync(true);
         // RocksDB syncs no finer than it writes, and writes 1 MiB at a time unless told otherwise.
-        options.set_writable_file_max_buffer_size(128 * KIB as u64);
+        options.set_writable_file_max_buffer_size(WRITE_PIECE_BYTES);
         Ok(())
     }
 }

@@ -30,6 +30,7 @@ const HELD_BYTES_MIN: u64 = 2 << 20;
 /// The trash is emptied over about this many seconds, within these bounds on the rate.
 const SPREAD_SECS: u64 = 4;
 const BYTES_PER_SEC_MIN: u64 = 32 << 20;
+const BYTES_PER_SEC_MAX: u64 = 384 << 20;
 
 enum Chore {
     /// The files of the live database, which is here, have changed.
@@ -45,11 +46,10 @@ pub(super) struct Janitor {
 }
 
 impl Janitor {
-    pub fn start(directory: Directory, bytes_per_sec: u64) -> Result<Self, StoreError> {
+    pub fn start(directory: Directory) -> Result<Self, StoreError> {
         let (chores, inbox) = mpsc::channel();
         let root = directory.0.clone();
-        let worker =
-            Worker { directory, bytes_per_sec_max: bytes_per_sec, inbox, retired: Vec::new() };
+        let worker = Worker { directory, inbox, retired: Vec::new() };
         let thread = thread::Builder::new().name("state-janitor".into()).spawn(|| worker.run());
         Ok(Self { chores, thread: Some(thread.at(&root)?) })
     }
@@ -79,7 +79,6 @@ impl Drop for Janitor {
 
 struct Worker {
     directory: Directory,
-    bytes_per_sec_max: u64,
     inbox: Receiver<Chore>,
     retired: Vec<Arc<Database>>,
 }
@@ -151,8 +150,7 @@ impl Worker {
         let paths = list(directory).unwrap_or_default();
         let bytes: u64 =
             paths.iter().filter_map(|it| Some(fs::symlink_metadata(it).ok()?.len())).sum();
-        let bytes_per_sec =
-            (bytes / SPREAD_SECS).max(bytes_per_sec_min).min(self.bytes_per_sec_max);
+        let bytes_per_sec = (bytes / SPREAD_SECS).max(bytes_per_sec_min).min(BYTES_PER_SEC_MAX);
         let mut removed = false;
         for path in paths {
             let Ok(metadata) = fs::symlink_metadata(&path) else { continue };

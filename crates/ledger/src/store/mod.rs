@@ -93,7 +93,7 @@ impl Store {
         let view = open_generation(live, &config, &cache, &gate)?;
         generations.iter().try_for_each(|replaced| directory.throw_away(&replaced.path))?;
 
-        let janitor = Janitor::start(directory.clone(), config.write_bytes_per_sec)?;
+        let janitor = Janitor::start(directory.clone())?;
         janitor.hold(view.database());
         let store = Self {
             stats: Mutex::new(StoreStats { flushed: view.applied(), ..StoreStats::default() }),

@@ -12,7 +12,7 @@ use tidemark_replica::{DiskId, ELECTION_TICKS, Name, Round};
 use super::{Answer, Call, Clerk, Job, Letter, Origin, Read, Rule, Task};
 
 /// A follower with more than this to apply first leaves the read to the leader.
-const APPLY_WAIT_ENTRIES_MAX: u64 = 256;
+const APPLY_WAIT_ENTRIES_MAX: u64 = 1024;
 /// And so does one that has waited this long after all.
 const APPLY_WAIT_TICKS_MAX: u64 = 2;
 

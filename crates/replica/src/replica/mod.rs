@@ -47,8 +47,9 @@ use crate::{Action, Config, DiskId, Identity, Member, Membership, Message, Name,
 
 /// The most that one append carries.
 const APPEND_BYTES_MAX: u64 = 512 << 10;
-/// The most appends that a follower may have yet to acknowledge.
-const APPENDS_IN_FLIGHT_MAX: usize = 64;
+/// The most appends that a follower may have yet to acknowledge. Its log takes them a flush at a
+/// time anyway, so more would only be more system calls.
+const APPENDS_IN_FLIGHT_MAX: usize = 8;
 
 /// One member of a cluster. See the crate's documentation for what its host must do.
 pub struct Replica {
