@@ -241,14 +241,7 @@ fn spawn_driver(
     let runtime = Builder::new_current_thread().enable_all().thread_name("resolve").build()?;
     let (end, ended) = oneshot::channel();
     thread::Builder::new().name("driver".into()).spawn(move || {
-        let sockets = |name| {
-            Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build()
-        };
-        let (Ok(inbound), Ok(outbound)) = (sockets("peers-in"), sockets("peers-out")) else {
-            return;
-        };
-        inbound.spawn(accept);
-        net::OUTBOUND.get_or_init(|| outbound.handle().clone());
+        runtime.spawn(accept);
         // As a task, so that a wake-up from a socket on this thread costs no system call.
         let outcome = runtime.block_on(runtime.spawn(drive));
         runtime.shutdown_background();

@@ -31,7 +31,3 @@ pub(crate) enum NetEvent {
     /// One of its connections to us has ended.
     InboundClosed(Name),
 }
-
-/// The runtime that writes to the other members.
-pub(crate) static OUTBOUND: std::sync::OnceLock<tokio::runtime::Handle> =
-    std::sync::OnceLock::new();

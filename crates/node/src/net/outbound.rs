@@ -61,7 +61,7 @@ impl Links {
                 let lanes = Arc::<[Lane; 2]>::default();
                 let (greeter, inbox) = (self.greeter.clone(), self.inbox.clone());
                 let keep = keep_up(greeter, inbox, name, address.clone(), lanes.clone());
-                Link { address, lanes, task: super::OUTBOUND.wait().spawn(keep).abort_handle() }
+                Link { address, lanes, task: tokio::spawn(keep).abort_handle() }
             });
         }
     }
