@@ -22,6 +22,8 @@ const RETAIN_S: f64 = 5.0;
 const MEMORY_LIMIT_MIB: u64 = 2048;
 /// Times the usual rate.
 const OVERLOAD: u64 = 6;
+/// Times the usual rate, while a log is only being filled.
+const FILLING: u64 = 4;
 
 fn size(stage: &Stage, default_bytes: u64) -> u64 {
     stage.args.size.map_or(default_bytes, |size| size.as_u64())
@@ -156,15 +158,16 @@ pub(super) fn restart(stage: &mut Stage) -> Result<()> {
     nodes.cluster.start_all()?;
     nodes.wait_all_ready()?;
     let keys = stage.bounded_keys();
-    stage.measure(&mut nodes, "filling", &keys, |nodes, _| {
+    nodes.cluster.kill(NODES - 1);
+    nodes.cluster.kill(NODES - 2);
+    let filling = format!("{keys} --rate {}", FILLING * stage.rate);
+    stage.measure(&mut nodes, "filling", &filling, |nodes, _| {
         while log_bytes(nodes, BIG) < bytes {
             nodes.sleep(Duration::from_secs(1))?;
         }
         Ok(())
     })?;
     nodes.wait_caught_up(BIG)?;
-    nodes.cluster.kill(NODES - 1);
-    nodes.cluster.kill(NODES - 2);
 
     for (label, loses_state) in [("state kept", false), ("state gone", true)] {
         let (mut unapplied, mut rejoin_s, mut rejoined) = (0, 0.0, Totals::default());
