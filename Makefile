@@ -9,6 +9,7 @@ lint:
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets --locked -- -D warnings
 
+# The fault tests in crates/lab run the `tidemark` binary, which is built for its own tests.
 test: lint
 	cargo test --release --workspace --locked
 

@@ -10,13 +10,13 @@ LAB := target/release/tidemark-lab
 faults: build
 	$(LAB) faults --seed $(SEED) --runs 8 --jobs 4
 
-# Every story in both tiers at 40,000 writes/s. It needs about 16 cores and 40 GB of memory.
+# Every story in both tiers at 40,000 writes/s. It runs on 8 cores and 32 GB of memory.
 faults-peak: build
 	$(LAB) faults --seed $(SEED) --runs 2 --jobs 1 --rate 40000 --out out/faults-peak
 
 faults-soak: build
 	$(LAB) faults --seed $(SEED) --runs 200 --jobs 8 --out out/faults-soak
 
-# A thousand nodes. It needs about 32 cores and 64 GB of memory.
+# A thousand nodes. Going by 25 clusters, it needs 32 cores and 50 GB of memory.
 fleet: build
-	$(LAB) fleet --seed $(SEED) --clusters 200 --seconds 120
+	$(LAB) fleet --seed $(SEED) --clusters 200 --seconds 120 --rate 5

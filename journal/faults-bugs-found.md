@@ -1,0 +1,72 @@
+# What the fault runner found
+
+## In the server
+
+No run has lost an acknowledged write that it was not allowed to, or crashed a node. The runner
+came after the log's crash tests, and beside [the simulator](sim-bugs-found.md), which found more.
+
+**1. A restarted node answered from its old disk** (seeds 0 and 2 at 2,000 writes/s, the first full
+runs; fixed in `3897e30`). A node was given an old copy, caught up, and was swapped in. After each later
+restart it answered serializable reads at revision 14,229 again, the old copy's, while the cluster was
+past 17,000. Its state had not been flushed since, and it served local reads before it had replayed
+anything. A wiped node would have answered from an empty store. Now a node serves no local read until
+it has replayed, and the same seeds pass.
+
+**2. `recover --adopt` refused a node whose state had rot** (seed 1347 at 50 writes/s; fixed in
+`d6bc1f1`). One story flipped a bit in a running node's MANIFEST,
+and a later one moved its directory. Adopting concerns only the log, but it opened the state too, so
+the operator was stuck on damage that `serve` would have healed. Confirmed by hand on both commits, and
+with the seed. No story was written for this: it came from playing stories on one cluster, in turn.
+
+**Seen and left alone.** When no good copy of the state is left anywhere, the nodes that wait for one
+last said that it was being fetched and that no action was needed.
+
+## In the runner
+
+Each of these failed a run because the test was wrong. Seeds, limits and workload stayed as they were.
+
+| Commit | What was wrong | What replaced it |
+|---|---|---|
+| `5ffed5d` | etcd "had two leaders in a term": it reads leader and term at different moments | The check applies to Tidemark only, which reports them together |
+| `7450453` | A vote was compared with a member id, but names a disk, and the two differ after `member add`. And the sole voter after `--accept-loss` needs no other votes | The leader's own vote gives the name; that one election is excused |
+| `46b5dbb` | After a relaxed blackout, a write counted as lost although an unanswered swap on it had survived, and the swap was blamed (seeds 1001, 1100013, 1100023) | The swap vouches for the write, which forgives less than before |
+| `bf44e97` | Four states were deleted while unread rot lay in the fifth, so no good copy existed (seed 2516) | The scrub must first find and repair that rot, which is a new check |
+
+One more run failed when the shell that had started it exited, and its paused nodes got SIGHUP.
+
+## Servers that were broken on purpose
+
+Built once from a patched `0532c14`, and never committed. Three runs of 20 s each, on the stories
+that aim at the rule.
+
+| Taken out | Runs that failed |
+|---|---|
+| Strict acknowledges only what is flushed | 3 |
+| A relaxed vote in doubt needs every voter | 3 |
+| No vote for a log below the mark | 2; with the aimed cut, 1 |
+| A possibly lost log means doubt | 1; with the aimed cut, 3 |
+| Without the runtime copy, the mark is the end of the term | 1; with the aimed cut, 0 |
+| A leader elected in doubt appends void entries | 1 |
+| A peer's memory reveals an old copy | 1 |
+
+One in three for doubt itself was poor, and the reason was a surprise. A small cut took only entries
+that nobody had acknowledged, and a large one was caught by another rule: the two nodes that were behind
+remembered the forgetful one further along. The *aimed cut* takes acknowledged writes, and none from before
+the partition. It is worse for the rules that need a short log, so the story now does each half of the time.
+
+## How the checker came to be as it is
+
+- **Search does not scale; revisions do.** Porcupine gave up, after 30 s, on one key with 74 operations:
+  a stall makes them all overlap. It now gets some keys, with at most two calls under way on each through
+  each node. Everything else is checked by sorting, against the order that the revisions claim, which
+  handled 3.2 million writes in one run.
+- **Chance seldom loses a replicated write.** `FaultDisk` keeps a seeded part of what was not flushed, so
+  three disks rarely lose the same entry. A third of all power cuts now drop everything, on every disk at once.
+- **Lying about the segments alone did not lose writes** in 4 runs of 6. The log noticed that it had
+  been further, and the cluster waited. That fails a run too, but is not what we meant to show, so
+  lying disks lie about every file.
+- **etcd 3.4.23 does not outlast the mounted disks.** After a power cut it found its `member` directory
+  gone, so the runner flushes its directories for it. It then exited on a torn log with "crc mismatch" in
+  3 runs of 3. On plain directories it passes.
+- **FUSE threads cost 16 MiB each** once glibc takes their buffers from the heap: 300 MB a cluster. A fixed
+  `mmap` threshold made that 20 MB.
