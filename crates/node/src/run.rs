@@ -89,13 +89,20 @@ pub fn run(config: &Config) -> Result<Exit, NodeError> {
     });
     background.shutdown_background();
 
-    let exit = outcome.unwrap_or_else(|_| Err(NodeError::Refused("the driver panicked".into())))?;
+    // After a failure too: only closing shuts the gate, at which the state's last flush would wait.
+    let outcome = outcome.unwrap_or_else(|_| Err(NodeError::Refused("the driver panicked".into())));
+    let flush_state = matches!(outcome, Ok(Exit::Stopped));
     let (closed, is_closed) = std::sync::mpsc::channel();
-    thread::spawn(move || closed.send(disks.close(exit)));
-    is_closed.recv_timeout(CLOSE_TIME_MAX).unwrap_or_else(|_| {
-        Err(NodeError::Refused("the disk does not answer; stopping without a last flush".into()))
-    })?;
-    Ok(exit)
+    thread::spawn(move || closed.send(disks.close(flush_state)));
+    let closed = is_closed.recv_timeout(CLOSE_TIME_MAX);
+    match (outcome?, closed) {
+        (exit, Ok(closed)) => closed.map(|()| exit),
+        // A slow disk is no reason to stay down.
+        (Exit::Restart, Err(_)) => Ok(Exit::Restart),
+        (Exit::Stopped, Err(_)) => Err(NodeError::Refused(
+            "the disk does not answer; stopping without a last flush".into(),
+        )),
+    }
 }
 
 struct Node {
@@ -114,11 +121,11 @@ struct Disks {
 
 impl Disks {
     /// The log first, so that all that the state has applied is durable when it is flushed.
-    fn close(self, exit: Exit) -> Result<(), NodeError> {
+    fn close(self, flush_state: bool) -> Result<(), NodeError> {
         drop(self.scrubber);
         let reader = self.log.reader();
         let closed = Arc::into_inner(self.log).map_or(Ok(()), Log::close);
-        if closed.is_ok() && exit == Exit::Stopped {
+        if closed.is_ok() && flush_state {
             self.gate.open_through(reader.terms().last().index);
         }
         self.gate.shut();

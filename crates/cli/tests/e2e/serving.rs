@@ -229,3 +229,23 @@ async fn the_python_example_retries_a_timed_out_claim_safely() {
     let got = eventually("a get", async || client.get("berth/7", None).await).await;
     assert_eq!(got.kvs()[0].version(), 1);
 }
+
+/// The state is then ahead of the log for good, so its last flush must not wait for the log.
+#[tokio::test]
+async fn a_node_whose_log_fails_exits_and_says_why() {
+    let mut cluster = Cluster::start(3, "--durability relaxed").await;
+    let (leader, follower) = (cluster.leader().await, cluster.follower().await);
+    let client = cluster.nodes[leader].connect().await;
+    let node = &mut cluster.nodes[follower];
+    std::fs::rename(node.data_dir.join("log"), node.data_dir.join("gone")).unwrap();
+    // Enough to need another segment.
+    let puts = (0..16).map(|_| client.kv_client()).map(async |mut client| {
+        for _ in 0..200 {
+            drop(client.put("key", vec![7; 4 << 10], None).await);
+        }
+    });
+    join_all(puts).await;
+    assert!(!node.exit().await.success());
+    let log_dir = node.data_dir.join("log");
+    assert_says(node.messages().lines().last().unwrap(), log_dir.to_str().unwrap());
+}
