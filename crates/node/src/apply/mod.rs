@@ -68,7 +68,8 @@ pub enum Report {
         /// The latest membership entry among that.
         membership: Option<Membership>,
     },
-    /// A checkpoint was dropped, because the state is already further on.
+    /// A checkpoint was dropped, because the state is already further on, or for the
+    /// `Damaged` or `Failed` that follows.
     NotInstalled,
     /// The state is empty, at index 0.
     Discarded,
@@ -155,8 +156,8 @@ impl Applier {
         });
     }
 
-    /// Makes a checkpoint the state, unless it is older. [`Report::Installed`],
-    /// [`Report::NotInstalled`], [`Report::Damaged`] or [`Report::Failed`] follows.
+    /// Makes a checkpoint the state, unless it is older. [`Report::Installed`] or
+    /// [`Report::NotInstalled`] follows.
     pub fn install(&self, staged: Staged) {
         self.post(|queue| queue.commands.push_back(Command::Install(staged)));
     }

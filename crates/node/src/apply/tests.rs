@@ -123,6 +123,20 @@ fn a_trimmed_log_blocks_until_a_checkpoint_and_an_older_one_is_refused() {
 }
 
 #[test]
+fn a_checkpoint_that_is_damaged_before_its_install_ends_the_fetch_so_that_another_can_follow() {
+    let (node, entries) = (Node::start(ApplyConfig::default()), history(100, 50));
+    let staged = node.staged(&entries);
+    std::fs::remove_file(&node.home.files(&["incoming", "CURRENT"])[0]).unwrap();
+    node.applier.install(staged);
+    let reports = node.until(|report| matches!(report, Report::Damaged(_)));
+    assert!(reports.iter().any(|report| matches!(report, Report::NotInstalled)), "{reports:?}");
+
+    node.applier.install(node.staged(&entries));
+    node.until_applied(100);
+    assert_applied(&node.store, &entries);
+}
+
+#[test]
 fn a_rotten_entry_is_never_applied_or_skipped() {
     let (node, entries) = (Node::start(ApplyConfig::default()), history(500, 50));
     append(&node.log, &entries);

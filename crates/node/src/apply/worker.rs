@@ -228,9 +228,11 @@ impl<R: FnMut(Report)> Worker<R> {
     }
 
     fn install(&mut self, staged: Staged) -> Result<(), StoreError> {
-        if !self.store.install(staged)? {
+        let installed = self.store.install(staged);
+        if !matches!(installed, Ok(true)) {
+            // Also after a failure: no other fetch begins until this one is known to be over.
             (self.report)(Report::NotInstalled);
-            return Ok(());
+            return installed.map(drop);
         }
         let (position, membership) = (self.store.flushed(), self.store.membership()?);
         self.replaced(Report::Installed { position, membership });
