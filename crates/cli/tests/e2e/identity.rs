@@ -2,19 +2,30 @@
 
 use std::time::Duration;
 
+use etcd_client::GetOptions;
+use futures_util::future::join_all;
+
 use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::assert_says;
 
-/// Watches for a few election timeouts that a node never claims to be ready.
+/// Watches for a few election timeouts that a node never claims to be ready, and that it refuses
+/// both kinds of read.
 async fn assert_stays_out(node: &Node) {
-    for _ in 0..30 {
-        assert!(!node.status().await.ready, "{} got in", node.name);
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
-    let mut client = node.connect().await;
-    let get = tokio::time::timeout(Duration::from_secs(2), client.get("key/000000", None)).await;
-    assert!(!matches!(get, Ok(Ok(_))), "{} answered", node.name);
+    // It opens its ports together, and not at once.
+    assert!(!node.status().await.ready, "{} got in", node.name);
+    let never_ready = async {
+        for _ in 0..30 {
+            assert!(!node.status().await.ready, "{} got in", node.name);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let refuses = async |options| {
+        let answer = node.connect().await.get("key/000000", options).await;
+        assert_says(&answer.expect_err("it answered").to_string(), "not applied");
+    };
+    let reads = [None, Some(GetOptions::new().with_serializable())];
+    tokio::join!(never_ready, join_all(reads.map(refuses)));
 }
 
 #[tokio::test]

@@ -143,9 +143,11 @@ impl Stage {
             Damage::EmptyDisk => Some(remove(&dir)?),
             Damage::OldCopy | Damage::Moved => Some(remove(&dir)? + &restore(&dir, backup)?),
             Damage::OldCopyInPlace => Some(restore(&dir, backup)?),
-            Damage::RottenSegment => self
-                .rot_one_of(&files(&dir.join("log"), |name| name.contains(".seg"))?)?
-                .map(|rot| rot.to_string()),
+            Damage::RottenSegment => {
+                self.log_rot[node] = true;
+                let segments = files(&dir.join("log"), |name| name.contains(".seg"))?;
+                self.rot_one_of(&segments)?.map(|rot| rot.to_string())
+            }
             Damage::RottenState => {
                 let databases = files(&dir.join("state"), |name| name.starts_with("db-"))?;
                 let matters = |name: &str| {

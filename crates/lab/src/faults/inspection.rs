@@ -67,6 +67,8 @@ pub(super) struct Inspections {
     all_is_durable: [bool; NODES],
     /// By node: the highest term of the cluster when its disk was last changed for another.
     amnesia_terms: [u64; NODES],
+    /// By node: whether `member add` or a recovery has given its seat an id before it had a disk.
+    pub seat_was_vacant: [bool; NODES],
     /// Committed entries by index, and who held them.
     committed: HashMap<u64, (Entry, usize)>,
 }
@@ -140,18 +142,27 @@ impl Stage {
     /// With every node stopped: the votes that made the last leader must be on a majority's disks.
     pub fn inspect_mandate(&mut self) -> Result<()> {
         let last = self.trial.monitor.accounts().leaders.clone().into_iter().max();
-        let Some((term, leader)) = last.filter(|_| self.is_tidemark()) else { return Ok(()) };
+        let Some((term, (leader, member))) = last.filter(|_| self.is_tidemark()) else {
+            return Ok(());
+        };
         let ballots: Vec<_> =
             ALL.into_iter().map(|node| self.ballot(node)).collect::<Result<_>>()?;
         let moved_on =
             |node: usize| ballots[node].term > term || self.inspections.amnesia_terms[node] >= term;
-        // A vote names a disk, which is not always its member id. The leader's own vote says which.
-        let chosen = |vote: &u64| moved_on(leader) || ballots[leader].vote == Some(*vote);
-        let may_have_voted = |&node: &usize| {
-            moved_on(node)
-                || ballots[node].term == term && ballots[node].vote.as_ref().is_some_and(chosen)
+        // A vote names a disk. That is the member id, unless the seat was once vacant: then
+        // the leader's own vote says which, and failing that the votes must at least agree.
+        let names = if !self.inspections.seat_was_vacant[leader] {
+            vec![Some(member)]
+        } else if moved_on(leader) {
+            ballots.iter().map(|ballot| ballot.vote).collect()
+        } else {
+            vec![ballots[leader].vote]
         };
-        if ALL.into_iter().filter(may_have_voted).count() < MAJORITY {
+        let has_mandate = |name: &Option<u64>| {
+            let voted = |it: Ballot| name.is_some() && (it.term, it.vote) == (term, *name);
+            ALL.into_iter().filter(|&it| moved_on(it) || voted(ballots[it])).count() >= MAJORITY
+        };
+        if !names.iter().any(has_mandate) {
             let story =
                 format!("{} led term {term}, but the disks hold {ballots:?}", node_name(leader));
             return Err(self.convict(Promise::VotesStay, &story));

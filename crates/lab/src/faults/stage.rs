@@ -77,6 +77,8 @@ pub(super) struct Stage {
     pub isolated_since: [Option<Time>; NODES],
     /// By node: the bits that were flipped in its state, repaired since or not.
     pub state_rot: [Vec<Rot>; NODES],
+    /// By node: whether a bit was ever flipped in one of its segments.
+    pub log_rot: [bool; NODES],
     pub inspections: Inspections,
 }
 
@@ -100,6 +102,7 @@ impl Stage {
             disks_lie: false,
             isolated_since: [None; NODES],
             state_rot: Default::default(),
+            log_rot: [false; NODES],
             inspections: Inspections::default(),
         })
     }

@@ -1,6 +1,6 @@
 //! What is checked of a node each time it has done something.
 
-use tidemark_log::{Position, Term};
+use tidemark_log::{Position, Term, Tier};
 use tidemark_replica::{Loss, Renewal, Replica};
 
 use super::process::Process;
@@ -71,6 +71,7 @@ impl World {
             for position in fresh {
                 self.calls.check_commit(self.history.record(position)?, &self.history)?;
             }
+            self.sample_tidemark(process);
         }
         match now.renewal.filter(|_| before.renewal.is_none()) {
             Some(renewal) => self.check_renewal(process, renewal),
@@ -85,9 +86,11 @@ impl World {
             .history
             .membership()
             .is_some_and(|latest| latest.member(replica.identity().disk).is_none());
-        let diverged = [replica.committed(), process.applier.state.position()]
-            .into_iter()
-            .any(|position| self.history.is_contested(position));
+        // Only a relaxed cluster can contradict what it has committed.
+        let diverged = (self.plan.tier, renewal) == (Tier::Relaxed, Renewal::Wipe)
+            && [replica.committed(), process.applier.state.position()]
+                .into_iter()
+                .any(|position| self.history.is_contested(position));
         let strays = (0..7).filter(|it| self.strays.has(*it)).count();
         let outvoted_by_strays = strays >= replica.identity().membership.majority();
         let caused = self.machines[machine].harmed || unseated || diverged || outvoted_by_strays;
@@ -102,13 +105,17 @@ impl World {
         Ok(())
     }
 
-    pub fn watch_tick(&mut self, process: &Process) {
-        let (machine, replica) = (process.machine, process.clerk.replica());
-        // Only once the checks have seen the commits that it rests on.
+    /// Only once the checks have seen the commits that it rests on.
+    fn sample_tidemark(&mut self, process: &Process) {
+        let replica = process.clerk.replica();
         if replica.is_leader() && replica.committed() == process.seen.committed {
             self.history.note_tidemark(replica.progress().tidemark);
         }
+    }
 
+    pub fn watch_tick(&mut self, process: &Process) {
+        let machine = process.machine;
+        self.sample_tidemark(process);
         if self.machines[machine].harmed && self.is_sound(process) {
             story!("is sound again");
             self.machines[machine].harmed = false;

@@ -83,8 +83,8 @@ pub struct Accounts {
     pub tidemark: i64,
     /// Every loss that any node has reported.
     pub losses: Vec<PossibleLoss>,
-    /// The node that said that it led, by term.
-    pub leaders: HashMap<u64, usize>,
+    /// The node that said that it led, and its member id then, by term.
+    pub leaders: HashMap<u64, (usize, u64)>,
     pub(super) violations: Violations,
     /// By node: what it said until then no longer binds it, since its disk was changed.
     absolved: Vec<Time>,
@@ -158,12 +158,12 @@ impl Accounts {
             self.violations.add(Promise::VotesStay, view.at, story);
         }
         if view.leads() {
-            match self.leaders.insert(view.term, node) {
+            match self.leaders.insert(view.term, (node, view.member)) {
                 None => timeline.note(format!("    {name} leads term {}", view.term)),
                 // etcd reads its leader and its term at different moments, so they prove nothing.
-                Some(other) if other != node && view.detail.is_some() => {
+                Some(other) if other != (node, view.member) && view.detail.is_some() => {
                     let story =
-                        format!("{name} and {} both led term {}", node_name(other), view.term);
+                        format!("{name} and member {} both led term {}", other.1, view.term);
                     self.violations.add(Promise::VotesStay, view.at, story);
                 }
                 Some(_) => {}

@@ -48,6 +48,7 @@ pub(super) fn remove_and_add(stage: &mut Stage) -> Result<()> {
 
     let peer_urls = vec![format!("http://{}", stage.machines.cluster.seats()[node].peer)];
     let add = pb::MemberAddRequest { peer_urls, is_learner: false };
+    stage.inspections.seat_was_vacant[node] = true;
     insist(stage, asked, method::MEMBER_ADD, &add, NODES)
 }
 
@@ -64,13 +65,19 @@ pub(super) fn accept_loss(stage: &mut Stage) -> Result<()> {
         .try_for_each(|&node| stage.damage(node, Damage::EmptyDisk, &Backup::default()))?;
     expect_silence(stage, emptied)?;
 
-    // A shutdown flushes the state, so that no rot in the log can stand in the way.
-    stage.terminate(survivor)?;
+    // After a kill the recovery has to apply the log. Rot there would rightly stop it short, so a
+    // log that may have some is not needed: a shutdown flushes the state.
+    if stage.log_rot[survivor] {
+        stage.terminate(survivor)?;
+    } else {
+        stage.kill(&[survivor])?;
+    }
     recover(stage, survivor, "--accept-loss")?;
     // Every disk is about to be discarded or to get a new id.
     stage.kill(&ALL)?;
     for node in ALL {
         stage.absolve(node);
+        stage.inspections.seat_was_vacant[node] = node != survivor;
     }
     stage.heal()?;
     stage.excuse_last_election();

@@ -1,0 +1,50 @@
+# Tests that were wrong
+
+When a fault test fails, we fix the system. These are the times when the test was at fault instead. Somebody
+who did not write the change then read each, and asked what the old test would have caught that the new one
+does not. Five were tightened again. One is still weaker, and says so.
+
+## The fault runner
+
+| What was wrong | What replaced it | Verdict |
+|---|---|---|
+| An election's votes were compared with the leader's member id, but a vote names a disk, and the two differ in a seat that `member add` or `recover` made vacant. A sole voter after `recover` has no votes but its own | 7450453: the leader's own vote gives the name, and that one election is excused | **Tightened.** Once the leader had moved on, a vote for anybody counted; and one node could lead a term under two ids. The member id is used again, except in such a seat, where the votes must agree. A leader is a node *and* an id |
+| After a relaxed blackout, a write was taken for lost although an unanswered swap on it had survived | 46b5dbb: the swap vouches for the write that it named | Stricter: the point above which losses are forgiven can only rise. A planted history shows it |
+| A story deleted four states while unread rot lay in the fifth, so no good copy existed | bf44e97: the scrub must first find and repair the rot, which is a new check | **Tightened.** It also shut the survivor down cleanly before `recover`, which then never had a log to apply. It is killed again, unless its log was given rot |
+
+## The simulator
+
+| What was wrong | What replaced it | Verdict |
+|---|---|---|
+| A founder that answered before the first commit was taken for a disk that had not been swapped in | 0745a80: founders may | Sound. A disk that founds a second cluster fails at its first commit |
+| A sole voter that crashed before flushing its term seemed to lead it twice | 0745a80: that term is annulled | Sound. A term that a disk has spoken in and forgotten fails first |
+| A commit needed a majority of the latest membership, which a leader may not know yet | 0745a80: or of the one before, if the leader was behind. Holders are counted by disk | Sound, and stricter in the count |
+| A node that wiped itself needed a *committed* entry against it | 0745a80: any entry of a later term will do | **Tightened.** That also excused a strict cluster, and a new id. It now excuses only a wipe in a relaxed one |
+| The cluster had to heal after a majority's states had strayed | 0745a80, 462e358: the run ends and is counted; the strays are counted at the wipe | Sound. Nothing tells that majority from a right one |
+| The tidemark was read before the checks had seen the commit under it | b1f9823: such a reading is skipped | **Tightened.** Skipping let it trail. It is now also read after each commit |
+| A relaxed cluster had to heal when a committed entry was on no disk | 2ca6039: it may wait for the operator, if it says so | Sound. Every state and log is searched, and a disk must have been damaged |
+| Damage was judged detectable by a runtime directory that was about to go, or was itself of a rolled-back disk | 2ca6039, 313031c: it is judged as if there were none | Sound. A rollback must still be found whenever every majority has a witness |
+| A majority was counted in a membership that only a lost disk knew to be committed | 313031c: it is counted in the newest that a survivor knows | **Weaker.** See below |
+
+**The one that stays weaker.** A membership takes effect on a node when that node knows it to be committed. If
+the only disk that knew of a removal is lost, the others still count the removed voter, and may see no majority
+where there is one. They say so and wait for the operator, and no answer is wrong. But it is a limit of the
+system and not a mistake of the test, which now excuses it. It is rare: none of seeds 3,000 to 14,999 needed
+the excuse. [docs/doubt.md](../docs/doubt.md) states it.
+
+The simulator's random constant was changed once, in 0745a80, while four seeds were failing. One is kept as a
+story. The other three were the wipe and the strays above.
+
+## Smaller tests
+
+These were corrected before their first commit, except `inspect`'s (41d53a0), so they were read as they stand.
+
+| Test | What was wrong, and the change | Verdict |
+|---|---|---|
+| A lost sector in the MANIFEST | One offset lay outside the file. They are now taken from its length | Sound: two places in the last write, one early, each with one exact outcome |
+| Power cuts under the state | One cut at each point became three | Stricter |
+| raft-rs members | A forwarded proposal may find no leader, so `ProposalDropped` is allowed | Sound. Only proposals get that error, and Raft may drop them |
+| `inspect` | The leader could append between the status and the kill | Sound. Nothing may be missing, and only membership entries may follow |
+| `etcdctl` does not resend | The leader is frozen, so that the outcome is surely unknown | Sound. A second try would succeed, and fail the test |
+| Metrics | Only a follower times `read_index`, so it is read there | Sound |
+| A node stays out | It waited 2 s for no answer, and the refusal takes 17 s | **Tightened.** A late answer passed. It now waits for the refusal, of a serializable read too |
