@@ -2,7 +2,7 @@
 //!
 //! [`LogStore::open`] gives the `RaftLogStorage`; the state machine and the network are the
 //! host's. Appends return at once, are readable at once, and share flushes. Entries are stored as
-//! MessagePack. `examples/openraft_counter.rs` is a whole host.
+//! MessagePack. `examples/openraft_counter/` is a whole host.
 //!
 //! # If entries are possibly lost
 //!
