@@ -8,6 +8,7 @@ does not. Five were tightened again. One is still weaker, and says so.
 
 | What was wrong | What replaced it | Verdict |
 |---|---|---|
+| etcd seemed to have two leaders in a term: it reads its leader and its term at different moments | 5ffed5d: only Tidemark is held to that | Sound. Every answer of Tidemark's is still checked |
 | An election's votes were compared with the leader's member id, but a vote names a disk, and the two differ in a seat that `member add` or `recover` made vacant. A sole voter after `recover` has no votes but its own | 7450453: the leader's own vote gives the name, and that one election is excused | **Tightened.** Once the leader had moved on, a vote for anybody counted; and one node could lead a term under two ids. The member id is used again, except in such a seat, where the votes must agree. A leader is a node *and* an id |
 | After a relaxed blackout, a write was taken for lost although an unanswered swap on it had survived | 46b5dbb: the swap vouches for the write that it named | Stricter: the point above which losses are forgiven can only rise. A planted history shows it |
 | A story deleted four states while unread rot lay in the fifth, so no good copy existed | bf44e97: the scrub must first find and repair the rot, which is a new check | **Tightened.** It also shut the survivor down cleanly before `recover`, which then never had a log to apply. It is killed again, unless its log was given rot |
