@@ -76,6 +76,9 @@ pub struct Args {
     /// The size of the log or state, where a scenario names one.
     #[arg(long)]
     size: Option<ByteSize>,
+    /// `restart` makes do with the log that it has after this long [default: no limit].
+    #[arg(long, value_name = "N")]
+    fill_seconds: Option<u64>,
     /// Entries in one cycle of `trimming`.
     #[arg(long, default_value_t = 30_000_000, value_name = "N")]
     entries: u64,

@@ -160,9 +160,11 @@ pub(super) fn restart(stage: &mut Stage) -> Result<()> {
     let keys = stage.bounded_keys();
     nodes.cluster.kill(NODES - 1);
     nodes.cluster.kill(NODES - 2);
-    let filling = format!("{keys} --rate {}", FILLING * stage.rate);
-    stage.measure(&mut nodes, "filling", &filling, |nodes, _| {
-        while log_bytes(nodes, BIG) < bytes {
+    // Few keys, so that the disk's time goes to the log and not to compaction.
+    let filling = format!("--keys 3000 --rate {}", FILLING * stage.rate);
+    let patience = stage.args.fill_seconds.map_or(Duration::MAX, Duration::from_secs);
+    stage.measure(&mut nodes, "filling", &filling, |nodes, load| {
+        while log_bytes(nodes, BIG) < bytes && load.elapsed() < patience {
             nodes.sleep(Duration::from_secs(1))?;
         }
         Ok(())
@@ -194,13 +196,13 @@ pub(super) fn restart(stage: &mut Stage) -> Result<()> {
             nodes.sleep(SETTLE)
         };
         stage.measure(&mut nodes, label, &format!("{keys} --read-back 1000"), script)?;
-        nodes.wait_caught_up(BIG)?;
-        let caught_up = Totals::of(nodes.pid(BIG)?).context("the big node is gone")?;
         let results = &mut stage.results;
         results.note("log, GB", log_bytes(&nodes, BIG) as f64 / 1e9);
         results.note("entries not in its snapshot", unapplied as f64);
         results.at_most("voting and acknowledging after, s", rejoin_s, 30.0);
         results.note("read from disk to rejoin, MB", rejoined.read_bytes as f64 / 1e6);
+        nodes.wait_caught_up(BIG)?;
+        let caught_up = Totals::of(nodes.pid(BIG)?).context("the big node is gone")?;
         results.note("caught up within, s", started.elapsed().as_secs_f64());
         results.note("read from disk to catch up, MB", caught_up.read_bytes as f64 / 1e6);
         let peak_mib = (caught_up.peak_memory_bytes >> 20) as f64;
