@@ -17,11 +17,13 @@ const MEMTABLES_MAX: u8 = 5;
 /// Bounds the replay after a crash, which is usually one memtable's worth and at most all of them.
 const MEMTABLE_BYTES_MAX: usize = 64 * MIB;
 
+/// Twice RocksDB's default, so that each row is rewritten less often.
+const LEVEL_0_FILES_MERGED: u64 = 8;
 const WRITE_PIECE_BYTES: u64 = 64 << 10;
 
 /// For each sign that compaction lags: where pressure starts, and where it reaches 1. RocksDB's
 /// own brakes, which are abrupt, are set beyond.
-const LEVEL_0_FILES: (u64, u64) = (16, 48);
+const LEVEL_0_FILES: (u64, u64) = (24, 56);
 const COMPACTION_DEBT_BYTES: (u64, u64) = (32 * GIB, 128 * GIB);
 
 /// What the state may use.
@@ -132,7 +134,9 @@ impl StoreConfig {
 
     fn set_shape(&self, options: &mut Options) {
         let memtable = self.memtable_bytes();
-        options.set_write_buffer_size(memtable);
+        // Replicas apply the same entries. With equal memtables they would flush and compact at the
+        // same moments, and no majority would be undisturbed.
+        options.set_write_buffer_size(memtable - fastrand::usize(..memtable / 3));
         options.set_max_write_buffer_number(MEMTABLES_MAX.into());
         options.set_allow_concurrent_memtable_write(false);
         // A claim on a free slot is a miss, which this answers without a search.
@@ -141,7 +145,8 @@ impl StoreConfig {
 
         let file_bytes = memtable.max(8 * MIB) as u64;
         options.set_target_file_size_base(file_bytes);
-        options.set_max_bytes_for_level_base(4 * memtable as u64);
+        options.set_level_zero_file_num_compaction_trigger(int(LEVEL_0_FILES_MERGED));
+        options.set_max_bytes_for_level_base(LEVEL_0_FILES_MERGED * memtable as u64);
         options.set_level_compaction_dynamic_level_bytes(true);
         options.set_level_zero_slowdown_writes_trigger(int(LEVEL_0_FILES.1 + 8));
         options.set_level_zero_stop_writes_trigger(int(LEVEL_0_FILES.1 * 2));
@@ -157,7 +162,7 @@ impl StoreConfig {
         options.set_min_blob_size(BLOB_BYTES_MIN);
         options.set_blob_file_size(file_bytes * 2);
         options.set_enable_blob_gc(true);
-        options.set_blob_gc_age_cutoff(0.25);
+        options.set_blob_gc_age_cutoff(0.1);
         options.set_blob_gc_force_threshold(0.5);
     }
 
