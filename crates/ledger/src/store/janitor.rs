@@ -6,14 +6,17 @@
 //!
 //! Nothing here is needed for safety: what is left over goes after the next open.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::fs;
+use std::num::NonZeroU64;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
+
+use rustix::fs::{Advice, fadvise};
 
 use super::StoreError;
 use super::database::Database;
@@ -32,6 +35,11 @@ const SPREAD_SECS: u64 = 4;
 const BYTES_PER_SEC_MIN: u64 = 32 << 20;
 const BYTES_PER_SEC_MAX: u64 = 384 << 20;
 
+/// Long values are most of the bytes, and are seldom read once they are a few seconds old. Left in
+/// the page cache they push out the rows, which every write reads.
+const CACHED_BLOB_FILES_MAX: usize = 3;
+const EVICTION_PAUSE: Duration = Duration::from_micros(200);
+
 enum Chore {
     /// The files of the live database, which is here, have changed.
     Hold(PathBuf),
@@ -49,7 +57,7 @@ impl Janitor {
     pub fn start(directory: Directory) -> Result<Self, StoreError> {
         let (chores, inbox) = mpsc::channel();
         let root = directory.0.clone();
-        let worker = Worker { directory, inbox, retired: Vec::new() };
+        let worker = Worker { directory, inbox, retired: Vec::new(), cached: VecDeque::new() };
         let thread = thread::Builder::new().name("state-janitor".into()).spawn(|| worker.run());
         Ok(Self { chores, thread: Some(thread.at(&root)?) })
     }
@@ -81,6 +89,8 @@ struct Worker {
     directory: Directory,
     inbox: Receiver<Chore>,
     retired: Vec<Arc<Database>>,
+    /// The newest blob files, which are left in the page cache.
+    cached: VecDeque<PathBuf>,
 }
 
 struct Stopped;
@@ -125,7 +135,7 @@ impl Worker {
     }
 
     /// A failure here only means that some file will be deleted abruptly.
-    fn hold(&self, database: &Path) {
+    fn hold(&mut self, database: &Path) {
         let (held, trash) = (self.directory.held(), self.directory.trash());
         let name =
             |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
@@ -137,11 +147,17 @@ impl Worker {
                 && file.extension().is_some_and(|it| it == "sst" || it == "blob")
                 && fs::metadata(&file).is_ok_and(|it| it.len() > HELD_BYTES_MIN)
             {
-                let _ = fs::hard_link(&file, &link);
+                let linked = fs::hard_link(&file, &link).is_ok();
+                if linked && file.extension().is_some_and(|it| it == "blob") {
+                    self.cached.push_back(file);
+                }
             }
         }
         for link in let_go {
             let _ = fs::rename(&link, trash.join(name(&link)));
+        }
+        while self.cached.len() > CACHED_BLOB_FILES_MAX {
+            let _ = self.cached.pop_front().map(|path| evict(&path));
         }
     }
 
@@ -175,4 +191,14 @@ impl Worker {
         }
         Ok(())
     }
+}
+
+/// Drops a file from the page cache in pieces, since the kernel does not yield while it does so.
+fn evict(path: &Path) -> std::io::Result<()> {
+    let file = fs::File::open(path)?;
+    for offset in (0..file.metadata()?.len()).step_by(PIECE_BYTES as usize) {
+        fadvise(&file, offset, NonZeroU64::new(PIECE_BYTES), Advice::DontNeed)?;
+        thread::sleep(EVICTION_PAUSE);
+    }
+    Ok(())
 }
