@@ -1,0 +1,46 @@
+# The scenarios at size
+
+Three sittings, each on a fresh 32-core machine with 78 GB of disk and about nine minutes to run in.
+Each scenario had a time limit, and several hit it. Nothing was run three times. The figures that
+stand are in [docs/scale.md](../docs/scale.md).
+
+## First, at `1f0c24d`
+
+The floor's p99 began at 2.1 ms. Then other tenants took the host: in `transfer` and `catch-up` our
+processors waited for 6 to 8 cores' worth of time. Checking the floor once, at the start, was not enough.
+
+| Run | What happened |
+|---|---|
+| `restart --size 4GB` | State kept: 4.65 GB, rejoined in 0.76 s with 180 MB read, caught up in 4.05 s, 372 MiB. State gone: stopped at 100 s during the replay |
+| `large-state --size 4GB --seconds 10` | Stopped at 150 s, after the 1 GB and 2 GB steps. Gaps 236 and 353 ms, read p99 20 and 582 ms, amplification 3.21 and 4.05. The second refused 62% of writes |
+| `transfer --size 2GB`, health checks | Floor 1.5 ms. Stopped at 120 s with no result |
+| `catch-up`, health checks | Floor 7.0 ms. Stopped at 170 s. The follower's state stayed 300,000 to 350,000 entries behind |
+| `memory --seconds 20` | 963 MiB. Answered writes took up to 9 s. Caught up 2.9 s after the load |
+| `restart-all --seconds 15` | Floor 3.4 ms. Serving after 3.35 s; the cluster was overloaded before the kill |
+
+In 512 MiB, `large-state` leaves the store 128 MiB: memtables of 8 MiB and one compaction thread. That
+is the likely cause of its miss, but it was not tested. `--memory 4GiB` with a larger state would tell.
+
+## Second, at `97be591`
+
+`restart` with 50 GB. To save time it now fills on three nodes, at four times the rate, with few keys.
+The floor was 1.6 ms. After 328 s at 80,000 writes/s the disk was full, with 57 GB on the big node, and
+no restart was measured. We had guessed that few keys meant a small state.
+
+## Third, at `97be591`
+
+The first floor was 21 ms, all of it in the gRPC call. The scenarios' own were 1.6 to 1.9 ms.
+
+- `restart --size 25GB` met both rejoins. We stopped it during the last replay, whose rate is from two
+  samples 2 s apart, and is about what `--background-rate` allows.
+- While it filled, a state took 0.5, 1.6, 2.6, 4.1 and 5.5 GB at 30, 60, 90, 150 and 180 s, for about
+  0.2 GB of live values. Its log stayed at 0.7 GB. **Open:** we suspect that blob files are
+  collected too slowly under overload.
+- `transfer --size 1GB` was stopped at 105 s, with the receiver applying at 1,382,170 of 2,589,428.
+  The host was contended again, by about two cores.
+- `catch-up` was stopped at 115 s, on a quiet host. The follower's state was 338,000 entries behind, and
+  322,000 half a minute later. **Open:** we had blamed the host for this in the first sitting, wrongly.
+  The follower applied about 50 MB/s, far below the 128 MiB/s that pacing always grants, and the
+  cluster fell to 29,000 entries/s. The shared disk may be the limit, or the applier's reads of the log.
+- `trimming --entries 600000` ran for 35 s, of which its key set takes most to fill. That probably
+  explains the growth of 2.11 times.
