@@ -43,3 +43,41 @@ kept the self-tuning limit, resting at 128 (`5daedbb`).
 **A wrong guess.** We first gave the self-tuning limit the old 384 as its ceiling, expecting it to
 start there. It falls to a twentieth whenever it is idle, and climbs 5% in 100 ms: the cluster served
 half the load. The number to choose is the floor.
+
+## Longer runs
+
+Twenty seconds had flattered us. Over 30 s, a large compaction lets the self-tuning limit climb, and
+p99 was 28 ms. Runs of 24 s after 6 s of warming up, one each:
+
+| | p50 | p99 | p99.9 |
+|---|---|---|---|
+| `5daedbb` | 2.85 | 28.2 | 52 |
+| Merge 8 level-0 files, not 4 | 3.15 | 45.3 | 206 |
+| That, and rewrite the oldest 10% of blob files, not 25% | 2.67 | 7.0 | 39 |
+| That, and a random memtable size on each node (`a3a73fd`) | 2.50 | 6.7 | 12 |
+| That, with a fixed 150 MiB/s | 2.22 | 5.2 | 8.8 |
+| That, with a fixed 120 MiB/s | 2.42 | 7.2 | 11 |
+
+The last three are level, so we kept the one with no ceiling. Collecting fewer blobs costs space, which
+we have not measured. In shorter runs, direct I/O for flushes and compaction was worse (p99 11.1 against
+4.2), and so was making the log wait 0.9 ms between flushes (5.6).
+
+## After half a minute, the machine gives out
+
+The `main` scenario at `a3a73fd` [collapsed](speed-main-a3a73fd.svg) 28 s in, before its follower had
+returned: 9% of writes were refused over 129 s, and the catch-up took 93 s. No answer was wrong, and
+nobody called an election. We suspected the scrub, which starts at 30 s. Turning it off changed nothing.
+There were two causes, and both show without Tidemark.
+
+1. **Memory that this VM has never touched is ten times slower.** Mapping 2 GB at a time ran at 3,500
+   MB/s for 14 GB, and then at 294. Five states had filled that much page cache. The janitor now evicts
+   all but the newest blob files (`a782d35`), which are most of the bytes and seldom read. The log
+   writer's CPU no longer jumps from 20% to 70%. It costs 20 to 50 MB/s of reads between the five nodes.
+2. **The disk is fast only for its first 16 GB or so of new data.** `dd` with direct I/O, 2 GB at a
+   time, in MB/s: 1484, 1507, 1419, 1399, 1428, 1061, 1252, 1441, 720, 684, 552, 309, 442, 434, 338, 427.
+   Five nodes at 40,000/s write about 1,000 MB/s, and could not write under 680 with no compaction at
+   all. With the first cause gone, the collapse comes at 33 s.
+
+So on this machine **the main job cannot be sustained with five nodes on one disk**, and its budget has
+not been shown to hold anywhere. A node with a disk of its own needs about 200 MB/s. Writing each value
+once, by letting the state point into the log, would halve that, and is the design to try next.
