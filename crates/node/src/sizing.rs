@@ -58,7 +58,9 @@ impl Config {
     }
 
     pub(crate) fn for_store(&self) -> StoreConfig {
-        StoreConfig::with_memory(self.memory_limit_bytes as usize / 2)
+        // Whoever keeps little log has little disk.
+        let frugal = self.log_retain_bytes < 256 * MIB as u64;
+        StoreConfig { frugal, ..StoreConfig::with_memory(self.memory_limit_bytes as usize / 2) }
     }
 
     pub(crate) fn for_replica(&self, seed: u64) -> tidemark_replica::Config {

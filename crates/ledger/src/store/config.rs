@@ -17,8 +17,6 @@ const MEMTABLES_MAX: u8 = 5;
 /// Bounds the replay after a crash, which is usually one memtable's worth and at most all of them.
 const MEMTABLE_BYTES_MAX: usize = 64 * MIB;
 
-/// Twice RocksDB's default, so that each row is rewritten less often.
-const LEVEL_0_FILES_MERGED: u64 = 8;
 const WRITE_PIECE_BYTES: u64 = 64 << 10;
 
 /// For each sign that compaction lags: where pressure starts, and where it reaches 1. RocksDB's
@@ -39,6 +37,8 @@ pub struct StoreConfig {
     /// What flushes and compactions write while they keep up. For as long as they use it all it
     /// rises, by 5% every 100 ms, so it smooths their bursts without capping the throughput.
     pub write_bytes_per_sec: u64,
+    /// Write more to keep less. Overwritten values linger for about 16 flushes, not 80.
+    pub frugal: bool,
 }
 
 impl Default for StoreConfig {
@@ -64,6 +64,7 @@ impl StoreConfig {
             open_files_max: (memory_bytes / (256 * KIB)).min(files_allowed / 4).max(32),
             compaction_threads: (memory_bytes / (256 * MIB)).clamp(1, 4),
             write_bytes_per_sec: 128 * MIB as u64,
+            frugal: false,
         }
     }
 
@@ -143,10 +144,12 @@ impl StoreConfig {
         options.set_memtable_whole_key_filtering(true);
         options.set_memtable_prefix_bloom_ratio(0.02);
 
+        // Each merge of level 0 empties that share of the blob files, the oldest first.
+        let (level_0_files, blob_share) = if self.frugal { (4, 0.25) } else { (8, 0.1) };
         let file_bytes = memtable.max(8 * MIB) as u64;
         options.set_target_file_size_base(file_bytes);
-        options.set_level_zero_file_num_compaction_trigger(int(LEVEL_0_FILES_MERGED));
-        options.set_max_bytes_for_level_base(LEVEL_0_FILES_MERGED * memtable as u64);
+        options.set_level_zero_file_num_compaction_trigger(int(level_0_files));
+        options.set_max_bytes_for_level_base(level_0_files * memtable as u64);
         options.set_level_compaction_dynamic_level_bytes(true);
         options.set_level_zero_slowdown_writes_trigger(int(LEVEL_0_FILES.1 + 8));
         options.set_level_zero_stop_writes_trigger(int(LEVEL_0_FILES.1 * 2));
@@ -162,7 +165,7 @@ impl StoreConfig {
         options.set_min_blob_size(BLOB_BYTES_MIN);
         options.set_blob_file_size(file_bytes * 2);
         options.set_enable_blob_gc(true);
-        options.set_blob_gc_age_cutoff(0.1);
+        options.set_blob_gc_age_cutoff(blob_share);
         options.set_blob_gc_force_threshold(0.5);
     }
 
