@@ -1,0 +1,102 @@
+# Tidemark and etcd on five machines
+
+Five nodes on one machine share its cores and its disk, and talk over loopback. That could flatter
+either system, so we repeated the comparison with a machine for each node and a sixth for the load.
+
+Tidemark was faster than etcd in every pair of runs, and served 40,000 writes a second of both
+workloads with none failed. **It missed the p99 of 5 ms in every run**, even at 4,000 a second.
+
+## Set-up
+
+Commit a782d35, strict, against etcd 3.4.23. Six virtual machines, each with 8 AMD EPYC cores and
+32 GiB, on Linux 6.18 or 7.3. Data is on 8 GiB of ext4 on a loop device, which flushes in under a
+millisecond. The network is a software tunnel with an MTU of 60,000 and a round trip of about 1 ms,
+which took 0.3 to 0.9 of a core on each machine in the samples at 10,000 writes a second and over.
+It is slower than a real network. Its speed varies between runs, and such machines' processors can
+differ by a factor of two.
+
+    # on each of a..e, with its own name
+    tidemark serve --name a --data-dir DIR --log-retain 256MiB \
+        --listen-client 0.0.0.0:2379 --listen-peer 0.0.0.0:2380 \
+        --initial-cluster a=a:2380,b=b:2380,c=c:2380,d=d:2380,e=e:2380
+    etcd --name a --data-dir DIR --quota-backend-bytes 8589934592 \
+        --listen-client-urls http://0.0.0.0:2379 --advertise-client-urls http://a:2379 \
+        --listen-peer-urls http://0.0.0.0:2380 --initial-advertise-peer-urls http://a:2380 \
+        --initial-cluster a=http://a:2380,b=http://b:2380,c=http://c:2380,d=http://d:2380,e=http://e:2380
+    tidemark floor --listen 0.0.0.0:7000 --data-dir DIR
+
+    # on f
+    tidemark bench --endpoints a:2379,b:2379,c:2379,d:2379,e:2379 \
+        --workload small --rate 4000 --warm-up 1 --seconds 4 --read-back 2000
+
+    # on a
+    tidemark floor --peers a:7000,b:7000,c:7000,d:7000,e:7000 --workload small --rate 4000 --seconds 2
+
+The two systems took turns, each run on a new cluster with empty directories. The floor was measured
+once before all the runs and twice after them.
+
+## Every run
+
+Times are in ms. "Failed" means that the percentile falls among requests that were refused or timed
+out. No run had a wrong answer or an election. The sender's p99 lateness was at most 1.2 ms for
+Tidemark and 2.6 ms for etcd.
+
+| Load, writes/s | System | Run | Served/s | p50 | p99 | p99.9 | Read p99 | Writes refused |
+|---|---|---|---|---|---|---|---|---|
+| `small` 4,000 | Tidemark | 1 | 3,999 | 4.25 | 5.66 | 7.68 | 5.95 | 0 |
+| `small` 4,000 | Tidemark | 2 | 3,972 | 4.35 | 5.63 | 6.82 | 5.89 | 0 |
+| `small` 4,000 | Tidemark | 3 | 3,981 | 4.70 | 6.27 | 7.71 | 6.46 | 0 |
+| `small` 4,000 | etcd | 1 | 3,999 | 7.01 | 13.05 | 16.25 | 17.92 | 0 |
+| `small` 4,000 | etcd | 2 | 4,012 | 6.24 | 9.73 | 11.58 | 13.05 | 0 |
+| `small` 4,000 | etcd | 3 | 3,985 | 6.50 | 9.79 | 11.90 | 13.38 | 0 |
+| `small` 40,000 | Tidemark | 1 | 39,927 | 7.26 | 11.26 | 14.65 | 11.33 | 0 |
+| `small` 40,000 | Tidemark | 2 | 39,937 | 8.10 | 12.61 | 16.13 | 12.61 | 0 |
+| `small` 40,000 | Tidemark | 3 | 39,886 | 7.55 | 11.71 | 15.74 | 11.71 | 0 |
+| `small` 40,000 | etcd | 1 | 21,074 | 276.48 | failed | failed | failed | 45% |
+| `small` 40,000 | etcd | 2 | 22,362 | 245.76 | failed | failed | failed | 42% |
+| `small` 40,000 | etcd | 3 | 21,918 | 247.81 | failed | failed | failed | 44% |
+| `harbor` 4,000 | Tidemark | 1 | 4,000 | 4.51 | 6.43 | 8.57 | 6.43 | 0 |
+| `harbor` 4,000 | Tidemark | 2 | 4,005 | 4.77 | 7.36 | 11.84 | 7.33 | 0 |
+| `harbor` 4,000 | Tidemark | 3 | 4,008 | 4.48 | 6.62 | 14.78 | 6.50 | 0 |
+| `harbor` 4,000 | etcd | 1 | 3,973 | 7.97 | 12.99 | 17.02 | 19.33 | 0 |
+| `harbor` 4,000 | etcd | 2 | 3,978 | 8.45 | 12.93 | 15.36 | 18.18 | 0 |
+| `harbor` 4,000 | etcd | 3 | 4,020 | 7.74 | 12.22 | 14.78 | 17.28 | 0 |
+| `harbor` 10,000 | Tidemark | 1 | 9,943 | 4.99 | 6.85 | 8.45 | 6.75 | 0 |
+| `harbor` 10,000 | Tidemark | 2 | 9,977 | 4.89 | 6.88 | 9.66 | 6.78 | 0 |
+| `harbor` 10,000 | Tidemark | 3 | 9,988 | 5.18 | 7.33 | 9.02 | 7.26 | 0 |
+| `harbor` 10,000 | etcd | 1 | 9,996 | 10.49 | 46.34 | 77.31 | 53.76 | 0 |
+| `harbor` 10,000 | etcd | 2 | 9,987 | 10.18 | 26.37 | 39.17 | 30.85 | 0 |
+| `harbor` 10,000 | etcd | 3 | 9,969 | 10.05 | 21.50 | 48.38 | 26.37 | 0 |
+| `harbor` 30,000 | Tidemark | 1 | 29,979 | 8.26 | 101.89 | 215.04 | 104.96 | 0 |
+| `harbor` 40,000 | Tidemark | 1 | 39,918 | 8.77 | 34.30 | 69.63 | 39.94 | 0 |
+
+The floor, three times:
+
+| Load, writes/s | p50 | p99 |
+|---|---|---|
+| `small` 4,000 | 2.17, 2.38, 2.29 | 2.97, 6.87, 3.54 |
+| `small` 40,000 | 2.50, 2.99, 3.03 | 8.99, 6.41, 8.45 |
+| `harbor` 4,000 | 2.14, 2.42, 2.52 | 2.99, 3.36, 3.43 |
+| `harbor` 10,000 | 2.18, 2.55, 2.59 | 3.08, 3.66, 4.81 |
+| `harbor` 30,000 | 2.51, 2.78, 2.85 | 4.61, 4.54, 7.17 |
+
+## What limits it
+
+- **At low rates, probably round trips.** The floor's median is 2.1 to 2.6 ms for two: the client's and
+  the quorum's. Tidemark's is 4.3 to 5.2 ms. Four requests in five arrive at a follower, and need a
+  third trip, to the leader and back, which the floor leaves out. That would explain about half of the
+  difference. We did not trace the rest, or try a load on the leader alone.
+- **At 40,000 small writes, the floor itself misses 5 ms**, with a p99 of 6.4 to 9.0 ms, most of it in
+  the empty gRPC call. Tidemark's p99 is 11.3 to 12.6 ms. Its median is 7.3 to 8.1 ms against the
+  floor's 2.5 to 3.0, though the leader's machine used only about 3 of its 8 cores.
+- **etcd** refuses 42 to 45% of that load as "too many requests", with about 5 cores busy on every machine.
+- **Not the leader's bandwidth, which was our guess.** We expected its network to give out by 30,000
+  `harbor` writes a second. It kept up, so we added a run at 40,000, and it kept up again. The leader
+  sent 71 MB/s at 10,000, 209 MB/s at 30,000 and 279 MB/s (2.2 Gbit/s) at 40,000, on 3.7 cores. We did
+  not find the ceiling. A leader needs more than a 1 Gbit/s link from about 17,000 such writes a second.
+- **The tail of those two runs is unexplained.** The p99 of their four seconds was 193, 24, 17 and 12 ms
+  at 30,000, and 23, 46, 15 and 15 ms at 40,000. Acknowledgements never paused for over 10 ms, so some
+  requests waited while others went through. The nodes logged nothing about it. Each is a single run.
+
+Runs of four seconds on an empty state say nothing about compaction or a large state, and a loop
+device says little about a real disk's flush.
