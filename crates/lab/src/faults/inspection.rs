@@ -139,7 +139,8 @@ impl Stage {
         Ok(())
     }
 
-    /// With every node stopped: the votes that made the last leader must be on a majority's disks.
+    /// With every node stopped: the votes that made the last leader must be on a majority's disks,
+    /// its own among them.
     pub fn inspect_mandate(&mut self) -> Result<()> {
         let last = self.trial.monitor.accounts().leaders.clone().into_iter().max();
         let Some((term, (leader, member))) = last.filter(|_| self.is_tidemark()) else {
@@ -160,7 +161,8 @@ impl Stage {
         };
         let has_mandate = |name: &Option<u64>| {
             let voted = |it: Ballot| name.is_some() && (it.term, it.vote) == (term, *name);
-            ALL.into_iter().filter(|&it| moved_on(it) || voted(ballots[it])).count() >= MAJORITY
+            let may_have_voted = |&node: &usize| moved_on(node) || voted(ballots[node]);
+            may_have_voted(&leader) && ALL.into_iter().filter(may_have_voted).count() >= MAJORITY
         };
         if !names.iter().any(has_mandate) {
             let story =
