@@ -49,3 +49,15 @@ These were corrected before their first commit, except `inspect`'s (41d53a0), so
 | `etcdctl` does not resend | The leader is frozen, so that the outcome is surely unknown | Sound. A second try would succeed, and fail the test |
 | Metrics | Only a follower times `read_index`, so it is read there | Sound |
 | A node stays out | It waited 2 s for no answer, and the refusal takes 17 s | **Tightened.** A late answer passed. It now waits for the refusal, of a serializable read too |
+
+## The five tightenings, read again
+
+A third person, who wrote neither the tests nor the changes, compared each part of 983ba6c with what it replaced.
+
+| Tightening | At least as strict? |
+|---|---|
+| An election's votes | **Not quite.** It gained the member id and agreement among the votes, but dropped one thing that 7450453 had: a leader whose disk had lost its *own* vote passed, if three others held theirs. 2e41832 requires that vote again. It only adds a condition, and was written by this reader |
+| The survivor of `accept-loss` | Yes, against bf44e97. Against the first version it is still milder in one case: a survivor whose log was ever given rot in that run is shut down cleanly, even if the rot is long gone |
+| A node that wipes itself | Yes. The excuse is the old one with two more conditions |
+| The tidemark | Yes. Every old reading is still taken, and the highest counts |
+| A node stays out | Yes. Silence and any error used to pass; now only "not applied" does, for both kinds of read |
