@@ -30,3 +30,23 @@ etcd's figure at 40,000/s is what it serves while overloaded, which is less than
 So the baseline carries the rate but misses the 5 ms p99 by three times. A few commits later
 (`bd422f6`), the leader's driver thread was 93-96% busy at 40,000/s, an append took 2.2-2.7 ms on
 average to become durable, and `small` topped out at 56,000-69,000/s.
+
+## Against `e3d8678`
+
+The two commits in turn, three times, on one quiet VM of the same kind: `tidemark sweep --systems
+strict` with `--rates 4000,40000 --seconds 5`, then with `--workload small --rates 150000 --seconds 3`.
+
+| | Baseline | `e3d8678` |
+|---|---|---|
+| `harbor`, 4,000/s: p50 | 1.74, 1.74, 1.65 | 1.62, 1.67, 1.53 |
+| p99 | 2.72, 2.59, 2.61 | 2.54, 2.48, 2.42 |
+| `harbor`, 40,000/s: p50 | 5.31, 4.54, 4.35 | 3.49, 3.66, 3.42 |
+| p99 | 15.4, 14.5, 16.6 | 6.5, 7.5, 6.1 |
+| `small`, 150,000/s offered: served | 66,430, 70,245, 70,123 | 149,693, 149,731, 147,422 |
+| p50 | most fail | 10.4, 7.5, 44.5 |
+| p99 | most fail | 31, 37, over 1% fail |
+| The floor straight afterwards: p99 | 1.63, 1.90, 1.72 | 16.4, 19.3, 13.5 |
+
+The last row is odd: the floor runs none of the node's code. Our guess is that the disk was still
+discarding the larger run's files. If so, deleting one run's data may also be what spoils the tail of
+some other short runs.
