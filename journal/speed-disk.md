@@ -76,7 +76,8 @@ There were two causes, and both show without Tidemark.
 2. **The disk is fast only for its first 16 GB or so of new data.** `dd` with direct I/O, 2 GB at a
    time, in MB/s: 1484, 1507, 1419, 1399, 1428, 1061, 1252, 1441, 720, 684, 552, 309, 442, 434, 338, 427.
    Five nodes at 40,000/s write about 1,000 MB/s, and could not write under 680 with no compaction at
-   all. With the first cause gone, the collapse comes at 33 s.
+   all. With the first cause gone, the collapse comes at 33 s (with the default 4 GiB of log retained, so
+   no segment had yet been recycled).
 
 So on this machine **the main job cannot be sustained with five nodes on one disk**, and its budget has
 not been shown to hold anywhere. A node with a disk of its own needs about 200 MB/s. Writing each value
