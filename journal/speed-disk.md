@@ -82,3 +82,12 @@ There were two causes, and both show without Tidemark.
 So on this machine **the main job cannot be sustained with five nodes on one disk**, and its budget has
 not been shown to hold anywhere. A node with a disk of its own needs about 200 MB/s. Writing each value
 once, by letting the state point into the log, would halve that, and is the design to try next.
+
+## Space against writes
+
+Lazier blob collection keeps overwritten values for about 80 flushes where it kept them for 16, by
+arithmetic. That would break the promise that a node with 16 MiB of log needs only a few hundred MB. So
+a node that retains under 256 MiB keeps the earlier settings (`e3d8678`), and stayed near 150 MB in all
+over 48 s. The figures above were taken before that, some with less retained.
+
+The losing rows on this page were single settings changed in a scratch build, and have no commits.
