@@ -176,9 +176,6 @@ impl Driver {
                 replica.handle_state_damaged();
             }
             Report::Failed(error) => return Err(Err(error.into())),
-            Report::Discarded => {
-                unreachable!("a running node replaces its state, never empties it")
-            }
         }
         Ok(())
     }

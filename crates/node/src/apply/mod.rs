@@ -71,9 +71,7 @@ pub enum Report {
     /// A checkpoint was dropped, because the state is already further on, or for the
     /// `Damaged` or `Failed` that follows.
     NotInstalled,
-    /// The state is empty, at index 0.
-    Discarded,
-    /// The state has failed a checksum. Nothing is applied until it is replaced or discarded.
+    /// The state has failed a checksum. Nothing is applied until it is replaced.
     Damaged(StoreError),
     /// The disk is full or failing. Nothing is applied any more.
     Failed(StoreError),
@@ -82,7 +80,6 @@ pub enum Report {
 enum Command {
     Flush,
     Install(Staged),
-    Discard,
     Stop,
 }
 
@@ -160,15 +157,6 @@ impl Applier {
     /// [`Report::NotInstalled`] follows.
     pub fn install(&self, staged: Staged) {
         self.post(|queue| queue.commands.push_back(Command::Install(staged)));
-    }
-
-    /// Empties the state, and forgets what it was told is committed.
-    pub fn discard(&self) {
-        self.post(|queue| {
-            let mut commands = std::mem::take(&mut queue.commands);
-            commands.push_back(Command::Discard);
-            *queue = Queue { commands, ..Queue::default() };
-        });
     }
 
     /// Flushes what is applied, leaves the rest to the next start, and waits for the thread.

@@ -152,32 +152,23 @@ fn a_rotten_entry_is_never_applied_or_skipped() {
 }
 
 #[test]
-fn a_damaged_state_is_reported_and_rebuilt_either_way() {
+fn a_damaged_state_is_reported_and_replaced_by_a_checkpoint() {
     let (node, entries) = (Node::start(ApplyConfig::default()), history(100, 50));
     append(&node.log, &entries);
-    let damage = || {
-        node.store.flush_and_wait().unwrap();
-        eventually("one database", || node.home.files(&["db-", "CURRENT"]).len() == 1);
-        flip(&node.home.files(&["db-", ".blob"])[0], 100);
-        let mut scrub = node.store.scrub().unwrap();
-        while let Ok(Some(_)) = scrub.step() {}
-        node.until(|report| matches!(report, Report::Damaged(_)));
-    };
     node.applier.apply(Index(80), Vec::new());
     node.until_applied(80);
 
-    damage();
+    node.store.flush_and_wait().unwrap();
+    eventually("one database", || node.home.files(&["db-", "CURRENT"]).len() == 1);
+    flip(&node.home.files(&["db-", ".blob"])[0], 100);
+    let mut scrub = node.store.scrub().unwrap();
+    while let Ok(Some(_)) = scrub.step() {}
+    node.until(|report| matches!(report, Report::Damaged(_)));
+
     node.applier.apply(Index(90), Vec::new());
     node.applier.install(node.staged(&entries[..80]));
     node.until_applied(90);
     assert_applied(&node.store, &entries[..90]);
-
-    damage();
-    node.applier.discard();
-    node.until_applied(0);
-    node.applier.apply(Index(100), Vec::new());
-    node.until_applied(100);
-    assert_applied(&node.store, &entries);
 }
 
 #[test]

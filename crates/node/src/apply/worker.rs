@@ -94,7 +94,6 @@ impl<R: FnMut(Report)> Worker<R> {
             Work::Read { through } => self.read(through),
             Work::Poll => self.poll(),
             Work::Command(Command::Install(staged)) => self.install(staged),
-            Work::Command(Command::Discard) => self.discard(),
             Work::Command(Command::Flush | Command::Stop) if self.halted => Ok(()),
             Work::Command(Command::Flush) => self.flush(),
             Work::Command(Command::Stop) => self.store.flush_and_wait().and_then(|_| self.poll()),
@@ -235,21 +234,11 @@ impl<R: FnMut(Report)> Worker<R> {
             return installed.map(drop);
         }
         let (position, membership) = (self.store.flushed(), self.store.membership()?);
-        self.replaced(Report::Installed { position, membership });
-        Ok(())
-    }
-
-    fn discard(&mut self) -> Result<(), StoreError> {
-        self.store.discard()?;
-        self.replaced(Report::Discarded);
-        Ok(())
-    }
-
-    fn replaced(&mut self, report: Report) {
         self.stats = StoreStats { pressure: self.stats.pressure, ..self.store.stats() };
         (self.flushing, self.unflushed_bytes, self.halted) = (Index(0), 0, false);
         self.read_at = Instant::now();
-        (self.report)(report);
+        (self.report)(Report::Installed { position, membership });
         self.report_applied();
+        Ok(())
     }
 }
