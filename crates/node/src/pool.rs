@@ -5,6 +5,7 @@
 //! reads run in parallel.
 
 use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
@@ -103,9 +104,18 @@ impl<W: Work> Shared<W> {
             thread.unpark();
         } else if state.threads < self.threads_max {
             let shared = self.clone();
-            let started =
-                thread::Builder::new().name(self.name.to_owned()).spawn(move || shared.serve());
+            let started = thread::Builder::new()
+                .name(self.name.to_owned())
+                .spawn(move || shared.serve_or_abort());
             state.threads += usize::from(started.is_ok());
+        }
+    }
+
+    /// A job that is lost keeps its place in the clerk's window, and its client waits, for good.
+    fn serve_or_abort(self: Arc<Self>) {
+        if catch_unwind(AssertUnwindSafe(|| self.serve())).is_err() {
+            eprintln!("tidemark: a thread that reads the state panicked: start the node again");
+            std::process::abort();
         }
     }
 
@@ -151,5 +161,44 @@ impl<W: Work> Shared<W> {
                 self.work.deliver(since, std::mem::take(&mut outputs));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+    use std::process::Command;
+
+    use rustix::process::{Resource, Rlimit, Signal, setrlimit};
+
+    use super::*;
+
+    struct Faulty;
+
+    impl Work for Faulty {
+        type Job = ();
+        type Output = ();
+
+        fn run(&self, (): ()) -> Option<()> {
+            panic!("a bug");
+        }
+
+        fn deliver(&self, _: Instant, _: Vec<()>) {}
+    }
+
+    /// It runs itself again, as the process that is to end.
+    #[test]
+    fn a_job_that_panics_ends_the_process() {
+        const DOOMED: &str = "TIDEMARK_TEST_DOOMED";
+        if std::env::var_os(DOOMED).is_some() {
+            setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+            let mut pool = Pool::new("faulty", 1, Faulty);
+            pool.gather(());
+            pool.submit(Instant::now());
+            return thread::sleep(crate::fixture::PATIENCE);
+        }
+        let mut doomed = Command::new(std::env::current_exe().unwrap());
+        let ended = doomed.arg("a_job_that_panics").env(DOOMED, "").output().unwrap();
+        assert_eq!(ended.status.signal(), Some(Signal::ABORT.as_raw()), "{ended:?}");
     }
 }
