@@ -29,15 +29,15 @@ pub struct Args {
     #[arg(long, value_name = "PORT", default_value_t = 2379)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=65_400))]
     base_port: u16,
-    /// When a write is acknowledged
-    #[arg(long, default_value_t)]
-    durability: Durability,
-    /// The size of one log file
-    #[arg(long, value_name = "SIZE", default_value = "64MiB")]
-    segment_size: String,
-    /// How much log is kept behind the snapshot
-    #[arg(long, value_name = "SIZE", default_value = "4GiB")]
-    log_retain: String,
+    /// When a write is acknowledged [default: as for `serve`]
+    #[arg(long)]
+    durability: Option<Durability>,
+    /// The size of one log file [default: as for `serve`]
+    #[arg(long, value_name = "SIZE")]
+    segment_size: Option<String>,
+    /// How much log is kept behind the snapshot [default: as for `serve`]
+    #[arg(long, value_name = "SIZE")]
+    log_retain: Option<String>,
     /// Start a node again, a second after it has died
     #[arg(long)]
     restart: bool,
@@ -84,15 +84,17 @@ async fn supervise(args: &Args, dir: &Path, nodes: &mut [Node]) -> anyhow::Resul
     nodes.iter_mut().try_for_each(Node::start)?;
     let clients: Vec<_> = nodes.iter().map(|node| Client::new(&node.endpoint)).collect();
     let mut explain_at = Instant::now() + Duration::from_secs(10);
-    loop {
+    let tier = loop {
         // First a pause: what answers on these ports now may be another cluster.
         tokio::time::sleep(2 * POLL).await;
         let answers = statuses(&clients).await;
         if let Some(death) = nodes.iter_mut().find_map(Node::take_death) {
             bail!("{death}");
         }
-        if answers.iter().all(|answer| answer.as_ref().is_ok_and(|status| status.ready)) {
-            break;
+        if let Ok(first) = &answers[0]
+            && answers.iter().all(|answer| answer.as_ref().is_ok_and(|status| status.ready))
+        {
+            break first.tier;
         }
         if Instant::now() > explain_at {
             explain_at += Duration::from_secs(10);
@@ -102,8 +104,8 @@ async fn supervise(args: &Args, dir: &Path, nodes: &mut [Node]) -> anyhow::Resul
                 }
             }
         }
-    }
-    announce(args, dir, nodes);
+    };
+    announce(tier, dir, nodes);
     loop {
         tokio::time::sleep(POLL).await;
         for node in &mut *nodes {
@@ -119,12 +121,8 @@ async fn supervise(args: &Args, dir: &Path, nodes: &mut [Node]) -> anyhow::Resul
     }
 }
 
-fn announce(args: &Args, dir: &Path, nodes: &[Node]) {
-    println!(
-        "A {} cluster is ready, with its data and messages in {}",
-        args.durability,
-        dir.display()
-    );
+fn announce(tier: Durability, dir: &Path, nodes: &[Node]) {
+    println!("A {tier} cluster is ready, with its data and messages in {}", dir.display());
     for Node { name, endpoint, process, .. } in nodes {
         println!("  {name}  {endpoint}  pid {}", process.as_ref().map_or(0, Child::id));
     }
@@ -160,8 +158,10 @@ impl Node {
             .args(["--listen-peer", &address(number, 1)])
             .args(["--listen-http", &address(number, 2)])
             .args(["--initial-cluster", &members.join(",")])
-            .args(["--durability", &args.durability.to_string()])
-            .args(["--segment-size", &args.segment_size, "--log-retain", &args.log_retain])
+            // Only those that were given, since a flag would override a variable or the file.
+            .args(args.durability.map(|tier| format!("--durability={tier}")))
+            .args(args.segment_size.as_ref().map(|size| format!("--segment-size={size}")))
+            .args(args.log_retain.as_ref().map(|size| format!("--log-retain={size}")))
             .args(&args.serve)
             .arg("--die-with-parent")
             // Ctrl-C then reaches us alone, and the nodes get one signal each.

@@ -64,6 +64,18 @@ async fn dev_runs_a_process_a_node_and_ctrl_c_stops_them_all() {
 }
 
 #[tokio::test]
+async fn dev_leaves_to_the_variables_what_it_was_not_given() {
+    let ports = Ports::claim();
+    for variable in ["TIDEMARK_SEGMENT_SIZE", "TIDEMARK_LOG_RETAIN", "TIDEMARK_DURABILITY"] {
+        let dir = tempfile::tempdir().unwrap();
+        let arguments = format!("dev --nodes 1 --base-port {} --data-dir", ports.base);
+        let mut dev = command(TIDEMARK, &arguments);
+        run(dev.arg(dir.path()).env(variable, "nonsense"), "").await.unwrap_err();
+        assert_says(&fs::read_to_string(dir.path().join("n1.log")).unwrap(), "nonsense");
+    }
+}
+
+#[tokio::test]
 async fn the_demonstration_sells_each_slot_once() {
     let (ports, dir) = (Ports::claim(), tempfile::tempdir().unwrap());
     let demo = async |arguments| {
