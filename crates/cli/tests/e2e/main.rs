@@ -15,6 +15,7 @@ mod etcdctl;
 mod identity;
 mod members;
 mod observability;
+mod recover;
 mod serving;
 mod tls;
 mod tools;
