@@ -2,6 +2,10 @@
 //!
 //! raft-rs draws its election timeouts from the thread's generator. To stay deterministic we never
 //! tick it as a follower: we count the ticks, and tell it when to campaign.
+//!
+//! The first voter campaigns after 13 to 18 ticks of silence, once the others' leases of 12 have
+//! run out. A campaign that fails must not cost that long again, so two kinds are repeated early:
+//! a pre-vote, which a voter whose lease still ran will have ignored, and a vote that was split.
 
 use std::collections::BTreeMap;
 
@@ -17,6 +21,9 @@ use crate::{DiskId, Member, Rule};
 
 /// On disks so slow that a vote outlasts the timeout, each failure doubles it, up to this often.
 const BACKOFFS_MAX: u32 = 4;
+/// When a campaign is repeated early. It is time for a round trip and a flush, after which a rival
+/// that has won after all will have said so.
+const RETRY_TICKS: u64 = 3;
 
 pub(super) struct Voting {
     /// Ticks of silence after which this node campaigns.
@@ -26,6 +33,8 @@ pub(super) struct Voting {
     /// The campaign that `grants` belong to.
     campaign: (StateRole, u64),
     grants: BTreeMap<DiskId, (eraftpb::Message, Option<Position>)>,
+    /// The best other candidate since this node last campaigned: its term, log and id.
+    rival: Option<(u64, Position, DiskId)>,
     /// Whether the last election won needed votes in doubt.
     pub won_in_doubt: bool,
 }
@@ -38,6 +47,7 @@ impl Voting {
             failures: 0,
             campaign: (StateRole::Follower, 0),
             grants: BTreeMap::new(),
+            rival: None,
             won_in_doubt: false,
         }
     }
@@ -57,12 +67,14 @@ impl Replica {
         }
         self.raft.election_elapsed += 1;
         let silence = self.raft.election_elapsed as u64;
-        if silence < self.voting.patience {
+        let early = self.raft.state == StateRole::PreCandidate || self.is_best_of_split_vote();
+        let patience = if early { RETRY_TICKS } else { self.voting.patience };
+        if silence < patience {
             return;
         }
         self.raft.leader_id = raft::INVALID_ID;
         let deference = if self.another_should_lead() { 2 * ELECTION_TICKS } else { 0 };
-        if silence < self.voting.patience + deference || !self.may_campaign() {
+        if silence < patience + deference || !self.may_campaign() {
             return;
         }
         if self.raft.state == StateRole::Candidate {
@@ -71,7 +83,19 @@ impl Replica {
         self.draw_patience();
         self.raft.election_elapsed = 0;
         self.voting.grants.clear();
+        self.voting.rival = None;
         self.step(eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() });
+    }
+
+    /// Of the candidates of one term only the best tries again early, or they would split again.
+    /// It has the longest log, so the others can all vote for it.
+    fn is_best_of_split_vote(&self) -> bool {
+        let me = self.identity.disk;
+        self.raft.leader_id == raft::INVALID_ID
+            && self.raft.vote == me.0
+            && self.voting.rival.is_some_and(|(term, last, disk)| {
+                term == self.raft.term && (last, disk) < (self.last(), me)
+            })
     }
 
     /// The leader is known to be gone. The voters campaign a tick apart, in the order of their
@@ -96,10 +120,14 @@ impl Replica {
     ) {
         match message.msg_type {
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
+                let last = position(message.log_term, message.index);
+                if message.msg_type == MessageType::MsgRequestVote {
+                    let rival = (message.term, last, DiskId(message.from));
+                    self.voting.rival = self.voting.rival.max(Some(rival));
+                }
                 // Rule 3. This node acknowledged an entry and lost it; with two that never had
                 // it, it would elect a leader that lacks a committed write.
-                let below_mark =
-                    Some(position(message.log_term, message.index)) < self.identity.doubt;
+                let below_mark = Some(last) < self.identity.doubt;
                 if !(below_mark
                     && self.config.tier == Tier::Strict
                     && self.config.keeps(Rule::VoteAboveMark))
@@ -164,7 +192,7 @@ impl Replica {
             == self.outbox.opens(voter.disk)
     }
 
-    pub(super) fn ballot_of_silent(&self, voter: &Member) -> Ballot {
+    fn ballot_of_silent(&self, voter: &Member) -> Ballot {
         let gone = self.peers.is_gone(voter, self.now)
             || (!self.config.keeps(Rule::SilenceIsNotGone)
                 && self.peers.present(voter, self.now).is_none());

@@ -2,6 +2,7 @@
 
 mod bugs;
 mod decoders;
+mod failover;
 mod rules;
 mod seeds;
 mod story;
