@@ -65,7 +65,7 @@ impl Client {
 
     /// Whether a call made now would go out without dialling first.
     pub fn is_connected(&self) -> bool {
-        self.node.connection.lock().as_ref().is_some_and(|connection| connection.is_usable())
+        self.node.usable().is_some()
     }
 
     /// Connects now, unless already connected.
@@ -80,7 +80,7 @@ impl Client {
         request: &impl Message,
     ) -> Result<Response, CallError> {
         let answer = self.call_framed(path, grpc::encode(request)).await?;
-        Response::decode(answer).map_err(|error| CallError::NoAnswer(error.to_string()))
+        Response::decode(answer).map_err(broken)
     }
 
     /// Sends these bytes as a request's whole body, and returns the answer's message undecoded.

@@ -1,4 +1,4 @@
-//! One HTTP/2 connection, and a unary call on it.
+//! One HTTP/2 connection, and the calls on it.
 
 use std::error::Error;
 use std::sync::Arc;

@@ -8,16 +8,12 @@ pub const PUT: &str = "/etcdserverpb.KV/Put";
 pub const DELETE_RANGE: &str = "/etcdserverpb.KV/DeleteRange";
 /// `KV.Txn`.
 pub const TXN: &str = "/etcdserverpb.KV/Txn";
-/// `KV.Compact`.
-pub const COMPACT: &str = "/etcdserverpb.KV/Compact";
 /// `Watch.Watch`.
 pub const WATCH: &str = "/etcdserverpb.Watch/Watch";
 /// `Cluster.MemberAdd`.
 pub const MEMBER_ADD: &str = "/etcdserverpb.Cluster/MemberAdd";
 /// `Cluster.MemberRemove`.
 pub const MEMBER_REMOVE: &str = "/etcdserverpb.Cluster/MemberRemove";
-/// `Cluster.MemberUpdate`.
-pub const MEMBER_UPDATE: &str = "/etcdserverpb.Cluster/MemberUpdate";
 /// `Cluster.MemberList`.
 pub const MEMBER_LIST: &str = "/etcdserverpb.Cluster/MemberList";
 /// `Cluster.MemberPromote`.

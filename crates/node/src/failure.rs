@@ -7,6 +7,7 @@
 //! resend on `UNAVAILABLE`. etcd's Go client takes `DEADLINE_EXCEEDED` or
 //! `CANCELLED` from a server for a timeout of one attempt, and resends even a write.
 
+use tidemark_etcd::Code;
 use tidemark_ledger::Refusal;
 
 use crate::metrics::Cause;
@@ -49,24 +50,17 @@ pub enum Failure {
 }
 
 impl Failure {
-    /// The number of the gRPC status code.
-    pub fn grpc_code(&self) -> u8 {
-        const UNKNOWN: u8 = 2;
-        const INVALID_ARGUMENT: u8 = 3;
-        const NOT_FOUND: u8 = 5;
-        const RESOURCE_EXHAUSTED: u8 = 8;
-        const FAILED_PRECONDITION: u8 = 9;
-        const UNIMPLEMENTED: u8 = 12;
-        const UNAVAILABLE: u8 = 14;
+    /// Its gRPC status code.
+    pub fn code(&self) -> Code {
         match self {
-            Self::Refused(refusal) => refusal.grpc_code(),
-            Self::Overloaded => RESOURCE_EXHAUSTED,
-            Self::Unavailable(_) | Self::NoLeader => UNAVAILABLE,
-            Self::OutcomeUnknown(_) => UNKNOWN,
-            Self::Rejected(_) => FAILED_PRECONDITION,
-            Self::NoSuchMember => NOT_FOUND,
-            Self::Invalid(_) | Self::TooLarge => INVALID_ARGUMENT,
-            Self::NotServed(_) => UNIMPLEMENTED,
+            Self::Refused(refusal) => Code::from_number(refusal.grpc_code().into()),
+            Self::Overloaded => Code::ResourceExhausted,
+            Self::Unavailable(_) | Self::NoLeader => Code::Unavailable,
+            Self::OutcomeUnknown(_) => Code::Unknown,
+            Self::Rejected(_) => Code::FailedPrecondition,
+            Self::NoSuchMember => Code::NotFound,
+            Self::Invalid(_) | Self::TooLarge => Code::InvalidArgument,
+            Self::NotServed(_) => Code::Unimplemented,
         }
     }
 

@@ -9,7 +9,7 @@ use crate::event::{Event, Inbox};
 
 pub(crate) struct Gate {
     inbox: Inbox,
-    /// What may be flushed. The driver raises it after every event, so it takes no lock.
+    /// What may be flushed. The driver raises it after every round, so it takes no lock.
     open_through: AtomicU64,
     waiters: AtomicU64,
     /// Whether the log has stopped, so that the gate will never open further.

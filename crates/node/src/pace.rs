@@ -61,7 +61,7 @@ impl Pace {
         Self { latency_target: config.latency_target, budget, ..Self::off() }
     }
 
-    /// Never makes anyone wait. This is for measuring what pacing is worth.
+    /// Never makes anyone wait: `--background-rate 0`.
     pub fn off() -> Self {
         let zero = || AtomicU64::new(0);
         Self {
@@ -108,11 +108,6 @@ impl Pace {
             budget.adjust(now, drain(&self.observed), drain(&self.slow), drain(&self.charged));
         }
         budget.reserve(now, bytes)
-    }
-
-    /// What callers of [`Self::take`] got when one last asked, or `None` if pacing is off.
-    pub fn bytes_per_sec(&self) -> Option<u64> {
-        self.budget.as_ref().map(|budget| budget.lock().available() as u64)
     }
 }
 

@@ -109,8 +109,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
 
 fn belongs_elsewhere(state: &StateFound, ours: &Membership) -> bool {
     let theirs = state.membership.as_deref().and_then(|bytes| Membership::decode(bytes).ok());
-    ours.charter.is_some()
-        && theirs.is_some_and(|it| (it.charter, it.era) != (ours.charter, ours.era))
+    ours.charter.is_some() && theirs.is_some_and(|it| !ours.shares_history_with(&it))
 }
 
 /// The mark of the doubt that this log calls for, if it calls for one.

@@ -126,6 +126,11 @@ impl Membership {
         values.into_iter().nth_back(self.majority() - 1)
     }
 
+    /// Whether there is a cluster, and both are of it and of one era.
+    pub(crate) fn shares_history_with(&self, other: &Self) -> bool {
+        self.charter.is_some() && (self.charter, self.era) == (other.charter, other.era)
+    }
+
     /// Whether this one is later than another of the same cluster. An era that has taken writes
     /// is never displaced by a rival that has not.
     pub(crate) fn supersedes(&self, other: &Self) -> bool {

@@ -106,8 +106,8 @@ impl Charge {
         Ok(())
     }
 
-    /// For what cannot be refused, such as the reply to a write that has happened. The door stays
-    /// shut until the debt is paid.
+    /// For what cannot be refused, such as the reply to a write that has happened. New calls are
+    /// refused until the debt is paid.
     pub(super) fn overdraw(&mut self, bytes: usize) {
         self.bytes += bytes;
         self.account.held_bytes.fetch_add(bytes, Relaxed);

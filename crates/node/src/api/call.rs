@@ -208,7 +208,7 @@ fn refuse(respond: &mut SendResponse<Outgoing>, metrics: &Metrics, why: &Failure
 }
 
 fn status(failure: &Failure) -> Status {
-    Status::new(Code::from_number(failure.grpc_code().into()), failure.to_string())
+    Status::new(failure.code(), failure.to_string())
 }
 
 fn head() -> http::Response<()> {

@@ -75,7 +75,7 @@ impl Front {
             .map(|number| Worker::start(format!("front-{number}")))
             .collect::<io::Result<Vec<_>>>()?;
         let stopping = service.stopping.clone();
-        let door = Door {
+        let acceptor = Acceptor {
             service: Arc::clone(&service),
             tls: listeners.tls,
             workers: workers.iter().map(|worker| worker.handle.clone()).collect(),
@@ -85,7 +85,7 @@ impl Front {
         workers.push(readers);
         let _entered = workers[0].handle.enter();
         tokio::spawn(probes::serve(TcpListener::from_std(listeners.http)?, service));
-        tokio::spawn(door.admit(TcpListener::from_std(listeners.client)?));
+        tokio::spawn(acceptor.admit(TcpListener::from_std(listeners.client)?));
         Ok(Self { stopping, _workers: workers })
     }
 
@@ -107,7 +107,7 @@ fn connections_max(config: &Config) -> usize {
 }
 
 /// Accepts clients and deals them out to the workers.
-struct Door<B> {
+struct Acceptor<B> {
     service: Arc<Service<B>>,
     tls: ClientTls,
     workers: Vec<Handle>,
@@ -115,7 +115,7 @@ struct Door<B> {
     budget: Arc<Budget>,
 }
 
-impl<B: Backend> Door<B> {
+impl<B: Backend> Acceptor<B> {
     async fn admit(self, listener: TcpListener) {
         let mut stopping = self.service.stopping.subscribe();
         let places = Arc::new(Semaphore::new(self.connections_max));

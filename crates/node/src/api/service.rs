@@ -26,7 +26,7 @@ pub(super) struct Service<B> {
     pub(super) feed: Feed,
     /// One backup is sent at a time.
     pub(super) backups: Arc<Semaphore>,
-    /// The thread for calls that read files, and so may block.
+    /// The thread for watches and backups, which read files, and so may block.
     pub(super) readers: Handle,
     /// Each connection and stream holds a receiver until it ends.
     pub(super) stopping: watch::Sender<bool>,

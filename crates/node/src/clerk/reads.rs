@@ -182,7 +182,10 @@ impl<T> Clerk<T> {
 
     pub(super) fn tick_reads(&mut self) {
         let now = self.now;
-        let overdue = |(_, waiter): &mut (Round, Unconfirmed<T>)| matches!(waiter, Unconfirmed::Verdict(call, ..) if call.deadline <= now);
+        let overdue = |(_, waiter): &mut (Round, Unconfirmed<T>)| match waiter {
+            Unconfirmed::Verdict(call, ..) => call.deadline <= now,
+            Unconfirmed::Read(..) | Unconfirmed::Question(..) => false,
+        };
         // Only a verdict can be held up for long. A round that fails ends the term.
         while let Some((_, waiter)) = self.reads.unconfirmed.pop_front_if(overdue) {
             self.give_up(waiter);

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use tidemark_ledger::{Outcome, Prefetched, ReadTicket, Request, Sequencer};
 use tidemark_log::{Position, Term};
 
-use super::{Call, Clerk, Done, Job, Origin, Rule};
+use super::{Call, Clerk, Done, Job, Origin, Rule, Task};
 use crate::failure::Failure;
 
 /// The bounds on a leader's work in hand.
@@ -174,7 +174,7 @@ impl<T> Clerk<T> {
             writes.prefetching += 1;
             writes.prefetching_bytes += bytes;
             let evaluation = Evaluation { call, ticket: sequencer.begin(), bytes };
-            self.tasks.push(super::Task::Prefetch(evaluation));
+            self.tasks.push(Task::Prefetch(evaluation));
         }
     }
 

@@ -234,12 +234,6 @@ impl Config {
         Ok(())
     }
 
-    /// The address at which the other members dial this one.
-    pub fn peer_address(&self) -> &Address {
-        let own = self.initial_cluster.iter().find(|member| member.name == self.name);
-        &own.expect("checked when the configuration was made").peer_address
-    }
-
     /// Where the log lives.
     pub fn log_dir(&self) -> PathBuf {
         self.data_dir.join("log")

@@ -22,7 +22,7 @@ use crate::pace::Pace;
 /// How hard the scrub works.
 #[derive(Clone, Copy, Debug)]
 pub struct ScrubConfig {
-    /// Its own cap, beneath the shared budget. The default covers 2 TB in a day and a half.
+    /// Its own cap, beneath the shared budget. A server's is `--scrub-rate`.
     pub bytes_per_sec: u64,
     /// The rest before the first pass, and after each.
     pub rest: Duration,

@@ -10,7 +10,7 @@ use super::wire::{Kind, Wire};
 use super::{Fetching, Transfer, TransferError};
 
 impl Transfer {
-    /// Pulls a checkpoint that has applied `at_least` from the member `donor`, at the other end
+    /// Pulls a checkpoint that has applied `at_least` from the disk `donor`, at the other end
     /// of `stream`.
     pub async fn fetch(
         &self,
@@ -21,7 +21,7 @@ impl Transfer {
         let _running = Running(self);
         let mut wire = Wire::new(stream, self.config.silence_max);
         let listing = self.ask(&mut wire, at_least).await?;
-        let incoming = wire.busy(self.on_disk(move |store| store.receive(listing))).await?;
+        let mut incoming = wire.busy(self.on_disk(move |store| store.receive(listing))).await?;
 
         let (listing, missing) = (incoming.listing(), incoming.missing().to_vec());
         let (index, total_bytes) = (listing.progress.position.index, listing.bytes());
@@ -34,7 +34,6 @@ impl Transfer {
         self.progress.lock().fetching = Some(Fetching { donor, index, done_bytes, total_bytes });
         wire.send(Kind::Want, &wanted).await?;
 
-        let mut incoming = incoming;
         for number in missing {
             let size = incoming.listing().files[number].size;
             let file;

@@ -89,7 +89,7 @@ pub struct TransferProgress {
 /// How far a fetch has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Fetching {
-    /// The donor's member id.
+    /// The donor's disk id.
     pub donor: u64,
     /// The checkpoint's index.
     pub index: Index,

@@ -98,7 +98,7 @@ impl Transfer {
             store.expire_checkpoints(expiry, RECEIVERS_MAX - 1)?;
             store.checkpoint()
         });
-        let replaced = || TransferError::Declined("its state has just been discarded".into());
+        let replaced = || TransferError::Declined("its state has just been replaced".into());
         Some(made.await?).filter(suits).ok_or_else(replaced)
     }
 

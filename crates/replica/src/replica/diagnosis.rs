@@ -4,7 +4,7 @@ use tidemark_log::Position;
 
 use super::Replica;
 use crate::election::{Ballot, Outcome, judge};
-use crate::{Member, Name, Role, Waiting};
+use crate::{Name, Role, Waiting};
 
 impl Replica {
     /// Whether this node may answer clients at all. A disk that replaces another does not until
@@ -25,8 +25,7 @@ impl Replica {
                 None => Waiting::Orphaned,
             }));
         }
-        let names_us = |it: &Member| it.is_seat_of(&self.config.name, self.peer_address());
-        if !self.membership().members.iter().any(names_us) {
+        if !self.has_seat_in(self.membership()) {
             return Some(Waiting::Removed);
         }
         if self.leader().is_none() {

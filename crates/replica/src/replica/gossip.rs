@@ -148,7 +148,7 @@ impl Replica {
         if echo.is_some() || self.membership().charter.is_some() {
             self.learn_membership(&report.membership);
         }
-        if self.shares_history(&report) {
+        if self.membership().shares_history_with(&report.membership) {
             self.learn_from_member(&report, echo.is_some());
         }
         if let Some(echo) = echo {
@@ -159,11 +159,6 @@ impl Replica {
         if reply {
             self.send_report(from);
         }
-    }
-
-    fn shares_history(&self, report: &Report) -> bool {
-        let (ours, theirs) = (self.membership(), &report.membership);
-        ours.charter.is_some() && (ours.charter, ours.era) == (theirs.charter, theirs.era)
     }
 
     fn learn_from_member(&mut self, report: &Report, echoes: bool) {
@@ -210,7 +205,8 @@ impl Replica {
         }
     }
 
-    /// Why this peer is not one of ours, if it is not.
+    /// Why this peer is not one of ours, if it is not. If it is our own command line that is
+    /// wrong, this node quits.
     fn refusal_of(&mut self, from: &Name, report: &Report) -> Option<String> {
         let (ours, theirs) = (self.membership().charter, report.membership.charter);
         if let (Some(ours), Some(theirs)) = (ours, theirs)
@@ -226,10 +222,9 @@ impl Replica {
         if tier == other {
             return None;
         }
-        let names_us = |it: &Member| it.is_seat_of(&self.config.name, self.peer_address());
         if ours.is_none()
             && self.config.initial_cluster.contains_key(from)
-            && report.membership.members.iter().any(names_us)
+            && self.has_seat_in(&report.membership)
         {
             self.actions.push(Action::Quit(format!(
                 "this node was started as {tier} but its cluster is {other}: start it with \

@@ -32,7 +32,7 @@ pub enum Change {
 }
 
 /// Why a change was refused. It did not happen.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
 pub enum ChangeError {
     #[error("another membership change or an election is under way; try again")]
@@ -54,7 +54,7 @@ pub enum ChangeError {
 }
 
 impl Replica {
-    /// Proposes a change, and returns where it is in the log and the membership that it makes.
+    /// Proposes a change, and returns the membership that it makes, with its position in the log.
     pub fn change_membership(&mut self, change: Change) -> Result<Membership, ChangeError> {
         if !self.may_change_membership() {
             return Err(ChangeError::Busy);
@@ -130,8 +130,7 @@ impl Replica {
         if !self.may_change_membership() {
             return;
         }
-        let members = 0..self.membership().members.len();
-        let next = members.into_iter().find_map(|at| self.tended(at));
+        let next = (0..self.membership().members.len()).find_map(|at| self.tended(at));
         // The founding membership goes into the log too, so that a state names its cluster.
         let founding = self.membership().position == Position::default();
         if let Some(next) = next.or_else(|| founding.then(|| self.membership().clone())) {
@@ -186,6 +185,11 @@ impl Replica {
             });
         }
         (next != *self.membership()).then_some(next)
+    }
+
+    /// Whether this node's name or address has a seat there, whichever disk is in it.
+    pub(super) fn has_seat_in(&self, membership: &Membership) -> bool {
+        membership.members.iter().any(|it| it.is_seat_of(&self.config.name, self.peer_address()))
     }
 
     fn voter_in_seat_of(&self, learner: &Member) -> Option<usize> {
@@ -264,11 +268,10 @@ impl Replica {
             self.lose_leader();
         }
 
-        let names_us = |it: &Member| it.is_seat_of(&self.config.name, self.peer_address());
         if self.me().is_some() {
             self.identity.seated = true;
             self.identity.former = None;
-        } else if self.identity.seated && self.membership().members.iter().any(names_us) {
+        } else if self.identity.seated && self.has_seat_in(self.membership()) {
             self.renew(Renewal::NewId, "this disk's seat has been given to another");
         }
         self.gossip.news = true;

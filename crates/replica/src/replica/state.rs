@@ -16,7 +16,8 @@ use crate::{Action, DiskId, Member, Membership, Name, Renewal, Rule};
 const FAILURES_MAX: u32 = 3;
 /// A silent donor is awaited for as long as it has been sending, within these bounds: a new one
 /// would have to start over.
-const DONOR_WAIT_TICKS: (u64, u64) = (6 * ELECTION_TICKS, 1000 * ELECTION_TICKS);
+const DONOR_WAIT_TICKS_MIN: u64 = 6 * ELECTION_TICKS;
+const DONOR_WAIT_TICKS_MAX: u64 = 1000 * ELECTION_TICKS;
 
 pub(super) struct State {
     pub applied: Index,
@@ -171,8 +172,7 @@ impl Replica {
     pub(super) fn take_up_state(&mut self, applied: Position, membership: Option<&[u8]>) {
         // The memberships in the part of the log that is skipped must not be missed.
         if let Some(membership) = membership.and_then(|bytes| Membership::decode(bytes).ok())
-            && (membership.charter, membership.era)
-                == (self.membership().charter, self.membership().era)
+            && self.membership().shares_history_with(&membership)
         {
             self.learn_membership(&membership);
         }
@@ -309,7 +309,7 @@ impl Replica {
             Some(at) => (at + 1) % donors.len(),
             None => {
                 let failed = fetch.failed.unwrap_or(fetch.began);
-                let wait = (failed - fetch.began).clamp(DONOR_WAIT_TICKS.0, DONOR_WAIT_TICKS.1);
+                let wait = (failed - fetch.began).clamp(DONOR_WAIT_TICKS_MIN, DONOR_WAIT_TICKS_MAX);
                 if current.is_some() && self.now < failed + wait {
                     return None;
                 }

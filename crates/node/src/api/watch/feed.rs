@@ -51,7 +51,7 @@ impl Feed {
     }
 
     /// The applied index, at second hand: the driver then wakes one task however many streams
-    /// there are, and none if there are none. Call it on the watch thread.
+    /// there are, and none if there are none. Call it on the streams' thread.
     pub(super) fn applied(&self, backend: &impl Backend) -> watch::Receiver<u64> {
         let mut relay = self.relay.lock();
         if relay.is_closed() {

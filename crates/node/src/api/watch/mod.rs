@@ -36,7 +36,7 @@ const TICK: Duration = Duration::from_secs(1);
 /// The pause when memory is short, or when the log has yet to show an applied entry.
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
-/// Hands a call to the watch thread.
+/// Hands a call to the thread that reads files.
 pub(super) fn start<B: Backend>(service: &Arc<Service<B>>, call: Call<'_>, needs_leader: bool) {
     if service.backend.status().role == Role::Joining {
         return call.fail(&Failure::Unavailable("this node has not caught up yet".to_owned()));
