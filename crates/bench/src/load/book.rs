@@ -170,8 +170,8 @@ impl Book {
             if row.write_id == write.id {
                 require(row.revision == revision, Wrong::RevisionDiffersFromAcknowledged)?;
             } else {
-                let sold_once = key.class != Class::Slot || self.keys.may_be_released(key);
-                require(sold_once, Wrong::SlotSoldTwice)?;
+                let may_change = key.class != Class::Slot || self.keys.may_be_released(key);
+                require(may_change, Wrong::SlotSoldTwice)?;
                 require(row.revision != revision, Wrong::RevisionGivenTwice)?;
             }
         }

@@ -82,11 +82,6 @@ impl Links {
         self.weather.borrow().cut.contains(&(from, to))
     }
 
-    /// Mends every link from or to `node`.
-    pub fn mend(&self, node: usize) {
-        self.weather.send_modify(|weather| weather.cut.retain(|&(a, b)| a != node && b != node));
-    }
-
     /// Mends every link.
     pub fn mend_all(&self) {
         self.weather.send_modify(|weather| weather.cut.clear());

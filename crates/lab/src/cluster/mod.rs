@@ -158,18 +158,18 @@ impl Cluster {
 
     /// Starts a node on its usual command line, unless it is running.
     pub fn start(&mut self, node: usize) -> anyhow::Result<()> {
-        self.start_with(node, &[])
+        self.start_with(node, &self.spec.arguments.clone())
     }
 
-    /// Starts a node with more arguments, which replace those of [`Spec::arguments`].
-    pub fn start_with(&mut self, node: usize, more: &[String]) -> anyhow::Result<()> {
+    /// Starts a node with these flags in place of [`Spec::arguments`], unless it is running.
+    pub fn start_with(&mut self, node: usize, flags: &[String]) -> anyhow::Result<()> {
         if self.is_running(node) {
             return Ok(());
         }
         let seat = &self.seats[node];
         fs::create_dir_all(&seat.runtime_dir)?;
         let mut arguments = seat.arguments(self.spec.system, self.spec.tier);
-        arguments.extend_from_slice(if more.is_empty() { &self.spec.arguments } else { more });
+        arguments.extend_from_slice(flags);
         self.processes[node] = Some(Process::spawn(&self.spec.binary, &arguments, &seat.log_path)?);
         Ok(())
     }

@@ -64,6 +64,7 @@ struct Ballot {
 pub(super) struct Inspections {
     /// By node: a ballot that was durable. One seen after a kill may only have been written.
     ballots: [Ballot; NODES],
+    /// By node: whether it has lost power since it last ran, which leaves only what was durable.
     all_is_durable: [bool; NODES],
     /// By node: the highest term of the cluster when its disk was last changed for another.
     amnesia_terms: [u64; NODES],
@@ -74,7 +75,7 @@ pub(super) struct Inspections {
 }
 
 impl Inspections {
-    pub fn all_is_durable(&mut self, node: usize) {
+    pub fn note_all_is_durable(&mut self, node: usize) {
         self.all_is_durable[node] = true;
     }
 

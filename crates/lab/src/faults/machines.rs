@@ -61,7 +61,7 @@ impl Stage {
         self.record(
             kind,
             nodes,
-            if forgets_all { "(losing all that was not flushed)" } else { "" },
+            if forgets_all { "(losing every write that was not flushed)" } else { "" },
         );
         for &node in nodes {
             self.machines.cluster.clear_runtime_dir(node)?;
@@ -71,7 +71,7 @@ impl Stage {
                 // needs a peer that was spared.
                 mount.disk().set_garbling(nodes.len() < MAJORITY);
                 mount.power_cycle()?;
-                self.inspections.all_is_durable(node);
+                self.inspections.note_all_is_durable(node);
             }
         }
         Ok(())
@@ -189,6 +189,7 @@ impl Stage {
             self.lives[node] = Life::Stopped;
             let disk = mount.disk();
             disk.set_capacity(None);
+            // Calls off a single failure that is still to come.
             disk.fail_after(Fault::Flush, u64::MAX);
             for fault in DISK_FAULTS {
                 disk.set_failing(fault, false);

@@ -65,13 +65,13 @@ impl Run {
         };
         let mut stage = Stage::new(spec, self.terms, self.disks != Disks::Plain)?;
         let played = self.play_deck(&mut stage, deck, progress);
-        excuse_conviction(&mut stage, played);
+        convict_if_runner_failed(&mut stage, played);
 
         progress("reading every key", stage.trial.load.progress().writes);
         stage.trial.read_everything();
         if stage.trial.violations.count() == 0 {
             let inspected = inspect_all(&mut stage);
-            excuse_conviction(&mut stage, inspected);
+            convict_if_runner_failed(&mut stage, inspected);
         }
         for node in ALL {
             let output = stage.output(node);
@@ -201,7 +201,7 @@ fn inspect_all(stage: &mut Stage) -> Result<()> {
 }
 
 /// A run that ended early has a verdict either way: its violation, or that the runner failed.
-fn excuse_conviction(stage: &mut Stage, result: Result<()>) {
+fn convict_if_runner_failed(stage: &mut Stage, result: Result<()>) {
     if let Err(error) = result
         && !error.is::<Convicted>()
     {

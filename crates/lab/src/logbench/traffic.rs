@@ -21,7 +21,7 @@ pub enum Sizes {
 
 #[derive(Clone)]
 pub struct Traffic {
-    pub sizes: Sizes,
+    sizes: Sizes,
     pool: Bytes,
 }
 

@@ -137,10 +137,8 @@ impl Calls {
     }
 
     pub fn has_written_since(&self, time: Time) -> bool {
-        let recent = self.all.iter().rev().take_while(|call| call.began >= time);
-        recent
-            .into_iter()
-            .any(|call| call.committed.is_some() && matches!(call.answer, Some(Ok(_))))
+        let mut recent = self.all.iter().rev().take_while(|call| call.began >= time);
+        recent.any(|call| call.committed.is_some() && matches!(call.answer, Some(Ok(_))))
     }
 
     /// The entry must be what its call makes of the state before it, and that call's only one.

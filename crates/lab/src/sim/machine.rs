@@ -16,7 +16,7 @@ use super::state::State;
 pub const LOG_DIR: &str = "/data/log";
 pub const RUNTIME_DIR: &str = "/run";
 
-/// Some of the machines.
+/// Some of the machines, of which there are at most seven.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Set(u8);
 
@@ -36,6 +36,10 @@ impl Set {
         self.0 |= 1 << machine;
     }
 
+    pub fn remove(&mut self, machine: usize) {
+        self.0 &= !(1 << machine);
+    }
+
     pub fn others(self) -> Self {
         Self(!self.0)
     }
@@ -43,7 +47,7 @@ impl Set {
 
 impl fmt::Debug for Set {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        // There are at most seven machines, so the eighth bit marks a complement.
+        // The eighth bit marks a complement.
         let (words, listed) = if self.has(7) { ("all but ", self.others()) } else { ("", *self) };
         let names: Vec<Name> = (0..7).filter(|it| listed.has(*it)).map(name_of).collect();
         write!(f, "{words}[{}]", names.join(" "))
@@ -66,7 +70,7 @@ pub struct Machine {
     /// The state as it was last flushed.
     pub stored: State,
     pub process: Option<Box<Process>>,
-    /// How many processes it has started.
+    /// Rises at every start and stop, so that work dies with its process. Zero until the first.
     pub runs: u64,
     /// When it is started next, if it is down and anyone means to.
     pub boot_at: Option<Time>,

@@ -214,7 +214,7 @@ impl World {
             return;
         }
         if !up {
-            process.links = Set::of((0..7).filter(|it| *it != peer && process.links.has(*it)));
+            process.links.remove(peer);
             process.clerk.handle_link_down(&other.name);
         } else if process.clerk.replica().addresses().contains_key(&other.name) {
             process.links.add(peer);

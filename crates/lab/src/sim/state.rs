@@ -39,7 +39,7 @@ impl State {
 
 /// A request for a checkpoint, which only that disk in that machine may answer.
 #[derive(Clone, Copy)]
-pub struct Ask {
+pub struct Fetch {
     donor: (usize, DiskId),
     at_least: Index,
     flushing: bool,
@@ -49,7 +49,7 @@ pub struct Ask {
 pub enum Chore {
     Apply,
     Flushed(State),
-    Ask(Ask),
+    Fetch(Fetch),
     Install(State),
     /// The oldest of the reports arrives.
     Report,
@@ -173,7 +173,7 @@ impl World {
                     self.report(process, Report::Flushed(index));
                 }
             }
-            Chore::Ask(ask) => self.ask_donor(process, ask),
+            Chore::Fetch(fetch) => self.ask_donor(process, fetch),
             Chore::Install(state) => self.install(process, state),
             Chore::Report => {
                 self.take_report(process);
@@ -304,14 +304,18 @@ impl World {
         story!("asks n{} for its state, at {at_least} or later", donor.0);
         let idle = !std::mem::replace(&mut process.applier.fetching, true);
         require!(idle, NoCrash, "n{machine} began two fetches at once");
-        let ask =
-            Chore::Ask(Ask { donor, at_least, flushing: false, until: self.now() + DONOR_WAIT });
-        self.schedule_with(machine, self.weather.network, Work::State(ask));
+        let fetch = Chore::Fetch(Fetch {
+            donor,
+            at_least,
+            flushing: false,
+            until: self.now() + DONOR_WAIT,
+        });
+        self.schedule_with(machine, self.weather.network, Work::State(fetch));
         Ok(())
     }
 
-    fn ask_donor(&mut self, process: &mut Process, ask: Ask) {
-        let Ask { donor, mut at_least, mut flushing, until } = ask;
+    fn ask_donor(&mut self, process: &mut Process, fetch: Fetch) {
+        let Fetch { donor, mut at_least, mut flushing, until } = fetch;
         let machine = process.machine;
         let reachable = !self.is_cut(machine, donor.0) && !self.is_cut(donor.0, machine);
         let in_time = self.now() < until;
@@ -333,8 +337,8 @@ impl World {
             let install = Chore::Install(giver.stored.clone());
             return self.schedule_with(machine, self.weather.fetch, Work::State(install));
         }
-        let ask = Ask { donor, at_least, flushing, until };
-        self.schedule(machine, TICK, Work::State(Chore::Ask(ask)));
+        let fetch = Fetch { donor, at_least, flushing, until };
+        self.schedule(machine, TICK, Work::State(Chore::Fetch(fetch)));
     }
 
     fn install(&mut self, process: &mut Process, state: State) {

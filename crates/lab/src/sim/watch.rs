@@ -91,7 +91,7 @@ impl World {
             && [replica.committed(), process.applier.state.position()]
                 .into_iter()
                 .any(|position| self.history.is_contested(position));
-        let strays = (0..7).filter(|it| self.strays.has(*it)).count();
+        let strays = (0..self.machines.len()).filter(|it| self.strays.has(*it)).count();
         let outvoted_by_strays = strays >= replica.identity().membership.majority();
         let caused = self.machines[machine].harmed || unseated || diverged || outvoted_by_strays;
         require!(caused, NoFalseAlarm, "n{machine} is sound, and decided on {renewal:?}");

@@ -8,7 +8,7 @@ mod timeline;
 
 use std::fmt::Write;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 pub use self::monitor::{Accounts, Detail, Member, Monitor, PossibleLoss, View};
@@ -64,7 +64,6 @@ pub struct Trial {
     /// Counts of what was done, filled in as it goes.
     pub report: Report,
     http: Vec<String>,
-    dir: PathBuf,
 }
 
 impl Trial {
@@ -106,7 +105,6 @@ impl Trial {
                 violation_count: 0,
             },
             http: seats.iter().map(|seat| seat.http.clone()).collect(),
-            dir: dir.to_owned(),
         })
     }
 
@@ -225,7 +223,7 @@ impl Trial {
             self.timeline.note(violation.to_string());
         }
         if !violations.is_empty() {
-            fs::write(self.dir.join("evidence.txt"), evidence(&self.history, violations))?;
+            fs::write(self.report.dir.join("evidence.txt"), evidence(&self.history, violations))?;
         }
         let report = Report {
             writes: progress.writes,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 
-use crate::faults::stage::{ALL, MAJORITY, Stage};
+use crate::faults::stage::{ALL, MAJORITY, NODES, Stage};
 
 /// Neither tier loses anything, even if every other process is killed at that moment.
 pub(super) fn minority(stage: &mut Stage) -> Result<()> {
@@ -29,7 +29,8 @@ pub(super) fn majority(stage: &mut Stage) -> Result<()> {
     stage.cut_power(&nodes[..count])?;
     stage.declare_blackout();
     stage.wait(0..800)?;
-    stage.start(&nodes[count - (MAJORITY - (nodes.len() - count))..count])?;
+    // All but the first two, which leaves a bare majority running.
+    stage.start(&nodes[NODES - MAJORITY..count])?;
     if stage.is_strict() { stage.expect_service() } else { stage.wait(0..1500) }
 }
 
