@@ -2,6 +2,7 @@
 //!
 //! These need the `tidemark` binary beside `tidemark-lab`, which `cargo test --workspace` builds.
 
+use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
@@ -108,7 +109,19 @@ fn a_fleet_on_many_hosts_outlasts_a_reboot_and_its_merge_misses_nothing() {
 
     let mut merge = lab(&out, "fleet");
     merge.arg("--merge").arg(&out);
-    assert!(assert_passes(&mut merge).contains("6 of 6 machines finished, after 1 restarts"));
+    let said = assert_passes(&mut merge);
+    assert!(said.contains("6 of 6 machines finished, after 1 restarts"), "{said}");
+    assert!(!said.contains("\n0 blocks of entries"), "{said}");
+
+    // A machine that finishes twice does not stand in for one that never does.
+    let journal = |place| out.join(format!("host-{place}/host-{place}.jsonl"));
+    let [first, second] = [1, 2].map(|place| fs::read_to_string(journal(place)).unwrap());
+    fs::write(journal(1), first.replace("\"Finished\"", "")).unwrap();
+    fs::write(journal(2), second + "\n\"Finished\"").unwrap();
+    assert!(text(&merge.output().unwrap()).contains("1 machines did not finish"));
+    fs::write(journal(1), first).unwrap();
+    assert_passes(&mut merge);
+
     remove_dir_if_present(&out.join("host-5/cluster-1")).unwrap();
     assert!(!merge.output().unwrap().status.success());
 }

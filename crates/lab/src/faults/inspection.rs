@@ -16,7 +16,9 @@ use crate::cluster::node_name;
 pub struct Survey {
     term: Option<u64>,
     vote: Option<u64>,
-    /// The segment that the log ends in.
+    /// The segment that the log ends in. It may be null but not missing, or a renamed field would
+    /// silently spare every tail its damage.
+    #[serde(deserialize_with = "Option::deserialize")]
     pub tail: Option<Tail>,
 }
 

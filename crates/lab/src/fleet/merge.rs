@@ -19,7 +19,7 @@ pub(super) fn run(dir: &Path) -> Result<()> {
     let mut findings = Findings::default();
     findings.gather(dir).with_context(|| format!("cannot read {}", dir.display()))?;
     let Findings { mut reports, journals } = findings;
-    let (mut size, mut starts, mut finished, mut compared) = (None, 0, 0, 0);
+    let (mut size, mut starts, mut compared) = (None, 0_usize, 0);
     let mut hashes = HashMap::new();
     for event in journals.iter().flatten() {
         let mut convict = |cluster, story| {
@@ -33,7 +33,7 @@ pub(super) fn run(dir: &Path) -> Result<()> {
                 size = Some((*clusters, *hosts));
                 starts += 1;
             }
-            Event::Finished => finished += 1,
+            Event::Finished => {}
             Event::Violation { cluster, story } => convict(cluster, story.clone()),
             Event::Entries { cluster, blocks } => {
                 for &(first, hash) in blocks {
@@ -59,7 +59,10 @@ pub(super) fn run(dir: &Path) -> Result<()> {
         println!("{report}\n    to repeat it alone, give --clusters 1 --seed {}", report.seed);
     }
     println!("{}", Summary(&reports));
-    let restarts = starts - journals.len();
+    // By machine: one that was started again after the end has finished twice.
+    let is_end = |event: &Event| matches!(event, Event::Finished);
+    let finished = journals.iter().filter(|events| events.iter().any(is_end)).count();
+    let restarts = starts.saturating_sub(journals.len());
     println!("{finished} of {hosts} machines finished, after {restarts} restarts in all.");
     println!("{compared} blocks of entries were compared between nodes.");
     ensure!(missing.is_empty(), "there is no report for clusters {missing:?}");

@@ -27,6 +27,8 @@ pub const SERVICE_LIMIT: Duration = Duration::from_secs(30);
 pub const RECOVERY_LIMIT: Duration = Duration::from_mins(2);
 /// A run that had less than this share of its writes acknowledged proves nothing.
 const WORK_SHARE_MIN: f64 = 0.02;
+/// A run with fewer writes may be over before the watch has found a node that serves.
+const WATCHED_WRITES_MIN: u64 = 100;
 /// The operations this close to the first violation are written out.
 const EVIDENCE_US: u64 = 500_000;
 
@@ -198,6 +200,11 @@ impl Trial {
             let story =
                 format!("only {} of {offered:.0} writes were acknowledged", progress.writes);
             self.violations.add(Promise::Conclusive, end, story);
+        }
+        // The watch is judged by the revisions that it went through, so a dead one would pass.
+        if progress.events == 0 && progress.writes >= WATCHED_WRITES_MIN {
+            let story = format!("the watch showed none of {} writes", progress.writes);
+            self.violations.add(Promise::WholeWatch, end, story);
         }
 
         (self.history.operations, self.history.watched) = (recording.operations, recording.watched);
