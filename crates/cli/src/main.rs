@@ -11,7 +11,7 @@ mod serve;
 mod status;
 mod verify;
 
-use std::process::ExitCode;
+use std::io::Write;
 
 use clap::{Parser, Subcommand};
 use tidemark_bench::{bench, floor, sweep};
@@ -51,7 +51,7 @@ enum Command {
     Sweep(sweep::Args),
 }
 
-fn main() -> ExitCode {
+fn main() {
     let outcome = match Cli::parse().command {
         Command::Serve(args) => serve::run(*args),
         Command::Dev(args) => dev::run(&args),
@@ -65,15 +65,19 @@ fn main() -> ExitCode {
         Command::Floor(args) => floor::run(&args),
         Command::Sweep(args) => sweep::run(&args),
     };
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
+    let code = match outcome {
+        Ok(()) => 0,
         // Our reader, `head` perhaps, has seen enough.
-        Err(error) if is_broken_pipe(&error) => ExitCode::SUCCESS,
+        Err(error) if is_broken_pipe(&error) => 0,
         Err(error) => {
             eprintln!("tidemark: {error:#}");
-            ExitCode::FAILURE
+            1
         }
-    }
+    };
+    let _ = std::io::stdout().flush();
+    // Returning would destroy RocksDB's statics under any thread that still uses or closes the
+    // state, and that thread would abort the process. Not all can be waited for: a disk may hang.
+    signal_hook::low_level::exit(code);
 }
 
 /// Only an error without context: those come from writing to standard output.

@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 
 use etcd_client::{Client, Compare, CompareOp, GetOptions, Txn, TxnOp, TxnOpResponse};
 use futures_util::future::join_all;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use tidemark_node::status::Role;
 
 use crate::cluster::{Cluster, Ports};
 use crate::node::Node;
-use crate::program::{assert_says, command, etcdctl, eventually, repository, run};
+use crate::program::{
+    TIDEMARK, assert_says, command, etcdctl, eventually, patiently, repository, run,
+};
 
 /// Takes the slot if it is free, and returns its owner.
 async fn claim(client: &Client, slot: &str, buyer: &str) -> String {
@@ -248,4 +250,21 @@ async fn a_node_whose_log_fails_exits_and_says_why() {
     assert!(!node.exit().await.success());
     let log_dir = node.data_dir.join("log");
     assert_says(node.messages().lines().last().unwrap(), log_dir.to_str().unwrap());
+}
+
+/// A thread that closed the state while RocksDB's statics were destroyed once aborted a shutdown.
+/// That race is rare, so this asks glibc's loader whether any destructor ran at all.
+#[tokio::test]
+async fn a_stopping_node_destroys_nothing_that_its_threads_may_still_use() {
+    let mut cluster = Cluster::start(1, "").await;
+    let node = &mut cluster.nodes[0];
+    node.stop().await;
+    let process = command(TIDEMARK, &node.arguments()).env("LD_DEBUG", "files").spawn().unwrap();
+    node.await_status("ready", |it| it.ready).await;
+    let pid = Pid::from_raw(process.id().unwrap().cast_signed()).unwrap();
+    kill_process(pid, Signal::TERM).unwrap();
+    let output = patiently("its end", process.wait_with_output()).await.unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert_says(&said, "calling init");
+    assert!(output.status.success() && !said.contains("calling fini"), "{said}");
 }
