@@ -2,7 +2,7 @@
 
 ## In the server
 
-No run has lost an acknowledged write that it was not allowed to, or crashed a node. The runner
+No run has lost an acknowledged write that it was not allowed to. The runner
 came after the log's crash tests, and beside [the simulator](sim-bugs-found.md), which found more.
 
 **1. A restarted node answered from its old disk** (seeds 0 and 2 at 2,000 writes/s, the first full
@@ -18,6 +18,14 @@ and a later one moved its directory. Adopting concerns only the log, but it open
 the operator was stuck on damage that `serve` would have healed. Confirmed by hand on both commits, and
 with the seed. No story was written for this: it came from playing stories on one cluster, in turn.
 
+**3. A node aborted as it shut down** (seed 31 of the first fleet of 200 clusters, one in 690 shutdowns; fixed
+in `d9ea458`). Its last words were `pthread lock: Invalid argument`, which is RocksDB's. Seed 186 said the same
+after its disk had failed, where any exit is allowed. The last flush is waited for, but other threads hold the
+state too, and are not. Returning from `main` destroyed RocksDB's statics under them. Waiting for them all would
+not do when a disk hangs, so the program now ends with `_exit`. 4,127 shutdowns of a lone node did not show
+it; with a client before each, fewer cores and a pause after the destructors, 3 of 926 did. The regression test
+therefore asks whether any destructor runs at all.
+
 **Seen and left alone.** When no good copy of the state is left anywhere, the nodes that wait for one
 last said that it was being fetched and that no action was needed.
 
@@ -31,6 +39,10 @@ Each of these failed a run because the test was wrong. Seeds, limits and workloa
 | `7450453` | A vote was compared with a member id, but names a disk, and the two differ after `member add`. And the sole voter after `--accept-loss` needs no other votes | The leader's own vote gives the name; that one election is excused |
 | `46b5dbb` | After a relaxed blackout, a write counted as lost although an unanswered swap on it had survived, and the swap was blamed (seeds 1001, 1100013, 1100023) | The swap vouches for the write, which forgives less than before |
 | `bf44e97` | Four states were deleted while unread rot lay in the fifth, so no good copy existed (seed 2516) | The scrub must first find and repair that rot, which is a new check |
+
+Reading found three checks that could pass without looking, and `6d4f6ec` tightened them: a watch that never
+showed an event, an `inspect` without `tail`, which would have spared every tail its damage, and a merge that
+counted one machine's two endings as two machines.
 
 One more run failed when the shell that had started it exited, and its paused nodes got SIGHUP.
 
