@@ -186,7 +186,7 @@ fn a_power_cut_at_any_file_operation_leaves_a_sound_state_and_loses_no_flush() {
 fn the_power_cuts_would_notice_a_disk_that_does_not_flush() {
     let world = World::new();
     let ignored: [fn(&Path) -> bool; 3] = [
-        |path| path.extension().is_some_and(|extension| extension == "blob"),
+        |path| path.extension().is_some_and(|extension| extension == "values"),
         |path| path.ends_with("part"),
         |path| path.ends_with("state"),
     ];

@@ -3,9 +3,10 @@
 //! Effects stand alone: applying them reads nothing, and they are a complete change feed.
 //!
 //! ```text
-//! effects = effect*
-//! effect  = 0x01 key replaced_len create_revision version value     a put
-//!         | 0x02 key replaced_len                                   a delete
+//! effects  = effect*
+//! effect   = 0x03 key replaced create_revision version value     a put
+//!          | 0x04 key replaced                                   a delete
+//! replaced = 0 | index ordinal length
 //! ```
 //!
 //! Numbers are LEB128, and a key or a value follows its length. A put's `mod_revision` is the
@@ -17,10 +18,10 @@ use tidemark_etcd::pb::event::EventType;
 use tidemark_etcd::pb::{Event, KeyValue};
 use tidemark_log::{Entry, Index};
 
-use crate::{Meta, kind};
+use crate::{Meta, ValueId, kind};
 
-const PUT: u8 = 1;
-const DELETE: u8 = 2;
+const PUT: u8 = 3;
+const DELETE: u8 = 4;
 
 /// The change to one key.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,12 +30,16 @@ pub struct Effect {
     pub key: Bytes,
     /// What it holds from now on, or `None` if it is deleted.
     pub content: Option<(Meta, Bytes)>,
-    /// The length of the value that it held, or 0. It tells the store, without a read, whether
-    /// there is a large value to remove.
-    pub replaced_len: usize,
+    /// The value that it held, and its length. So the store learns of garbage without a read.
+    pub replaced: Option<(ValueId, usize)>,
 }
 
 impl Effect {
+    fn replaced_numbers(&self) -> impl Iterator<Item = u64> {
+        let numbers = self.replaced.map(|(id, len)| [id.index.0, id.ordinal.into(), len as u64]);
+        numbers.unwrap_or_default().into_iter().take(if numbers.is_some() { 3 } else { 1 })
+    }
+
     pub(crate) fn encoded_len(&self) -> usize {
         let sized = |bytes: &Bytes| encoded_len_varint(bytes.len() as u64) + bytes.len();
         let content = self.content.as_ref().map_or(0, |(meta, value)| {
@@ -42,14 +47,16 @@ impl Effect {
                 + encoded_len_varint(meta.version as u64)
                 + sized(value)
         });
-        1 + sized(&self.key) + encoded_len_varint(self.replaced_len as u64) + content
+        1 + sized(&self.key)
+            + self.replaced_numbers().map(encoded_len_varint).sum::<usize>()
+            + content
     }
 
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         out.push(if self.content.is_some() { PUT } else { DELETE });
         encode_varint(self.key.len() as u64, out);
         out.extend_from_slice(&self.key);
-        encode_varint(self.replaced_len as u64, out);
+        self.replaced_numbers().for_each(|number| encode_varint(number, out));
         if let Some((meta, value)) = &self.content {
             encode_varint(meta.create_revision as u64, out);
             encode_varint(meta.version as u64, out);
@@ -61,13 +68,15 @@ impl Effect {
 
 /// An entry that passed its checksum but holds no effects that this version understands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("entry {} holds effects that this version cannot read; upgrade this node", .0.0)]
+#[error("entry {} holds effects that this version cannot read; run the version that wrote it", .0.0)]
 pub struct UnreadableEffects(pub Index);
 
 /// The effects of one entry, in order. Keys and values share the entry's memory.
 #[derive(Clone, Debug)]
 pub struct Effects {
     index: Index,
+    /// Of the next effect.
+    ordinal: u32,
     rest: Bytes,
 }
 
@@ -80,7 +89,7 @@ impl Effects {
     }
 
     pub(crate) fn new(index: Index, payload: Bytes) -> Self {
-        Self { index, rest: payload }
+        Self { index, ordinal: 0, rest: payload }
     }
 
     /// The effects as etcd's Watch shows them. The log holds no previous values.
@@ -98,21 +107,23 @@ impl Effects {
 
     fn effect(&mut self, tag: u8) -> Option<Effect> {
         let key = self.sized()?;
-        let replaced_len = self.number()?;
+        let replaced = match Index(self.number()?) {
+            Index(0) => None,
+            index => Some((ValueId { index, ordinal: self.number()? }, self.number()?)),
+        };
         let content = match tag {
             PUT => {
                 let (create_revision, version) = (self.number()?, self.number()?);
                 let value = self.sized()?;
-                let mod_revision = revision(self.index);
-                Some((
-                    Meta { create_revision, mod_revision, version, value_len: value.len() },
-                    value,
-                ))
+                let (mod_revision, ordinal, value_len) =
+                    (revision(self.index), self.ordinal, value.len());
+                Some((Meta { create_revision, mod_revision, ordinal, version, value_len }, value))
             }
             DELETE => None,
             _ => return None,
         };
-        Some(Effect { key, content, replaced_len })
+        self.ordinal += 1;
+        Some(Effect { key, content, replaced })
     }
 
     fn number<T: TryFrom<u64>>(&mut self) -> Option<T> {

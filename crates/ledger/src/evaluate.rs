@@ -103,7 +103,7 @@ impl<K: Keys> Evaluation<'_, K> {
             return Err(Refusal::LeaseNotFound);
         }
         let mod_revision = revision(self.next_index());
-        let key = &request.key;
+        let (key, ordinal) = (&request.key, self.effects.len() as u32);
         let (keys, room) = self.now();
         let old = meta(&keys, key)?;
         if old.is_none() && (request.ignore_value || request.ignore_lease) {
@@ -112,17 +112,21 @@ impl<K: Keys> Evaluation<'_, K> {
         let mut prev_kv = None;
         if let Some(old) = old.filter(|_| request.prev_kv) {
             room.take(ROW_OVERHEAD_BYTES + key.len() + old.value_len)?;
-            prev_kv = Some(old.key_value(key.clone(), keys.value(key)?));
+            prev_kv = Some(old.key_value(key.clone(), keys.value(key, old)?));
         }
-        let value = if request.ignore_value { keys.value(key)? } else { request.value.clone() };
+        let value = match old.filter(|_| request.ignore_value) {
+            Some(old) => keys.value(key, old)?,
+            None => request.value.clone(),
+        };
         let meta = Meta {
             create_revision: old.map_or(mod_revision, |old| old.create_revision),
             mod_revision,
+            ordinal,
             version: old.map_or(1, |old| old.version + 1),
             value_len: value.len(),
         };
-        let replaced_len = old.map_or(0, |old| old.value_len);
-        self.effects.push(Effect { key: key.clone(), content: Some((meta, value)), replaced_len });
+        let replaced = old.map(|old| (old.value_id(), old.value_len));
+        self.effects.push(Effect { key: key.clone(), content: Some((meta, value)), replaced });
         Ok(PutResponse { header: Some(self.header()), prev_kv })
     }
 
@@ -135,7 +139,8 @@ impl<K: Keys> Evaluation<'_, K> {
                 room.take(ROW_OVERHEAD_BYTES + key.len() + row.meta.value_len)?;
                 prev_kvs.push(row.meta.key_value(key.clone(), row.load(&keys)?));
             }
-            effects.push(Effect { key, content: None, replaced_len: row.meta.value_len });
+            let replaced = Some((row.meta.value_id(), row.meta.value_len));
+            effects.push(Effect { key, content: None, replaced });
             Ok(())
         })?;
         let deleted = effects.len().cast_signed() as i64;

@@ -53,10 +53,10 @@ impl<K: Keys> Keys for Layered<'_, K> {
         above.try_for_each(|(key, latest)| show(key, latest, visit))
     }
 
-    fn value(&self, key: &[u8]) -> Result<Bytes, Refusal> {
+    fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
         match self.above.get(key).and_then(|latest| latest.content.as_ref()) {
             Some((_, value)) => Ok(value.clone()),
-            None => self.below.value(key),
+            None => self.below.value(key, meta),
         }
     }
 }

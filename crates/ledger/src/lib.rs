@@ -46,4 +46,4 @@ pub use store::{
     CheckedFile, Checkpoint, FileInfo, FlushGate, Incoming, IncomingFile, Listing, PIECE_BYTES,
     Scrub, Staged, Store, StoreConfig, StoreError, StoreStats, StoreView, verify_state,
 };
-pub use view::{Keys, Meta, Row, View, Visitor};
+pub use view::{Keys, Meta, Row, ValueId, View, Visitor};

@@ -56,7 +56,7 @@ impl Keys for MemoryState {
         rows.try_for_each(|(key, &(meta, _))| visit(Row { key, meta, value: None }))
     }
 
-    fn value(&self, key: &[u8]) -> Result<Bytes, Refusal> {
+    fn value(&self, key: &[u8], _: Meta) -> Result<Bytes, Refusal> {
         self.keys.get(key).map(|(_, value)| value.clone()).ok_or(Refusal::KeyNotFound)
     }
 }

@@ -136,7 +136,7 @@ impl Keys for Rows {
             .try_for_each(|row| visit(Row { key: &row.key, meta: row.meta, value: None }))
     }
 
-    fn value(&self, key: &[u8]) -> Result<Bytes, Refusal> {
+    fn value(&self, key: &[u8], _: Meta) -> Result<Bytes, Refusal> {
         let row = self.from(key).first().filter(|row| row.key == key);
         row.and_then(|row| row.value.clone()).ok_or(Refusal::RangeTooLarge)
     }

@@ -48,7 +48,7 @@ pub(crate) fn answer(
         let value = match value {
             _ if request.keys_only => Bytes::new(),
             Some(value) => value,
-            None => keys.value(&key)?,
+            None => keys.value(&key, meta)?,
         };
         kvs.push(meta.key_value(key, value));
     }

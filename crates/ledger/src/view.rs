@@ -2,9 +2,18 @@
 
 use bytes::Bytes;
 use tidemark_etcd::pb::KeyValue;
-use tidemark_log::Position;
+use tidemark_log::{Index, Position};
 
 use crate::{Refusal, Span};
+
+/// Names a value for good, by the effect that put it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ValueId {
+    /// The entry.
+    pub index: Index,
+    /// Which of its effects, from 0.
+    pub ordinal: u32,
+}
 
 /// Everything about a key but its value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -13,6 +22,8 @@ pub struct Meta {
     pub create_revision: i64,
     /// The index of the entry that last put it.
     pub mod_revision: i64,
+    /// Which of that entry's effects did, from 0.
+    pub ordinal: u32,
     /// How many times it was put since it was created.
     pub version: i64,
     /// The length of its value.
@@ -20,6 +31,10 @@ pub struct Meta {
 }
 
 impl Meta {
+    pub(crate) fn value_id(self) -> ValueId {
+        ValueId { index: Index(self.mod_revision.cast_unsigned()), ordinal: self.ordinal }
+    }
+
     pub(crate) fn key_value(self, key: Bytes, value: Bytes) -> KeyValue {
         let Self { create_revision, mod_revision, version, .. } = self;
         KeyValue { key, create_revision, mod_revision, version, value, lease: 0 }
@@ -40,7 +55,10 @@ pub struct Row<'a> {
 impl Row<'_> {
     /// The value of this row of `keys`.
     pub(crate) fn load(&self, keys: &impl Keys) -> Result<Bytes, Refusal> {
-        self.value.map_or_else(|| keys.value(self.key), |value| Ok(Bytes::copy_from_slice(value)))
+        match self.value {
+            Some(value) => Ok(Bytes::copy_from_slice(value)),
+            None => keys.value(self.key, self.meta),
+        }
     }
 }
 
@@ -52,8 +70,8 @@ pub trait Keys {
     /// Shows `visit` every key of `span`, in ascending order.
     fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal>;
 
-    /// The value of a key that a scan has shown.
-    fn value(&self, key: &[u8]) -> Result<Bytes, Refusal>;
+    /// The value of a key that a scan has shown with `meta`.
+    fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal>;
 }
 
 /// The state as it was when one entry had been applied, and no later one.

@@ -51,12 +51,15 @@ pub struct Config {
     /// Relaxed: how many bytes may be unflushed. Default: 8 MiB.
     pub unflushed_bytes_max: u64,
     /// The fastest pace at which a new segment is filled with zeroes before use, which makes its
-    /// flushes cheaper. 0 turns that off. Default: 256 MiB.
+    /// flushes cheaper. A log that grows faster goes without, and 0 turns it off. Default: 256 MiB.
     pub prepare_bytes_per_second: u64,
     /// How many trimmed segments wait to be used again. The rest are deleted. Default: 8.
     pub recycled_segments_max: usize,
     /// How many sealed segments are left in the page cache for readers. Default: 2.
     pub cached_segments_max: usize,
+    /// Where the host leaves files that it is done with, such as segments that it was
+    /// [lent](crate::Reader::lend). The log takes one in place of making a new file. Default: none.
+    pub spent_dir: Option<PathBuf>,
 }
 
 impl Config {
@@ -75,6 +78,7 @@ impl Config {
             prepare_bytes_per_second: 256 << 20,
             recycled_segments_max: 8,
             cached_segments_max: 2,
+            spent_dir: None,
         }
     }
 

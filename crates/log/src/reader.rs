@@ -24,15 +24,17 @@ const INDEXES_CACHED_MAX: usize = 16;
 /// Reads what is written. Clones are cheap.
 #[derive(Clone, Debug)]
 pub struct Reader {
-    source: Arc<Source>,
-    bulk: bool,
+    pub(crate) source: Arc<Source>,
+    /// How many of the newest sealed segments it reads through the page cache.
+    cached_segments: usize,
 }
 
 #[derive(Debug)]
-struct Source {
-    disk: Arc<dyn Disk>,
-    dir: std::path::PathBuf,
-    catalog: Arc<Mutex<Catalog>>,
+pub(crate) struct Source {
+    pub disk: Arc<dyn Disk>,
+    pub dir: std::path::PathBuf,
+    pub catalog: Arc<Mutex<Catalog>>,
+    cached_segments_max: usize,
     /// Of sealed segments, the latest used last.
     indexes: Mutex<VecDeque<(SegmentId, Arc<Points>)>>,
 }
@@ -57,17 +59,22 @@ impl Reader {
     pub(crate) fn new(
         disk: Arc<dyn Disk>,
         dir: std::path::PathBuf,
+        cached_segments_max: usize,
         catalog: Arc<Mutex<Catalog>>,
     ) -> Self {
-        let source = Source { disk, dir, catalog, indexes: Mutex::default() };
-        Self { source: Arc::new(source), bulk: false }
+        let source = Source { disk, dir, catalog, cached_segments_max, indexes: Mutex::default() };
+        Self { source: Arc::new(source), cached_segments: usize::MAX }
     }
 
-    /// A reader for catching up, which reads sealed segments past the page cache and so evicts
-    /// nothing. The caller sets the pace.
+    /// A reader for catching up, which reads past the page cache whatever the log has not left
+    /// there, and so evicts nothing. The caller sets the pace.
     #[must_use]
     pub fn bulk(&self) -> Self {
-        Self { source: self.source.clone(), bulk: true }
+        self.caching(self.source.cached_segments_max)
+    }
+
+    fn caching(&self, cached_segments: usize) -> Self {
+        Self { source: self.source.clone(), cached_segments }
     }
 
     /// The extent and terms of what is written.
@@ -93,6 +100,8 @@ impl Reader {
         while !request.is_done() {
             let catalog = self.source.catalog.lock();
             let (epoch, located) = (catalog.epoch, catalog.locate(request.next, through));
+            let old = catalog.sealed.iter().nth_back(self.cached_segments);
+            let is_old = old.is_some_and(|newest_old| request.next <= newest_old.last);
             drop(catalog);
             let started = !request.entries.is_empty();
             // Never join entries from before a cut to entries from after it.
@@ -101,7 +110,8 @@ impl Reader {
             }
             first_epoch = Some(epoch);
             let (segment, span) = located?;
-            match self.read(segment, span, &mut request) {
+            let mode = if is_old { Mode::ReadDirect } else { Mode::Read };
+            match self.read(segment, span, mode, &mut request) {
                 Ok(()) => {}
                 Err(_) if !request.entries.is_empty() => break,
                 Err(cause) => self.explain(segment, &request, cause)?,
@@ -123,7 +133,7 @@ impl Reader {
         // Empty entries count for nothing towards `bytes_max`, so bound their number too.
         let through =
             through.min(Index(from.0.saturating_add((bytes_max / record::HEADER) as u64)));
-        match self.bulk().entries(from, through, bytes_max) {
+        match self.caching(0).entries(from, through, bytes_max) {
             Ok(entries) => Ok(entries.last().map(|entry| entry.index + 1)),
             Err(Error::Trimmed { base, .. }) => Ok(Some(base.index + 1)),
             Err(Error::NotThere { .. }) => Ok(None),
@@ -150,9 +160,9 @@ impl Reader {
         &self,
         segment: Segment,
         open_span: Option<(Point, Option<u64>)>,
+        mode: Mode,
         request: &mut Request,
     ) -> io::Result<()> {
-        let mode = if self.bulk && open_span.is_none() { Mode::ReadDirect } else { Mode::Read };
         let path = layout::segment_path(&self.source.dir, segment.id.number);
         request.offset = 0;
         let file = self.source.disk.open(&path, mode)?;

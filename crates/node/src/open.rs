@@ -39,6 +39,7 @@ pub(crate) fn open(config: &Config, gate: FlushGate, inbox: Inbox) -> Result<Ope
 
     let terms = found.terms.clone();
     let log = found.accept(start.meta(), move |notice| inbox.post(Event::Log(notice)))?;
+    store.borrow_from(log.reader());
     let progress = store.progress();
     tracing::info!(
         id = %start.identity.disk,

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidemark_ledger::StoreConfig;
+use tidemark_ledger::{Store, StoreConfig};
 use tidemark_log::Tier;
 use tidemark_replica::{ELECTION_TICKS, WINDOW_DEFAULT};
 
@@ -53,14 +53,19 @@ impl Config {
         tidemark_log::Config {
             tier: self.durability.into(),
             segment_size: self.segment_bytes,
+            // The state keeps most segments of a busy log, so zeroes would double what is written.
+            prepare_bytes_per_second: 32 * MIB as u64,
+            cached_segments_max: (self.memory_limit_bytes / self.segment_bytes).max(2) as usize,
+            spent_dir: Some(Store::spent_dir(&self.state_dir())),
             ..tidemark_log::Config::new(self.log_dir(), &self.runtime_dir)
         }
     }
 
     pub(crate) fn for_store(&self) -> StoreConfig {
+        let config = StoreConfig::with_memory(self.memory_limit_bytes as usize / 2);
         // Whoever keeps little log has little disk.
-        let frugal = self.log_retain_bytes < 256 * MIB as u64;
-        StoreConfig { frugal, ..StoreConfig::with_memory(self.memory_limit_bytes as usize / 2) }
+        let garbage_bytes_min = config.garbage_bytes_min.min(self.log_retain_bytes);
+        StoreConfig { garbage_bytes_min, ..config }
     }
 
     pub(crate) fn for_replica(&self, seed: u64) -> tidemark_replica::Config {

@@ -151,7 +151,9 @@ impl Stage {
             Damage::RottenState => {
                 let databases = files(&dir.join("state"), |name| name.starts_with("db-"))?;
                 let matters = |name: &str| {
-                    [".sst", ".blob", "MANIFEST", "CURRENT"].iter().any(|part| name.contains(part))
+                    [".sst", ".values", ".slots", "VALUES", "MANIFEST", "CURRENT"]
+                        .iter()
+                        .any(|part| name.contains(part))
                 };
                 let newest =
                     databases.last().map(|database| files(database, matters)).transpose()?;

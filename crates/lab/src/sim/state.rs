@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tidemark_ledger::{Keys, MemoryState, Progress, Refusal, Span, View, Visitor};
+use tidemark_ledger::{Keys, MemoryState, Meta, Progress, Refusal, Span, View, Visitor};
 use tidemark_log::{Entry, Error, Index, Position};
 use tidemark_replica::{DiskId, Kind};
 
@@ -122,8 +122,8 @@ impl Keys for Applier {
         self.readable()?.scan(span, visit)
     }
 
-    fn value(&self, key: &[u8]) -> Result<Bytes, Refusal> {
-        self.readable()?.value(key)
+    fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
+        self.readable()?.value(key, meta)
     }
 }
 

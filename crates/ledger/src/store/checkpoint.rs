@@ -15,7 +15,7 @@ use super::directory::{self, list};
 use super::error::At;
 use super::file::crc32c;
 use super::listing::LiveFiles;
-use super::{CheckedFile, FileInfo, Listing, Store, StoreError};
+use super::{CheckedFile, FileInfo, Listing, Store, StoreError, values};
 use crate::Progress;
 
 pub(super) const LISTING: &str = Checkpoint::LISTING;
@@ -75,8 +75,11 @@ impl Store {
                 fs::hard_link(&original, path.join(&file.name)).at(&original)?;
             }
             let current = format!("{}\n", live.manifest_name).into_bytes();
-            for (name, bytes) in [(live.manifest_name, live.manifest), ("CURRENT".into(), current)]
-            {
+            for (name, bytes) in [
+                (live.manifest_name, live.manifest),
+                ("CURRENT".into(), current),
+                (values::LIST.into(), live.values),
+            ] {
                 directory::write(&path.join(&name), &bytes)?;
                 files.push(FileInfo { name, size: bytes.len() as u64, crc: crc32c(&bytes) });
             }
@@ -132,7 +135,9 @@ impl Store {
         let options = self.config.read_options(&self.cache);
         let db = DB::open_for_read_only(&options, path, false).at(path)?;
         check_files(&db, path)?;
-        flushed_progress(&db, path)
+        let progress = flushed_progress(&db, path)?;
+        values::List::load(path, progress.position.index)?;
+        Ok(progress)
     }
 
     fn checkpoint_path(&self, id: u64) -> PathBuf {

@@ -6,8 +6,6 @@ use rust_rocksdb::{
 };
 use rustix::process::{Resource, getrlimit};
 
-use super::layout::BLOB_BYTES_MIN;
-
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 const GIB: u64 = 1 << 30;
@@ -19,15 +17,26 @@ const MEMTABLE_BYTES_MAX: usize = 64 * MIB;
 
 const WRITE_PIECE_BYTES: u64 = 64 << 10;
 
+const LEVEL_0_FILES_MERGED: u64 = 8;
+
 /// For each sign that compaction lags: where pressure starts, and where it reaches 1. RocksDB's
 /// own brakes, which are abrupt, are set beyond.
 const LEVEL_0_FILES: (u64, u64) = (24, 56);
 const COMPACTION_DEBT_BYTES: (u64, u64) = (32 * GIB, 128 * GIB);
 
+/// What flushes and compaction have yet to do.
+#[derive(Clone, Copy)]
+pub(super) struct Backlog {
+    pub memtable_bytes: u64,
+    pub held_bytes: u64,
+    pub level_0_files: u64,
+    pub debt_bytes: u64,
+}
+
 /// What the state may use.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoreConfig {
-    /// Memtables and the cache together. Indexes and filters live in that cache, so this holds
+    /// Memtables, the newest values and the cache. Indexes and filters live in that cache, so this holds
     /// whatever the size of the state. The page cache is extra, and the kernel's to reclaim.
     pub memory_bytes: usize,
     /// Files held open. Beyond that, a read of a cold file has to open it first.
@@ -37,8 +46,10 @@ pub struct StoreConfig {
     /// What flushes and compactions write while they keep up. For as long as they use it all it
     /// rises, by 5% every 100 ms, so it smooths their bursts without capping the throughput.
     pub write_bytes_per_sec: u64,
-    /// Write more to keep less. Overwritten values linger for about 16 flushes, not 80.
-    pub frugal: bool,
+    /// Replaced values may take up this much disk, besides a share that grows with the state.
+    pub garbage_bytes_min: u64,
+    /// The newest values are left in the page cache up to this size, and older ones until read.
+    pub cached_value_bytes: u64,
 }
 
 impl Default for StoreConfig {
@@ -63,28 +74,43 @@ impl StoreConfig {
             // An open table holds some tens of KB that the cache does not account for.
             open_files_max: (memory_bytes / (256 * KIB)).min(files_allowed / 4).max(32),
             compaction_threads: (memory_bytes / (256 * MIB)).clamp(1, 4),
-            write_bytes_per_sec: 128 * MIB as u64,
-            frugal: false,
+            write_bytes_per_sec: 32 * MIB as u64,
+            garbage_bytes_min: memory_bytes as u64 / 4,
+            cached_value_bytes: 2 * memory_bytes as u64,
         }
     }
 
-    fn memtable_bytes(&self) -> usize {
+    pub(super) fn memtable_bytes(&self) -> usize {
         (self.memory_bytes / 16).clamp(256 * KIB, MEMTABLE_BYTES_MAX)
     }
 
-    /// The cache takes what the memtables leave, less a fifth for open files and compactions.
+    /// Values wait in memory for their segment of the log to be sealed. Beyond this size they are
+    /// written out instead, and at twice it applying waits for that.
+    pub(super) fn held_bytes_max(&self) -> usize {
+        (self.memory_bytes / 8).clamp(6 * MIB, 128 * MIB)
+    }
+
+    /// How much garbage may lie beside this many bytes of live values. More of it means less
+    /// copying, so only a state that is large enough for its disk to matter is held to a third.
+    pub(super) fn garbage_bytes_max(&self, live_bytes: u64) -> u64 {
+        self.garbage_bytes_min + live_bytes.min(16 * GIB).max(live_bytes / 3)
+    }
+
+    /// The cache takes what the others leave, less a fifth for open files and compactions.
     pub(super) fn cache(&self) -> Cache {
-        let memtables = self.memtable_bytes() * usize::from(MEMTABLES_MAX);
-        Cache::new_lru_cache((self.memory_bytes / 5 * 4).saturating_sub(memtables).max(MIB))
+        let others = self.memtable_bytes() * usize::from(MEMTABLES_MAX) + self.held_bytes_max();
+        Cache::new_lru_cache((self.memory_bytes / 5 * 4).saturating_sub(others).max(2 * MIB))
     }
 
     /// How far flushes and compaction have fallen behind, from 0 to 1.
-    pub(super) fn pressure(&self, memtable_bytes: u64, level_0_files: u64, debt_bytes: u64) -> f32 {
+    pub(super) fn pressure(&self, backlog: Backlog) -> f32 {
+        let Backlog { memtable_bytes, held_bytes, level_0_files, debt_bytes } = backlog;
         let ramp = |value: u64, (start, full): (u64, u64)| {
             (value.saturating_sub(start) as f32 / (full - start) as f32).min(1.0)
         };
-        let memtable = self.memtable_bytes() as u64;
+        let (memtable, held) = (self.memtable_bytes() as u64, self.held_bytes_max() as u64);
         ramp(memtable_bytes, (memtable * 5 / 2, memtable * u64::from(MEMTABLES_MAX - 1)))
+            .max(ramp(held_bytes, (held * 3 / 2, held * 2)))
             .max(ramp(level_0_files, LEVEL_0_FILES))
             .max(ramp(debt_bytes, COMPACTION_DEBT_BYTES))
     }
@@ -93,7 +119,7 @@ impl StoreConfig {
     pub(super) fn read_options(&self, cache: &Cache) -> Options {
         let mut table = BlockBasedOptions::default();
         table.set_block_cache(cache);
-        table.set_block_size(8 * KIB);
+        table.set_block_size(4 * KIB);
         table.set_bloom_filter(10.0, false);
         // In pieces, and in the cache: whole filters and indexes of 2 TB would take gigabytes.
         table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
@@ -104,9 +130,8 @@ impl StoreConfig {
 
         let mut options = Options::default();
         options.set_block_based_table_factory(&table);
-        options.set_blob_cache(cache);
         options.set_paranoid_checks(true);
-        options.set_max_open_files(int(self.open_files_max));
+        options.set_max_open_files(int(self.open_files_max / 2));
         options.set_table_cache_num_shard_bits(if self.open_files_max < 1024 { 0 } else { 4 });
         options.set_max_file_opening_threads(int(self.compaction_threads));
         options.set_skip_stats_update_on_db_open(true);
@@ -144,12 +169,10 @@ impl StoreConfig {
         options.set_memtable_whole_key_filtering(true);
         options.set_memtable_prefix_bloom_ratio(0.02);
 
-        // Each merge of level 0 empties that share of the blob files, the oldest first.
-        let (level_0_files, blob_share) = if self.frugal { (4, 0.25) } else { (8, 0.1) };
         let file_bytes = memtable.max(8 * MIB) as u64;
         options.set_target_file_size_base(file_bytes);
-        options.set_level_zero_file_num_compaction_trigger(int(level_0_files));
-        options.set_max_bytes_for_level_base(level_0_files * memtable as u64);
+        options.set_level_zero_file_num_compaction_trigger(int(LEVEL_0_FILES_MERGED));
+        options.set_max_bytes_for_level_base(LEVEL_0_FILES_MERGED / 2 * memtable as u64);
         options.set_level_compaction_dynamic_level_bytes(true);
         options.set_level_zero_slowdown_writes_trigger(int(LEVEL_0_FILES.1 + 8));
         options.set_level_zero_stop_writes_trigger(int(LEVEL_0_FILES.1 * 2));
@@ -160,13 +183,6 @@ impl StoreConfig {
         options.set_bottommost_file_compaction_delay(24 * 60 * 60);
         options.set_compression_type(DBCompressionType::None);
         options.set_bottommost_compression_type(DBCompressionType::Lz4);
-
-        options.set_enable_blob_files(true);
-        options.set_min_blob_size(BLOB_BYTES_MIN);
-        options.set_blob_file_size(file_bytes * 2);
-        options.set_enable_blob_gc(true);
-        options.set_blob_gc_age_cutoff(blob_share);
-        options.set_blob_gc_force_threshold(0.5);
     }
 
     /// Background writes reach the disk in small pieces, so that the log's flush never queues

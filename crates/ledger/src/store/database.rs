@@ -17,6 +17,7 @@ use tidemark_log::Index;
 
 use super::error::At;
 use super::mend::Mend;
+use super::values::{Setting, Values};
 use super::{StoreError, layout};
 use crate::Progress;
 
@@ -31,6 +32,7 @@ pub(super) struct Database {
     /// Tells this database's files from files of the same names anywhere else.
     pub source: u64,
     pub signals: Arc<Signals>,
+    pub values: Arc<Values>,
     _lock: Lock,
 }
 
@@ -64,7 +66,7 @@ pub(super) struct Signals {
     pub compacted_bytes: AtomicU64,
     /// The first failure. The database takes no writes after it.
     pub fault: OnceLock<StoreError>,
-    db: OnceLock<Weak<DB>>,
+    opened: OnceLock<(Weak<DB>, Arc<Values>)>,
 }
 
 impl Database {
@@ -74,6 +76,7 @@ impl Database {
         source: u64,
         mut options: Options,
         gate: FlushGate,
+        setting: Arc<Setting>,
     ) -> Result<Self, StoreError> {
         let signals = Arc::new(Signals::default());
         options.add_event_listener(Listener { path: path.clone(), signals: signals.clone(), gate });
@@ -82,8 +85,10 @@ impl Database {
             mend.carry_out(&path)?;
         }
         let db = Arc::new(DB::open(&options, &path).at(&path)?);
-        signals.db.get_or_init(|| Arc::downgrade(&db));
-        let database = Self { db, path, source, signals, _lock: lock };
+        let flushed = flushed_progress(&db, &path)?.position.index;
+        let values = Arc::new(Values::open(&path, flushed, setting)?);
+        signals.opened.get_or_init(|| (Arc::downgrade(&db), values.clone()));
+        let database = Self { db, path, source, signals, values, _lock: lock };
         // A compaction may have started, and must not delete what is being looked for.
         database.db.disable_file_deletions().at(&database.path)?;
         check_files(&database.db, &database.path)?;
@@ -121,6 +126,7 @@ impl Database {
 
 impl Drop for Database {
     fn drop(&mut self) {
+        self.values.close();
         // The listener borrows the database for a moment. It must never be the one to close it.
         self.db.cancel_all_background_work(true);
     }
@@ -136,7 +142,7 @@ pub(super) fn live_files(db: &DB, path: &Path) -> Result<LiveFilesStorageInfo, S
 /// With a bound on open files, RocksDB would notice a missing one only when it is read.
 pub(super) fn check_files(db: &DB, path: &Path) -> Result<(), StoreError> {
     for file in &live_files(db, path)? {
-        if matches!(file.file_type(), FileType::TableFile | FileType::BlobFile) {
+        if file.file_type() == FileType::TableFile {
             let path = path.join(&*file.relative_filename_lossy());
             let (found, expected) = (fs::metadata(&path).at(&path)?.len(), file.size());
             if found != expected {
@@ -167,14 +173,19 @@ struct Listener {
 
 impl EventListener for Listener {
     fn on_flush_begin(&self, _: &FlushJobInfo) {
+        let (db, values) = self.signals.opened.get().expect("nothing is written while opening");
         // The memtables of this flush are sealed, so they hold nothing above this.
-        if (self.gate)(Index(self.signals.applying.load(Ordering::Acquire))) {
-            return;
-        }
-        let detail = "the log beneath it cannot be made durable".to_owned();
-        self.signals.fault.get_or_init(|| StoreError::Io { path: self.path.clone(), detail });
+        let applying = Index(self.signals.applying.load(Ordering::Acquire));
+        let passed = if (self.gate)(applying) {
+            values.persist()
+        } else {
+            let detail = "the log beneath it cannot be made durable".to_owned();
+            Err(StoreError::Io { path: self.path.clone(), detail })
+        };
+        let Err(error) = passed else { return };
+        self.signals.fault.get_or_init(|| error);
         // A listener cannot fail a flush, but a database that is shutting down commits none.
-        if let Some(db) = self.signals.db.get().and_then(Weak::upgrade) {
+        if let Some(db) = db.upgrade() {
             db.cancel_all_background_work(false);
         }
     }

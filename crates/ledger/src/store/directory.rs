@@ -7,6 +7,7 @@
 //! outgoing/<id>/              checkpoints being sent
 //! damaged/                    a database that would not open, until a replacement is under way
 //! held/                       a second link to each of the live database's large files
+//! spent/                      a few dead files of values, for the log to write over
 //! trash/                      being deleted, slowly
 //! ```
 //!
@@ -35,7 +36,7 @@ pub(super) struct Directory(pub PathBuf);
 impl Directory {
     pub fn create(root: &Path) -> Result<Self, StoreError> {
         let directory = Self(root.to_owned());
-        for path in [directory.outgoing(), directory.held(), directory.trash()] {
+        for path in [directory.outgoing(), directory.held(), directory.spent(), directory.trash()] {
             fs::create_dir_all(&path).at(&path)?;
         }
         sync(root)?;
@@ -70,6 +71,10 @@ impl Directory {
 
     pub fn held(&self) -> PathBuf {
         self.0.join("held")
+    }
+
+    pub fn spent(&self) -> PathBuf {
+        self.0.join("spent")
     }
 
     pub fn trash(&self) -> PathBuf {

@@ -30,7 +30,7 @@ pub(super) fn crc32c(bytes: &[u8]) -> u32 {
 pub struct FileInfo {
     /// Its name in the database's directory.
     pub name: String,
-    /// Its length.
+    /// Its length. A file that was lent by the log may go on, with bytes that do not count.
     pub size: u64,
     /// The CRC-32C of all of it.
     pub crc: u32,
@@ -40,12 +40,13 @@ impl FileInfo {
     /// Whether `name` is one that a checkpoint holds. No such name leads out of its directory.
     pub(super) fn is_valid_name(name: &str) -> bool {
         let number = (name.strip_suffix(".sst"))
-            .or(name.strip_suffix(".blob"))
+            .or(name.strip_suffix(".values"))
+            .or(name.strip_suffix(".slots"))
             .or(name.strip_prefix("MANIFEST-"));
         let is_number = |digits: &str| {
             (1..=20).contains(&digits.len()) && digits.bytes().all(|byte| byte.is_ascii_digit())
         };
-        name == "CURRENT" || number.is_some_and(is_number)
+        name == "CURRENT" || name == super::values::LIST || number.is_some_and(is_number)
     }
 
     /// Compares what was read or received with what this file should be.

@@ -6,7 +6,7 @@
 //!
 //! Nothing here is needed for safety: what is left over goes after the next open.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::fs;
 use std::num::NonZeroU64;
 use std::os::unix::fs::MetadataExt;
@@ -35,15 +35,15 @@ const SPREAD_SECS: u64 = 4;
 const BYTES_PER_SEC_MIN: u64 = 32 << 20;
 const BYTES_PER_SEC_MAX: u64 = 384 << 20;
 
-/// Long values are most of the bytes, and are seldom read once they are a few seconds old. Left in
-/// the page cache they push out the rows, which every write reads.
-const CACHED_BLOB_FILES_MAX: usize = 3;
+/// Enough for the log to live on between two collections.
+const SPENT_FILES_MAX: usize = 8;
 const EVICTION_PAUSE: Duration = Duration::from_micros(200);
 
 enum Chore {
     /// The files of the live database, which is here, have changed.
     Hold(PathBuf),
     Retire(Arc<Database>),
+    Evict(PathBuf),
     EmptyTrash,
     Stop,
 }
@@ -57,13 +57,14 @@ impl Janitor {
     pub fn start(directory: Directory) -> Result<Self, StoreError> {
         let (chores, inbox) = mpsc::channel();
         let root = directory.0.clone();
-        let worker = Worker { directory, inbox, retired: Vec::new(), cached: VecDeque::new() };
+        let worker = Worker { directory, inbox, retired: Vec::new() };
         let thread = thread::Builder::new().name("state-janitor".into()).spawn(|| worker.run());
         Ok(Self { chores, thread: Some(thread.at(&root)?) })
     }
 
     /// Deletes `database` once its last view is dropped.
     pub fn retire(&self, database: Arc<Database>) {
+        database.values.close();
         database.db.cancel_all_background_work(false);
         let _ = self.chores.send(Chore::Retire(database));
     }
@@ -71,6 +72,11 @@ impl Janitor {
     /// Links the new files of `database`, and deletes those that it has let go of.
     pub fn hold(&self, database: &Database) {
         let _ = self.chores.send(Chore::Hold(database.path.clone()));
+    }
+
+    /// Drops a file from the page cache.
+    pub fn evict(&self, path: PathBuf) {
+        let _ = self.chores.send(Chore::Evict(path));
     }
 
     pub fn empty_trash(&self) {
@@ -89,8 +95,6 @@ struct Worker {
     directory: Directory,
     inbox: Receiver<Chore>,
     retired: Vec<Arc<Database>>,
-    /// The newest blob files, which are left in the page cache.
-    cached: VecDeque<PathBuf>,
 }
 
 struct Stopped;
@@ -118,6 +122,7 @@ impl Worker {
         match self.inbox.recv_timeout(timeout) {
             Ok(Chore::Hold(database)) => self.hold(&database),
             Ok(Chore::Retire(database)) => self.retired.push(database),
+            Ok(Chore::Evict(path)) => drop(evict(&path)),
             Ok(Chore::EmptyTrash) | Err(RecvTimeoutError::Timeout) => {}
             Ok(Chore::Stop) | Err(RecvTimeoutError::Disconnected) => return Err(Stopped),
         }
@@ -135,7 +140,7 @@ impl Worker {
     }
 
     /// A failure here only means that some file will be deleted abruptly.
-    fn hold(&mut self, database: &Path) {
+    fn hold(&self, database: &Path) {
         let (held, trash) = (self.directory.held(), self.directory.trash());
         let name =
             |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
@@ -144,20 +149,14 @@ impl Worker {
         for file in files {
             let link = held.join(format!("{}-{}", name(database), name(&file)));
             if !let_go.remove(&link)
-                && file.extension().is_some_and(|it| it == "sst" || it == "blob")
+                && file.extension().is_some_and(|it| it == "sst")
                 && fs::metadata(&file).is_ok_and(|it| it.len() > HELD_BYTES_MIN)
             {
-                let linked = fs::hard_link(&file, &link).is_ok();
-                if linked && file.extension().is_some_and(|it| it == "blob") {
-                    self.cached.push_back(file);
-                }
+                let _ = fs::hard_link(&file, &link);
             }
         }
         for link in let_go {
             let _ = fs::rename(&link, trash.join(name(&link)));
-        }
-        while self.cached.len() > CACHED_BLOB_FILES_MAX {
-            let _ = self.cached.pop_front().map(|path| evict(&path));
         }
     }
 
@@ -174,13 +173,23 @@ impl Worker {
                 removed |= self.sweep(&path, bytes_per_sec)? | fs::remove_dir(&path).is_ok();
                 continue;
             }
-            // With another name it is somebody's still, a checkpoint's perhaps, and must not change.
-            if metadata.is_file() && metadata.nlink() == 1 {
+            // With another name it is somebody's still, the log's or a checkpoint's, and must not change.
+            if metadata.is_file() && metadata.nlink() == 1 && !self.spend(&path, metadata.len()) {
                 self.shave(&path, metadata.len(), bytes_per_sec)?;
             }
             removed |= fs::remove_file(&path).is_ok();
         }
         Ok(removed)
+    }
+
+    /// Leaves a file of values for the log, whose flushes are cheaper in blocks that were written
+    /// before. Says whether it did.
+    fn spend(&self, path: &Path, len: u64) -> bool {
+        let spent = self.directory.spent();
+        len > HELD_BYTES_MIN
+            && path.extension().is_some_and(|it| it == "values")
+            && list(&spent).is_ok_and(|files| files.len() < SPENT_FILES_MAX)
+            && fs::rename(path, spent.join(format!("{:016x}", fastrand::u64(..)))).is_ok()
     }
 
     fn shave(&mut self, path: &Path, mut len: u64, bytes_per_sec: u64) -> Result<(), Stopped> {

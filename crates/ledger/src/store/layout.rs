@@ -1,44 +1,63 @@
 //! The state as RocksDB keys. Numbers are LEB128.
 //!
 //! ```text
-//! 'k' key    create_revision mod_revision version value_len [value]   a row
-//! 'v' key    value                                    if it is too long for its row
-//! 'p'        term index hash                          the progress, written with every batch
-//! 'm'        index payload                            the latest membership entry
+//! 'k' key            create_revision mod_revision ordinal version value_len [value]   a row
+//! 'd' index ordinal  index               a death: the entry that replaced that value
+//! 'p'                term index hash     the progress, written with every batch
+//! 'm'                index payload       the latest membership entry
 //! ```
 //!
-//! Long values are apart so that a put, a claim or a count never reads one.
+//! A death's key is big-endian, so that the deaths of one file of values lie together. Only the
+//! shortest values are in their rows. The rest are in [`values`](super::values).
 
 use bytes::Bytes;
 use prost::encoding::{decode_varint, encode_varint};
 use rust_rocksdb::WriteBatch;
 use tidemark_log::{Index, Position, Term};
 
-use crate::{Effect, Membership, Meta, Progress, Row};
+use crate::{Effect, Membership, Meta, Progress, Row, ValueId};
 
 pub(super) const ROW: u8 = b'k';
-pub(super) const VALUE: u8 = b'v';
+const DEATH: u8 = b'd';
 pub(super) const PROGRESS_KEY: &[u8] = b"p";
 pub(super) const MEMBERSHIP_KEY: &[u8] = b"m";
 
-/// Part of the format: a row with a longer value does not hold it.
-const INLINE_BYTES_MAX: usize = 1024;
-/// Values from this size go to blob files, which compaction seldom rewrites. No row is this long.
-pub(super) const BLOB_BYTES_MIN: u64 = INLINE_BYTES_MAX as u64 + 64;
+/// Part of the format: whether a value of this length is kept apart from its row. A shorter one
+/// costs less than its slot and its death would.
+pub(super) fn is_apart(value_len: usize) -> bool {
+    value_len > 128
+}
+
+pub(super) fn death_key(ValueId { index, ordinal }: ValueId) -> [u8; 13] {
+    let mut key = [DEATH; 13];
+    key[1..9].copy_from_slice(&index.0.to_be_bytes());
+    key[9..].copy_from_slice(&ordinal.to_be_bytes());
+    key
+}
+
+/// A value, and the entry that replaced it.
+pub(super) fn decode_death(key: &[u8], mut bytes: &[u8]) -> Option<(ValueId, Index)> {
+    let (index, ordinal) = key.strip_prefix(&[DEATH])?.split_first_chunk()?;
+    let (index, ordinal) =
+        (u64::from_be_bytes(*index), u32::from_be_bytes(ordinal.try_into().ok()?));
+    let [by] = numbers(&mut bytes)?;
+    Some((ValueId { index: Index(index), ordinal }, Index(by)))
+}
 
 pub(super) fn prefixed(prefix: u8, key: &[u8]) -> Vec<u8> {
     [&[prefix], key].concat()
 }
 
 pub(super) fn decode_row<'a>(key: &'a [u8], mut bytes: &'a [u8]) -> Option<Row<'a>> {
-    let [create_revision, mod_revision, version, value_len] = numbers(&mut bytes)?;
+    let [create_revision, mod_revision, ordinal, version, value_len] = numbers(&mut bytes)?;
     let meta = Meta {
         create_revision: create_revision.cast_signed(),
         mod_revision: mod_revision.cast_signed(),
+        ordinal: ordinal.try_into().ok()?,
         version: version.cast_signed(),
         value_len: value_len as usize,
     };
-    let value = (meta.value_len <= INLINE_BYTES_MAX).then_some(bytes);
+    let value = (!is_apart(meta.value_len)).then_some(bytes);
     (bytes.len() == value.map_or(0, |_| meta.value_len)).then_some(Row { key, meta, value })
 }
 
@@ -69,26 +88,26 @@ pub(super) struct Batch {
 }
 
 impl Batch {
-    pub fn effect(&mut self, effect: &Effect) {
+    /// Takes in an effect of the entry at `index`.
+    pub fn effect(&mut self, index: Index, effect: &Effect) {
         self.key.clear();
         self.key.push(ROW);
         self.key.extend_from_slice(&effect.key);
-        let mut apart = None;
         if let Some((meta, value)) = &effect.content {
-            let head =
-                [meta.create_revision, meta.mod_revision, meta.version].map(i64::cast_unsigned);
-            apart = Some(value).filter(|value| value.len() > INLINE_BYTES_MAX);
-            let inline = if apart.is_some() { &[] } else { &value[..] };
-            self.fill(&[head[0], head[1], head[2], value.len() as u64], inline);
+            let (created, version) = (meta.create_revision, meta.version);
+            let (created, version) = (created.cast_unsigned(), version.cast_unsigned());
+            let inline = if is_apart(value.len()) { &[] } else { &value[..] };
+            self.fill(
+                &[created, index.0, meta.ordinal.into(), version, value.len() as u64],
+                inline,
+            );
             self.rocks.put(&self.key, &self.value);
         } else {
             self.rocks.delete(&self.key);
         }
-        self.key[0] = VALUE;
-        match apart {
-            Some(value) => self.rocks.put(&self.key, value),
-            None if effect.replaced_len > INLINE_BYTES_MAX => self.rocks.delete(&self.key),
-            None => {}
+        if let Some((id, _)) = effect.replaced.filter(|(_, len)| is_apart(*len)) {
+            self.fill(&[index.0], &[]);
+            self.rocks.put(death_key(id), &self.value);
         }
     }
 

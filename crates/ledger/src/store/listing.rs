@@ -19,6 +19,7 @@ use super::database::{Database, live_files};
 use super::error::At;
 use super::file::crc32c;
 use super::layout::numbers;
+use super::values::List;
 use super::{FileInfo, StoreError, manifest};
 use crate::Progress;
 
@@ -87,16 +88,18 @@ impl Listing {
 
 /// The files of a database as last flushed.
 pub(super) struct LiveFiles {
-    /// Tables and blob files, which never change.
+    /// Tables and files of values, which never change.
     pub data: Vec<FileInfo>,
     pub manifest_name: String,
     /// The MANIFEST, as far as it describes `data`.
     pub manifest: Vec<u8>,
+    /// The list of the values among `data`.
+    pub values: Vec<u8>,
 }
 
 impl LiveFiles {
     /// The caller keeps RocksDB from deleting files meanwhile.
-    pub fn read(db: &DB, directory: &Path) -> Result<Self, StoreError> {
+    pub fn read(db: &DB, directory: &Path, values: &List) -> Result<Self, StoreError> {
         let files = live_files(db, directory)?;
         let bad_manifest = || StoreError::damaged(directory, "the MANIFEST is unreadable");
         let descriptor = files.iter().find(|file| file.file_type() == FileType::DescriptorFile);
@@ -107,15 +110,15 @@ impl LiveFiles {
         File::open(&path).and_then(|mut file| file.read_exact(&mut manifest)).at(&path)?;
 
         let checksums = manifest::file_checksums(&manifest).ok_or_else(bad_manifest)?;
-        let mut data = Vec::new();
+        let mut data: Vec<_> = values.files().collect();
         for file in &files {
-            if matches!(file.file_type(), FileType::TableFile | FileType::BlobFile) {
+            if file.file_type() == FileType::TableFile {
                 let crc = *checksums.get(&file.file_number()).ok_or_else(bad_manifest)?;
                 let name = file.relative_filename_lossy().into_owned();
                 data.push(FileInfo { name, size: file.size(), crc });
             }
         }
-        Ok(Self { data, manifest_name, manifest })
+        Ok(Self { data, manifest_name, manifest, values: values.encode() })
     }
 
     /// Runs `task` on the live files, none of which is deleted before it returns.
@@ -124,7 +127,8 @@ impl LiveFiles {
         task: impl FnOnce(Self) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         database.db.disable_file_deletions().at(&database.path)?;
-        let result = Self::read(&database.db, &database.path).and_then(task);
+        let result = (database.values)
+            .pinned(|values| Self::read(&database.db, &database.path, values).and_then(task));
         database.db.enable_file_deletions().at(&database.path)?;
         result.map_err(|error| if error.is_damage() { database.fail(error) } else { error })
     }

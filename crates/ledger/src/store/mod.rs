@@ -1,9 +1,10 @@
-//! The state on disk: RocksDB without its own write-ahead log.
+//! The state on disk: rows in RocksDB without its own write-ahead log, and [`values`] beside it.
 //!
 //! Invariants:
 //! - The progress is in the same atomic write as the effects, and flushes keep the order of
 //!   writes. So whatever survives a crash is the state at some index, and says which.
-//! - Nothing is flushed before the [`FlushGate`] has passed an index at least that high.
+//! - Nothing is flushed before the [`FlushGate`] has passed an index at least that high, and
+//!   the values that it names are durable.
 //! - A state that is unreadable or incomplete is reported, never taken for a smaller one.
 //! - After the first failure a database takes no more writes. Installing or discarding replaces it.
 
@@ -11,6 +12,7 @@ mod checkpoint;
 mod config;
 mod database;
 mod directory;
+mod errand;
 mod error;
 mod file;
 mod incoming;
@@ -20,22 +22,25 @@ mod listing;
 mod manifest;
 mod mend;
 mod scrub;
+mod values;
 mod view;
 
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rust_rocksdb::{Cache, DB, WriteOptions};
-use tidemark_log::{Entry, Position};
+use tidemark_log::{Entry, Position, Reader};
 
 pub use self::checkpoint::Checkpoint;
+use self::config::Backlog;
 pub use self::config::StoreConfig;
 pub use self::database::FlushGate;
 use self::database::{Database, flushed_progress};
 use self::directory::{Directory, Generation};
+use self::errand::Errand;
 use self::error::At;
 pub use self::error::StoreError;
 pub use self::file::{CheckedFile, FileInfo, PIECE_BYTES};
@@ -44,6 +49,7 @@ use self::janitor::Janitor;
 use self::layout::Batch;
 pub use self::listing::Listing;
 pub use self::scrub::{Scrub, verify_state};
+use self::values::{Held, Setting};
 pub use self::view::StoreView;
 use crate::{Effects, Membership, Progress, View, kind};
 
@@ -57,18 +63,27 @@ pub struct StoreStats {
     pub pressure: f32,
     /// The size of the live files.
     pub disk_bytes: u64,
-    /// What memtables and the cache hold.
+    /// What memtables, the newest values and the cache hold.
     pub memory_bytes: u64,
     /// What compaction has yet to rewrite, by RocksDB's estimate.
     pub compaction_debt_bytes: u64,
-    /// What compaction has written since this database was opened.
+    /// What compaction and the collection of garbage have written since this database was opened.
     pub compacted_bytes: u64,
+    /// Values that a flush would have to copy now. It is least just after a segment is sealed.
+    pub held_bytes: u64,
+    /// Values that were replaced since the last flush, and stay on disk until the next.
+    pub replaced_bytes: u64,
+    /// Whether RocksDB will soon flush by itself, at a moment that may cost more.
+    pub memtable_filling: bool,
 }
 
 /// A node's state. One thread applies, installs and polls; any thread reads.
 ///
 /// Dropping it does not flush: to the state, that is a crash.
 pub struct Store {
+    /// These come first, to let go of the database before it is closed.
+    shelver: Errand,
+    collector: Errand,
     view: RwLock<StoreView>,
     stats: Mutex<StoreStats>,
     /// Held by whoever changes the state or replaces it.
@@ -80,7 +95,14 @@ pub struct Store {
     config: StoreConfig,
     cache: Cache,
     gate: FlushGate,
-    janitor: Janitor,
+    janitor: Arc<Janitor>,
+    setting: Arc<Setting>,
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.database().values.close();
+    }
 }
 
 impl Store {
@@ -90,12 +112,23 @@ impl Store {
         let mut generations = directory.generations()?;
         let live =
             generations.pop().map_or_else(|| create_empty(&directory, &config, &cache), Ok)?;
-        let view = open_generation(live, &config, &cache, &gate)?;
+        let setting = Arc::new(Setting {
+            config: config.clone(),
+            directory: directory.clone(),
+            janitor: OnceLock::new(),
+            log: OnceLock::new(),
+        });
+        let view = open_generation(live, &setting, &cache, &gate)?;
         generations.iter().try_for_each(|replaced| directory.throw_away(&replaced.path))?;
 
-        let janitor = Janitor::start(directory.clone())?;
+        let shelver = Errand::start("state-shelver", |it| it.values.shelve()).at(path)?;
+        let collector = Errand::start("state-collector", values::collect).at(path)?;
+        let janitor = Arc::new(Janitor::start(directory.clone())?);
+        setting.janitor.get_or_init(|| Arc::downgrade(&janitor));
         janitor.hold(view.database());
         let store = Self {
+            shelver,
+            collector,
             stats: Mutex::new(StoreStats { flushed: view.applied(), ..StoreStats::default() }),
             view: RwLock::new(view),
             writer: Mutex::default(),
@@ -106,8 +139,19 @@ impl Store {
             cache,
             gate,
             janitor,
+            setting,
         };
         Ok(store)
+    }
+
+    /// Where the state in `path` leaves files for the log to use again.
+    pub fn spent_dir(path: &Path) -> PathBuf {
+        Directory(path.to_owned()).spent()
+    }
+
+    /// Lets the state keep segments of the log that it applies, where it would copy their values.
+    pub fn borrow_from(&self, log: Reader) {
+        self.setting.log.get_or_init(|| log);
     }
 
     /// Like [`Self::open`], but replaces a damaged state by an empty one and says what was wrong.
@@ -185,10 +229,14 @@ impl Store {
         let (database, mut milestones) = (self.database(), Vec::new());
         database.check()?;
         batch.rocks.clear();
+        let mut held = Held::default();
         for entry in entries {
             for effect in Effects::of(entry) {
-                batch.effect(&effect?);
+                let effect = effect?;
+                batch.effect(entry.index, &effect);
+                held.effect(entry, effect);
             }
+            held.entry(entry);
             if entry.kind == kind::MEMBERSHIP {
                 batch.membership(entry.index, &entry.payload);
             }
@@ -199,6 +247,9 @@ impl Store {
         }
         batch.progress(progress);
 
+        if database.values.hold(held).map_err(|error| database.fail(error))? {
+            self.shelver.ask(&database);
+        }
         let mut options = WriteOptions::new();
         options.disable_wal(true);
         database.signals.applying.store(progress.position.index.0, Ordering::Release);
@@ -231,32 +282,40 @@ impl Store {
         if database.signals.flushed.swap(false, Ordering::Acquire) {
             let progress = flushed_progress(&database.db, &database.path);
             flushed = progress.map_err(|error| database.fail(error))?.position;
+            database.values.note_flushed(flushed.index);
+            self.collector.ask(&database);
             if flushed.index.0 > 0 {
                 self.throw_away(&self.directory.damaged())?;
             }
         }
 
         let number = |name: &str| database.db.property_int_value(name).ok().flatten().unwrap_or(0);
-        let memtables = number("rocksdb.cur-size-all-mem-tables");
-        let level_0_files = number("rocksdb.num-files-at-level0");
-        let debt = number("rocksdb.estimate-pending-compaction-bytes");
+        let (held_bytes, replaced_bytes) = database.values.unflushed_bytes();
+        let backlog = Backlog {
+            memtable_bytes: number("rocksdb.cur-size-all-mem-tables"),
+            held_bytes,
+            level_0_files: number("rocksdb.num-files-at-level0"),
+            debt_bytes: number("rocksdb.estimate-pending-compaction-bytes"),
+        };
+        let active_bytes = number("rocksdb.cur-size-active-mem-table");
         let mut stats = StoreStats {
             flushed,
-            pressure: self.config.pressure(memtables, level_0_files, debt),
-            memory_bytes: memtables + self.cache.get_usage() as u64,
-            compaction_debt_bytes: debt,
+            pressure: self.config.pressure(backlog),
+            memory_bytes: backlog.memtable_bytes + held_bytes + self.cache.get_usage() as u64,
+            compaction_debt_bytes: backlog.debt_bytes,
             compacted_bytes: database.signals.compacted_bytes.load(Ordering::Relaxed),
+            held_bytes,
+            replaced_bytes,
+            memtable_filling: active_bytes > self.config.memtable_bytes() as u64 / 2,
             ..self.stats()
         };
         // Adding up the files takes time in proportion to the state, so it is not done every time.
         let before = self.stats();
-        if before.disk_bytes == 0
-            || (before.flushed, before.compacted_bytes) != (flushed, stats.compacted_bytes)
-        {
-            stats.disk_bytes =
-                number("rocksdb.live-sst-files-size") + number("rocksdb.live-blob-file-size");
+        let changed = (before.flushed, before.compacted_bytes) != (flushed, stats.compacted_bytes);
+        if changed || before.disk_bytes == 0 {
+            stats.disk_bytes = number("rocksdb.live-sst-files-size") + database.values.disk_bytes();
         }
-        if (before.flushed, before.compacted_bytes) != (flushed, stats.compacted_bytes) {
+        if changed {
             self.janitor.hold(&database);
         }
         *self.stats.lock() = stats;
@@ -287,8 +346,8 @@ impl Store {
     /// If this fails, a restart may find either database, so the old one is not written again.
     fn replace(&self, committed: Result<Generation, StoreError>) -> Result<(), StoreError> {
         let old = self.database();
-        let opened =
-            committed.and_then(|live| open_generation(live, &self.config, &self.cache, &self.gate));
+        let opened = committed
+            .and_then(|live| open_generation(live, &self.setting, &self.cache, &self.gate));
         let view = opened.inspect_err(|error| drop(old.fail(error.clone())))?;
         *self.stats.lock() = StoreStats { flushed: view.applied(), ..StoreStats::default() };
         self.janitor.hold(view.database());
@@ -326,17 +385,18 @@ fn create_empty(
     let mut options = config.write_options(cache).at(&path)?;
     options.create_if_missing(true);
     drop(DB::open(&options, &path).at(&path)?);
+    values::List::default().save(&path)?;
     directory.commit(&path)
 }
 
 fn open_generation(
     Generation { path, source, .. }: Generation,
-    config: &StoreConfig,
+    setting: &Arc<Setting>,
     cache: &Cache,
     gate: &FlushGate,
 ) -> Result<StoreView, StoreError> {
-    let options = config.write_options(cache).at(&path)?;
-    let database = Database::open(path, source, options, gate.clone())?;
+    let options = setting.config.write_options(cache).at(&path)?;
+    let database = Database::open(path, source, options, gate.clone(), setting.clone())?;
     let progress = flushed_progress(&database.db, &database.path)?;
     let view = StoreView::new(Arc::new(database), progress);
     view.membership()?;

@@ -11,6 +11,7 @@ use super::directory::{Directory, Generation};
 use super::error::At;
 use super::listing::LiveFiles;
 use super::mend::Mend;
+use super::values::List;
 use super::{CheckedFile, FileInfo, Store, StoreConfig, StoreError};
 use crate::Progress;
 
@@ -70,13 +71,14 @@ pub fn verify_state(path: &Path, mut on_bytes: impl FnMut(usize)) -> Result<Prog
     let (path, config) = (mended.as_ref().map_or(&**path, TempDir::path), StoreConfig::small());
     let db = DB::open_for_read_only(&config.read_options(&config.cache()), path, false).at(path)?;
     check_files(&db, path)?;
-    for file in LiveFiles::read(&db, path)?.data {
+    let progress = flushed_progress(&db, path)?;
+    for file in LiveFiles::read(&db, path, &List::load(path, progress.position.index)?)?.data {
         let mut file = CheckedFile::open(path, &file)?;
         while let Some(piece) = file.next_piece()? {
             on_bytes(piece.len());
         }
     }
-    flushed_progress(&db, path)
+    Ok(progress)
 }
 
 /// A file that compaction has replaced may be gone or cut short, and that is nobody's fault.

@@ -9,8 +9,8 @@ use tidemark_log::Position;
 use super::StoreError;
 use super::database::Database;
 use super::error::At;
-use super::layout::{self, ROW, VALUE, prefixed};
-use crate::{Keys, Membership, Progress, Refusal, Row, Span, View, Visitor};
+use super::layout::{self, ROW, prefixed};
+use crate::{Keys, Membership, Meta, Progress, Refusal, Row, Span, View, Visitor};
 
 self_cell::self_cell!(
     struct Pinned {
@@ -34,9 +34,16 @@ struct Inner {
     progress: Progress,
 }
 
+impl Drop for Inner {
+    fn drop(&mut self) {
+        self.pinned.borrow_owner().values.unpin(self.progress.position.index);
+    }
+}
+
 impl StoreView {
     /// The caller is the only writer, and `progress` is what it wrote last.
     pub(super) fn new(database: Arc<Database>, progress: Progress) -> Self {
+        database.values.pin(progress.position.index);
         let pinned = Pinned::new(database, |database| database.db.snapshot());
         let mut options = ReadOptions::default();
         options.set_snapshot(pinned.borrow_dependent());
@@ -104,15 +111,14 @@ impl Keys for StoreView {
         Ok(rows.status().at(&database.path).map_err(|error| database.fail_read(error))?)
     }
 
-    fn value(&self, key: &[u8]) -> Result<Bytes, Refusal> {
-        let bytes = self.get(&prefixed(ROW, key))?.ok_or(Refusal::KeyNotFound)?;
-        let row = self.row(key, &bytes)?;
-        if let Some(value) = row.value {
-            return Ok(Bytes::copy_from_slice(value));
+    fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
+        if layout::is_apart(meta.value_len) {
+            let database = self.database();
+            let value = database.values.read(meta.value_id(), meta.value_len);
+            return Ok(value.map_err(|error| database.fail_read(error))?);
         }
-        let value = self.get(&prefixed(VALUE, key))?;
-        let value = value.filter(|value| value.len() == row.meta.value_len);
-        Ok(Bytes::copy_from_slice(&value.ok_or_else(|| self.garbled())?))
+        let bytes = self.get(&prefixed(ROW, key))?.ok_or(Refusal::KeyNotFound)?;
+        Ok(Bytes::copy_from_slice(self.row(key, &bytes)?.value.ok_or_else(|| self.garbled())?))
     }
 }
 

@@ -120,7 +120,7 @@ fn a_listing_cannot_name_a_path_outside_its_directory() {
             names.iter().map(|&name| FileInfo { name: name.into(), size: 1, crc: 2 }).collect();
         Listing { id: 1, source: 2, progress: crate::Progress::default(), files }
     };
-    let good = listing(&["000012.sst", "000013.blob", "MANIFEST-000005", "CURRENT"]);
+    let good = listing(&["000012.sst", "000013.values", "MANIFEST-000005", "CURRENT"]);
     assert_eq!(Listing::decode(&good.encode()), Some(good));
     for name in
         ["", "..", "../1.sst", "/1.sst", "MANIFEST-../x", "1.sst/", ".sst", "1.log", "CURRENT"]

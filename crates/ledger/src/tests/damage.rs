@@ -64,7 +64,7 @@ fn a_missing_short_or_rotten_file_is_reported() {
     for file in files(dir.path()) {
         let (name, length) =
             (file.file_name().unwrap().to_str().unwrap(), file.metadata().unwrap().len());
-        let holds_data = name.contains(".sst") || name.contains(".blob");
+        let holds_data = name.contains(".sst") || name.contains(".values");
         let essential = holds_data || name == "CURRENT" || name.starts_with("MANIFEST");
         let removed = after(&model, dir.path(), &file, |file| fs::remove_file(file).unwrap());
         assert_eq!(removed, (!essential).then_some(300), "{name}");
@@ -117,7 +117,7 @@ fn verifying_a_stopped_state_finds_rot_and_changes_nothing() {
     let before: Vec<_> = read_all().collect();
     assert_eq!(verify_state(dir.path(), |_| {}), Ok(model.state.progress()));
     assert!(read_all().eq(before));
-    flip(&files_named(dir.path(), ".blob")[1], 5000);
+    flip(&files_named(dir.path(), ".values")[1], 5000);
     assert!(verify_state(dir.path(), |_| {}).unwrap_err().is_damage());
 }
 
@@ -131,7 +131,7 @@ fn a_deleted_directory_is_an_empty_state() {
 #[test]
 fn puts_and_counts_never_read_a_large_value() {
     let (model, dir) = stopped_state();
-    for blobs in files_named(dir.path(), ".blob") {
+    for blobs in files_named(dir.path(), ".values") {
         fs::write(&blobs, vec![0; blobs.metadata().unwrap().len() as usize]).unwrap();
     }
     let store = open(dir.path());
@@ -147,7 +147,7 @@ fn puts_and_counts_never_read_a_large_value() {
 fn the_scrub_reads_every_byte_and_blames_nobody_for_compaction() {
     let (mut model, dir) = stopped_state();
     let (store, mut rng) = (open(dir.path()), Rng::with_seed(3));
-    let data = [files_named(dir.path(), ".sst"), files_named(dir.path(), ".blob")].concat();
+    let data = [files_named(dir.path(), ".sst"), files_named(dir.path(), ".values")].concat();
     assert_eq!(scrub(&store), Ok(data.iter().map(|file| file.metadata().unwrap().len()).sum()));
 
     // Enough flushes for the MANIFEST's records to cross its 32 KiB blocks.

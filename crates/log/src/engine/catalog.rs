@@ -16,7 +16,7 @@ pub(crate) struct Catalog {
     pub epoch: u64,
     /// What is written.
     pub terms: Terms,
-    pub(super) durable: Position,
+    pub durable: Position,
     pub sealed: VecDeque<Segment>,
     /// Segments with written entries, the last of which may still grow.
     pub(super) open: VecDeque<OpenSegment>,

@@ -2,7 +2,8 @@
 //!
 //! - A segment is listed before its first entry is written.
 //! - It is sealed only when it is durable.
-//! - A file is shortened, used again or deleted only when both copies of the list allow it.
+//! - A file is shortened, used again or deleted only when both copies of the list allow it, and never
+//!   while it is lent.
 
 use std::collections::VecDeque;
 use std::io;
@@ -16,6 +17,7 @@ use super::spare::Spare;
 use crate::error::Context;
 use crate::format::list::Segment;
 use crate::format::{BLOCK, head};
+use crate::loan::is_lent;
 use crate::twin::Twin;
 use crate::{Config, Notice, Result, Terms, layout};
 
@@ -85,8 +87,8 @@ impl Keeper {
                 Pace::After(EVICTION_PAUSE)
             } else if let Some(pause) = self.prepare(engine)? {
                 Pace::After(pause)
-            } else if self.delete(engine)? {
-                Pace::After(DELETION_PAUSE)
+            } else if let Some(pause) = self.delete(engine)? {
+                Pace::After(pause)
             } else {
                 Pace::Idle
             };
@@ -179,10 +181,26 @@ impl Keeper {
     }
 
     fn create_spare(&mut self, engine: &Engine) -> Result<Spare> {
-        let number = self.free.pop().map_or(self.next_number, |(_, number)| number);
+        let free = self.pop_free(engine)?;
+        if free.is_none() {
+            take_spent(&*engine.disk, &engine.config, self.next_number)?;
+        }
+        let number = free.unwrap_or(self.next_number);
         self.next_number = self.next_number.max(number + 1);
         self.cached.retain(|&(cached, _)| cached != number);
         Spare::create(&*engine.disk, &engine.config, number)
+    }
+
+    /// The longest free file that is the log's alone.
+    fn pop_free(&mut self, engine: &Engine) -> Result<Option<u64>> {
+        while let Some((_, number)) = self.free.pop() {
+            let path = layout::segment_path(&engine.config.dir, number);
+            if !is_lent(&*engine.disk, &path) {
+                return Ok(Some(number));
+            }
+            ignore_missing(engine.disk.remove_file(&path)).context("delete", &path)?;
+        }
+        Ok(None)
     }
 
     /// Writes the indexes of the first `count` open segments, and seals them in memory. An index
@@ -234,7 +252,8 @@ impl Keeper {
             return Ok(None);
         };
         // Appends this fast come in batches too large to gain from it, and need the bandwidth.
-        if used > spare.prepared() + (file_len / 3).max(8 * PIECE_BYTES) {
+        let lead_max = (config.prepare_bytes_per_second / 12).min(file_len / 3);
+        if used > spare.prepared() + lead_max.max(8 * PIECE_BYTES) {
             return Ok(None);
         }
         spare.prepare(&self.zeroes, file_len)?;
@@ -245,10 +264,10 @@ impl Keeper {
     }
 
     /// Deletes a piece of a file that is not worth keeping. If a power loss undoes that, it is
-    /// free again.
-    fn delete(&mut self, engine: &Engine) -> Result<bool> {
+    /// free again. Says how long to pause.
+    fn delete(&mut self, engine: &Engine) -> Result<Option<Duration>> {
         if self.free.len() <= engine.config.recycled_segments_max {
-            return Ok(false);
+            return Ok(None);
         }
         let (len, number) = &mut self.free[0];
         let path = layout::segment_path(&engine.config.dir, *number);
@@ -256,21 +275,38 @@ impl Keeper {
         let busy =
             durable.abs_diff(std::mem::replace(&mut self.deleted_at, durable)) >= BUSY_ENTRIES;
         *len = len.saturating_sub(if busy { DELETION_BYTES_BUSY } else { DELETION_BYTES_QUIET });
-        let deleted = if *len > 0 {
+        // Removing one name of several frees nothing, and so stalls nothing.
+        let lent = is_lent(&*engine.disk, &path);
+        let deleted = if *len > 0 && !lent {
             engine.disk.open(&path, Mode::Write).and_then(|file| file.set_len(*len))
         } else {
             self.free.remove(0);
             engine.disk.remove_file(&path)
         };
         ignore_missing(deleted).context("delete", &path)?;
-        Ok(true)
+        Ok(Some(if lent { LIST_PAUSE } else { DELETION_PAUSE }))
     }
+}
+
+/// Moves a file that the host is done with into the log as segment `number`, if there is one.
+fn take_spent(disk: &dyn Disk, config: &Config, number: u64) -> Result<()> {
+    let Some(dir) = &config.spent_dir else { return Ok(()) };
+    let to = layout::segment_path(&config.dir, number);
+    let mut spent = disk.list(dir).unwrap_or_default().into_iter().map(|name| dir.join(name));
+    if spent.any(|from| !is_lent(disk, &from) && disk.rename(&from, &to).is_ok()) {
+        // If a power loss brings the old name back as well, the file counts as lent.
+        disk.flush_dir(&config.dir).context("flush", &config.dir)?;
+    }
+    Ok(())
 }
 
 /// Gives back the unused part of a segment that was sealed early. Otherwise every restart and every
 /// cut would hold on to a whole segment's space.
 pub(crate) fn shorten(disk: &dyn Disk, config: &Config, segment: &Segment) -> Result<()> {
     let path = layout::segment_path(&config.dir, segment.id.number);
+    if is_lent(disk, &path) {
+        return Ok(());
+    }
     let len = segment.end.next_multiple_of(BLOCK);
     let shortened = disk.open(&path, Mode::Write).and_then(|file| {
         if file.stat()?.len > len + config.segment_size / 8 { file.set_len(len) } else { Ok(()) }

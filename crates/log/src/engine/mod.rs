@@ -59,7 +59,12 @@ impl Engine {
         let queue = queue::Queue::new(catalog.terms.clone());
         let catalog = Arc::new(Mutex::new(catalog));
         Self {
-            reader: Reader::new(disk.clone(), config.dir.clone(), catalog.clone()),
+            reader: Reader::new(
+                disk.clone(),
+                config.dir.clone(),
+                config.cached_segments_max,
+                catalog.clone(),
+            ),
             disk,
             config,
             flusher: Mutex::default(),

@@ -26,7 +26,7 @@ pub(crate) struct SegmentId {
 }
 
 /// A segment with at least one entry.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Segment {
     pub id: SegmentId,
     pub first: Index,

@@ -63,7 +63,7 @@ impl Inspection {
             tier: list.tier,
             closed: list.closed,
             segments: list.sealed.len(),
-            reader: Reader::new(disk, dir.to_owned(), Arc::new(Mutex::new(Catalog::new(list)))),
+            reader: Reader::new(disk, dir.to_owned(), 0, Arc::new(Mutex::new(Catalog::new(list)))),
         })
     }
 

@@ -20,6 +20,7 @@ use crate::engine::{self, Catalog, Engine, Keeper, Listener, Writer};
 use crate::error::Context;
 use crate::format::head;
 use crate::format::meta::MetaRecord;
+use crate::loan::is_lent;
 use crate::runtime::{RuntimeCopy, RuntimeFile};
 use crate::{Meta, Result, layout};
 
@@ -70,6 +71,9 @@ impl Site {
         }
         for (id, points) in &survey.indexes {
             let path = layout::segment_path(dir, id.number);
+            if is_lent(&*disk, &path) {
+                continue;
+            }
             let file = disk.open(&path, Mode::Write).context("open", &path)?;
             file.write_at(head::INDEX_OFFSET, &points.encode(id.salt)).context("write", &path)?;
         }

@@ -37,7 +37,7 @@ pub struct ApplyConfig {
 
 impl Default for ApplyConfig {
     fn default() -> Self {
-        Self { queue_bytes_max: 64 << 20, flush_after_bytes: 128 << 20 }
+        Self { queue_bytes_max: 64 << 20, flush_after_bytes: 256 << 20 }
     }
 }
 

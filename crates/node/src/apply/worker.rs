@@ -190,6 +190,15 @@ impl<R: FnMut(Report)> Worker<R> {
         self.flushing > self.stats.flushed.index
     }
 
+    /// A flush copies the values that are in no sealed segment yet, so it waits a little for a
+    /// moment when those are few.
+    fn is_flush_due(&self) -> bool {
+        let (stats, limit) = (&self.stats, self.config.flush_after_bytes as u64);
+        let bytes = stats.replaced_bytes.max(self.unflushed_bytes as u64);
+        let is_cheap = stats.held_bytes <= limit / 32;
+        (is_cheap && (bytes >= limit || stats.memtable_filling)) || bytes >= limit + limit / 2
+    }
+
     fn flush(&mut self) -> Result<(), StoreError> {
         if self.applied > self.flushing.max(self.stats.flushed.index) {
             self.store.flush()?;
@@ -218,7 +227,7 @@ impl<R: FnMut(Report)> Worker<R> {
         self.stats = stats;
 
         // One at a time: a slow disk is not helped by a queue of small flushes.
-        if self.unflushed_bytes >= self.config.flush_after_bytes && !self.is_flushing() {
+        if self.is_flush_due() && !self.is_flushing() {
             self.flush()?;
         }
         let busy = self.is_flushing() || stats.pressure > 0.0;

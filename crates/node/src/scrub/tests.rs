@@ -26,6 +26,6 @@ fn rot_that_no_read_would_touch_is_found_in_the_log_and_the_state() {
     let first = rot.recv_timeout(PATIENCE).unwrap();
     assert!((entries[5].index..entries[200].index).contains(&first));
 
-    flip(&home.files(&["db-", ".blob"])[0], 100);
+    flip(&home.files(&["db-", ".values"])[0], 100);
     eventually("the state's rot", || store.poll().is_err_and(|error| error.is_damage()));
 }

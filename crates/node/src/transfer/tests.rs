@@ -131,7 +131,7 @@ async fn files_of_the_same_name_from_another_donor_are_not_reused() {
 
 #[tokio::test]
 async fn a_rotten_file_is_not_installed_and_its_donor_learns_of_it() {
-    for kind in [".sst", ".blob", "MANIFEST"] {
+    for kind in [".sst", ".values", "MANIFEST"] {
         let (donor, receiver) = (Node::with(&history(200, 1000)), Node::with(&[]));
         donor.store.flush_and_wait().unwrap();
         flip(&donor.home.files(&["db-", kind])[0], 60);
