@@ -4,6 +4,7 @@ mod backup;
 mod dev;
 mod endpoints;
 mod inspect;
+mod machine;
 mod progress;
 mod recover;
 mod restore;
@@ -15,10 +16,6 @@ use std::io::Write;
 
 use clap::{Parser, Subcommand};
 use tidemark_bench::{bench, floor, sweep};
-
-/// Most of what a node allocates is freed on another thread, which glibc's allocator does slowly.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A replicated ledger that stock etcd v3 clients can use.
 #[derive(Parser)]
@@ -52,6 +49,7 @@ enum Command {
 }
 
 fn main() {
+    machine::settle_in();
     let outcome = match Cli::parse().command {
         Command::Serve(args) => serve::run(*args),
         Command::Dev(args) => dev::run(&args),

@@ -184,7 +184,7 @@ impl Driver {
         match task {
             Task::Send(to, letter) => {
                 self.stopwatch.sent(&letter, now);
-                self.links.send(&to, &letter);
+                self.links.send(&to, letter);
             }
             Task::Answer(caller, answer) => caller.answer(answer),
             Task::Prefetch(evaluation) => self.readers.prefetch(evaluation),

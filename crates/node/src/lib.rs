@@ -28,5 +28,6 @@ pub mod status;
 mod stopwatch;
 pub mod tls;
 pub mod transfer;
+mod worker;
 
 pub use run::{Exit, NodeError, run};

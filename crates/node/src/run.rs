@@ -30,6 +30,7 @@ use crate::scrub::Scrubber;
 use crate::stopwatch::Stopwatch;
 use crate::tls::{self, PeerTls, TlsError};
 use crate::transfer::{Transfer, TransferConfig};
+use crate::worker::Worker;
 
 /// How long a stopping node waits for its disk. After that it leaves as if it had been killed.
 const CLOSE_TIME_MAX: Duration = Duration::from_secs(10);
@@ -202,12 +203,13 @@ impl Node {
         };
         publisher.publish(&replica);
 
+        let sender = (config.threads(2) > 1).then(|| Worker::start("sender".into())).transpose()?;
         let driver = Driver {
             clerk: Clerk::new(replica, config.for_clerk(), fastrand::u64(..), None),
             log: log.clone(),
             applier: applier.clone(),
             gate: gate.clone(),
-            links: Links::new(greeter.clone(), inbox.clone(), 2 * config.queue_bytes_max()),
+            links: Links::new(greeter.clone(), inbox.clone(), 2 * config.queue_bytes_max(), sender),
             readers: Readers::new(config.reader_threads(), &store, &inbox),
             catch_up: catch_up.clone(),
             publisher,

@@ -55,7 +55,6 @@ impl Config {
             segment_size: self.segment_bytes,
             // The state keeps most segments of a busy log, so zeroes would double what is written.
             prepare_bytes_per_second: 32 * MIB as u64,
-            cached_segments_max: (self.memory_limit_bytes / self.segment_bytes).max(2) as usize,
             spent_dir: Some(Store::spent_dir(&self.state_dir())),
             ..tidemark_log::Config::new(self.log_dir(), &self.runtime_dir)
         }

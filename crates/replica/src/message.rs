@@ -69,6 +69,12 @@ impl Message {
         }
     }
 
+    /// The size of the entries that it carries.
+    pub fn payload_bytes(&self) -> usize {
+        let Body::Addressed { content: Content::Raft(raft, _), .. } = &self.0 else { return 0 };
+        raft.entries.iter().map(|entry| entry.data.len()).sum()
+    }
+
     /// Whether it belongs to the stream of entries, which must stay in order and may be long.
     /// Everything else is small, and must not wait behind that stream.
     pub fn is_bulk(&self) -> bool {

@@ -76,7 +76,7 @@ impl StoreConfig {
             compaction_threads: (memory_bytes / (256 * MIB)).clamp(1, 4),
             write_bytes_per_sec: 32 * MIB as u64,
             garbage_bytes_min: memory_bytes as u64 / 4,
-            cached_value_bytes: 2 * memory_bytes as u64,
+            cached_value_bytes: memory_bytes as u64 / 8,
         }
     }
 

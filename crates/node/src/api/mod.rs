@@ -19,7 +19,6 @@ mod route;
 mod service;
 mod socket;
 mod watch;
-mod worker;
 
 use std::io;
 use std::net::SocketAddr;
@@ -34,12 +33,12 @@ use service::Service;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use worker::Worker;
 
 use crate::backend::Backend;
 use crate::config::Config;
 use crate::metrics::Metrics;
 use crate::tls::{ClientTls, warn_if_exposed};
+use crate::worker::Worker;
 
 /// etcd's default `--max-request-bytes`.
 pub const REQUEST_BYTES_MAX: usize = 3 << 19;
@@ -106,7 +105,8 @@ fn connections_max(config: &Config) -> usize {
     (config.memory_limit_bytes / MEMORY_BYTES_PER_CONNECTION).min(descriptors / 4 * 3) as usize
 }
 
-/// Accepts clients and deals them out to the workers.
+/// Accepts clients and deals them out to the workers. A connection and all its calls stay on one,
+/// so they share no lock with another core, and the replies of one commit leave in one write.
 struct Acceptor<B> {
     service: Arc<Service<B>>,
     tls: ClientTls,

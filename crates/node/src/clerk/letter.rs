@@ -74,6 +74,17 @@ impl Letter {
         }
     }
 
+    /// About how much memory it holds.
+    pub fn weight(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Replica(message) => message.payload_bytes(),
+                Self::Forward { job: Job::Kv(request), .. } => request.encoded_len(),
+                Self::Answer { answer: Ok(Done::Kv(response)), .. } => response.encoded_len(),
+                _ => 0,
+            }
+    }
+
     /// Appends this letter's bytes to `out`.
     pub fn encode(&self, out: &mut BytesMut) {
         postcard::to_io(&self.header(), out.writer()).expect("writing to memory cannot fail");

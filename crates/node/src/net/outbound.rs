@@ -1,52 +1,76 @@
 //! Connections that this node dials, and the bounded queue in front of each.
+//!
+//! They are written from the driver's thread, which saves a quiet cluster a hand-off. One that
+//! carries much moves to the sender's thread for as long as that lasts: copying every entry four
+//! times would otherwise be half of a leader's driver.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use tidemark_replica::Name;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
-use tokio::task::AbortHandle;
+use tokio::task::{AbortHandle, JoinSet};
 
 use super::{Greeter, NetEvent, Purpose, frame};
 use crate::clerk::Letter;
 use crate::event::{Event, Inbox};
 use crate::tls::Stream;
+use crate::worker::Worker;
 
 const REDIAL_MIN: Duration = Duration::from_millis(10);
 const REDIAL_MAX: Duration = Duration::from_millis(200);
 /// A buffer that a burst made larger than this is given back.
 const KEPT_BYTES_MAX: usize = 2 << 20;
+/// A connection moves to the sender's thread above this many bytes a second, and back below half.
+const HEAVY_BYTES_PER_SEC: f64 = 24e6;
+const WEIGHING_PERIOD: Duration = Duration::from_millis(10);
 
 /// The connections to every other member.
 pub(crate) struct Links {
     greeter: Greeter,
     inbox: Inbox,
     queue_bytes_max: usize,
+    /// A node with little memory has none.
+    sender: Option<Worker>,
     by_name: BTreeMap<Name, Link>,
 }
 
 struct Link {
     address: String,
     /// Control, then bulk.
-    lanes: Arc<[Lane; 2]>,
+    lanes: [Arc<Lane>; 2],
     task: AbortHandle,
 }
 
 #[derive(Default)]
 struct Lane {
     /// `None` while there is no connection, or once it has overflowed.
-    queue: Mutex<Option<BytesMut>>,
+    queue: Mutex<Option<Queue>>,
     wake: Notify,
 }
 
+#[derive(Default)]
+struct Queue {
+    /// Counts the lane's connections, so that the pump of an old one takes nothing from the next.
+    connection: u64,
+    letters: Vec<Letter>,
+    bytes: usize,
+}
+
 impl Links {
-    pub fn new(greeter: Greeter, inbox: Inbox, queue_bytes_max: usize) -> Self {
-        Self { greeter, inbox, queue_bytes_max, by_name: BTreeMap::new() }
+    pub fn new(
+        greeter: Greeter,
+        inbox: Inbox,
+        queue_bytes_max: usize,
+        sender: Option<Worker>,
+    ) -> Self {
+        Self { greeter, inbox, queue_bytes_max, sender, by_name: BTreeMap::new() }
     }
 
     /// Keeps connections to exactly these names, on the current runtime.
@@ -58,9 +82,10 @@ impl Links {
         }
         for (name, address) in addresses {
             self.by_name.entry(name.clone()).or_insert_with(|| {
-                let lanes = Arc::<[Lane; 2]>::default();
+                let lanes = <[Arc<Lane>; 2]>::default();
                 let (greeter, inbox) = (self.greeter.clone(), self.inbox.clone());
-                let keep = keep_up(greeter, inbox, name, address.clone(), lanes.clone());
+                let sender = self.sender.as_ref().map(|sender| sender.handle.clone());
+                let keep = keep_up(greeter, inbox, name, address.clone(), lanes.clone(), sender);
                 Link { address, lanes, task: tokio::spawn(keep).abort_handle() }
             });
         }
@@ -75,18 +100,21 @@ impl Links {
 
     /// Queues a letter. A peer that lets its queue fill loses the connection, since no later
     /// letter may arrive without the clerk hearing that an earlier one did not.
-    pub fn send(&self, to: &Name, letter: &Letter) {
+    pub fn send(&self, to: &Name, letter: Letter) {
         let Some(link) = self.by_name.get(to) else { return };
         let lane = &link.lanes[usize::from(letter.is_bulk())];
         let mut queue = lane.queue.lock();
-        let Some(bytes) = queue.as_mut() else { return };
-        let was_empty = bytes.is_empty();
-        if bytes.len() > self.queue_bytes_max {
+        let Some(Queue { letters, bytes, .. }) = queue.as_mut() else { return };
+        let was_empty = letters.is_empty();
+        if *bytes > self.queue_bytes_max {
             *queue = None;
         } else {
-            frame::put(bytes, |out| letter.encode(out));
+            *bytes += letter.weight();
+            letters.push(letter);
         }
-        if was_empty || queue.is_none() {
+        let is_news = was_empty || queue.is_none();
+        drop(queue);
+        if is_news {
             lane.wake.notify_one();
         }
     }
@@ -97,10 +125,11 @@ async fn keep_up(
     inbox: Inbox,
     name: Name,
     address: String,
-    lanes: Arc<[Lane; 2]>,
+    lanes: [Arc<Lane>; 2],
+    sender: Option<Handle>,
 ) {
     let (mut pause, mut told) = (REDIAL_MIN, String::new());
-    loop {
+    for connection in 0.. {
         let dialled = async {
             let (control, _) = greeter.dial(&name, &address, Purpose::Control).await?;
             let (bulk, _) = greeter.dial(&name, &address, Purpose::Bulk).await?;
@@ -111,9 +140,16 @@ async fn keep_up(
             Ok((control, bulk)) => {
                 tracing::info!("connected to {name} at {address}");
                 (pause, told) = (REDIAL_MIN, String::new());
-                lanes.iter().for_each(|lane| *lane.queue.lock() = Some(BytesMut::new()));
+                for lane in &lanes {
+                    *lane.queue.lock() = Some(Queue { connection, ..Queue::default() });
+                }
                 inbox.post(Event::Net(NetEvent::Up(name.clone())));
-                let Err(error) = tokio::try_join!(lanes[0].pump(control), lanes[1].pump(bulk));
+                let pump =
+                    |lane: &Arc<Lane>, stream| Pump { lane: lane.clone(), connection, stream };
+                let Err(error) = tokio::try_join!(
+                    pump(&lanes[0], control).run(None),
+                    pump(&lanes[1], bulk).run(sender.as_ref())
+                );
                 lanes.iter().for_each(|lane| *lane.queue.lock() = None);
                 inbox.post(Event::Net(NetEvent::Down(name.clone())));
                 error
@@ -128,29 +164,62 @@ async fn keep_up(
     }
 }
 
-impl Lane {
-    /// Writes the queue out until the connection fails.
-    async fn pump(&self, mut stream: Stream) -> io::Result<std::convert::Infallible> {
-        let mut sending = BytesMut::new();
+/// Writes one lane's queue to one connection.
+struct Pump {
+    lane: Arc<Lane>,
+    connection: u64,
+    stream: Stream,
+}
+
+impl Pump {
+    /// Ends only when the connection fails.
+    async fn run(mut self, sender: Option<&Handle>) -> io::Result<std::convert::Infallible> {
+        let light = 0.0..sender.map_or(f64::INFINITY, |_| HEAVY_BYTES_PER_SEC);
         loop {
-            match self.queue.lock().as_mut() {
-                Some(queued) => std::mem::swap(queued, &mut sending),
+            self = self.run_while(light.clone()).await?;
+            let Some(sender) = sender else { continue };
+            // A set, because dropping one ends its task.
+            let mut away = JoinSet::new();
+            away.spawn_on(self.run_while(HEAVY_BYTES_PER_SEC / 2.0..f64::INFINITY), sender);
+            self = away.join_next().await.expect("there is one")??;
+        }
+    }
+
+    async fn run_while(mut self, bytes_per_sec: std::ops::Range<f64>) -> io::Result<Self> {
+        let (mut letters, mut sending) = (Vec::new(), BytesMut::new());
+        let (mut since, mut sent_bytes) = (Instant::now(), 0);
+        loop {
+            match self.lane.queue.lock().as_mut().filter(|it| it.connection == self.connection) {
+                Some(queue) => {
+                    std::mem::swap(&mut queue.letters, &mut letters);
+                    queue.bytes = 0;
+                }
                 None => return Err(io::Error::other("it does not keep up with what is sent")),
             }
+            for letter in letters.drain(..) {
+                frame::put(&mut sending, |out| letter.encode(out));
+            }
             if !sending.is_empty() {
-                stream.write_all(&sending).await?;
-                stream.flush().await?;
+                self.stream.write_all(&sending).await?;
+                self.stream.flush().await?;
+                sent_bytes += sending.len();
                 sending.clear();
                 if sending.capacity() > KEPT_BYTES_MAX {
                     sending = BytesMut::new();
                 }
-                continue;
+                let elapsed = since.elapsed();
+                if elapsed > WEIGHING_PERIOD {
+                    if !bytes_per_sec.contains(&(sent_bytes as f64 / elapsed.as_secs_f64())) {
+                        return Ok(self);
+                    }
+                    (since, sent_bytes) = (since + elapsed, 0);
+                }
             }
             tokio::select! {
                 biased;
-                () = self.wake.notified() => {}
+                () = self.lane.wake.notified() => {}
                 // The peer never writes here, so this ends only when the connection does.
-                read = stream.read_u8() => return read.and(Err(io::ErrorKind::InvalidData.into())),
+                read = self.stream.read_u8() => return read.and(Err(io::ErrorKind::InvalidData.into())),
             }
         }
     }

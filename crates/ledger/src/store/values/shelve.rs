@@ -147,7 +147,8 @@ impl Values {
         drop((contents, before));
     }
 
-    /// Left in the page cache, values would push out the rows, which every write reads.
+    /// Left in the page cache, values would push out the rows, which every write reads. And a cache
+    /// that grows makes the sockets use fresh memory, which a virtual machine may wait for.
     fn evict(&self, cached: &mut VecDeque<(PathBuf, u64)>) {
         let mut bytes: u64 = cached.iter().map(|(_, size)| size).sum();
         while bytes > self.setting.config.cached_value_bytes

@@ -1,7 +1,4 @@
 //! A thread with a runtime of its own.
-//!
-//! A connection and all its calls stay on one worker, so they share no lock with another core, and
-//! the replies of one commit leave in one write.
 
 use std::io;
 use std::thread::JoinHandle;
@@ -10,13 +7,13 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 /// Dropping it drops its tasks and waits for the thread.
-pub(super) struct Worker {
-    pub(super) handle: Handle,
+pub(crate) struct Worker {
+    pub(crate) handle: Handle,
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
 impl Worker {
-    pub(super) fn start(name: String) -> io::Result<Self> {
+    pub(crate) fn start(name: String) -> io::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let handle = runtime.handle().clone();
         let (alive, ended) = oneshot::channel();
