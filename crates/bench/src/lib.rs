@@ -8,6 +8,7 @@
 pub mod bench;
 pub mod chart;
 mod child;
+mod cores;
 mod crew;
 pub mod floor;
 mod latency;
@@ -16,6 +17,7 @@ mod pace;
 mod report;
 pub mod sweep;
 
+pub use cores::keep_off_disk_interrupts;
 pub use latency::Percentiles;
 pub use load::{Load, Plan, Traffic, Workload};
 pub use report::{Check, Event, Figures, Point, Report};

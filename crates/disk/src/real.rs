@@ -46,7 +46,12 @@ impl Disk for RealDisk {
                 opened => return Ok(Arc::new(RealFile { file: opened?, direct: true })),
             }
         }
-        Ok(Arc::new(RealFile { file: options.open(path)?, direct: false }))
+        let file = options.open(path)?;
+        if mode == Mode::Read {
+            // Readers ask for as much as they want. The kernel may add megabytes, and hold up a flush.
+            let _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
+        }
+        Ok(Arc::new(RealFile { file, direct: false }))
     }
 
     fn stat(&self, path: &Path) -> io::Result<Stat> {

@@ -125,7 +125,7 @@ impl Applier {
         report: impl FnMut(Report) + Send + 'static,
     ) -> io::Result<Self> {
         let mailbox = Arc::new(Mailbox::default());
-        let worker = Worker::new(mailbox.clone(), store, log.bulk(), pace, config, report);
+        let worker = Worker::new(mailbox.clone(), store, log.clone(), pace, config, report);
         let thread = thread::Builder::new().name("apply".into()).spawn(|| worker.run())?;
         Ok(Self { mailbox, queue_bytes_max: config.queue_bytes_max, thread: Some(thread) })
     }

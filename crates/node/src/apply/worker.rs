@@ -149,7 +149,9 @@ impl<R: FnMut(Report)> Worker<R> {
         let through = through.min(self.applied + BATCH_ENTRIES_MAX);
         let wait = match self.log.entries(self.applied + 1, through, BATCH_BYTES_MAX) {
             Ok(entries) => {
-                self.read_at = Instant::now() + self.pace.reserve(entries.iter().map(weight).sum());
+                // Only half counts: applying must gain on a log that arrives at the full budget.
+                let bytes: usize = entries.iter().map(weight).sum();
+                self.read_at = Instant::now() + self.pace.reserve(bytes / 2);
                 return self.apply(&entries);
             }
             Err(Error::NotThere { .. }) => RETRY_UNWRITTEN,

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rust_rocksdb::{ReadOptions, WriteBatch, WriteOptions};
+use rustix::fs::{Advice, fadvise};
 use tidemark_log::Index;
 
 use super::Values;
@@ -22,11 +23,14 @@ use crate::ValueId;
 use crate::store::database::Database;
 use crate::store::error::At;
 use crate::store::layout::{death_key, decode_death};
-use crate::store::{PIECE_BYTES, StoreConfig, StoreError};
+use crate::store::{StoreConfig, StoreError};
 
 /// Small shelves are merged this many at a time or more, so that their number follows their bytes.
 const MERGED_MIN: usize = 8;
 const MERGED_MAX: usize = 64;
+/// A read costs about as much as this many bytes more, so a shorter gap is read through.
+const GAP_BYTES_MAX: u64 = 16 << 10;
+const READ_BYTES_MAX: u64 = 128 << 10;
 /// The list is saved once for this many jobs.
 const JOBS_PER_SAVE_MAX: usize = 8;
 /// Applying waits behind each batch of deletions.
@@ -200,12 +204,18 @@ fn survey(database: &Database, shelf: &Shelf, horizon: Index) -> Result<Survey, 
 fn copy(shelf: &Shelf, mut slots: &[Slot], writer: &mut Writer<'_>) -> Result<(), StoreError> {
     let (path, mut piece) = (&shelf.values_path, Vec::new());
     let file = File::open(path).at(path)?;
+    let _ = fadvise(&file, 0, None, Advice::Random);
     while let Some(start) = slots.first().map(|slot| u64::from(slot.offset)) {
-        let count = slots.partition_point(|slot| slot.end() <= start + PIECE_BYTES as u64).max(1);
+        let is_near = |[one, next]: &[Slot; 2]| {
+            u64::from(next.offset) <= one.end() + GAP_BYTES_MAX
+                && next.end() <= start + READ_BYTES_MAX
+        };
+        let count = 1 + slots.array_windows().take_while(|pair| is_near(pair)).count();
         let near;
         (near, slots) = slots.split_at(count);
         piece.resize((near[count - 1].end() - start) as usize, 0);
         file.read_exact_at(&mut piece, start).at(path)?;
+        writer.note_read(piece.len() + GAP_BYTES_MAX as usize);
         for slot in near {
             let value = &piece[(u64::from(slot.offset) - start) as usize..][..slot.len as usize];
             shelf.verify(slot, value)?;

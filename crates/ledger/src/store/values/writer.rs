@@ -30,12 +30,23 @@ pub(super) struct Writer<'a> {
     values: Option<Output<'a>>,
     slots: Output<'a>,
     value_bytes: u64,
+    /// Since the last pause for reading.
+    read_bytes: usize,
 }
 
 impl<'a> Writer<'a> {
     pub fn create(directory: &Path, number: u64, hurry: Hurry<'a>) -> Result<Self, StoreError> {
         let slots = Output::create(directory.join(file_name(number, SLOTS)), hurry)?;
-        Ok(Self { number, values: None, slots, value_bytes: 0 })
+        Ok(Self { number, values: None, slots, value_bytes: 0, read_bytes: 0 })
+    }
+
+    /// Paces the reading of what is to be copied, as if it were written.
+    pub fn note_read(&mut self, bytes: usize) {
+        self.read_bytes += bytes;
+        if self.read_bytes >= PIECE_BYTES {
+            self.read_bytes = 0;
+            pause(self.slots.hurry);
+        }
     }
 
     /// Adds a value that is in the file of values already.
@@ -72,6 +83,12 @@ impl<'a> Writer<'a> {
     }
 }
 
+fn pause(hurry: Hurry<'_>) {
+    if !hurry() {
+        std::thread::sleep(PIECE_PAUSE);
+    }
+}
+
 struct Output<'a> {
     path: PathBuf,
     file: File,
@@ -95,9 +112,7 @@ impl<'a> Output<'a> {
             // On dirty pages this starts their writing, and leaves them cached.
             let piece = NonZeroU64::new(PIECE_BYTES as u64);
             let _ = fadvise(&self.file, offset, piece, Advice::DontNeed);
-            if !(self.hurry)() {
-                std::thread::sleep(PIECE_PAUSE);
-            }
+            pause(self.hurry);
         }
         Ok(())
     }
