@@ -90,6 +90,11 @@ impl StoreConfig {
         (self.memory_bytes / 8).clamp(6 * MIB, 128 * MIB)
     }
 
+    /// Of a shelf that the state writes itself.
+    pub(super) fn shelf_bytes_max(&self) -> u64 {
+        self.memtable_bytes() as u64
+    }
+
     /// How much garbage may lie beside this many bytes of live values. More of it means less
     /// copying, so only a state that is large enough for its disk to matter is held to a third.
     pub(super) fn garbage_bytes_max(&self, live_bytes: u64) -> u64 {

@@ -81,9 +81,9 @@ fn files_are_kept_for_the_same_database_only() {
     donor.apply(&model.fill(&mut rng, 100)).unwrap();
     let newer = donor.checkpoint().unwrap();
     let missing = |listing| receiver.receive(listing).unwrap().missing().len();
-    // The second flush's table and blob file, and the longer MANIFEST.
-    assert_eq!((missing(newer.listing().clone()), newer.listing().files.len()), (3, 6));
-    assert_eq!(missing(Listing { source: 7, ..newer.listing().clone() }), 6);
+    // The second flush's table, values and slots, and the longer MANIFEST and list of values.
+    assert_eq!((missing(newer.listing().clone()), newer.listing().files.len()), (5, 9));
+    assert_eq!(missing(Listing { source: 7, ..newer.listing().clone() }), 9);
 
     assert_eq!(receiver.install(receive(&newer, &receiver)), Ok(true));
     assert_eq!(model.assert_prefix(&receiver), 200);

@@ -64,7 +64,7 @@ fn a_missing_short_or_rotten_file_is_reported() {
     for file in files(dir.path()) {
         let (name, length) =
             (file.file_name().unwrap().to_str().unwrap(), file.metadata().unwrap().len());
-        let holds_data = name.contains(".sst") || name.contains(".values");
+        let holds_data = [".sst", ".values", ".slots", "VALUES"].iter().any(|it| name.contains(it));
         let essential = holds_data || name == "CURRENT" || name.starts_with("MANIFEST");
         let removed = after(&model, dir.path(), &file, |file| fs::remove_file(file).unwrap());
         assert_eq!(removed, (!essential).then_some(300), "{name}");
@@ -131,8 +131,8 @@ fn a_deleted_directory_is_an_empty_state() {
 #[test]
 fn puts_and_counts_never_read_a_large_value() {
     let (model, dir) = stopped_state();
-    for blobs in files_named(dir.path(), ".values") {
-        fs::write(&blobs, vec![0; blobs.metadata().unwrap().len() as usize]).unwrap();
+    for values in files_named(dir.path(), ".values") {
+        fs::write(&values, vec![0; values.metadata().unwrap().len() as usize]).unwrap();
     }
     let store = open(dir.path());
     for kv in contents(&model.state).unwrap() {
@@ -147,12 +147,12 @@ fn puts_and_counts_never_read_a_large_value() {
 fn the_scrub_reads_every_byte_and_blames_nobody_for_compaction() {
     let (mut model, dir) = stopped_state();
     let (store, mut rng) = (open(dir.path()), Rng::with_seed(3));
-    let data = [files_named(dir.path(), ".sst"), files_named(dir.path(), ".values")].concat();
+    let data = [".sst", ".values", ".slots"].map(|kind| files_named(dir.path(), kind)).concat();
     assert_eq!(scrub(&store), Ok(data.iter().map(|file| file.metadata().unwrap().len()).sum()));
 
     // Enough flushes for the MANIFEST's records to cross its 32 KiB blocks.
     let mut pass = store.scrub().unwrap();
-    for _ in 0..150 {
+    for _ in 0..250 {
         store.apply(&model.fill(&mut rng, 50)).unwrap();
         store.flush_and_wait().unwrap();
         scrub(&store).unwrap();

@@ -7,6 +7,7 @@ mod limits;
 mod overlay;
 mod requests;
 mod store;
+mod values;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -59,8 +60,12 @@ impl Serial {
 
     /// Puts `count` keys, of a thousand, with values on both sides of the inline limit.
     fn fill(&mut self, rng: &mut fastrand::Rng, count: usize) -> Vec<Entry> {
+        self.fill_below(3000, rng, count)
+    }
+
+    fn fill_below(&mut self, len: usize, rng: &mut fastrand::Rng, count: usize) -> Vec<Entry> {
         for _ in 0..count {
-            let mut value = vec![0; rng.usize(..3000)];
+            let mut value = vec![0; rng.usize(..len)];
             rng.fill(&mut value);
             self.run(&put(format!("key{}", rng.u32(..1000)), value)).unwrap();
         }

@@ -76,6 +76,10 @@ fn a_killed_process_leaves_a_consistent_state_no_older_than_it_said() {
         let store = open(path.as_ref());
         for batch in model.log[store.progress().position.index.0 as usize..].chunks(20) {
             store.apply(batch).unwrap();
+            // Rows alone would seldom fill a memtable.
+            if batch[0].index.0 % 700 < 20 {
+                store.flush().unwrap();
+            }
             println!("flushed {}", store.poll().unwrap().flushed.index.0);
         }
         return;
@@ -141,7 +145,8 @@ fn pressure_rises_in_steps_and_before_applying_blocks() {
 
     let shut = hold.lock();
     while pressure < 0.9 {
-        store.apply(&model.fill(&mut rng, 10)).unwrap();
+        // Values that stay in their rows, since the gate holds back nothing else.
+        store.apply(&model.fill_below(128, &mut rng, 100)).unwrap();
         let before = std::mem::replace(&mut pressure, store.poll().unwrap().pressure);
         assert!((0.0..0.2).contains(&(pressure - before)), "from {before} to {pressure}");
     }

@@ -5,6 +5,7 @@ mod copies;
 mod damage;
 mod hostile;
 mod kill;
+mod loans;
 mod refusals;
 mod rig;
 mod segments;

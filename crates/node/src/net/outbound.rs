@@ -150,7 +150,9 @@ async fn keep_up(
                     pump(&lanes[0], control).run(None),
                     pump(&lanes[1], bulk).run(sender.as_ref())
                 );
-                lanes.iter().for_each(|lane| *lane.queue.lock() = None);
+                for lane in &lanes {
+                    *lane.queue.lock() = None;
+                }
                 inbox.post(Event::Net(NetEvent::Down(name.clone())));
                 error
             }

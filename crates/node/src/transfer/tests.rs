@@ -188,9 +188,9 @@ async fn a_donor_that_is_busy_is_not_taken_for_dead() {
 async fn no_change_to_the_bytes_of_a_transfer_gets_a_wrong_state_installed() {
     let entries = history(5, 5);
     let (donor, receiver) = (Node::with(&entries), Node::with(&[]));
-    // An Ask for index 1, then a Want of all four files.
+    // An Ask for index 1, then a Want of all six files.
     let mut asks = vec![1, 16, 0, 0, 0, 1];
-    asks.extend([0; 15].iter().chain(&[3, 1, 0, 0, 0, 15]));
+    asks.extend([0; 15].iter().chain(&[3, 1, 0, 0, 0, 63]));
     let replay = |bytes: Vec<u8>| async move {
         let (stream, mut peer) = duplex(1 << 20);
         peer.write_all(&bytes).await.unwrap();

@@ -84,7 +84,9 @@ pub(in crate::store) fn collect(database: &Database) -> Result<(), StoreError> {
             return Ok(());
         }
         values.pinned(|list| list.save(&values.path))?;
-        gone.into_iter().for_each(|shelf| shelf.retire(values.setting.directory.trash()));
+        for shelf in gone {
+            shelf.retire(values.setting.directory.trash());
+        }
         values.janitor().inspect(|janitor| janitor.empty_trash());
         forget(database, &buried, hurry)?;
     }
@@ -105,7 +107,7 @@ fn choose(records: &[Record], put_off: &HashSet<u64>, config: &StoreConfig) -> O
         let kept_bytes_max = (emptiest.value_bytes as f64 * (share_max + 0.05)) as u64;
         return Some(Job { run: at..at + 1, kept_bytes_max, hurry });
     }
-    let bytes_max = config.held_bytes_max() as u64 / 2;
+    let bytes_max = config.shelf_bytes_max();
     (0..records.len()).find_map(|start| {
         let (mut total, mut largest, mut job) = (0, 0, None);
         for (count, record) in (1..=MERGED_MAX).zip(&records[start..]) {
@@ -234,7 +236,9 @@ fn forget(database: &Database, deaths: &[ValueId], hurry: bool) -> Result<(), St
             break;
         }
         batch.clear();
-        ids.iter().for_each(|id| batch.delete(death_key(*id)));
+        for id in ids {
+            batch.delete(death_key(*id));
+        }
         database.db.write_opt(&batch, &options).at(&database.path)?;
         if !hurry {
             std::thread::sleep(DELETION_PAUSE);

@@ -65,39 +65,56 @@ impl Values {
             let values = held.iter().flat_map(|held| &held.values);
             let values: Vec<_> =
                 values.filter(|it| (first..=last).contains(&it.id.index)).collect();
-            let record = self.write_shelf((first, last), &values, segment)?;
-            let shelf = record.map(|record| Shelf::new(&self.path, record));
-            if let Some(shelf) = &shelf {
-                cached.push_back((shelf.values_path.clone(), shelf.record().values.size));
-                self.evict(&mut cached);
-            }
-            self.install(shelf, last, &held[..held.partition_point(|held| held.last <= last)]);
+            let records = match self.borrow_shelf((first, last), &values, segment)? {
+                Some(record) => vec![record],
+                None => self.copy_shelves(&values)?,
+            };
+            let shelves: Vec<_> =
+                records.into_iter().map(|it| Shelf::new(&self.path, it)).collect();
+            cached
+                .extend(shelves.iter().map(|it| (it.values_path.clone(), it.record().values.size)));
+            self.evict(&mut cached);
+            self.install(shelves, last, &held[..held.partition_point(|held| held.last <= last)]);
         }
     }
 
-    fn write_shelf(
+    fn is_hurried(&self) -> bool {
+        self.is_crowded() || self.closed.load(Relaxed)
+    }
+
+    fn borrow_shelf(
         &self,
         entries: (Index, Index),
         values: &[&Value],
         segment: Option<Sealed>,
     ) -> Result<Option<Record>, StoreError> {
-        if values.is_empty() {
-            return Ok(None);
-        }
         let bytes: usize = values.iter().map(|value| value.bytes.len()).sum();
-        let segment = segment.filter(|it| bytes as f64 >= DENSITY_MIN * it.bytes() as f64);
-        let number = self.next_number.fetch_add(1, Relaxed);
+        let is_dense = |segment: &Sealed| bytes as f64 >= DENSITY_MIN * segment.bytes() as f64;
+        let Some(segment) = segment.filter(is_dense) else { return Ok(None) };
+        let (number, hurry) = (self.next_number.fetch_add(1, Relaxed), || self.is_hurried());
         let path = self.path.join(file_name(number, VALUES));
-        let lent =
-            segment.map(|segment| self.borrow(segment, &path, values)).transpose()?.flatten();
-
-        let hurry = || self.is_crowded() || self.closed.load(Relaxed);
+        let Some((sum, slots)) = self.borrow(segment, &path, values)? else { return Ok(None) };
         let mut writer = Writer::create(&self.path, number, &hurry)?;
-        match &lent {
-            Some((_, slots)) => slots.iter().try_for_each(|slot| writer.point_at(*slot))?,
-            None => values.iter().try_for_each(|value| writer.copy(value.id, &value.bytes))?,
+        slots.into_iter().try_for_each(|slot| writer.point_at(slot))?;
+        writer.finish(entries, Some(sum)).map(Some)
+    }
+
+    /// No shelf is much over the limit, since a transfer that is cut short loses the file it was in.
+    fn copy_shelves(&self, values: &[&Value]) -> Result<Vec<Record>, StoreError> {
+        let (hurry, mut records) = (|| self.is_hurried(), Vec::new());
+        let mut entries = values.chunk_by(|one, next| one.id.index == next.id.index).peekable();
+        while let Some(first) = entries.peek().map(|entry| entry[0].id.index) {
+            let number = self.next_number.fetch_add(1, Relaxed);
+            let (mut writer, mut last) = (Writer::create(&self.path, number, &hurry)?, first);
+            while writer.value_bytes() < self.setting.config.shelf_bytes_max()
+                && let Some(entry) = entries.next()
+            {
+                entry.iter().try_for_each(|value| writer.copy(value.id, &value.bytes))?;
+                last = entry[0].id.index;
+            }
+            records.push(writer.finish((first, last), None)?);
         }
-        writer.finish(entries, lent.map(|(sum, _)| sum)).map(Some)
+        Ok(records)
     }
 
     /// Gives `None`, and leaves no file, if the log cannot lend this segment: it is on another file
@@ -130,10 +147,10 @@ impl Values {
         }
     }
 
-    /// Makes `shelf` take the place of what was held through `last`. `done` is the oldest of that.
-    fn install(&self, shelf: Option<Arc<Shelf>>, last: Index, done: &[Arc<Held>]) {
+    /// Makes `new` take the place of what was held through `last`. `done` is the oldest of that.
+    fn install(&self, new: Vec<Arc<Shelf>>, last: Index, done: &[Arc<Held>]) {
         let _listing = self.listing.lock();
-        let shelves: Arc<[_]> = self.shelves().iter().cloned().chain(shelf).collect();
+        let shelves: Arc<[_]> = self.shelves().iter().cloned().chain(new).collect();
         for (index, len) in done.iter().flat_map(|held| &held.replaced) {
             shelf_of(&shelves, *index).map(|shelf| shelf.dead_bytes.fetch_add(*len, Relaxed));
         }

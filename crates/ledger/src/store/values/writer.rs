@@ -40,6 +40,10 @@ impl<'a> Writer<'a> {
         Ok(Self { number, values: None, slots, value_bytes: 0, read_bytes: 0 })
     }
 
+    pub fn value_bytes(&self) -> u64 {
+        self.value_bytes
+    }
+
     /// Paces the reading of what is to be copied, as if it were written.
     pub fn note_read(&mut self, bytes: usize) {
         self.read_bytes += bytes;

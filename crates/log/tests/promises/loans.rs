@@ -1,0 +1,84 @@
+//! Segments that are lent to the host, and files that it gives back.
+
+use std::path::{Path, PathBuf};
+
+use tidemark_log::{Disk, Index, Op, Position, SteppedLog, Term};
+
+use crate::rig::{Rig, apply, assert_holds, entry, fill};
+
+/// Borrows every segment that can be had, and returns each file's name and bytes.
+fn borrow_all(rig: &Rig, log: &SteppedLog) -> Vec<(PathBuf, Vec<u8>)> {
+    let (mut next, mut loans) = (Index(1), Vec::new());
+    while let Some(segment) = log.reader().sealed(next) {
+        let path = PathBuf::from(format!("/loan-{next}"));
+        let offsets = log.reader().lend(segment, &path).unwrap();
+        let bytes = rig.disk.read(&path).unwrap();
+        for (index, offset) in (next.0..=segment.last().0).zip(offsets) {
+            assert!(bytes[offset as usize..].starts_with(&entry(index).payload), "entry {index}");
+        }
+        loans.push((path, bytes));
+        next = segment.last() + 1;
+    }
+    assert!(loans.len() > 10 && next <= log.reader().terms().last().index);
+    loans
+}
+
+#[test]
+fn a_lent_segment_never_changes_whatever_becomes_of_the_log() {
+    let fates: [fn(&mut SteppedLog); 3] = [
+        |log| {
+            for last in (1100..=4000).step_by(100) {
+                fill(log, last - 99..=last);
+                apply(log, Op::Trim { through: Index(last), retain_bytes: 0 });
+            }
+        },
+        |log| {
+            apply(log, Op::Cut { from: Index(15) });
+            fill(log, 15..=2000);
+        },
+        |log| {
+            apply(log, Op::Reset(Position { term: Term(1), index: Index(5000) }));
+            fill(log, 5001..=7000);
+        },
+    ];
+    for fate in fates {
+        let rig = Rig::killed_at(1000);
+        let mut log = rig.open();
+        let loans = borrow_all(&rig, &log);
+        fate(&mut log);
+        drop(log);
+        rig.open().settle();
+        for (path, bytes) in loans {
+            assert!(rig.disk.read(&path).unwrap() == bytes, "{} changed", path.display());
+        }
+    }
+}
+
+#[test]
+fn a_segment_that_was_trimmed_meanwhile_is_not_lent() {
+    let rig = Rig::killed_at(1000);
+    let mut log = rig.open();
+    let segment = log.reader().sealed(Index(1)).unwrap();
+    apply(&mut log, Op::Trim { through: Index(200), retain_bytes: 0 });
+    log.reader().lend(segment, Path::new("/loan")).unwrap_err();
+}
+
+#[test]
+fn a_spent_file_is_used_again_unless_it_has_another_name() {
+    let mut rig = Rig::killed_at(1000);
+    rig.config.spent_dir = Some("/spent".into());
+    rig.disk.create_dir(Path::new("/spent")).unwrap();
+    let mut log = rig.open();
+    let loans = borrow_all(&rig, &log);
+    apply(&mut log, Op::Trim { through: Index(1000), retain_bytes: 0 });
+    fill(&mut log, 1001..=1100);
+    rig.disk.hard_link(&loans[0].0, Path::new("/spent/shared")).unwrap();
+    rig.disk.rename(&loans[1].0, Path::new("/spent/alone")).unwrap();
+
+    fill(&mut log, 1101..=2000);
+    assert_eq!(rig.disk.list(Path::new("/spent")).unwrap(), ["shared"]);
+    assert!(rig.disk.read(&loans[0].0).unwrap() == loans[0].1);
+    rig.disk.power_loss();
+    drop(log);
+    assert_holds(&rig.open().reader(), 1001..=2000);
+}
