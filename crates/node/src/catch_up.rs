@@ -15,8 +15,8 @@ use crate::net::{Greeter, Purpose};
 use crate::pace::Pace;
 use crate::transfer::{Transfer, TransferError};
 
-/// One append's worth.
-const READ_BYTES_MAX: usize = 448 << 10;
+/// One append's worth. Live entries wait behind it, on the sender's thread and on the disk.
+const READ_BYTES_MAX: usize = 128 << 10;
 
 #[derive(Clone)]
 pub(crate) struct CatchUp {

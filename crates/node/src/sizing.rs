@@ -99,12 +99,14 @@ impl Config {
     }
 
     pub(crate) fn for_applier(&self) -> ApplyConfig {
-        let default = ApplyConfig::default();
+        // Replicas apply the same entries. With one limit they would flush and compact at the same
+        // moments, and no majority would be undisturbed.
+        let most = ApplyConfig::default().flush_after_bytes;
+        let most = most - fastrand::usize(..most / 3);
         ApplyConfig {
             queue_bytes_max: self.queue_bytes_max(),
             // Unflushed log cannot be trimmed, so a node that retains little flushes sooner.
-            flush_after_bytes: (self.log_retain_bytes as usize)
-                .clamp(4 * MIB, default.flush_after_bytes),
+            flush_after_bytes: (self.log_retain_bytes as usize).clamp(4 * MIB, most),
         }
     }
 

@@ -272,10 +272,13 @@ impl World {
         let (record, before) = (self.history.record(position)?, applier.applied());
         let right = record.ever_committed && record.entry == entry && record.parent == before;
         require!(right, OneHistory, "n{machine} applied {} after {}", At(position), At(before));
-        // The same effects twice leave the keys right, so that only the hash can tell.
+        // The first key's length in two bytes leaves the keys right, so that only the hash can tell.
         if entry.kind == Kind::Effects as u8 && std::mem::take(&mut applier.will_stray) {
             story!("applies {} wrongly", At(position));
-            entry.payload = entry.payload.repeat(2).into();
+            let [tag, key_len, rest @ ..] = &entry.payload[..] else {
+                unreachable!("it has a key")
+            };
+            entry.payload = [&[*tag, key_len | 0x80, 0], rest].concat().into();
             applier.state.strayed = true;
         }
         applier.state.memory.apply(&[entry]).map_err(crash)?;

@@ -165,9 +165,7 @@ impl StoreConfig {
 
     fn set_shape(&self, options: &mut Options) {
         let memtable = self.memtable_bytes();
-        // Replicas apply the same entries. With equal memtables they would flush and compact at the
-        // same moments, and no majority would be undisturbed.
-        options.set_write_buffer_size(memtable - fastrand::usize(..memtable / 3));
+        options.set_write_buffer_size(memtable);
         options.set_max_write_buffer_number(MEMTABLES_MAX.into());
         options.set_allow_concurrent_memtable_write(false);
         // A claim on a free slot is a miss, which this answers without a search.
