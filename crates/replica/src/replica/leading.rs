@@ -333,10 +333,24 @@ impl Replica {
         }
         let news = std::mem::replace(&mut leading.announced, last) < last;
         if news {
-            self.raft.bcast_append();
+            self.send_to_quorum_first();
         }
         self.poll_confirm(news);
         self.read_old_entries();
+    }
+
+    /// The followers that are furthest along get every entry at once, as many as a commit needs. The
+    /// rest get theirs when they have acknowledged the last, and so in fewer and larger batches.
+    fn send_to_quorum_first(&mut self) {
+        let others = self.raft.prs().iter().filter(|(id, _)| **id != self.raft.id);
+        let mut others: Vec<_> = others.map(|(id, it)| (it.matched, *id, it.ins.count())).collect();
+        others.sort_unstable();
+        let needed = self.membership().voters().count() / 2;
+        for (place, (_, id, in_flight)) in others.into_iter().rev().enumerate() {
+            if place < needed || in_flight == 0 {
+                self.raft.send_append(id);
+            }
+        }
     }
 
     fn read_old_entries(&mut self) {
