@@ -80,7 +80,7 @@ impl Publisher {
     /// Returns what the node is waiting for.
     pub fn publish(&self, replica: &Replica) -> Option<String> {
         let (identity, progress) = (replica.identity(), replica.progress());
-        let membership = &identity.membership;
+        let (membership, state) = (&identity.membership, self.store.stats());
         let me = membership.member(identity.disk);
         let role = match me {
             _ if replica.is_leader() => Role::Leader,
@@ -106,7 +106,8 @@ impl Publisher {
             applied_index: progress.applied.0,
             tidemark_index: progress.tidemark.0,
             state_flushed_index: progress.state_flushed.0,
-            state_bytes: self.store.stats().disk_bytes,
+            state_flush_ms: state.flush_time.as_millis() as u64,
+            state_bytes: state.disk_bytes,
             members: membership
                 .members
                 .iter()
@@ -114,7 +115,8 @@ impl Publisher {
                 .collect(),
             doubt: identity.doubt.is_some(),
             transfer: self.transfer.progress().fetching.map(|fetching| TransferStatus {
-                from: fetching.donor,
+                from: (membership.member(DiskId(fetching.donor)))
+                    .map_or(fetching.donor, |it| it.public_id().0),
                 bytes_done: fetching.done_bytes,
                 bytes_total: fetching.total_bytes,
             }),

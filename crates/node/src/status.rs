@@ -41,9 +41,11 @@ pub struct Status {
     pub tidemark_index: u64,
     /// The last entry in its flushed state: its snapshot.
     pub state_flushed_index: u64,
+    /// How long that snapshot took.
+    pub state_flush_ms: u64,
     /// The size of its state on disk.
     pub state_bytes: u64,
-    /// The members of the configuration that it has applied.
+    /// The members of the latest configuration that it knows to be committed.
     pub members: Vec<MemberStatus>,
     /// Its log may have lost acknowledged entries, and it has not caught up since.
     pub doubt: bool,

@@ -1,6 +1,6 @@
 //! The cluster under a scenario: asking its nodes where they are, and waiting for them.
 //!
-//! Every wait goes through [`Nodes::wait_until`], which meanwhile meters the nodes, and gives up if
+//! Every wait goes through [`Nodes::wait_for`], which meanwhile meters the nodes, and gives up if
 //! one of them exits or the disk is about to fill.
 
 use std::fs::{self, File};

@@ -113,8 +113,10 @@ pub(super) fn transfer(stage: &mut Stage) -> Result<()> {
             let status = nodes.status(receiver)?;
             let moved =
                 status.transfer.filter(|it| it.bytes_done > 0 && Some(it) != stalled.as_ref());
-            moved.or_else(|| status.ready.then(|| before.clone()))
+            (moved.is_some() || status.ready).then_some(moved)
         })?;
+        let after =
+            after.context("the transfer was over before it was seen again: raise --size")?;
         refetched.push(("sender", before, after));
 
         await_catch_up(nodes, load, receiver)?;
@@ -142,8 +144,7 @@ fn tear_tail(nodes: &Nodes, node: usize) -> Result<()> {
     let tail = &serde_json::from_slice::<serde_json::Value>(&output.stdout)?["tail"];
     let (path, end) = tail["path"].as_str().zip(tail["end_offset"].as_u64()).context("no tail")?;
     let file = OpenOptions::new().write(true).open(path)?;
-    let room = file.metadata()?.len().saturating_sub(end).min(8192) as usize;
-    let noise: Vec<u8> = std::iter::repeat_with(|| fastrand::u8(1..)).take(room).collect();
+    let noise: Vec<u8> = std::iter::repeat_with(|| fastrand::u8(1..)).take(8192).collect();
     Ok(file.write_all_at(&noise, end)?)
 }
 
@@ -220,8 +221,9 @@ pub(super) fn large_state(stage: &mut Stage) -> Result<()> {
         nodes.cluster.start(node)?;
         cgroups[node].admit(nodes.pid(node)?)
     };
-    // The other half is for the page cache.
-    let flags = format!("{} --memory-limit {}", stage.retaining(RETAIN_S), memory / 2);
+    // The other half is for the page cache. Segments must be small enough for the state to borrow.
+    let (retention, segment) = (stage.retaining(RETAIN_S), (memory / 64).min(64 << 20));
+    let flags = format!("{retention} --memory-limit {} --segment-size {segment}", memory / 2);
     let mut nodes = stage.cluster(&flags)?;
     (0..NODES).try_for_each(|node| start_limited(&mut nodes, node))?;
     nodes.wait_all_ready()?;
@@ -236,6 +238,7 @@ pub(super) fn large_state(stage: &mut Stage) -> Result<()> {
         let usage = nodes.meter.usage(report.seconds, report.writes.answered);
         let (_, leader) = nodes.leader_now().context("there is no leader")?;
         stage.results.note("state over memory", leader.state_bytes as f64 / memory as f64);
+        stage.results.note("the last snapshot took, ms", leader.state_flush_ms as f64);
         let amplification = usage.disk_bytes_per_write / NODES as f64 / stage.workload.mean_bytes();
         stage.results.note("write amplification, log included", amplification);
         stage.results.budget(&report);

@@ -4,7 +4,9 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rust_rocksdb::event_listener::{
     BackgroundErrorStatus, CompactionJobInfo, DBBackgroundErrorReason, EventListener, FlushJobInfo,
     MutableStatus,
@@ -64,6 +66,8 @@ pub(super) struct Signals {
     /// Set after each flush.
     pub flushed: AtomicBool,
     pub compacted_bytes: AtomicU64,
+    /// When the latest flush began, and how long the last one to finish took.
+    pub flush_times: Mutex<(Option<Instant>, Duration)>,
     /// The first failure. The database takes no writes after it.
     pub fault: OnceLock<StoreError>,
     opened: OnceLock<(Weak<DB>, Arc<Values>)>,
@@ -173,6 +177,7 @@ struct Listener {
 
 impl EventListener for Listener {
     fn on_flush_begin(&self, _: &FlushJobInfo) {
+        self.signals.flush_times.lock().0 = Some(Instant::now());
         let (db, values) = self.signals.opened.get().expect("nothing is written while opening");
         // The memtables of this flush are sealed, so they hold nothing above this.
         let applying = Index(self.signals.applying.load(Ordering::Acquire));
@@ -191,6 +196,8 @@ impl EventListener for Listener {
     }
 
     fn on_flush_completed(&self, _: &FlushJobInfo) {
+        let mut times = self.signals.flush_times.lock();
+        times.1 = times.0.map_or(Duration::ZERO, |began| began.elapsed());
         self.signals.flushed.store(true, Ordering::Release);
     }
 

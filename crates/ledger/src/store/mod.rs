@@ -58,6 +58,8 @@ use crate::{Effects, Membership, Progress, View, kind};
 pub struct StoreStats {
     /// What would survive a crash. The log is needed from the next entry on.
     pub flushed: Position,
+    /// How long the last flush took, its wait for the log included.
+    pub flush_time: std::time::Duration,
     /// 0 while flushes and compaction keep up, rising evenly to 1 shortly before RocksDB would
     /// stall the apply thread. Slow the clients by this much.
     pub pressure: f32,
@@ -300,6 +302,7 @@ impl Store {
         let active_bytes = number("rocksdb.cur-size-active-mem-table");
         let mut stats = StoreStats {
             flushed,
+            flush_time: database.signals.flush_times.lock().1,
             pressure: self.config.pressure(backlog),
             memory_bytes: backlog.memtable_bytes + held_bytes + self.cache.get_usage() as u64,
             compaction_debt_bytes: backlog.debt_bytes,
