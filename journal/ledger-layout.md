@@ -10,6 +10,8 @@ the options and say little about 2 TB.
 
 ## Values
 
+Blob files were later replaced by [the log's own segments](ledger-write-once.md).
+
 **The problem.** Large values are a fifth of Harborline's entries and most of its bytes. Compaction rewrites whatever
 is in the tree again and again, on the disk that the log flushes to. And every put needs its key's version, which
 should not cost the read of a 64 KB value.

@@ -1,5 +1,8 @@
 # The main job's tail is the disk
 
+This page ends at `e3d8678`. [Writing each value once](ledger-write-once.md) replaced the blob files, and
+[the next page](speed-tail.md) found that much of the tail was not the disk after all.
+
 **The problem.** At `5518475`, with the h2 front and mimalloc, `harbor` at 40,000/s had a p99 of 11 to
 25 ms against a floor under 2.5.
 

@@ -298,6 +298,14 @@ impl Replica {
         self.membership().voters().filter(able)
     }
 
+    /// Nodes that fetch at the same time take different followers, since each has one budget.
+    fn own_turn(&self, donors: &[&Member]) -> usize {
+        let followers = donors.iter().filter(|it| it.disk.0 != self.raft.leader_id).count();
+        let gives = |name: &Name| donors.iter().any(|donor| donor.name == *name);
+        let ahead = |voter: &&Member| voter.name < self.config.name && !gives(&voter.name);
+        self.membership().voters().filter(ahead).count() % followers.max(1)
+    }
+
     fn choose_donor(&self) -> Option<(Name, DiskId)> {
         let mut donors: Vec<&Member> = self.donors().collect();
         donors.sort_by_key(|voter| (voter.disk.0 == self.raft.leader_id, &voter.name));
@@ -313,7 +321,7 @@ impl Replica {
                 if current.is_some() && self.now < failed + wait {
                     return None;
                 }
-                0
+                self.own_turn(&donors)
             }
         };
         donors.get(chosen).map(|voter| (voter.name.clone(), voter.disk))
