@@ -39,7 +39,7 @@ lateness found it.
 
 ## The leader's driver
 
-With those gone, the driver was 99% busy, nearly half of it in sending entries. [We had tried](speed-threads.md)
+With those gone, the driver was 99% busy, over a third of it in sending entries. [We had tried](speed-threads.md)
 a thread for the sockets, and seen no gain under the noise.
 
 | | `harbor` p50 / p99 | Cores, all five | 100/s, p50 (two runs) |
