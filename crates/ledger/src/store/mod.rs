@@ -285,10 +285,12 @@ impl Store {
             let progress = flushed_progress(&database.db, &database.path);
             flushed = progress.map_err(|error| database.fail(error))?.position;
             database.values.note_flushed(flushed.index);
-            self.collector.ask(&database);
             if flushed.index.0 > 0 {
                 self.throw_away(&self.directory.damaged())?;
             }
+        }
+        if database.values.has_horizon_moved() {
+            self.collector.ask(&database);
         }
 
         let number = |name: &str| database.db.property_int_value(name).ok().flatten().unwrap_or(0);

@@ -70,6 +70,17 @@ fn a_segment_that_differs_from_what_was_applied_is_not_borrowed() {
 }
 
 #[test]
+fn the_values_of_a_log_on_another_file_system_are_copied() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
+    std::os::unix::fs::symlink(elsewhere.path(), dir.path().join("state")).unwrap();
+    model.fill(&mut Rng::with_seed(8), 1500);
+    drop(node(dir.path(), &model.log, &model.log));
+    assert_eq!(verify_state(elsewhere.path(), |_| {}), Ok(model.state.progress()));
+    assert_eq!(model.assert_prefix(&open(elsewhere.path())), 1500);
+}
+
+#[test]
 fn rot_in_a_borrowed_segment_is_damage_to_the_state() {
     let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
     model.fill(&mut Rng::with_seed(3), 1000);
@@ -121,9 +132,35 @@ fn a_value_stays_while_a_view_or_the_flushed_rows_name_it() {
     store.apply(&model.fill(&mut rng, 1)).unwrap();
     store.flush().unwrap();
     store.apply(&model.fill(&mut rng, 4500)).unwrap();
-    eventually("collection", || store.poll().is_ok() && !first[0].exists());
+    let is_flushed = || store.poll().unwrap().flushed.index.0 >= 10_301;
+    eventually("collection", || is_flushed() && !first[0].exists());
     drop(store);
     assert!(model.assert_prefix(&open(dir.path())) >= 10_301);
+}
+
+#[test]
+fn garbage_that_a_view_or_a_restart_put_off_goes_without_another_flush() {
+    for restart in [false, true] {
+        let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+        let mut store = open(dir.path());
+        store.apply(&model.fill(&mut Rng::with_seed(7), 300)).unwrap();
+        let view = store.view();
+        let all = DeleteRangeRequest { key: "\0".into(), range_end: "\0".into(), prev_kv: false };
+        model.run(&Request::DeleteRange(all)).unwrap();
+        store.apply(&model.log[300..]).unwrap();
+        store.flush_and_wait().unwrap();
+        // Long enough for the collector to find that it may take nothing.
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        store.poll().unwrap();
+        assert!(!shelves(dir.path()).is_empty());
+        if restart {
+            drop((store, view));
+            store = open(dir.path());
+        } else {
+            drop(view);
+        }
+        eventually("collection", || store.poll().is_ok() && shelves(dir.path()).is_empty());
+    }
 }
 
 #[test]

@@ -152,6 +152,7 @@ fn rewrite(
         }
         record = Some(writer.finish((run[0].entries().0, run[run.len() - 1].entries().1), None)?);
     }
+    tracing::debug!(shelves = run.len(), kept_bytes, "collected");
     // It counts even when nothing was copied: it is how the store learns that the files changed.
     database.signals.compacted_bytes.fetch_add(kept_bytes.max(1), Relaxed);
 

@@ -60,6 +60,7 @@ pub(super) struct Values {
     setting: Arc<Setting>,
     next_number: AtomicU64,
     flushed: AtomicU64,
+    horizon_seen: AtomicU64,
     replaced_bytes: AtomicU64,
     closed: AtomicBool,
 }
@@ -99,6 +100,7 @@ impl Values {
             setting,
             next_number: next_number.into(),
             flushed: flushed.0.into(),
+            horizon_seen: 0.into(),
             replaced_bytes: 0.into(),
             closed: false.into(),
         })
@@ -184,6 +186,13 @@ impl Values {
 
     pub fn note_flushed(&self, index: Index) {
         self.flushed.fetch_max(index.0, Relaxed);
+    }
+
+    /// Whether more may be collected than when this last said so: after a flush, an open, or the
+    /// end of an old view.
+    pub fn has_horizon_moved(&self) -> bool {
+        let horizon = self.horizon().0;
+        self.horizon_seen.fetch_max(horizon, Relaxed) < horizon
     }
 
     /// Nobody will ask again for a value that this entry or an earlier one replaced.
