@@ -191,7 +191,12 @@ impl Pump {
         let (mut letters, mut sending) = (Vec::new(), BytesMut::new());
         let (mut since, mut sent_bytes) = (Instant::now(), 0);
         loop {
-            match self.lane.queue.lock().as_mut().filter(|it| it.connection == self.connection) {
+            match self.lane.queue.lock().as_mut() {
+                Some(queue) if queue.connection != self.connection => {
+                    // It outlived its connection on the other thread, and took the next one's call.
+                    self.lane.wake.notify_one();
+                    return Err(io::Error::other("there is a newer connection"));
+                }
                 Some(queue) => {
                     std::mem::swap(&mut queue.letters, &mut letters);
                     queue.bytes = 0;
@@ -224,5 +229,32 @@ impl Pump {
                 read = self.stream.read_u8() => return read.and(Err(io::ErrorKind::InvalidData.into())),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Waker};
+
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    /// Only the first letter in a queue calls the pump, so a lost call would silence the lane.
+    #[tokio::test]
+    async fn the_pump_of_an_old_connection_passes_on_a_call_for_the_new_one() {
+        let peer = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = TcpStream::connect(peer.local_addr().unwrap()).await.unwrap();
+        let lane = Arc::<Lane>::default();
+        *lane.queue.lock() = Some(Queue::default());
+        let old = Pump { lane: lane.clone(), connection: 0, stream: Stream::Left(stream) };
+        let (mut old, mut context) = (pin!(old.run(None)), Context::from_waker(Waker::noop()));
+        assert!(old.as_mut().poll(&mut context).is_pending());
+
+        *lane.queue.lock() = Some(Queue { connection: 1, ..Queue::default() });
+        lane.wake.notify_one();
+        assert!(old.poll(&mut context).is_ready());
+        assert!(pin!(lane.wake.notified()).poll(&mut context).is_ready());
     }
 }
