@@ -31,6 +31,9 @@ fn rocksdb_and_memory_give_the_same_answers_across_flushes_and_restarts() {
         if round % 1000 != 0 && request.validate().is_ok() && request.is_read_only() {
             assert_eq!(read(&store.view(), &request), answer);
         }
+        if round % 1500 == 1499 {
+            store.flush_and_wait().unwrap();
+        }
         if round % 4000 == 3999 {
             drop(store);
             store = open(dir.path());
@@ -38,6 +41,7 @@ fn rocksdb_and_memory_give_the_same_answers_across_flushes_and_restarts() {
         }
     }
     model.assert_prefix(&store);
+    assert!(store.flushed().index > Index(0), "nothing was ever flushed");
     assert!(milestones.len() >= 2);
     for milestone in milestones {
         assert_eq!(milestone.position.index.0 % HASH_INTERVAL, 0);
@@ -100,6 +104,18 @@ fn a_killed_process_leaves_a_consistent_state_no_older_than_it_said() {
         assert!(reached >= flushed, "{flushed} was flushed, and {reached} came back");
     }
     assert!(reached > 0, "the child never flushed");
+}
+
+#[test]
+fn a_flush_that_rocksdb_starts_by_itself_has_its_values() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut model, mut rng, store) = (Serial::default(), Rng::with_seed(11), open(dir.path()));
+    eventually("a full memtable", || {
+        store.apply(&model.fill(&mut rng, 100)).unwrap();
+        store.poll().unwrap().flushed.index > Index(0)
+    });
+    drop(store);
+    assert!(model.assert_prefix(&open(dir.path())) > 0);
 }
 
 #[test]

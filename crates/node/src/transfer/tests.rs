@@ -131,7 +131,7 @@ async fn files_of_the_same_name_from_another_donor_are_not_reused() {
 
 #[tokio::test]
 async fn a_rotten_file_is_not_installed_and_its_donor_learns_of_it() {
-    for kind in [".sst", ".values", "MANIFEST"] {
+    for kind in [".sst", ".values", ".slots", "MANIFEST"] {
         let (donor, receiver) = (Node::with(&history(200, 1000)), Node::with(&[]));
         donor.store.flush_and_wait().unwrap();
         flip(&donor.home.files(&["db-", kind])[0], 60);
@@ -210,7 +210,8 @@ async fn no_change_to_the_bytes_of_a_transfer_gets_a_wrong_state_installed() {
         donor.transfer.serve(stream).await.unwrap_err();
     }
     assert!(donor.checkpoints() <= super::RECEIVERS_MAX);
-    for at in (0..130).chain((0..70).map(|_| rng.usize(..answers.len()))) {
+    // Every byte of the listing and of the first header, and some of the rest.
+    for at in (0..180).chain((0..70).map(|_| rng.usize(..answers.len()))) {
         let mut bent = answers.clone();
         bent[at] ^= 1 << (at % 8);
         let (stream, _peer) = replay(bent).await;
