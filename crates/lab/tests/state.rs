@@ -1,22 +1,28 @@
 //! The state on a mounted fault disk: a power cut at every file operation of its life, RocksDB's
 //! own included, and a disk that fills up or fails.
 
+use std::collections::HashMap;
 use std::fs;
-use std::path::Path;
+use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tidemark_disk::{Disk, Fault, FaultDisk};
 use tidemark_etcd::pb::{PutRequest, RangeRequest};
-use tidemark_lab::mount::Mount;
+use tidemark_lab::mount::{Mount, Passage};
 use tidemark_ledger::{
     Checkpoint, MemoryState, Outcome, Request, Sequencer, Staged, Store, StoreConfig, StoreError,
     View, kind, prefetch, read, verify_state,
 };
-use tidemark_log::{Entry, Index, Term};
+use tidemark_log::{Config, Entry, Index, Log, Notice, Op, RealDisk, SteppedLog, Term, Verdict};
 
 const ENTRIES: usize = 200;
 const CHECKPOINT_AT: usize = 180;
+/// Of a life beside a log: a little over two segments.
+const ROUND_ENTRIES: usize = 180;
+const ROUNDS: usize = 6;
 
 /// A history, and a peer's checkpoint of part of it.
 struct World {
@@ -29,12 +35,23 @@ struct World {
 
 impl World {
     fn new() -> Self {
-        let (mut log, mut states) = (Vec::new(), vec![MemoryState::default()]);
         let mut rng = fastrand::Rng::with_seed(1);
-        for index in (1..=ENTRIES as u64).map(Index) {
+        Self::of((0..ENTRIES).map(|_| (rng.u8(..60).into(), vec![rng.u8(..); rng.usize(..3000)])))
+    }
+
+    /// Large values that the next round replaces, between small ones that stay.
+    fn churning() -> Self {
+        Self::of((0..ROUNDS * ROUND_ENTRIES).map(|at| match at % 2 {
+            0 => (at % ROUND_ENTRIES, vec![at as u8 | 1; 56_000]),
+            _ => (at, vec![at as u8; 200]),
+        }))
+    }
+
+    fn of(puts: impl Iterator<Item = (usize, Vec<u8>)>) -> Self {
+        let (mut log, mut states) = (Vec::new(), vec![MemoryState::default()]);
+        for (index, (key, value)) in (1..).map(Index).zip(puts) {
             let mut state = states.last().unwrap().clone();
-            let key = rng.u8(..60).to_string().into();
-            let value = vec![rng.u8(..); rng.usize(..3000)].into();
+            let (key, value) = (key.to_string().into(), value.into());
             let put = Request::Put(PutRequest { key, value, ..PutRequest::default() });
             let mut sequencer = Sequencer::new(index - 1, usize::MAX);
             let ticket = sequencer.begin();
@@ -107,12 +124,12 @@ impl World {
 
     /// What is on `disk` must open undamaged at one of `allowed`, and finish a transfer.
     fn recover(&self, disk: &FaultDisk, allowed: [usize; 2]) -> Result<(), String> {
-        // In memory if possible: recovery flushes a great deal, and none of that is under test.
-        let dir = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
-        export(disk, Path::new("/"), dir.path());
-        let path = dir.path().join("state");
-        verify_state(&path, |_| {}).map_err(|error| error.to_string())?;
-        let store = open(&path).map_err(|error| error.to_string())?;
+        self.recover_state(&exported(disk).path().join("state"), allowed).map(drop)
+    }
+
+    fn recover_state(&self, path: &Path, allowed: [usize; 2]) -> Result<usize, String> {
+        verify_state(path, |_| {}).map_err(|error| error.to_string())?;
+        let store = open(path).map_err(|error| error.to_string())?;
         let index = self.sound_index(&store)?;
         if !allowed.contains(&index) {
             return Err(format!("the state is at {index}, and not at one of {allowed:?}"));
@@ -122,7 +139,7 @@ impl World {
             installed.map_err(|error| format!("resuming: {error}"))?;
             self.sound_index(&store)?;
         }
-        Ok(())
+        Ok(index)
     }
 
     /// Returns how many power cuts it survived, or the first that it did not.
@@ -150,48 +167,192 @@ impl World {
         }
         Ok(cuts)
     }
+
+    /// A round in the life of a state that borrows from its log, as a node goes through it.
+    fn live_round(&self, log: &mut SteppedLog, store: &Store, round: usize) {
+        let last = (round + 1) * ROUND_ENTRIES;
+        for batch in self.log[last - ROUND_ENTRIES..last].chunks(30) {
+            settle(log, Op::Append(batch.to_vec()));
+            store.apply(batch).unwrap();
+        }
+        store.flush_and_wait().unwrap();
+        settle(log, Op::Trim { through: Index(last as u64), retain_bytes: 0 });
+    }
+
+    /// The log must take up where the state ends, and then spare it as it uses all its files again.
+    fn recover_beside_log(&self, disk: &FaultDisk, allowed: [usize; 2]) -> Result<(), String> {
+        let (dir, runtime_dir) = (exported(disk), scratch());
+        let state = dir.path().join("state");
+        let index = self.recover_state(&state, allowed)?;
+        let mut log = open_log(dir.path(), runtime_dir.path(), 64 << 10)?;
+        let last = log.reader().terms().last().index;
+        let expected = self.log.get(index..last.0 as usize).ok_or("the state is ahead")?;
+        if let Some(first) = expected.first() {
+            let found = log.reader().entries(first.index, last, usize::MAX);
+            if found.map_err(|error| error.to_string())? != expected {
+                return Err(format!("the log differs after {index}"));
+            }
+        }
+        for index in (1..=12).map(|count| last + count) {
+            settle(&mut log, Op::Append(vec![Entry { index, ..self.log[0].clone() }]));
+            settle(&mut log, Op::Trim { through: index, retain_bytes: 0 });
+        }
+        verify_state(&state, |_| {}).map(drop).map_err(|error| format!("afterwards: {error}"))
+    }
+}
+
+fn open_log(dir: &Path, runtime_dir: &Path, segment_size: u64) -> Result<SteppedLog, String> {
+    let config = Config {
+        segment_size,
+        prepare_bytes_per_second: 0,
+        spent_dir: Some(Store::spent_dir(&dir.join("state"))),
+        ..Config::new(dir.join("log"), runtime_dir)
+    };
+    let found = Log::examine(Arc::new(RealDisk), config).map_err(|error| error.to_string())?;
+    if let Verdict::PossiblyLost { reason, .. } = &found.verdict {
+        return Err(reason.to_string());
+    }
+    let meta = found.meta.clone();
+    found.accept_stepped(meta).map_err(|error| error.to_string())
+}
+
+fn settle(log: &mut SteppedLog, op: Op) {
+    log.submit(op).unwrap();
+    let notices = log.settle();
+    assert!(!notices.iter().any(|notice| matches!(notice, Notice::Failed(_))), "{notices:?}");
 }
 
 fn open(path: &Path) -> Result<Store, StoreError> {
     Store::open(path, StoreConfig::small(), Arc::new(|_| true))
 }
 
-fn export(disk: &FaultDisk, from: &Path, to: &Path) {
-    let Ok(names) = disk.list(from) else {
-        return fs::write(to, disk.read(from).unwrap()).unwrap();
-    };
-    fs::create_dir_all(to).unwrap();
-    for name in names {
-        export(disk, &from.join(&name), &to.join(&name));
-    }
+/// In memory if possible: recovery flushes a great deal, and none of that is under test.
+fn scratch() -> TempDir {
+    tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap()
 }
 
-fn mounted(seed: u64) -> Option<(Mount, TempDir)> {
+/// A copy in which the names of one file are still names of one file.
+fn exported(disk: &FaultDisk) -> TempDir {
+    let (dir, mut copies) = (scratch(), HashMap::<u64, PathBuf>::new());
+    for from in walk(disk, Path::new("/")) {
+        let (to, stat) =
+            (dir.path().join(from.strip_prefix("/").unwrap()), disk.stat(&from).unwrap());
+        match copies.insert(stat.inode, to.clone()) {
+            _ if stat.is_dir => fs::create_dir_all(to),
+            Some(copy) => fs::hard_link(copy, to),
+            None => fs::write(to, disk.read(&from).unwrap()),
+        }
+        .unwrap();
+    }
+    dir
+}
+
+/// `root` and everything under it, parents first.
+fn walk(disk: &FaultDisk, root: &Path) -> Vec<PathBuf> {
+    let names = disk.list(root).unwrap_or_default();
+    let below = names.iter().flat_map(|name| walk(disk, &root.join(name)));
+    std::iter::once(root.to_owned()).chain(below).collect()
+}
+
+/// If not, it says so past the test harness, which would hide it for a test that passes.
+fn can_mount() -> bool {
+    let Err(error) = Mount::probe() else { return true };
+    let test = std::thread::current().name().unwrap_or_default().to_owned();
+    let _ = writeln!(std::io::stderr(), "\nFUSE cannot be mounted here ({error}): {test} NOT RUN");
+    false
+}
+
+fn mounted(seed: u64) -> (Mount, TempDir) {
     let dir = tempfile::tempdir().unwrap();
-    let mount = Mount::new(dir.path(), seed);
-    let mount =
-        mount.inspect_err(|error| eprintln!("NOT RUN: FUSE cannot be mounted here: {error}"));
-    Some((mount.ok()?, dir))
+    (Mount::new(dir.path(), seed).unwrap(), dir)
 }
 
 #[test]
 fn a_power_cut_at_any_file_operation_leaves_a_sound_state_and_loses_no_flush() {
-    let Some((mount, dir)) = &mounted(1) else { return };
+    if !can_mount() {
+        return;
+    }
+    let (mount, dir) = &mounted(1);
     let cuts = World::new().cut_power_everywhere(mount, dir.path()).unwrap();
     println!("{cuts} power cuts");
     assert!(cuts > 200);
 }
 
 #[test]
+fn a_power_cut_at_any_file_operation_spares_the_files_that_the_log_and_the_state_share() {
+    if !can_mount() {
+        return;
+    }
+    let (world, (mount, dir), runtime_dir) = (World::churning(), &mounted(3), scratch());
+    // Only a file of over 2 MiB is left for the log.
+    let mut log = open_log(dir.path(), runtime_dir.path(), 2200 << 10).unwrap();
+    let store = open(&dir.path().join("state")).unwrap();
+    store.borrow_from(log.reader());
+    let (disk, mut cuts) = (mount.disk(), Vec::new());
+    disk.record_forks(true);
+    for round in 0..ROUNDS {
+        let collected = mount.count(Passage::Collected);
+        world.live_round(&mut log, &store, round);
+        let [before, after] = [round, round + 1].map(|round| round * ROUND_ENTRIES);
+        cuts.extend(disk.take_forks().into_iter().map(|fork| ([before, after], fork)));
+
+        let (start, mut changes) = (Instant::now(), 0);
+        while std::mem::replace(&mut changes, disk.changes()) != changes
+            || (round > 0 && mount.count(Passage::Collected) == collected)
+        {
+            store.poll().unwrap();
+            assert!(start.elapsed().as_secs() < 120, "the collector never got done");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        let forks = disk.take_forks().into_iter().chain([disk.fork()]);
+        cuts.extend(forks.map(|fork| ([after; 2], fork)));
+    }
+    drop(store);
+
+    let reached = Passage::ALL.map(|passage| (passage, mount.count(passage)));
+    println!("{} file operations, and {reached:?}", cuts.len());
+    assert!(reached.iter().all(|(_, count)| *count > 0));
+    // A slot takes 24 bytes, and no segment holds a round's entries.
+    let is_merged = |path: &PathBuf| {
+        path.extension().is_some_and(|it| it == "slots")
+            && disk.stat(path).unwrap().len > 24 * ROUND_ENTRIES as u64
+    };
+    assert!(walk(disk, Path::new("/")).iter().any(is_merged), "no shelves were merged");
+
+    let threads = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
+    let cut_each = |first| {
+        for (cut, (allowed, at_this_point)) in cuts.iter().enumerate().skip(first).step_by(threads)
+        {
+            for forgetting in [true, false, false] {
+                let disk = at_this_point.fork();
+                disk.set_forgetting(forgetting);
+                disk.power_loss();
+                assert_eq!(world.recover_beside_log(&disk, *allowed), Ok(()), "cut {cut}");
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for first in 0..threads {
+            scope.spawn(move || cut_each(first));
+        }
+    });
+}
+
+#[test]
 fn the_power_cuts_would_notice_a_disk_that_does_not_flush() {
+    if !can_mount() {
+        return;
+    }
     let world = World::new();
-    let ignored: [fn(&Path) -> bool; 3] = [
+    let ignored: [fn(&Path) -> bool; 5] = [
         |path| path.extension().is_some_and(|extension| extension == "values"),
         |path| path.ends_with("part"),
         |path| path.ends_with("state"),
+        |path| path.extension().is_some_and(|extension| extension == "slots"),
+        |path| path.ends_with("VALUES.next"),
     ];
     for (number, ignored) in ignored.into_iter().enumerate() {
-        let Some((mount, dir)) = &mounted(2) else { return };
+        let (mount, dir) = &mounted(2);
         mount.disk().filter_flushes(move |_, path| !ignored(path));
         let caught = world.cut_power_everywhere(mount, dir.path());
         println!("filter {number}: {}", caught.expect_err("a missing flush went unnoticed"));
@@ -200,7 +361,7 @@ fn the_power_cuts_would_notice_a_disk_that_does_not_flush() {
 
 /// Returns whether the fault that `step` stands for made the store fail.
 fn fail_and_restart(world: &World, step: u64) -> bool {
-    let Some((mount, dir)) = &mounted(step) else { return true };
+    let (mount, dir) = &mounted(step);
     match step % 3 {
         0 => mount.disk().fail_after(Fault::Write, step * 2),
         1 => mount.disk().fail_after(Fault::Flush, step),
@@ -222,6 +383,9 @@ fn fail_and_restart(world: &World, step: u64) -> bool {
 
 #[test]
 fn a_failing_or_full_disk_is_not_taken_for_damage_and_a_restart_recovers() {
+    if !can_mount() {
+        return;
+    }
     // Mostly asleep: RocksDB's thread rests for a second after each failure.
     let world = World::new();
     let failures = (0..120).filter(|&step| fail_and_restart(&world, step)).count();

@@ -21,6 +21,7 @@ use tidemark_disk::{Disk, FaultDisk};
 
 use super::gate::{Access, Gate};
 use super::inodes::{Inode, Inodes};
+use super::tally::Tally;
 
 /// Every change comes through this mount, so what the kernel remembers of names stays true.
 const TTL: Duration = Duration::from_hours(1);
@@ -31,6 +32,7 @@ type Listing = Vec<(INodeNo, FileType, String)>;
 pub(super) struct DiskFilesystem {
     disk: FaultDisk,
     gate: Arc<Gate>,
+    tally: Arc<Tally>,
     inodes: Inodes,
     /// An open directory is listed once, so that removing names while reading it skips none.
     listings: Mutex<HashMap<FileHandle, Listing>>,
@@ -38,9 +40,16 @@ pub(super) struct DiskFilesystem {
 }
 
 impl DiskFilesystem {
-    pub(super) fn new(disk: FaultDisk, gate: Arc<Gate>) -> Self {
+    pub(super) fn new(disk: FaultDisk, gate: Arc<Gate>, tally: Arc<Tally>) -> Self {
         let inodes = Inodes::new(disk.clone());
-        Self { disk, gate, inodes, listings: Mutex::default(), next_listing: AtomicU64::new(1) }
+        Self {
+            disk,
+            gate,
+            tally,
+            inodes,
+            listings: Mutex::default(),
+            next_listing: AtomicU64::new(1),
+        }
     }
 
     fn inode(&self, access: Access, number: INodeNo) -> io::Result<Inode> {
@@ -170,7 +179,9 @@ impl Filesystem for DiskFilesystem {
     }
 
     fn link(&self, _: &Request, number: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let linked = self.add_name(parent, name, |path| self.inodes.link(number, path));
+        let linked = self.add_name(parent, name, |path| {
+            self.inodes.link(number, path).inspect(|()| self.tally.note_link(path))
+        });
         answer!(reply, linked, |linked| reply.entry(&TTL, &linked, Generation(0)));
     }
 
@@ -199,7 +210,8 @@ impl Filesystem for DiskFilesystem {
             return reply.error(Errno::EINVAL);
         }
         let renamed = self.child(Access::Rename, parent, name).and_then(|from| {
-            self.inodes.rename(&from, &self.inodes.get(new_parent)?.path.join(new_name))
+            let to = self.inodes.get(new_parent)?.path.join(new_name);
+            self.inodes.rename(&from, &to).inspect(|()| self.tally.note_rename(&from, &to))
         });
         answer!(reply, renamed, |()| reply.ok());
     }

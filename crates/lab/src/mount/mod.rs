@@ -7,6 +7,7 @@
 mod filesystem;
 mod gate;
 mod inodes;
+mod tally;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -19,6 +20,8 @@ use tidemark_disk::FaultDisk;
 use self::filesystem::DiskFilesystem;
 pub use self::gate::{Access, Tripwire};
 use self::gate::{Gate, Position};
+pub use self::tally::Passage;
+use self::tally::Tally;
 
 /// A flush sleeps on one of these, and a node has a few under way at once.
 const THREADS: usize = 4;
@@ -28,6 +31,7 @@ pub struct Mount {
     path: PathBuf,
     disk: FaultDisk,
     gate: Arc<Gate>,
+    tally: Arc<Tally>,
     session: Option<BackgroundSession>,
 }
 
@@ -35,7 +39,8 @@ impl Mount {
     /// Mounts an empty disk on an existing directory.
     pub fn new(path: &Path, seed: u64) -> io::Result<Self> {
         let (path, disk) = (path.to_owned(), FaultDisk::new(seed));
-        let mut mount = Self { path, disk, gate: Arc::default(), session: None };
+        let mut mount =
+            Self { path, disk, gate: Arc::default(), tally: Arc::default(), session: None };
         mount.attach()?;
         Ok(mount)
     }
@@ -49,6 +54,11 @@ impl Mount {
     /// The disk, to make it full, failing or dishonest. Change its files only through the mount.
     pub fn disk(&self) -> &FaultDisk {
         &self.disk
+    }
+
+    /// How often this has happened here, across power cuts.
+    pub fn count(&self, passage: Passage) -> u64 {
+        self.tally.count(passage)
     }
 
     /// How long each flush takes.
@@ -93,7 +103,8 @@ impl Mount {
         let mut config = Config::default();
         config.mount_options = vec![MountOption::FSName("tidemark-lab".to_owned())];
         config.n_threads = Some(THREADS);
-        let filesystem = DiskFilesystem::new(self.disk.clone(), Arc::clone(&self.gate));
+        let filesystem =
+            DiskFilesystem::new(self.disk.clone(), self.gate.clone(), self.tally.clone());
         self.session = Some(fuser::spawn_mount(filesystem, &self.path, &config)?);
         Ok(())
     }
