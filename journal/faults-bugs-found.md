@@ -26,7 +26,28 @@ not do when a disk hangs, so the program now ends with `_exit`. 4,127 shutdowns 
 it; with a client before each, fewer cores and a pause after the destructors, 3 of 926 did. The regression test
 therefore asks whether any destructor runs at all.
 
-**Seen and left alone.** When no good copy of the state is left anywhere, the nodes that wait for one
+The next three came from reading the store of values, and not from a run.
+
+**4. Applying could block before the pressure had reached 1** (fixed in `5a723c9`). Since `a3a73fd` each
+database drew its memtable's size, up to a third below the budget, while the pressure was measured against
+the budget. The pressure test hung in 8 runs of 24. It then held RocksDB's one flush thread, which all
+databases of a process share, so the other tests that flush hung with it. It needs no load on the machine.
+
+**5. Garbage could stay for as long as a cluster was idle.** The collector ran only just after a flush. If an
+old view was still open then, or the node restarted, a deleted terabyte stayed on disk until the next flush.
+It now runs whenever more has become free to take
+(`garbage_that_a_view_or_a_restart_put_off_goes_without_another_flush`).
+
+**6. A connection could fall silent.** The pump of a closed connection, still running on the sender's thread,
+could take the call that was meant for its successor. Only the first letter in a queue calls, so nothing was
+sent until the queue overflowed. That thread would have to stall across a redial. The old pump now passes
+the call on (`the_pump_of_an_old_connection_passes_on_a_call_for_the_new_one`).
+
+**Seen and left alone.** The records of replaced values are deleted without a log. If a node stops before the
+next flush, those of a file that is wholly gone stay in RocksDB, about 20 bytes each, unless a merge covers
+their range.
+
+When no good copy of the state is left anywhere, the nodes that wait for one
 last said that it was being fetched and that no action was needed.
 
 ## In the runner
@@ -43,6 +64,11 @@ Each of these failed a run because the test was wrong. Seeds, limits and workloa
 Reading found three checks that could pass without looking, and `6d4f6ec` tightened them: a watch that never
 showed an event, an `inspect` without `tail`, which would have spared every tail its damage, and a merge that
 counted one machine's two endings as two machines.
+
+Since the state borrows segments, rot in one file can be rot in both the log and the state. The runner now
+looks for the file's other names and notes both, so that `most-states-lost` and `accept-loss` still wait for
+a sound survivor. A flip beyond the listed end of a borrowed file is in bytes that nothing reads, and is not
+waited for.
 
 One more run failed when the shell that had started it exited, and its paused nodes got SIGHUP.
 

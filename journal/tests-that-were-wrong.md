@@ -61,3 +61,23 @@ A third person, who wrote neither the tests nor the changes, compared each part 
 | A node that wipes itself | Yes. The excuse is the old one with two more conditions |
 | The tidemark | Yes. Every old reading is still taken, and the highest counts |
 | A node stays out | Yes. Silence and any error used to pass; now only "not applied" does, for both kinds of read |
+
+## Changes beside the store of values
+
+Read by someone who wrote none of them.
+
+| Change | At least as strict? |
+|---|---|
+| 6d4f6ec: a dead watch, a survey without its tail, a machine that finishes twice | Yes. Each only adds a way to fail |
+| 8f59051: writes resume within 24 ticks | It is new, and replaces nothing. Without its fix it fails, at 32 ticks. It covers only a strict cluster at rest |
+| 5a723c9: a stray state pads a length, where it repeated its effects | Yes. The keys stay right, and only the hash differs |
+| `.blob` became `.values` in the tests of damage, checkpoints and the fault runner; the counts of files rose; 150 flushes became 250 | Yes. The counts are still exact, and the MANIFEST must still cross a block |
+| The same in the tests of rot in a transfer, and of a disk that does not flush | **Tightened.** A blob file's place is taken by three kinds of file. Both now try `.slots`, and the second the list too |
+| A transfer of six files, with bent bytes | **Tightened.** The first 130 bytes were each bent, and the listing had grown. It is 180 now |
+| The killed process asks for its flushes | **Tightened.** No flush that RocksDB starts by itself had values any more. A test of its own has one |
+| The pressure test uses short values | Yes, for memtables. Nothing tests the pressure from values that are held |
+| "The same answers across flushes and restarts" was not changed | **Tightened.** Rows alone never filled a memtable, so it had stopped flushing. It now flushes, and checks that it did |
+| Without FUSE, the state's power cuts passed in silence, and 120 faults counted as survived | **Tightened.** Each test says NOT RUN, past the harness. A mount that fails after the probe fails the test |
+
+The reader made one change that is not just an addition. "A value stays while a view or the flushed rows name it"
+took a collection as proof of a flush. Collection no longer waits for one, so the test now waits for both.

@@ -4,7 +4,7 @@
 SEED ?= 0
 LAB := target/release/tidemark-lab
 
-.PHONY: faults faults-peak faults-soak fleet
+.PHONY: faults faults-peak faults-churn faults-soak fleet
 
 # Every story in both tiers, four times each.
 faults: build
@@ -13,6 +13,10 @@ faults: build
 # Every story in both tiers at 40,000 writes/s. It runs on 8 cores and 32 GB of memory.
 faults-peak: build
 	$(LAB) faults --seed $(SEED) --runs 2 --jobs 1 --rate 40000 --out out/faults-peak
+
+# Every story in both tiers, with large values that are soon replaced, and three stories about those.
+faults-churn: build
+	$(LAB) faults --seed $(SEED) --runs 4 --jobs 4 --rate 1000 --sizes churn --out out/faults-churn
 
 faults-soak: build
 	$(LAB) faults --seed $(SEED) --runs 200 --jobs 8 --out out/faults-soak

@@ -9,7 +9,9 @@ use std::process::{Command, Output, Stdio};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use tidemark_lab::cluster::remove_dir_if_present;
-use tidemark_lab::mount::Mount;
+use tidemark_lab::faults::run_dir;
+use tidemark_lab::mount::{Mount, Passage};
+use tidemark_lab::trial::Report;
 
 /// Kept after the test, since a failure's timeline is there.
 fn out_dir(name: &str) -> PathBuf {
@@ -55,6 +57,22 @@ fn a_strict_cluster_keeps_every_promise_in_every_story() {
 #[test]
 fn a_relaxed_cluster_keeps_every_promise_in_every_story() {
     play_every_story("relaxed");
+}
+
+/// The other runs replace too little for much to be collected.
+#[test]
+fn every_promise_is_kept_while_segments_are_borrowed_collected_and_used_again() {
+    if can_mount("faults during the collection of garbage are NOT TESTED") {
+        let stories = "strike-borrowing,strike-collection,shared-tails-damaged,all-lose-power,\
+                       kill-all,strike-transfer,rot,bad-disk";
+        let arguments = format!("faults --runs 2 --rate 1000 --sizes churn --story {stories}");
+        let out = out_dir("churn");
+        assert_passes(&mut lab(&out, &arguments));
+        for seed in 0..2 {
+            let reached = Report::load(&run_dir(&out, seed)).unwrap().unwrap().reached;
+            assert!(Passage::ALL.iter().all(|it| reached[it.name()] > 0), "{reached:?}");
+        }
+    }
 }
 
 #[test]

@@ -5,11 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::{fmt, io};
 
 use anyhow::Result;
+use prost::encoding::decode_varint;
 
 use super::stage::Stage;
 use crate::check::Promise;
@@ -96,8 +97,20 @@ impl Rot {
         let mut byte = [0];
         let read =
             File::open(&self.path).and_then(|file| file.read_exact_at(&mut byte, self.offset));
-        read.is_ok() && byte[0] == self.byte
+        read.is_ok()
+            && byte[0] == self.byte
+            && listed_size(&self.path).is_none_or(|size| self.offset < size)
     }
+}
+
+/// How much of a file of values counts, by its database's list. A segment goes on beyond that.
+fn listed_size(path: &Path) -> Option<u64> {
+    let number: u64 = path.file_name()?.to_str()?.strip_suffix(".values")?.parse().ok()?;
+    let list = fs::read(path.with_file_name("VALUES")).ok()?;
+    let mut bytes = list.split_last_chunk::<4>()?.0;
+    let numbers: Vec<_> = std::iter::from_fn(|| decode_varint(&mut bytes).ok()).collect();
+    let records = numbers.get(3..)?.as_chunks::<9>().0;
+    records.iter().find(|record| record[0] == number).map(|record| record[5])
 }
 
 impl fmt::Display for Rot {
@@ -146,7 +159,9 @@ impl Stage {
             Damage::RottenSegment => {
                 self.log_rot[node] = true;
                 let segments = files(&dir.join("log"), |name| name.contains(".seg"))?;
-                self.rot_one_of(&segments)?.map(|rot| rot.to_string())
+                let rot = self.rot_one_of(&segments)?;
+                rot.iter().try_for_each(|rot| self.note_rot_in_segment(node, rot))?;
+                rot.map(|rot| rot.to_string())
             }
             Damage::RottenState => {
                 let databases = files(&dir.join("state"), |name| name.starts_with("db-"))?;
@@ -158,6 +173,9 @@ impl Stage {
                 let newest =
                     databases.last().map(|database| files(database, matters)).transpose()?;
                 let rot = self.rot_one_of(&newest.unwrap_or_default())?;
+                if let Some(rot) = &rot {
+                    self.log_rot[node] |= !names_in(&dir.join("log"), &rot.path)?.is_empty();
+                }
                 self.state_rot[node].extend(rot.clone());
                 rot.map(|rot| rot.to_string())
             }
@@ -179,6 +197,33 @@ impl Stage {
             self.record(damage.name(), &[node], &detail);
         }
         Ok(())
+    }
+
+    /// Rot in a segment that the state has borrowed is rot in the state too.
+    fn note_rot_in_segment(&mut self, node: usize, rot: &Rot) -> io::Result<()> {
+        for path in self.names_in_state(node, &rot.path)? {
+            self.record("damage to a segment that the state shares", &[node], "");
+            self.state_rot[node].push(Rot { path, ..rot.clone() });
+        }
+        Ok(())
+    }
+
+    fn names_in_state(&self, node: usize, segment: &Path) -> io::Result<Vec<PathBuf>> {
+        let databases = files(&self.data_dir(node).join("state"), |name| name.starts_with("db-"))?;
+        let names = databases.iter().map(|database| names_in(database, segment));
+        Ok(names.collect::<io::Result<Vec<_>>>()?.concat())
+    }
+
+    /// Deletes a stopped node's tail until it is a segment that the state shares, or none is left.
+    pub fn uncover_shared_tail(&mut self, node: usize) -> Result<bool> {
+        while let Some(tail) = self.survey(node)?.tail {
+            let path = self.data_dir(node).join(tail.path);
+            if !self.names_in_state(node, &path)?.is_empty() {
+                return Ok(true);
+            }
+            self.record(Damage::MissingTail.name(), &[node], &delete(&path)?);
+        }
+        Ok(false)
     }
 
     /// Waits until no rot lies unread in this node's state, as it must before that becomes the only
@@ -219,6 +264,7 @@ impl Stage {
         let start = end.saturating_sub(length);
         let file = OpenOptions::new().read(true).write(true).open(&path)?;
         let mut bytes = vec![0; (end - start) as usize];
+        let before = fs::read(&path)?;
         match damage {
             Damage::TruncatedTail => file.set_len(start)?,
             Damage::FlippedTail => flip(&file, start, noise.u8(..8))?,
@@ -230,6 +276,11 @@ impl Stage {
         }
         file.sync_all()?;
         self.record(damage.name(), &[node], &format!("at {start} of {end} in {}", path.display()));
+        // A file that is short is noticed at the next start. Changed bytes may lie unread.
+        let after = fs::read(&path)?;
+        if let Some(at) = before.iter().zip(&after).position(|(old, new)| old != new) {
+            self.note_rot_in_segment(node, &Rot { path, offset: at as u64, byte: after[at] })?;
+        }
         Ok(())
     }
 
@@ -302,6 +353,14 @@ fn flush_parent(path: &Path) -> io::Result<()> {
 fn files(dir: &Path, wanted: impl Fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
     let is_wanted = |path: &PathBuf| path.file_name().is_some_and(|n| wanted(&n.to_string_lossy()));
     Ok(walk(dir)?.into_iter().filter(is_wanted).filter(|path| path.parent() == Some(dir)).collect())
+}
+
+/// The names that `file` has directly in `dir`. A running node may delete any of them meanwhile.
+fn names_in(dir: &Path, file: &Path) -> io::Result<Vec<PathBuf>> {
+    let inode = |path: &Path| fs::metadata(path).ok().map(|it| it.ino());
+    let (wanted, mut names) = (inode(file), files(dir, |_| true)?);
+    names.retain(|name| wanted.is_some() && inode(name) == wanted);
+    Ok(names)
 }
 
 /// `root` and everything under it, in order.

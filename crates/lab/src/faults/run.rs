@@ -14,7 +14,8 @@ use super::stories::{Needs, STORIES, Story, founding};
 use crate::check::Promise;
 use crate::cluster::{Spec, System, node_name, remove_dir_if_present};
 use crate::history::Time;
-use crate::mount;
+use crate::load::Sizes;
+use crate::mount::{self, Passage};
 use crate::trial::{Report, Terms};
 
 /// What the nodes keep their files on.
@@ -82,6 +83,12 @@ impl Run {
             }
         }
         stage.end_isolations();
+        for mount in &stage.machines.mounts {
+            for passage in Passage::ALL {
+                let reached = stage.trial.report.reached.entry(passage.name().to_owned());
+                *reached.or_default() += mount.count(passage);
+            }
+        }
         let Stage { trial, machines, .. } = stage;
         drop(machines);
         progress("checking", trial.load.progress().writes);
@@ -132,11 +139,17 @@ impl Run {
             Needs::Nothing => true,
             Needs::Mounts => self.disks != Disks::Plain,
             Needs::Tidemark => self.terms.system == System::Tidemark,
+            Needs::Churn => {
+                (self.terms.system, self.terms.sizes) == (System::Tidemark, Sizes::Churn)
+            }
         };
         let named = |story: &&Story| self.stories.iter().any(|name| name == story.name);
         let wanted = STORIES.iter().filter(|story| self.stories.is_empty() || named(story));
         let deck: Vec<_> = wanted.filter(can_play).collect();
-        ensure!(!deck.is_empty(), "none of these stories can be played on this system and disk");
+        ensure!(
+            !deck.is_empty(),
+            "none of these stories can be played on this system, disk and load"
+        );
         Ok(deck)
     }
 

@@ -103,7 +103,7 @@ impl Load {
                 .collect(),
             next_id: AtomicU32::new(0),
             resting: AtomicBool::new(false),
-            workload: Mutex::new(Workload::new(seed, rate)),
+            workload: Mutex::new(Workload::new(seed, rate, sizes)),
             sightings: Sightings::new(),
             cohort: Mutex::default(),
             seen: Mutex::new((progress, Recording::default())),

@@ -24,6 +24,8 @@ pub enum Sizes {
     Light,
     /// 200 B to 64 KB, with a mean of 1.7 KB, as in the `harbor` benchmark.
     Harbor,
+    /// 2 KB to 32 KB, and nearly all of them are soon replaced, so that garbage is collected.
+    Churn,
 }
 
 impl Sizes {
@@ -44,6 +46,7 @@ impl Sizes {
             (Self::Light, ..960) => (200.0, 300.0),
             (Self::Harbor, ..800) => (200.0, 1024.0),
             (Self::Light, ..998) | (Self::Harbor, ..975) => (1024.0, 8192.0),
+            (Self::Churn, _) => (2048.0, 32768.0),
             _ => (8192.0_f64, VALUE_BYTES_MAX as f64),
         };
         let length = (low * (high / low).powf(rng.f64())) as usize;

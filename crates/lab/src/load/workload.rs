@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use fastrand::Rng;
 
+use super::Sizes;
 use crate::history::{Answer, Key, Request};
 
 /// Fought over by swaps, deletes and transactions that are in flight together.
@@ -13,6 +14,8 @@ const HOT: Range<Key> = 0..8;
 pub const REGISTERS: Range<Key> = HOT.end..256;
 /// Overwritten unseen, so that only their versions show a write that was lost or repeated.
 const RECYCLED: Range<Key> = REGISTERS.end..2048;
+/// Few enough for large values.
+const CHURNED: Range<Key> = RECYCLED.start..RECYCLED.start + 256;
 /// Slots, each claimed by a few buyers at once. They are written once, so a loss stays visible.
 const SLOTS_START: Key = RECYCLED.end;
 
@@ -24,6 +27,7 @@ pub(super) struct Workload {
     rng: Rng,
     registers: Range<Key>,
     next_slot: Key,
+    sizes: Sizes,
 }
 
 /// The last revision seen of each key that swaps are tried on, so that many of them succeed.
@@ -46,11 +50,11 @@ impl Sightings {
 }
 
 impl Workload {
-    pub(super) fn new(seed: u64, writes_per_second: u32) -> Self {
+    pub(super) fn new(seed: u64, writes_per_second: u32, sizes: Sizes) -> Self {
         // About twenty operations a second on each.
         let registers = (writes_per_second / 150).clamp(2, REGISTERS.len() as u32);
         let registers = REGISTERS.start..REGISTERS.start + registers;
-        Self { rng: Rng::with_seed(seed), registers, next_slot: SLOTS_START }
+        Self { rng: Rng::with_seed(seed), registers, next_slot: SLOTS_START, sizes }
     }
 
     /// Requests a second, reads included, that make this many writes a second.
@@ -74,6 +78,10 @@ impl Workload {
         let hot = self.rng.u32(HOT.start..HOT.end - 1);
         let register = self.rng.u32(self.registers.clone());
         match self.rng.u32(..100) {
+            // A few slots are left, so that every file of values keeps some that must be moved.
+            4..48 | 52..76 if self.sizes == Sizes::Churn => {
+                Request::BlindPut(self.rng.u32(CHURNED))
+            }
             ..40 => {
                 self.next_slot += 1;
                 Request::Swap(self.next_slot, 0)

@@ -100,6 +100,7 @@ impl Trial {
                 writes_lost: 0,
                 stories: Counts::new(),
                 faults: Counts::new(),
+                reached: Counts::new(),
                 latency_ms: [0.0; 2],
                 stall_ms: 0.0,
                 recoveries_ms: Vec::new(),

@@ -41,6 +41,9 @@ pub struct Report {
     pub stories: Counts,
     /// Faults by kind.
     pub faults: Counts,
+    /// What the mounted disks saw happen to files of values.
+    #[serde(default)]
+    pub reached: Counts,
     /// The median and the 99th percentile of acknowledged writes, faults and all.
     pub latency_ms: [f64; 2],
     /// The longest time between two acknowledged writes, times without a majority included.
@@ -108,6 +111,7 @@ impl fmt::Display for Summary<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.table(f, "stories", |report| &report.stories)?;
         self.table(f, "faults", |report| &report.faults)?;
+        self.table(f, "reached", |report| &report.reached)?;
         let reports = || self.0.iter();
         writeln!(f, "\n{:<44}{:>10}{:>10}{:>10}{:>10}", "ms", "least", "median", "p99", "most")?;
         for (name, mut values) in [

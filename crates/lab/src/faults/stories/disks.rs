@@ -54,6 +54,23 @@ pub(super) fn three_damaged_tails(stage: &mut Stage) -> Result<()> {
     stage.wait(0..1000)
 }
 
+/// Three logs lose segments until they end in one that the state shares, and that is damaged too.
+pub(super) fn shared_tails_damaged(stage: &mut Stage) -> Result<()> {
+    let [leader, _, a, b, c] = stage.leader_first();
+    stage.await_scrub(leader)?;
+    stage.wait(1500..2500)?;
+    stage.kill(&[a, b, c])?;
+    for node in [a, b, c] {
+        if stage.uncover_shared_tail(node)? {
+            let damage = stage.pick(&Damage::TAILS);
+            stage.damage(node, damage, &Backup::default())?;
+        }
+    }
+    stage.heal()?;
+    // Otherwise playing this twice could leave rot in all five states.
+    [a, b, c].into_iter().try_for_each(|node| stage.await_scrub(node))
+}
+
 /// Every node finds noise after its last record. That is no loss, and any three serve.
 pub(super) fn torn_write_everywhere(stage: &mut Stage) -> Result<()> {
     stage.kill(&ALL)?;

@@ -24,6 +24,8 @@ pub(super) enum Needs {
     Mounts,
     /// Tidemark's files, or its promise to recover from damage unaided.
     Tidemark,
+    /// That, and a load under which the state borrows segments and collects garbage all the time.
+    Churn,
 }
 
 pub(super) struct Story {
@@ -36,7 +38,7 @@ const fn story(name: &'static str, needs: Needs, play: fn(&mut Stage) -> Result<
     Story { name, needs, play }
 }
 
-pub(super) static STORIES: [Story; 36] = [
+pub(super) static STORIES: [Story; 39] = [
     story("kill", Needs::Nothing, processes::kill),
     story("kill-all", Needs::Nothing, processes::kill_all),
     story("pause", Needs::Nothing, processes::pause),
@@ -73,6 +75,9 @@ pub(super) static STORIES: [Story; 36] = [
     story("remove-and-add", Needs::Tidemark, operator::remove_and_add),
     story("accept-loss", Needs::Tidemark, operator::accept_loss),
     story("adopt", Needs::Tidemark, operator::adopt),
+    story("strike-borrowing", Needs::Churn, moments::borrowing),
+    story("strike-collection", Needs::Churn, moments::collection),
+    story("shared-tails-damaged", Needs::Churn, disks::shared_tails_damaged),
 ];
 
 impl Stage {

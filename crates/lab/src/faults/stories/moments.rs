@@ -41,6 +41,30 @@ const LISTING: Moment = Moment {
 };
 const FLUSHING: Moment =
     Moment { name: "a state flush", accesses: &[Access::Create], path_part: ".sst", changes: 40 };
+const SHELVING: Moment = Moment {
+    name: "the shelving of values",
+    accesses: &[Access::Create],
+    path_part: ".values",
+    changes: 30,
+};
+const SAVING: Moment = Moment {
+    name: "a change of the list of values",
+    accesses: &[Access::Create],
+    path_part: "VALUES.next",
+    changes: 30,
+};
+const DISCARDING: Moment = Moment {
+    name: "the deletion of collected values",
+    accesses: &[Access::Rename],
+    path_part: ".values",
+    changes: 20,
+};
+const REUSING: Moment = Moment {
+    name: "the reuse of a spent file",
+    accesses: &[Access::Rename],
+    path_part: "spent/",
+    changes: 20,
+};
 const RECEIVING: Moment =
     Moment { name: "a transfer", accesses: &[Access::Create], path_part: "incoming", changes: 40 };
 const INSTALLING: Moment = Moment {
@@ -67,8 +91,11 @@ pub(super) fn election(stage: &mut Stage) -> Result<()> {
 
 /// One node is struck as it rewrites its list of segments, and another as it deletes one.
 pub(super) fn trimming(stage: &mut Stage) -> Result<()> {
-    let [first, second, ..] = stage.cast();
-    for (node, moment) in [(first, &LISTING), (second, &TRIMMING)] {
+    strike_two(stage, [&LISTING, &TRIMMING])
+}
+
+fn strike_two(stage: &mut Stage, moments: [&Moment; 2]) -> Result<()> {
+    for (node, moment) in stage.cast().into_iter().zip(moments) {
         lie_in_wait(stage, node, moment);
         spring(stage, node, moment, AMBUSH_LIMIT)?;
     }
@@ -80,6 +107,16 @@ pub(super) fn state_flush(stage: &mut Stage) -> Result<()> {
     let [node, ..] = stage.cast();
     lie_in_wait(stage, node, &FLUSHING);
     spring(stage, node, &FLUSHING, AMBUSH_LIMIT)
+}
+
+/// One node is struck as its state takes a segment, and another as its log takes one back.
+pub(super) fn borrowing(stage: &mut Stage) -> Result<()> {
+    strike_two(stage, [&SHELVING, &REUSING])
+}
+
+/// One node is struck as it saves its list of values, and another as it deletes collected ones.
+pub(super) fn collection(stage: &mut Stage) -> Result<()> {
+    strike_two(stage, [&SAVING, &DISCARDING])
 }
 
 /// A node needs a peer's state, because it lost its own or the log has moved on. It is struck as
