@@ -43,6 +43,14 @@ could take the call that was meant for its successor. Only the first letter in a
 sent until the queue overflowed. That thread would have to stall across a redial. The old pump now passes
 the call on (`the_pump_of_an_old_connection_passes_on_a_call_for_the_new_one`).
 
+**7. A checkpoint and a flush waited for each other, for ever** (seed 104 of `--sizes churn`, in
+`most-states-lost`: one run of the first 16 under that load). Four nodes asked the fifth for its state. One
+checkpoint held the list of values still while it asked RocksDB for its files. RocksDB answers only once it
+has purged old ones, on the thread that flushes, and another checkpoint's flush was waiting there for the
+list. Applying then stopped too. The scrub or a backup could have done the same. The files are now listed
+first, with collection held back, and the list is taken afterwards
+(`listing_the_files_never_keeps_a_flush_from_its_values`, which hung before).
+
 **Seen and left alone.** The records of replaced values are deleted without a log. If a node stops before the
 next flush, those of a file that is wholly gone stay in RocksDB, about 20 bytes each, unless a merge covers
 their range.

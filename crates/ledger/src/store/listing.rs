@@ -98,8 +98,10 @@ pub(super) struct LiveFiles {
 }
 
 impl LiveFiles {
-    /// The caller keeps RocksDB from deleting files meanwhile.
-    pub fn read(db: &DB, directory: &Path, values: &List) -> Result<Self, StoreError> {
+    /// All but the values. The caller keeps RocksDB from deleting files meanwhile.
+    ///
+    /// This may wait for a flush to end, so the caller must hold nothing that a flush needs.
+    pub fn read(db: &DB, directory: &Path) -> Result<Self, StoreError> {
         let files = live_files(db, directory)?;
         let bad_manifest = || StoreError::damaged(directory, "the MANIFEST is unreadable");
         let descriptor = files.iter().find(|file| file.file_type() == FileType::DescriptorFile);
@@ -110,7 +112,7 @@ impl LiveFiles {
         File::open(&path).and_then(|mut file| file.read_exact(&mut manifest)).at(&path)?;
 
         let checksums = manifest::file_checksums(&manifest).ok_or_else(bad_manifest)?;
-        let mut data: Vec<_> = values.files().collect();
+        let mut data = Vec::new();
         for file in &files {
             if file.file_type() == FileType::TableFile {
                 let crc = *checksums.get(&file.file_number()).ok_or_else(bad_manifest)?;
@@ -118,7 +120,11 @@ impl LiveFiles {
                 data.push(FileInfo { name, size: file.size(), crc });
             }
         }
-        Ok(Self { data, manifest_name, manifest, values: values.encode() })
+        Ok(Self { data, manifest_name, manifest, values: Vec::new() })
+    }
+
+    pub fn with_values(self, values: &List) -> Self {
+        Self { data: values.files().chain(self.data).collect(), values: values.encode(), ..self }
     }
 
     /// Runs `task` on the live files, none of which is deleted before it returns.
@@ -127,8 +133,12 @@ impl LiveFiles {
         task: impl FnOnce(Self) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         database.db.disable_file_deletions().at(&database.path)?;
-        let result = (database.values)
-            .pinned(|values| Self::read(&database.db, &database.path, values).and_then(task));
+        // The list is taken after the rows, so it reaches as far, and must still have all that they name.
+        let (values, horizon) = (&database.values, database.values.horizon());
+        values.pin(horizon);
+        let result = Self::read(&database.db, &database.path)
+            .and_then(|rows| values.pinned(|list| task(rows.with_values(list))));
+        values.unpin(horizon);
         database.db.enable_file_deletions().at(&database.path)?;
         result.map_err(|error| if error.is_damage() { database.fail(error) } else { error })
     }

@@ -72,7 +72,8 @@ pub fn verify_state(path: &Path, mut on_bytes: impl FnMut(usize)) -> Result<Prog
     let db = DB::open_for_read_only(&config.read_options(&config.cache()), path, false).at(path)?;
     check_files(&db, path)?;
     let progress = flushed_progress(&db, path)?;
-    for file in LiveFiles::read(&db, path, &List::load(path, progress.position.index)?)?.data {
+    let values = List::load(path, progress.position.index)?;
+    for file in LiveFiles::read(&db, path)?.with_values(&values).data {
         let mut file = CheckedFile::open(path, &file)?;
         while let Some(piece) = file.next_piece()? {
             on_bytes(piece.len());

@@ -10,7 +10,9 @@ use tidemark_log::{Index, Position, Term};
 
 use super::requests::Requests;
 use super::{Serial, contents, eventually, files_named, open};
-use crate::{HASH_INTERVAL, Store, StoreConfig, StoreError, View, kind, read, revision};
+use crate::{
+    HASH_INTERVAL, Keys, Span, Store, StoreConfig, StoreError, View, kind, read, revision,
+};
 
 #[test]
 fn rocksdb_and_memory_give_the_same_answers_across_flushes_and_restarts() {
@@ -145,6 +147,30 @@ fn the_gate_holds_a_flush_while_applying_goes_on() {
     assert!(store.apply(&model.fill(&mut rng, 1)).is_err());
     drop(store);
     assert_eq!(model.assert_prefix(&open(dir.path())), 10);
+}
+
+/// RocksDB lists its files only once it has purged old ones, on the thread that flushes.
+#[test]
+fn listing_the_files_never_keeps_a_flush_from_its_values() {
+    let dir = tempfile::tempdir().unwrap();
+    let ((ask, asked), (answer, answers)) = (mpsc::channel(), mpsc::channel());
+    let answers = Mutex::new(answers);
+    let gate = move |index| ask.send(index).is_ok() && answers.lock().recv().unwrap_or(false);
+    let store = Store::open(dir.path(), StoreConfig::small(), Arc::new(gate)).unwrap();
+    store.apply(&Serial::default().fill(&mut Rng::with_seed(12), 1)).unwrap();
+    // A scan that outlives its memtable leaves a purge, which waits behind the flush.
+    let scanned = store.view().scan(Span::From(b"\0"), &mut |_| {
+        store.flush().unwrap();
+        asked.recv().unwrap();
+        Ok(())
+    });
+    scanned.unwrap();
+
+    let lister = std::thread::spawn(move || store.scrub().map(drop));
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    answer.send(true).unwrap();
+    eventually("the listing", || lister.is_finished());
+    assert_eq!(lister.join().unwrap(), Ok(()));
 }
 
 #[test]

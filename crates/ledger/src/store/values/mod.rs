@@ -45,7 +45,8 @@ pub(super) struct Setting {
     pub log: OnceLock<Reader>,
 }
 
-/// Locks are taken in the order of the fields. Only the first two are held across I/O.
+/// Locks are taken in the order of the fields. Only the first two are held across I/O. A flush
+/// needs those, so neither is held across a call to RocksDB, which may wait for one.
 pub(super) struct Values {
     /// Held by whoever moves `through`. It has the newest files that are left in the page cache.
     shelving: Mutex<VecDeque<(PathBuf, u64)>>,
@@ -196,7 +197,7 @@ impl Values {
     }
 
     /// Nobody will ask again for a value that this entry or an earlier one replaced.
-    fn horizon(&self) -> Index {
+    pub fn horizon(&self) -> Index {
         let flushed = Index(self.flushed.load(Relaxed));
         self.views.lock().first_key_value().map_or(flushed, |(oldest, _)| flushed.min(*oldest))
     }
