@@ -46,7 +46,7 @@ impl Config {
     /// hold 40 MiB each, a few. They are started only when needed.
     pub(crate) fn reader_threads(&self) -> [usize; 2] {
         let one_for_each = |bytes: usize| (self.memory_limit_bytes as usize / bytes).max(1);
-        [one_for_each(64 * MIB).min(32), one_for_each(512 * MIB).min(8)]
+        [one_for_each(16 * MIB).min(32), one_for_each(512 * MIB).min(8)]
     }
 
     pub(crate) fn for_log(&self) -> tidemark_log::Config {
