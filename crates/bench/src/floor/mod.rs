@@ -66,6 +66,8 @@ pub struct Floor {
 
 /// Runs the command.
 pub fn run(args: &Args) -> Result<()> {
+    std::fs::create_dir_all(&args.data_dir)
+        .with_context(|| format!("cannot make {}", args.data_dir.display()))?;
     if let Some(address) = &args.listen {
         let listener =
             TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
