@@ -5,6 +5,8 @@ either system, so we repeated the comparison with a machine for each node and a 
 
 Tidemark was faster than etcd in every pair of runs, and served 40,000 writes a second of both
 workloads with none failed. **It missed the p99 of 5 ms in every run**, even at 4,000 a second.
+[A later repeat](#again-with-values-written-once), on a slower network, adds power cuts. In one of its runs
+Tidemark served only 26,000 of the 40,000.
 
 ## Set-up
 
@@ -100,3 +102,68 @@ The floor, three times:
 
 Runs of four seconds on an empty state say nothing about compaction or a large state, and a loop
 device says little about a real disk's flush.
+
+## Again, with values written once
+
+Commit f052c97, after the state began to borrow the log's segments, and sending and elections changed. Six other
+machines of the same kind, on Linux 7.3, with the commands above but `--warm-up 3 --seconds 8`. Tidemark, etcd and
+the floor took turns. **This network's round trip was about 2 ms, twice the first one's**, so the two sets of figures
+do not say whether the code got faster or slower.
+
+Tidemark was again faster than etcd in every pair, and **again missed the p99 of 5 ms in every run**, as did the
+floor. No run had a wrong answer or an election. The sender's p99 lateness was at most 2.1 ms for Tidemark, and
+4.2 ms for etcd except in its first and third `harbor` runs at 40,000 (13 and 55 ms).
+
+| Load, writes/s | System | Run | Served/s | p50 | p99 | p99.9 | Read p99 | Writes failed |
+|---|---|---|---|---|---|---|---|---|
+| `harbor` 4,000 | Tidemark | 1 | 4,013 | 6.24 | 11.97 | 18.69 | 11.78 | 0 |
+| `harbor` 4,000 | Tidemark | 2 | 4,002 | 6.62 | 12.22 | 18.94 | 12.29 | 0 |
+| `harbor` 4,000 | Tidemark | 3 | 3,984 | 5.60 | 11.46 | 14.97 | 12.35 | 0 |
+| `harbor` 4,000 | etcd | 1 | 4,004 | 11.46 | 23.68 | 30.08 | 32.00 | 0 |
+| `harbor` 4,000 | etcd | 2 | 3,996 | 9.34 | 17.15 | 21.38 | 23.55 | 0 |
+| `harbor` 4,000 | etcd | 3 | 4,010 | 10.30 | 23.93 | 30.85 | 33.02 | 0 |
+| `harbor` 40,000 | Tidemark | 1 | 39,974 | 14.14 | 25.09 | 32.13 | 26.37 | 0 |
+| `harbor` 40,000 | Tidemark | 2 | 39,908 | 14.65 | 36.86 | 77.31 | 50.94 | 0 |
+| `harbor` 40,000 | Tidemark | 3 | 26,307 | 557.05 | failed | failed | 172.03 | 29% |
+| `harbor` 40,000 | etcd | 1 | 8,574 | failed | failed | failed | failed | 78% |
+| `harbor` 40,000 | etcd | 2 | 16,226 | failed | failed | failed | failed | 59% |
+| `harbor` 40,000 | etcd | 3 | 8,149 | failed | failed | failed | failed | 80% |
+| `small` 40,000 | Tidemark | 1 | 39,907 | 10.18 | 17.66 | 20.99 | 17.41 | 0 |
+| `small` 40,000 | Tidemark | 2 | 39,925 | 9.41 | 24.06 | 54.02 | 33.53 | 0 |
+| `small` 40,000 | Tidemark | 3 | 39,959 | 9.60 | 16.89 | 91.65 | 17.28 | 0 |
+| `small` 40,000 | etcd | 1 | 18,737 | failed | failed | failed | failed | 53% |
+| `small` 40,000 | etcd | 2 | 18,450 | failed | failed | failed | failed | 52% |
+| `small` 40,000 | etcd | 3 | 17,376 | failed | failed | failed | failed | 55% |
+
+The floor, from machine a after each pair of runs, and at the end once from each machine:
+
+| Load, writes/s | From | p50 | p99 |
+|---|---|---|---|
+| `harbor` 4,000 | a | 4.31, 4.01, 4.01 | 6.03, 5.21, 5.25 |
+| `small` 40,000 | a | 4.15, 4.24, 4.01 | 6.77, 10.64, 6.45 |
+| `harbor` 40,000 | a | 74, 62, 84, 111 | 145, 282, 139, 165 |
+| `harbor` 40,000 | b, c, d, e | 3.61, 4.29, 5.44, 5.34 | 7.10, 8.64, 13.15, 9.73 |
+
+**This time a leader's bandwidth did give out.** Machine a could not carry even the floor of `harbor` at 40,000,
+and the other four could. It led the third run, sent 195 MB/s, and the excess was refused as "too many requests".
+Machines b and c led the first two, and sent 261 and 273 MB/s. The cluster does not move its leadership away from
+such a machine, so run `tidemark floor` from each.
+
+### Power cuts under load
+
+One more cluster on those machines took `--workload harbor --rate 20000 --seconds 95 --read-back 100000000`. A cut
+drops what was not flushed, and we emptied the runtime directory before each restart. The machine's kernel
+answers again at once, so peers see reset connections, not silence. At each cut a node's state shared 6 to 9
+segments with its log.
+
+| At | Lost power | Restarted after | Writes paused for |
+|---|---|---|---|
+| 15 s | A follower | 10 s | No pause; 1,778 failed |
+| 39 s | The leader | 5 s | About 0.3 s; 2,498 failed |
+| 58 s | All five | 3 s | About 3.5 s |
+| 76 s | All five | 3 s | About 3.5 s |
+
+Of 1,899,859 writes, 1,753,322 were answered, 102,338 refused and 44,199 left unknown. **No answer was wrong, and
+all 1,221,386 keys were read back.** All five nodes ended ready at the same index, and none reported damage. This is
+the benchmark's [own check](../docs/benchmarks.md#tidemark-bench): it knows of every key that it exists and checks
+its bytes, but remembers the revision of only the newest 262,144 of each kind.
