@@ -1,5 +1,6 @@
 //! What only a leader does: proposals, old entries for followers, and giving way.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
@@ -44,6 +45,8 @@ struct Follower {
     reading: Option<Index>,
     /// What it had acknowledged when it was last checked for a stall.
     matched: u64,
+    /// How often it has been asked to take over, and has not.
+    offers: u32,
 }
 
 impl Replica {
@@ -303,6 +306,7 @@ impl Replica {
         }
     }
 
+    /// Those who are fit take turns, since one may have hung after its last report of progress.
     fn hand_over_to(&mut self, fit: impl Fn(&Self, &Member) -> bool) -> bool {
         let committed = self.raft.raft_log.committed;
         let fitness = |voter: &Member| {
@@ -312,11 +316,15 @@ impl Replica {
                 && report.doubt.is_none()
                 && matched + self.config.lag_entries_max >= committed;
             let applying = report.applied.0 + self.config.lag_entries_max >= committed;
-            (ready && fit(self, voter)).then_some((applying, matched, voter.disk))
+            let offers =
+                self.leading.as_ref()?.followers.get(&voter.disk).map_or(0, |it| it.offers);
+            (ready && fit(self, voter)).then_some((Reverse(offers), applying, matched, voter.disk))
         };
-        let Some((_, _, successor)) = self.membership().voters().filter_map(fitness).max() else {
+        let Some((.., successor)) = self.membership().voters().filter_map(fitness).max() else {
             return false;
         };
+        let leading = self.leading.as_mut().expect("only a leader finds a successor");
+        leading.followers.entry(successor).or_default().offers += 1;
         self.step(eraftpb::Message {
             msg_type: MessageType::MsgTransferLeader,
             from: successor.0,

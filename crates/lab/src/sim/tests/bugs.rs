@@ -317,3 +317,19 @@ fn the_only_voter_that_has_the_state_cannot_be_removed() {
         world.restart(&[other], Stop::Kill, &[])
     });
 }
+
+#[test]
+fn a_hung_leader_does_not_give_way_for_ever_to_a_successor_that_hung_after_it() {
+    heals(&Plan::plain(Relaxed, 5), |world| {
+        let [leader, followers @ ..] = world.cast::<5>();
+        let favourite = followers.into_iter().max_by_key(|it| world.node(*it).identity().disk);
+        world.catch_up()?;
+        world.hang_flushes(&[leader], LONG)?;
+        world.write(leader, 1)?;
+        // It flushes more than the leader has, and so looks fit.
+        world.run_for(6 * TICK)?;
+        world.hang_flushes(favourite.as_slice(), LONG)?;
+        world.write(leader, 1)?;
+        world.until("another leads", |it| it.leader().is_some_and(|it| it != leader))
+    });
+}
