@@ -29,6 +29,9 @@ use super::{FileInfo, Listing, Store, StoreError};
 use crate::Progress;
 
 const FILES: &str = "files";
+/// How far a transfer may run ahead of the disk. A flush for each piece would bind it to the
+/// latency of flushes, and it could then be slower than the log.
+const FLUSH_BYTES: u64 = 8 << 20;
 
 /// The sole right to `incoming/`.
 #[derive(Debug)]
@@ -168,12 +171,15 @@ pub struct IncomingFile {
 }
 
 impl IncomingFile {
-    /// Appends a piece, flushes it and drops it from the page cache. Dirty pages never pile up
+    /// Appends a piece and starts its writing, without waiting for that. Dirty pages never pile up
     /// in front of the log's flush, and terabytes passing through evict nothing.
     pub fn write(&mut self, piece: &[u8]) -> Result<(), StoreError> {
-        self.file.write_all(piece).and_then(|()| self.file.sync_data()).at(&self.part)?;
-        // Only advice: the file is as good without it.
-        let _ = fadvise(&self.file, self.size, None, Advice::DontNeed);
+        self.file.write_all(piece).at(&self.part)?;
+        if (self.size + piece.len() as u64) / FLUSH_BYTES > self.size / FLUSH_BYTES {
+            self.file.sync_data().at(&self.part)?;
+        }
+        // This starts to write the pages that are dirty, and drops the rest. It is only advice.
+        let _ = fadvise(&self.file, self.size.saturating_sub(FLUSH_BYTES), None, Advice::DontNeed);
         self.digest.update(piece);
         self.size += piece.len() as u64;
         Ok(())
@@ -184,6 +190,7 @@ impl IncomingFile {
         let path = self.files.join(&self.info.name);
         self.info.verify(&path, self.size, &self.digest)?;
         self.file.sync_all().at(&self.part)?;
+        let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
         directory::rename(&self.part, &path)
     }
 }

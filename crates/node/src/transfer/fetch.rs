@@ -70,23 +70,39 @@ impl Transfer {
         mut file: IncomingFile,
         mut left_bytes: u64,
     ) -> Result<(), TransferError> {
-        while left_bytes > 0 {
-            let piece = wire.receive(Kind::Piece).await?;
-            let bytes = piece.len() as u64;
-            if !(1..=left_bytes).contains(&bytes) {
-                return Err(TransferError::Protocol("a piece that does not fit its file"));
-            }
-            self.pace.take_async(piece.len()).await;
-            file = self.on_disk(move |_| file.write(&piece).map(|()| file)).await?;
-            left_bytes -= bytes;
+        let mut piece = self.receive_piece(wire, &mut left_bytes).await?;
+        while let Some(bytes) = piece {
+            let len = bytes.len() as u64;
+            // Neither is cancelled for the other: an abandoned write would still hold the file.
+            let written = self.on_disk(move |_| file.write(&bytes).map(|()| file));
+            let (written, next) = tokio::join!(written, self.receive_piece(wire, &mut left_bytes));
+            (file, piece) = (written?, next?);
 
             let mut progress = self.progress.lock();
-            progress.received_bytes += bytes;
+            progress.received_bytes += len;
             if let Some(fetching) = &mut progress.fetching {
-                fetching.done_bytes += bytes;
+                fetching.done_bytes += len;
             }
         }
         self.on_disk(move |_| file.finish()).await
+    }
+
+    /// `None` once the file is complete.
+    async fn receive_piece(
+        &self,
+        wire: &mut Wire<impl AsyncRead + AsyncWrite + Unpin>,
+        left_bytes: &mut u64,
+    ) -> Result<Option<Vec<u8>>, TransferError> {
+        if *left_bytes == 0 {
+            return Ok(None);
+        }
+        let piece = wire.receive(Kind::Piece).await?;
+        if !(1..=*left_bytes).contains(&(piece.len() as u64)) {
+            return Err(TransferError::Protocol("a piece that does not fit its file"));
+        }
+        *left_bytes -= piece.len() as u64;
+        self.pace.take_async(piece.len()).await;
+        Ok(Some(piece))
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_ledger::{Checkpoint, FileInfo};
+use tidemark_ledger::{CheckedFile, Checkpoint, FileInfo};
 use tidemark_log::Index;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, sleep};
@@ -111,15 +111,20 @@ impl Transfer {
         let (checkpoint, info) = (checkpoint.clone(), info.clone());
         let opened =
             self.on_disk(move |_| checkpoint.touch().and_then(|()| checkpoint.open(&info)));
-        let mut file = opened.await?;
-        loop {
-            let piece;
-            (piece, file) =
-                self.on_disk(move |_| Ok((file.next_piece()?.map(<[u8]>::to_vec), file))).await?;
-            let Some(piece) = piece else { return Ok(()) };
-            self.pace.take_async(piece.len()).await;
-            wire.send(Kind::Piece, &piece).await?;
+        let read = |mut file: CheckedFile| {
+            self.on_disk(move |_| Ok((file.next_piece()?.map(<[u8]>::to_vec), file)))
+        };
+        let mut next = read(opened.await?).await?;
+        while let (Some(piece), file) = next {
+            let send = async {
+                self.pace.take_async(piece.len()).await;
+                wire.send(Kind::Piece, &piece).await
+            };
+            let (following, sent) = tokio::join!(read(file), send);
+            sent?;
             self.progress.lock().sent_bytes += piece.len() as u64;
+            next = following?;
         }
+        Ok(())
     }
 }
