@@ -108,7 +108,8 @@ fn a_fleet_on_many_hosts_outlasts_a_reboot_and_its_merge_misses_nothing() {
     let (hosts, now) = (hosts.join(","), SystemTime::now().duration_since(UNIX_EPOCH).unwrap());
     let start = |place: usize| {
         let arguments = format!(
-            "fleet --clusters 2 --rate 100 --seconds 16 --settle-seconds 30 --hosts {hosts} --place {place} \
+            "fleet --clusters 2 --rate 100 --seconds 16 --heal-seconds 15 --read-seconds 15 \
+             --hosts {hosts} --place {place} \
              --start-at {}",
             now.as_secs() + 2
         );

@@ -66,7 +66,7 @@ fn drive(plan: &Plan<'_>, cluster: usize) -> Result<Report> {
     }
 
     let (since, revision) = (trial.clock.now(), trial.load.progress().revision);
-    let limit = plan.settle_time() / 2;
+    let limit = plan.heal_time();
     while let Some(ailment) = trial.ailment(since, revision) {
         if trial.clock.since(since) > limit {
             trial.convict(Promise::Heals, &format!("{limit:?} after the faults ended, {ailment}"));

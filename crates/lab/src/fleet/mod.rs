@@ -77,9 +77,12 @@ pub struct Spread {
     /// How many of the hosts send load instead of running nodes. Spare them all faults
     #[arg(long, default_value_t = 1)]
     pub drivers: usize,
-    /// How long the nodes run on after the faults: half to heal in, half to be read in
-    #[arg(long, default_value_t = 60)]
-    pub settle_seconds: u64,
+    /// How long a cluster may take to heal after the faults
+    #[arg(long, default_value_t = 30)]
+    pub heal_seconds: u64,
+    /// How long the nodes run on after that, for every key to be read. Many keys need more
+    #[arg(long, default_value_t = 30)]
+    pub read_seconds: u64,
     /// Where nodes keep their data
     #[arg(long, default_value = "data/fleet")]
     pub data: PathBuf,

@@ -57,8 +57,13 @@ impl<'a> Plan<'a> {
         Duration::from_secs(self.args.seconds)
     }
 
+    pub fn heal_time(&self) -> Duration {
+        Duration::from_secs(self.args.spread.heal_seconds)
+    }
+
+    /// How long the nodes run on after the faults.
     pub fn settle_time(&self) -> Duration {
-        Duration::from_secs(self.args.spread.settle_seconds)
+        self.heal_time() + Duration::from_secs(self.args.spread.read_seconds)
     }
 
     /// The clusters that this driver loads.
