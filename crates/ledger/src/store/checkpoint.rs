@@ -6,6 +6,7 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use rust_rocksdb::DB;
@@ -23,7 +24,8 @@ pub(super) const LISTING: &str = Checkpoint::LISTING;
 /// A copy of the state that no longer changes.
 #[derive(Debug)]
 pub struct Checkpoint {
-    path: PathBuf,
+    /// The store spares the directory for as long as this lives.
+    path: Arc<Path>,
     listing: Listing,
 }
 
@@ -36,7 +38,7 @@ impl Checkpoint {
         let file = path.join(LISTING);
         let listing = Listing::decode(&fs::read(&file).at(&file)?);
         let listing = listing.ok_or_else(|| StoreError::damaged(&file, "it fails its checksum"))?;
-        Ok(Self { path: path.to_owned(), listing })
+        Ok(Self { path: path.into(), listing })
     }
 
     /// Its position and its files.
@@ -62,7 +64,7 @@ impl Store {
     pub fn checkpoint(&self) -> Result<Checkpoint, StoreError> {
         let database = self.database();
         database.flush(true)?;
-        let _not_rubbish_yet = self.outgoing.lock();
+        let mut in_use = self.outgoing.lock();
         let id = fastrand::u64(1..);
         let path = self.checkpoint_path(id);
         self.directory.ensure()?;
@@ -94,12 +96,16 @@ impl Store {
         directory::write(&path.join(LISTING), &listing.encode())?;
         directory::sync(&path)?;
         directory::sync(&self.directory.outgoing())?;
+        let path = Arc::from(path);
+        in_use.push(Arc::downgrade(&path));
         Ok(Checkpoint { path, listing })
     }
 
     /// A checkpoint made earlier, if it is still there and the state has not been replaced since.
     pub fn find_checkpoint(&self, id: u64) -> Option<Checkpoint> {
+        let mut in_use = self.outgoing.lock();
         let checkpoint = Checkpoint::load(&self.checkpoint_path(id)).ok()?;
+        in_use.push(Arc::downgrade(&checkpoint.path));
         (checkpoint.listing.source == self.database().source).then_some(checkpoint)
     }
 
@@ -109,25 +115,30 @@ impl Store {
     }
 
     /// Releases the checkpoints that nobody has touched for `idle_max`, and the least recently
-    /// touched beyond `count_max`. Returns how many are left.
+    /// touched beyond `count_max`, but none that is in use. Returns how many are left.
     pub fn expire_checkpoints(
         &self,
         idle_max: Duration,
         count_max: usize,
     ) -> Result<usize, StoreError> {
-        let _none_half_made = self.outgoing.lock();
+        let mut outgoing = self.outgoing.lock();
+        outgoing.retain(|path| path.strong_count() > 0);
+        let in_use: Vec<_> = outgoing.iter().filter_map(Weak::upgrade).collect();
         let idle = |path: &Path| {
             let touched = fs::metadata(path.join(LISTING)).and_then(|file| file.modified());
             // A clock that was set back must not keep a checkpoint for ever.
             touched
                 .map_or(Duration::MAX, |at| at.elapsed().unwrap_or_else(|ahead| ahead.duration()))
         };
-        let paths = list(&self.directory.outgoing())?;
+        let (busy, paths): (Vec<_>, Vec<_>) = list(&self.directory.outgoing())?
+            .into_iter()
+            .partition(|path| in_use.iter().any(|it| **it == **path));
+        let count_max = count_max.saturating_sub(busy.len());
         let mut checkpoints: Vec<_> = paths.into_iter().map(|path| (idle(&path), path)).collect();
         checkpoints.sort();
         let kept = checkpoints.partition_point(|(idle, _)| *idle < idle_max).min(count_max);
         checkpoints[kept..].iter().try_for_each(|(_, path)| self.throw_away(path))?;
-        Ok(kept)
+        Ok(busy.len() + kept)
     }
 
     /// The progress of a database that nobody has open. It changes nothing there.

@@ -27,7 +27,7 @@ mod view;
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -90,8 +90,8 @@ pub struct Store {
     stats: Mutex<StoreStats>,
     /// Held by whoever changes the state or replaces it.
     writer: Mutex<Batch>,
-    /// Held while checkpoints are made or expired.
-    outgoing: Mutex<()>,
+    /// The checkpoints that are in use. It is held while one is made, so none is taken for rubbish.
+    outgoing: Mutex<Vec<Weak<Path>>>,
     receiving: Arc<AtomicBool>,
     directory: Directory,
     config: StoreConfig,
@@ -134,7 +134,7 @@ impl Store {
             stats: Mutex::new(StoreStats { flushed: view.applied(), ..StoreStats::default() }),
             view: RwLock::new(view),
             writer: Mutex::default(),
-            outgoing: Mutex::new(()),
+            outgoing: Mutex::default(),
             receiving: Arc::default(),
             directory,
             config,

@@ -160,6 +160,20 @@ async fn what_a_dead_peer_leaves_behind_expires_on_both_ends() {
     }
 }
 
+#[test]
+fn a_checkpoint_that_is_being_sent_does_not_expire_whatever_its_files_times() {
+    let donor = Node::with(&history(10, 10));
+    let expire = || donor.store.expire_checkpoints(Duration::ZERO, 0).unwrap();
+    let made = donor.store.checkpoint().unwrap();
+    assert_eq!(expire(), 1);
+    let resumed = donor.store.find_checkpoint(made.listing().id).unwrap();
+    drop(made);
+    assert_eq!(expire(), 1);
+    resumed.touch().unwrap();
+    drop(resumed);
+    assert_eq!((expire(), donor.checkpoints()), (0, 0));
+}
+
 #[tokio::test]
 async fn a_silent_peer_is_given_up() {
     let config = TransferConfig { silence_max: Duration::from_millis(50), ..PATIENT };
