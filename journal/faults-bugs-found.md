@@ -51,6 +51,15 @@ list. Applying then stopped too. The scrub or a backup could have done the same.
 first, with collection held back, and the list is taken afterwards
 (`listing_the_files_never_keeps_a_flush_from_its_values`, which hung before).
 
+**8. A donor deleted checkpoints that it was still sending** (seeds 7200 and 7201 at 40,000 writes/s, in
+`most-states-lost` and `accept-loss`; fixed in `8bad39d`). Before making a checkpoint it expired the idle ones, going
+only by a file's time. The mounted disks keep no such time, so each receiver's request ended the others' transfers,
+and they asked again. Small states slipped through between requests; those of 0.8 and 2.2 GB did not in two minutes.
+On a real disk it would take a clock that jumps, or one file that is five minutes on its way. A checkpoint in use is
+now spared (`a_checkpoint_that_is_being_sent_does_not_expire_whatever_its_files_times`). The warning, which had been
+in the nodes' output of many runs that passed, was in none of the 13 short runs after the fix. The two seeds have not
+been run again in full.
+
 **Seen and left alone.** The records of replaced values are deleted without a log. If a node stops before the
 next flush, those of a file that is wholly gone stay in RocksDB, about 20 bytes each, unless a merge covers
 their range.

@@ -36,6 +36,7 @@ kept.
 | The same, when that node had the entries but had not applied them | No leader could tell it any more that they were committed | A voter's base is committed, and reports carry it |
 | A follower waited for a state that only a lost leader had | What one leader demanded outlived it | The demand is the current leader's only |
 | A seat kept its stand-in for good | The seat's own disk came back and led, and a leader hears no report from its own address | It removes its stand-in itself |
+| A leader with a hung disk gave way for ever, and three sound nodes served nothing (relaxed; seed 64459 at `7972968`) | It chose the same successor each time. That one had flushed more than the leader and then hung too, so it looked fit and would not campaign | The fit take turns |
 
 Three of these are about checkpoints. Letting a node skip ahead and fetch its state later is what
 makes a long transfer finish, and it also makes "who has enough to rebuild whom" a real question.
