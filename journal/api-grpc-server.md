@@ -14,6 +14,19 @@ Counted with `valgrind --tool=callgrind --separate-threads=yes` on one relaxed n
 `tidemark bench --workload small --rate 400 --seconds 15 --connections 8`. The commits are adjacent. That
 counts user space only, and says nothing of latency.
 
+Later we timed the same two commits in turn, three times, on a 32-core AMD EPYC VM, with `tidemark sweep
+--systems strict,floor --workload small --rates 4000,40000 --seconds 4`:
+
+| | tonic | h2 |
+|---|---|---|
+| 4,000/s: p50 in ms | 1.83, 1.85, 1.79 | 1.85, 1.77, 1.82 |
+| 40,000/s: p50 | 2.93, 3.76, 3.28 | 2.81, 3.25, 3.01 |
+| p99 | 4.93, 8.13, 6.17 | 4.42, 5.63, 5.76 |
+| Seconds of user CPU, the load's included | 62.2, 64.6, 62.5 | 59.0, 60.1, 57.6 |
+
+h2 won each pair at 40,000/s, by less than the runs differ among themselves. The instruction count had
+promised more: half of all CPU is in the kernel.
+
 h2 takes a third fewer instructions, though it also does the accounting below and tonic's version did not.
 hyper spawns a task for each call and boxes its body; we keep a connection's calls inside its own task.
 The other reason is memory: h2 sends any `Buf` and drops it once written, so a reply can carry its charge

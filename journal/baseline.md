@@ -50,3 +50,33 @@ strict` with `--rates 4000,40000 --seconds 5`, then with `--workload small --rat
 The last row is odd: the floor runs none of the node's code. Our guess is that the disk was still
 discarding the larger run's files. If so, deleting one run's data may also be what spoils the tail of
 some other short runs.
+
+## Against `7972968`
+
+The same way, with `--systems strict,floor --rates 100,40000 --seconds 10`, then `--workload small --rates
+150000 --seconds 5`. Other tenants held our processors back for 5 to 18 s in each of the first two pairs of
+runs, and for 140 to 200 s in the third.
+
+| | Baseline | `7972968` |
+|---|---|---|
+| `harbor`, 100/s: p50 over the floor's | 1.43, 1.29, 1.33 | 1.24, 1.29, 1.34 |
+| `harbor`, 40,000/s: p50 | 5.28, 7.93, 309 | 4.03, 4.01, 14.8 |
+| p99 | 21.0, 34.3, over 1% fail | 10.4, 7.2, 39.7 |
+| The floor's p99 | 1.69, 1.50, 2.65 | 1.43, 1.71, 2.17 |
+| `small`, 150,000/s offered: served | 71,755, 64,238, 39,085 | 149,821, 148,904, 114,041 |
+| p99 | most fail | 24.8, 46.9, over 1% fail |
+
+## Before and after writing each value once
+
+`tidemark dev --segment-size 64MiB --log-retain 512MiB` and `tidemark bench --rate 40000 --seconds 20`, in turn,
+on another such VM. The processors waited for 1 to 7 s a run, but for 20 s in the first run on the right.
+
+| | `0ef25e8` | `efe4b0b` |
+|---|---|---|
+| p50 | 3.65, 3.85, 3.76 | 3.90, 3.38, 3.28 |
+| p99 | 8.13, 7.36, 7.49 | 11.0, 5.28, 5.09 |
+| p99.9 | 24.8, 25.5, 18.9 | 21.8, 16.5, 11.5 |
+| MB/s to the disk | 858, 852, 854 | 358, 370, 370 |
+
+So **on these AMD machines the 5 ms is narrowly missed**, where the Intel machine of [the benchmarks](../docs/benchmarks.md#results)
+gives 3.3 to 3.7. An append takes 1.6 ms here and 1.1 there, and every other stage is about half as long again too.

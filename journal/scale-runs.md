@@ -44,3 +44,26 @@ The first floor was 21 ms, all of it in the gRPC call. The scenarios' own were 1
   cluster fell to 29,000 entries/s. The shared disk may be the limit, or the applier's reads of the log.
 - `trimming --entries 600000` ran for 35 s, of which its key set takes most to fill. That probably
   explains the growth of 2.11 times.
+
+## After writing each value once
+
+**Large state**, `0ef25e8` and `0dee9b7` in turn on a 32-core AMD EPYC VM, three times: `large-state --size 2400MB
+--seconds 4`, in 512 MiB a node. Each cell has the three runs. 40,000 writes a second were offered.
+
+| Preloaded | Before: served | After: served | After: p99, ms | Write amplification, before and after |
+|---|---|---|---|---|
+| 300 MB | 28,230, 34,086, 30,613 | all | 18.1, 9.0, 8.3 | 3.3-3.5; 1.2-1.3 |
+| 600 MB | 20,705, 22,821, 23,845 | all | 14.6, 15.2, 9.1 | 3.0-3.7; 1.2-1.3 |
+| 1,200 MB | 5,097, 15,368, 15,798 | all | 16.6, 8.3, 15.5 | 3.7-5.5; 1.3-1.4 |
+| 2,400 MB | 8,093, 9,167, 11,879 | 36,612, 35,268, all | over 1% refused, twice; 10.0 | 4.3-5.2; 1.2-1.4 |
+
+That node had four threads for cold reads, and in the two bad runs reads queued for 0.8 s. It now has sixteen.
+An earlier run with 64 MiB segments, which so little memory cannot hold until they are sealed, had an
+amplification of 2.2.
+
+**Catch-up**, at `c85128b`, with health checks. Paced: back by log in 7.9 s, both back by snapshot in 62 s, p99 33.5 ms.
+Unpaced, straight afterwards: 5.6 s, 26 s and 7.1 ms. That is the opposite of what pacing is for. Both receivers had
+chosen the same donor and shared its budget, the paced run lasted 110 s, and its latency rose steadily from 55 s on, as
+it does whenever this disk has taken some 20 GB of new data. Receivers now choose different donors.
+
+**Transfer**, at `8a4cb45`: `transfer --size 2GB`, with health checks, finished in 54.5 s through a crash of each end.
