@@ -60,6 +60,13 @@ now spared (`a_checkpoint_that_is_being_sent_does_not_expire_whatever_its_files_
 in the nodes' output of many runs that passed, was in none of the 13 short runs after the fix. The two seeds have not
 been run again in full.
 
+**9. A transfer was too slow for a cluster to heal in time** (seed 700 of a fleet on 20 machines, at 12,000 writes/s;
+fixed in `e74b24b`). A node was still receiving state 30 s after the faults: 931 MB took 37 s, and the run's 43 transfers
+went at 23 to 71 MB/s. The receiver flushed each 256 KiB before it took the next, and the donor read a piece only once it
+had sent the last. Now reads, sends and writes overlap, and a flush comes every 8 MiB. In
+[the one repeat](../docs/promises.md#on-separate-machines), on other machines, 57 transfers went at 51 to 157 MB/s, and
+every cluster healed within 2.4 s. The median, 95 MB/s, is still under the budget's floor. The fix came with no regression test.
+
 **Seen and left alone.** The records of replaced values are deleted without a log. If a node stops before the
 next flush, those of a file that is wholly gone stay in RocksDB, about 20 bytes each, unless a merge covers
 their range.

@@ -81,3 +81,19 @@ Read by someone who wrote none of them.
 
 The reader made one change that is not just an addition. "A value stays while a view or the flushed rows name it"
 took a collection as proof of a flush. Collection no longer waits for one, so the test now waits for both.
+
+## A fleet's time to heal, and time to be read
+
+`--settle-seconds` (60) was half for healing and half for the last read of every key. With 1.8 million writes a cluster,
+the runner stopped the nodes in the middle of that read, and then blamed them for it. efe4b0b splits the flag into
+`--heal-seconds` and `--read-seconds`. Someone who did not write the change read it.
+
+| What | At least as strict? |
+|---|---|
+| The defaults, and the test on loopback | Yes. 30 + 30 and 15 + 15 are the old limits exactly, and no check was touched |
+| The limit on healing | Yes. It is still 30 s, and more time to read no longer lengthens it. A scan that fails, or is cut off, still fails the run |
+| `--read-seconds 90` | For every promise, yes, and a read that finishes checks more keys. It is milder in one thing: scans may end 120 s after the faults, not 60. Nothing promises their speed. In the repeat they ended within 38 s, so it did not need the extra time |
+| Faults from outside that end by `--seconds` | Yes. They are the same faults, now all under load. Healing is promised once faults have ended, and three had come after its clock began |
+
+None of this excuses seed 700, whose node needed 30.3 s even from the end of the partition. That was
+[the server's fault](faults-bugs-found.md).
