@@ -76,6 +76,10 @@ during catch-up went from 5-35 ms to mostly 4 or 5.
 
 ## What is left
 
+`small` is held back by the leader's driver, whose profile is now flat, and in long runs by RocksDB: a replaced value
+costs three inserts where a new one costs one. Keeping each flush's deaths as one record for each shelf is the next
+thing to try.
+
 A write takes 2.2 ms on average, and 1.1 of that is the append. The device answers each request in 15 to 35 µs,
 but flushing a growing file takes three round trips to it, with a kernel thread woken between them. A second
 flush in flight would hide some of the wait, at the price of more interrupts on that one core. It was not built,

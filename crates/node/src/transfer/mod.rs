@@ -12,7 +12,7 @@
 //!   its applier reports `Damaged`.
 //! - On every node, spawn [`Transfer::expire`].
 //!
-//! Both ends are paced, hold one piece in memory, and keep their disk work off the runtime.
+//! Both ends are paced, hold two pieces in memory, and keep their disk work off the runtime.
 
 mod fetch;
 mod serve;
