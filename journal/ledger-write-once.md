@@ -59,6 +59,8 @@ anyway, puts the old value's name in the effect.
   step, but pressure was reckoned from the largest. RocksDB then stalled first. Large values had hidden that by
   overshooting, and a test hung once rows were small. The random part is now in when to flush.
 
+The three designs in the first table were timed by a throwaway program, which is not committed.
+
 ## What is still paid
 
 The state holds a segment's values in memory until it is sealed, so a node with little memory needs small
