@@ -10,8 +10,16 @@ lint:
 	cargo clippy --release --workspace --all-targets --locked -- -D warnings
 
 # The fault tests in crates/lab run the `tidemark` binary, which is built for its own tests.
+# Tests that need FUSE pass where it cannot be mounted, and are listed last. With
+# REQUIRE_FUSE=1, that is a failure.
 test: lint
-	cargo test --release --workspace --locked
+	@export TIDEMARK_NOT_RUN=$$(mktemp) && trap 'rm -f "$$TIDEMARK_NOT_RUN"' EXIT && \
+	(set -x && cargo test --release --workspace --locked) && \
+	if [ -s "$$TIDEMARK_NOT_RUN" ]; then \
+		echo && cat "$$TIDEMARK_NOT_RUN" && echo && \
+		echo "WARNING: INCOMPLETE. What ran has passed, but POWER CUTS WERE NOT TESTED under the state or the server." && \
+		[ -z "$(REQUIRE_FUSE)" ]; \
+	fi
 
 # Soaks and benchmarks, one file for each part.
 include $(wildcard make/*.mk)

@@ -3,14 +3,13 @@
 //! These need the `tidemark` binary beside `tidemark-lab`, which `cargo test --workspace` builds.
 
 use std::fs;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use tidemark_lab::cluster::remove_dir_if_present;
 use tidemark_lab::faults::run_dir;
-use tidemark_lab::mount::{Mount, Passage};
+use tidemark_lab::mount::{Passage, can_mount};
 use tidemark_lab::trial::Report;
 
 /// Kept after the test, since a failure's timeline is there.
@@ -36,15 +35,8 @@ fn assert_passes(command: &mut Command) -> String {
     text(&output)
 }
 
-/// If not, it says so past the test harness, which would hide it for a test that passes.
-fn can_mount(otherwise: &str) -> bool {
-    let Err(error) = Mount::probe() else { return true };
-    let _ = writeln!(std::io::stderr(), "\nFUSE cannot be mounted here ({error}): {otherwise}");
-    false
-}
-
 fn play_every_story(tier: &str) {
-    can_mount("power cuts and bad disks are NOT TESTED on real processes");
+    can_mount("power cuts and bad disks on real processes");
     let arguments = format!("faults --runs 1 --seed 1 --rate 1000 --tier {tier}");
     assert_passes(&mut lab(&out_dir(tier), &arguments));
 }
@@ -62,7 +54,7 @@ fn a_relaxed_cluster_keeps_every_promise_in_every_story() {
 /// The other runs replace too little for much to be collected.
 #[test]
 fn every_promise_is_kept_while_segments_are_borrowed_collected_and_used_again() {
-    if can_mount("faults during the collection of garbage are NOT TESTED") {
+    if can_mount("faults during the collection of garbage") {
         let stories = "strike-borrowing,strike-collection,shared-tails-damaged,all-lose-power,\
                        kill-all,strike-transfer,rot,bad-disk";
         let arguments = format!("faults --runs 2 --rate 1000 --sizes churn --story {stories}");
@@ -77,7 +69,7 @@ fn every_promise_is_kept_while_segments_are_borrowed_collected_and_used_again() 
 
 #[test]
 fn a_server_that_acknowledges_before_it_flushes_is_caught_losing_writes() {
-    if can_mount("an early acknowledgement is NOT SHOWN to be caught") {
+    if can_mount("catching an early acknowledgement") {
         let arguments = "faults --runs 1 --rate 1000 --disks lying --story all-lose-power";
         let output = lab(&out_dir("lying"), arguments).output().unwrap();
         assert!(!output.status.success(), "{}", text(&output));

@@ -3,7 +3,6 @@
 
 use std::collections::HashMap;
 use std::fs;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,7 +10,7 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use tidemark_disk::{Disk, Fault, FaultDisk};
 use tidemark_etcd::pb::{PutRequest, RangeRequest};
-use tidemark_lab::mount::{Mount, Passage};
+use tidemark_lab::mount::{Mount, Passage, can_mount};
 use tidemark_ledger::{
     Checkpoint, MemoryState, Outcome, Request, Sequencer, Staged, Store, StoreConfig, StoreError,
     View, kind, prefetch, read, verify_state,
@@ -254,14 +253,6 @@ fn walk(disk: &FaultDisk, root: &Path) -> Vec<PathBuf> {
     std::iter::once(root.to_owned()).chain(below).collect()
 }
 
-/// If not, it says so past the test harness, which would hide it for a test that passes.
-fn can_mount() -> bool {
-    let Err(error) = Mount::probe() else { return true };
-    let test = std::thread::current().name().unwrap_or_default().to_owned();
-    let _ = writeln!(std::io::stderr(), "\nFUSE cannot be mounted here ({error}): {test} NOT RUN");
-    false
-}
-
 fn mounted(seed: u64) -> (Mount, TempDir) {
     let dir = tempfile::tempdir().unwrap();
     (Mount::new(dir.path(), seed).unwrap(), dir)
@@ -269,7 +260,7 @@ fn mounted(seed: u64) -> (Mount, TempDir) {
 
 #[test]
 fn a_power_cut_at_any_file_operation_leaves_a_sound_state_and_loses_no_flush() {
-    if !can_mount() {
+    if !can_mount("a state on a faulty disk") {
         return;
     }
     let (mount, dir) = &mounted(1);
@@ -280,7 +271,7 @@ fn a_power_cut_at_any_file_operation_leaves_a_sound_state_and_loses_no_flush() {
 
 #[test]
 fn a_power_cut_at_any_file_operation_spares_the_files_that_the_log_and_the_state_share() {
-    if !can_mount() {
+    if !can_mount("a state on a faulty disk") {
         return;
     }
     let (world, (mount, dir), runtime_dir) = (World::churning(), &mounted(3), scratch());
@@ -340,7 +331,7 @@ fn a_power_cut_at_any_file_operation_spares_the_files_that_the_log_and_the_state
 
 #[test]
 fn the_power_cuts_would_notice_a_disk_that_does_not_flush() {
-    if !can_mount() {
+    if !can_mount("a state on a faulty disk") {
         return;
     }
     let world = World::new();
@@ -383,7 +374,7 @@ fn fail_and_restart(world: &World, step: u64) -> bool {
 
 #[test]
 fn a_failing_or_full_disk_is_not_taken_for_damage_and_a_restart_recovers() {
-    if !can_mount() {
+    if !can_mount("a state on a faulty disk") {
         return;
     }
     // Mostly asleep: RocksDB's thread rests for a second after each failure.

@@ -9,7 +9,7 @@ mod gate;
 mod inodes;
 mod tally;
 
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -129,6 +129,20 @@ pub fn clear_stale(path: &Path) {
     }
 }
 
+/// For a test that needs FUSE for `what`. Without it, says so past the harness, which hides the
+/// output of a test that passes, and in the file `$TIDEMARK_NOT_RUN`, which ends `make test`.
+pub fn can_mount(what: &str) -> bool {
+    let Err(error) = Mount::probe() else { return true };
+    let test = std::thread::current().name().unwrap_or_default().to_owned();
+    let line = format!("NOT RUN: {what} ({test}): FUSE cannot be mounted here: {error}\n");
+    let _ = write!(io::stderr(), "\n{line}");
+    if let Some(path) = std::env::var_os("TIDEMARK_NOT_RUN") {
+        let list = std::fs::File::options().create(true).append(true).open(path);
+        list.and_then(|mut it| it.write_all(line.as_bytes())).expect("the list can be written");
+    }
+    false
+}
+
 #[cfg(test)]
 mod tests {
     use std::fs::{self, File};
@@ -136,10 +150,24 @@ mod tests {
 
     use super::*;
 
+    /// It runs the next test where the probe has no directory to mount on.
+    #[test]
+    fn a_test_that_cannot_mount_passes_but_is_listed() -> io::Result<()> {
+        let (dir, test) = (tempfile::tempdir()?, "a_power_cut_keeps_what_was_flushed");
+        let list = dir.path().join("not-run");
+        let mut command = std::process::Command::new(std::env::current_exe()?);
+        command.arg(test).env("TMPDIR", dir.path().join("none")).env("TIDEMARK_NOT_RUN", &list);
+        let output = command.output()?;
+        assert!(output.status.success(), "{output:?}");
+        for said in [fs::read_to_string(list)?, String::from_utf8_lossy(&output.stderr).into()] {
+            assert!(said.contains("NOT RUN") && said.contains(test), "{said}");
+        }
+        Ok(())
+    }
+
     #[test]
     fn a_power_cut_keeps_what_was_flushed_and_can_take_the_rest() -> io::Result<()> {
-        if let Err(error) = Mount::probe() {
-            eprintln!("NOT RUN: FUSE cannot be mounted here: {error}");
+        if !can_mount("a power cut") {
             return Ok(());
         }
         let dir = tempfile::tempdir()?;
