@@ -1,6 +1,5 @@
-//! Switches off one overlay rule at a time, to show that a test would notice its absence.
-//!
-//! Without the `sabotage` feature there is no switch, and every rule is compiled in.
+//! The overlay's rules, by name. A test builds a sequencer [without](crate::Sequencer::without)
+//! one, to show that it would notice. No sequencer loses a rule once it is in use.
 
 /// A rule that the [`Sequencer`](crate::Sequencer) keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,25 +22,4 @@ impl Rule {
         Self::PruningSparesLaterWrites,
         Self::TicketDiesWithTerm,
     ];
-}
-
-#[cfg(any(test, feature = "sabotage"))]
-thread_local! {
-    static OFF: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) };
-}
-
-/// Switches `rule` off on this thread, and every other rule on.
-#[cfg(any(test, feature = "sabotage"))]
-pub fn switch_off(rule: Option<Rule>) {
-    OFF.set(rule);
-}
-
-#[cfg(any(test, feature = "sabotage"))]
-pub(crate) fn is_off(rule: Rule) -> bool {
-    OFF.get() == Some(rule)
-}
-
-#[cfg(not(any(test, feature = "sabotage")))]
-pub(crate) fn is_off(_: Rule) -> bool {
-    false
 }

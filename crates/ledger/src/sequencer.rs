@@ -26,7 +26,7 @@ use tidemark_log::Index;
 
 use crate::evaluate::evaluate;
 use crate::layer::{Latest, Layer, Layered};
-use crate::sabotage::{Rule, is_off};
+use crate::sabotage::Rule;
 use crate::{Effect, Effects, Prefetched, Refusal, Request, Response};
 
 /// What the overlay spends on an effect besides its bytes.
@@ -89,6 +89,7 @@ pub struct Sequencer {
     bytes: usize,
     /// How many tickets are outstanding for each applied index, oldest first.
     tickets: VecDeque<(Index, usize)>,
+    without: Option<Rule>,
 }
 
 impl Sequencer {
@@ -105,7 +106,14 @@ impl Sequencer {
             pending: VecDeque::new(),
             bytes: 0,
             tickets: VecDeque::new(),
+            without: None,
         }
+    }
+
+    /// Makes a new sequencer break `rule`, for a test that must notice. It is `None` in a server.
+    #[must_use]
+    pub fn without(self, rule: Option<Rule>) -> Self {
+        Self { without: rule, ..self }
     }
 
     /// Admits a request. Its view must be taken after this call.
@@ -129,7 +137,7 @@ impl Sequencer {
     ) -> Outcome {
         assert!(next_index > self.last_write, "an index is given to one write only");
         let saw = Index(next_index.0 - 1);
-        let own = ticket.sequencer == self.id || is_off(Rule::TicketDiesWithTerm);
+        let own = ticket.sequencer == self.id || self.lacks(Rule::TicketDiesWithTerm);
         // A view outside these bounds means that the state was replaced, or that it has applied
         // the entries of a later leader.
         let usable = own && (ticket.applied..=saw).contains(&prefetched.at);
@@ -137,7 +145,7 @@ impl Sequencer {
 
         let outcome = rows.and_then(|rows| {
             let empty = Layer::new();
-            let above = if is_off(Rule::OverlayIsConsulted) { &empty } else { &self.overlay };
+            let above = if self.lacks(Rule::OverlayIsConsulted) { &empty } else { &self.overlay };
             let (response, effects) = evaluate(&Layered { above, below: &rows }, saw, request)?;
             if effects.is_empty() {
                 return Ok(Outcome::Read { response, saw });
@@ -196,14 +204,19 @@ impl Sequencer {
         Ok(payload)
     }
 
+    fn lacks(&self, rule: Rule) -> bool {
+        self.without == Some(rule)
+    }
+
     fn prune(&mut self) {
-        let oldest = self.tickets.front().filter(|_| !is_off(Rule::OutstandingReadsPinOverlay));
+        let prunes_all = self.lacks(Rule::PruningSparesLaterWrites);
+        let oldest = self.tickets.front().filter(|_| !self.lacks(Rule::OutstandingReadsPinOverlay));
         let through = oldest.map_or(self.applied, |&(applied, _)| applied);
         while let Some(entry) = self.pending.pop_front_if(|entry| entry.index <= through) {
             self.bytes -= entry.bytes;
             for effect in own_effects(entry.index, entry.effects) {
                 if let Slot::Occupied(slot) = self.overlay.entry(effect.key)
-                    && (slot.get().index == entry.index || is_off(Rule::PruningSparesLaterWrites))
+                    && (slot.get().index == entry.index || prunes_all)
                 {
                     slot.remove();
                 }

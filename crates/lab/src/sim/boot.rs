@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_log::{Error, Found, Log, Loss, Verdict};
-use tidemark_node::clerk::Clerk;
+use tidemark_node::clerk::{self, Clerk};
 use tidemark_replica::{Boot, Config, Replica, Start, StateFound, boot};
 
 use super::agenda::{Latency, TICK, Time};
@@ -98,6 +98,7 @@ impl World {
         replica.handle_applied(stored.position().index, stored.memory.progress().hash);
         let without = match self.plan.without {
             Some(Sabotage::Clerk(rule)) => Some(rule),
+            Some(Sabotage::Ledger(rule)) => Some(clerk::Rule::Overlay(rule)),
             _ => None,
         };
         let clerk = Clerk::new(replica, self.plan.limits, seed, without);

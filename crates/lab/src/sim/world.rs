@@ -14,7 +14,7 @@ use super::conduct::Conduct;
 use super::fault::Fault;
 use super::history::History;
 use super::machine::{Machine, Set};
-use super::plan::{Plan, Sabotage, Weather};
+use super::plan::{Plan, Weather};
 use super::process::Work;
 use super::sight::{Sight, Tally};
 use super::trace::{self, detail};
@@ -75,10 +75,6 @@ pub struct World {
 
 impl World {
     pub fn new(plan: Plan) -> Self {
-        tidemark_ledger::sabotage::switch_off(match plan.without {
-            Some(Sabotage::Ledger(rule)) => Some(rule),
-            _ => None,
-        });
         let mut rng = Rng::with_seed(!plan.seed);
         let count = plan.machines();
         let mut world = Self {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::requests::Requests;
 use super::{ENTRY_BYTES_MAX, Serial, put};
-use crate::sabotage::{Rule, switch_off};
+use crate::sabotage::Rule;
 use crate::{
     MemoryState, Outcome, Prefetched, ReadTicket, Refusal, Request, Sequencer, View, kind,
     prefetch, revision,
@@ -24,6 +24,7 @@ struct Leader {
     term: u32,
     sequencer: Sequencer,
     admitted: Vec<Admitted>,
+    without: Option<Rule>,
 }
 
 impl Leader {
@@ -36,7 +37,8 @@ impl Leader {
         self.model.append(kind::EMPTY, Bytes::new());
         self.apply(usize::MAX);
         self.term += 1;
-        self.sequencer = Sequencer::new(self.state.applied().index, ENTRY_BYTES_MAX);
+        self.sequencer =
+            Sequencer::new(self.state.applied().index, ENTRY_BYTES_MAX).without(self.without);
     }
 
     /// Moves a request on by one stage. Returns `false` for a wrong answer.
@@ -65,14 +67,16 @@ impl Leader {
     }
 }
 
-fn agrees_with_the_model(seed: u64) -> bool {
+fn agrees_with_the_model(seed: u64, without: Option<Rule>) -> bool {
     let mut requests = Requests::new(seed);
     let mut leader = Leader {
         model: Serial::default(),
         state: MemoryState::default(),
         term: 0,
-        sequencer: Sequencer::new(MemoryState::default().applied().index, ENTRY_BYTES_MAX),
+        sequencer: Sequencer::new(MemoryState::default().applied().index, ENTRY_BYTES_MAX)
+            .without(without),
         admitted: Vec::new(),
+        without,
     };
     for _ in 0..1000 {
         let admitted = leader.admitted.len();
@@ -111,15 +115,15 @@ fn agrees_with_the_model(seed: u64) -> bool {
 #[test]
 fn every_interleaving_gives_the_serial_answers() {
     for seed in 0..2000 {
-        assert!(agrees_with_the_model(seed), "seed {seed}");
+        assert!(agrees_with_the_model(seed, None), "seed {seed}");
     }
 }
 
 #[test]
 fn the_model_notices_the_removal_of_each_rule() {
     for rule in Rule::ALL {
-        switch_off(Some(rule));
-        assert!(!(0..50).all(agrees_with_the_model), "nothing depends on {rule:?}");
+        let agrees = |seed| agrees_with_the_model(seed, Some(rule));
+        assert!(!(0..50).all(agrees), "nothing depends on {rule:?}");
     }
 }
 

@@ -21,7 +21,7 @@ mod writes;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use tidemark_ledger::{Request, Response};
+use tidemark_ledger::{Request, Response, sabotage};
 use tidemark_log::Index;
 use tidemark_replica::{
     Action, Change, DiskId, ELECTION_TICKS, Membership, Name, Replica, Waiting,
@@ -114,10 +114,12 @@ pub enum Rule {
     SawCommitted,
     /// It, and any linearizable read, waits until leadership is confirmed.
     ConfirmLeadership,
+    /// One that its sequencer keeps.
+    Overlay(sabotage::Rule),
 }
 
 impl Rule {
-    /// Every rule.
+    /// Every rule but the sequencer's.
     pub const ALL: [Self; 5] = [
         Self::ApplyFirstEntry,
         Self::OverlayDiesWithTerm,
