@@ -27,3 +27,10 @@ tails cut) and not the other (most disks gone), and would let a revision be used
 disk starts a new era, at a revision that nothing can have reached, and the others are replaced.
 Restoring a backup is the same operation. The cost is a full transfer to every other node, in a
 situation that should never arise.
+
+## Recovery met rot after it had shown the loss
+
+Found by reading. `recover` previewed the log's last index, then stopped at the first rotten entry and
+discarded the rest. It never read the state's files, so it could also discard the log, and with it the only
+way to rebuild a rotten state. Now the preview reads both, and a loss that rot has enlarged must be accepted
+by its revision: the operator may have seen the preview before the rot.

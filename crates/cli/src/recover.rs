@@ -2,8 +2,11 @@
 
 use std::path::PathBuf;
 
+use tidemark_log::Index;
 use tidemark_node::config::default_runtime_dir;
 use tidemark_node::recover::Recovery;
+
+use crate::progress::Progress;
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("directory").required(true)))]
@@ -20,6 +23,9 @@ pub struct Args {
     /// Go on from this node's data alone. Run it on one node: the one that `status` names
     #[arg(long, conflicts_with = "adopt")]
     accept_loss: bool,
+    /// Accept only the loss of what follows this revision. Needed where rot has added to the loss
+    #[arg(long, value_name = "REVISION", requires = "accept_loss")]
+    after: Option<u64>,
     /// This directory was moved on purpose, and no later copy of it has run
     #[arg(long)]
     adopt: bool,
@@ -33,12 +39,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         println!("Adopted as member {}. Start the node as usual.", recovery.adopt()?);
         return Ok(());
     }
-    println!("{recovery}");
+    let mut progress = Progress::start("reading what would be kept", None);
+    let preview = recovery.preview(|bytes| progress.advance(bytes))?;
+    drop(progress);
+    println!("{preview}");
     if args.accept_loss {
-        let revision = recovery.accept_loss()?;
+        let revision = preview.accept_loss(args.after.map(Index))?;
         println!("Done: revisions go on from {revision}. Start every node as usual.");
     } else {
-        println!("Nothing has been changed. To go on, run this again with --accept-loss.");
+        let after = preview.shortfall().map_or_else(String::new, |it| format!(" --after {it}"));
+        println!("Nothing has been changed. To go on, run this again with --accept-loss{after}.");
     }
     Ok(())
 }

@@ -4,6 +4,9 @@
 //! jumps to a revision that no earlier history can have reached, and this disk becomes the sole
 //! voter of a new era, with every other seat vacant. The other nodes hear of the era, discard
 //! their data, and are swapped in like empty disks.
+//!
+//! No other copy is left afterwards. So all that will be kept is read first, into a [`Preview`],
+//! and accepting the loss keeps exactly what that says, or fails with the log still whole.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -11,16 +14,16 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use tidemark_ledger::{Store, StoreConfig};
-use tidemark_log::{Found, Index, Log, Meta, Position, RealDisk, Term};
+use tidemark_ledger::{Store, StoreConfig, StoreError, verify_state};
+use tidemark_log::{Found, Index, Log, Meta, Position, Reader, RealDisk, Term};
 use tidemark_replica::{
-    Charter, DiskId, Era, Identity, Member, Membership, Name, Renewal, Role, WINDOW_DEFAULT,
+    Charter, DiskId, Era, Identity, Loss, Member, Membership, Name, Renewal, Role, WINDOW_DEFAULT,
     doubt_of,
 };
 
 use crate::NodeError;
 use crate::config::Config;
-use crate::open::{examine, state_found};
+use crate::open::examine;
 
 /// The upper half of a term is its era, so every term of an era is above all of the one before.
 const ERA_SHIFT: u32 = 32;
@@ -29,10 +32,20 @@ const APPLY_BYTES_MAX: usize = 8 << 20;
 /// A stopped node's directory, locked.
 pub struct Recovery {
     found: Found,
-    state_dir: PathBuf,
-    /// What the state has applied. A damaged one has applied nothing.
-    applied: Position,
+    data_dir: PathBuf,
     identity: Identity,
+}
+
+/// What going on from a directory would keep.
+pub struct Preview {
+    recovery: Recovery,
+    /// The last entry that the log or the state claims to hold.
+    claimed: Position,
+    /// The last that can be read, with all before it.
+    kept: Position,
+    /// If there is any, the state is rebuilt from the log.
+    state_damage: Option<StoreError>,
+    log_damage: Option<tidemark_log::Error>,
 }
 
 impl Recovery {
@@ -53,12 +66,7 @@ impl Recovery {
             ..tidemark_log::Config::new(data_dir.join("log"), runtime_dir)
         };
         let found = Log::examine(Arc::new(RealDisk), config)?;
-        let state_dir = data_dir.join("state");
-        let applied = match Store::open(&state_dir, StoreConfig::small(), Arc::new(|_| false)) {
-            Err(error) if error.is_damage() => Position::default(),
-            store => store?.progress().position,
-        };
-        Ok(Self { found, state_dir, applied, identity })
+        Ok(Self { found, data_dir: data_dir.to_owned(), identity })
     }
 
     /// Says that the directory was moved on purpose, and is the latest copy there is. It takes
@@ -80,15 +88,97 @@ impl Recovery {
         Ok(identity.disk)
     }
 
-    /// Starts a new era from what this disk holds. Returns the first revision of it.
-    pub fn accept_loss(self) -> Result<Index, NodeError> {
-        let Self { found, state_dir, identity, .. } = self;
-        let store = open_store(&state_dir)?;
+    /// Reads the whole state, and the log from there on. `on_bytes` hears of each piece read.
+    pub fn preview(self, mut on_bytes: impl FnMut(usize)) -> Result<Preview, NodeError> {
+        let (terms, state_dir) = (&self.found.terms, self.data_dir.join("state"));
+        let mut claimed = terms.last();
+        let opened = Store::open(&state_dir, StoreConfig::small(), Arc::new(|_| false));
+        let opened = opened.map(|store| claimed = claimed.max(store.progress().position));
+        let (mut kept, state_damage) =
+            match opened.and_then(|()| verify_state(&state_dir, &mut on_bytes)) {
+                Err(error) if error.is_damage() => (Position::default(), Some(error)),
+                progress => (progress?.position, None),
+            };
+        if kept.index < terms.base().index {
+            let why = state_damage.map_or_else(String::new, |damage| format!(" ({damage})"));
+            return Err(refused(&format!(
+                "this node's state does not reach its log{why}: recover another node, or restore \
+                 a backup"
+            )));
+        }
+
+        let mut log_damage = None;
+        if terms.term(kept.index) == Some(kept.term) {
+            let reader =
+                Log::inspect(Arc::new(RealDisk), &self.data_dir.join("log"))?.reader.bulk();
+            while kept.index < terms.last().index && log_damage.is_none() {
+                match reader.entries(kept.index + 1, terms.last().index, APPLY_BYTES_MAX) {
+                    Ok(entries) => {
+                        on_bytes(entries.iter().map(|entry| entry.payload.len()).sum());
+                        kept = entries.last().expect("a read returns its first entry").position();
+                    }
+                    Err(error @ tidemark_log::Error::Damaged { .. }) => log_damage = Some(error),
+                    Err(error) => return Err(error.into()),
+                }
+            }
+        }
+        Ok(Preview { recovery: self, claimed, kept, state_damage, log_damage })
+    }
+}
+
+impl Preview {
+    /// The revision that has to be named to accept the loss, if the disk cannot give all that it
+    /// claims to hold. The operator may have seen an earlier preview, from before the rot.
+    pub fn shortfall(&self) -> Option<Index> {
+        (self.kept < self.claimed).then(|| self.last_revision())
+    }
+
+    /// Starts a new era from what this disk holds, if that is all up to the revision `after`, or
+    /// without one, all that it claims to. Returns the first revision of the era.
+    pub fn accept_loss(self, after: Option<Index>) -> Result<Index, NodeError> {
+        let last = self.last_revision();
+        if after.map_or(self.shortfall().is_some(), |after| after != last) {
+            return Err(refused(&format!(
+                "nothing has been changed: this disk can go on only from revision {last}. Recover \
+                 another node, or accept that with --accept-loss --after {last}"
+            )));
+        }
+        let Recovery { found, data_dir, identity } = self.recovery;
         let Membership { charter, members, .. } = identity.membership.clone();
         let voters = members.into_iter().filter(|it| it.role == Role::Voter || it.promote);
         let seats = voters.map(|member| (member.name, member.peer_address));
         let seats = seats.filter(|(name, _)| !name.is_empty()).collect();
-        begin_era(found, &store, identity, charter.expect("checked at open"), seats)
+        let seats = Seats::around(&identity.name, seats)?;
+
+        let state_dir = data_dir.join("state");
+        let store = match self.state_damage {
+            Some(_) => open_store(&state_dir).and_then(|it| Ok(it.discard().map(|()| it)?))?,
+            None => Store::open(&state_dir, StoreConfig::default(), Arc::new(|_| true))?,
+        };
+        let charter = charter.expect("checked at open");
+        begin_era(found, &store, identity, charter, seats, self.kept, Some(last + 1))
+    }
+
+    /// An interrupted recovery may have moved the state on already, past what it gave up.
+    fn last_revision(&self) -> Index {
+        let Identity { loss, renewal, .. } = &self.recovery.identity;
+        let begun = loss.filter(|loss| {
+            *renewal == Some(Renewal::Recovering) && loss.term > self.recovery.found.meta.term
+        });
+        begun.map_or(self.kept.index, |loss| self.kept.index.min(loss.from - 1))
+    }
+}
+
+/// Where the voters of a new era are.
+struct Seats {
+    own: String,
+    others: BTreeMap<Name, String>,
+}
+
+impl Seats {
+    fn around(name: &Name, mut others: BTreeMap<Name, String>) -> Result<Self, NodeError> {
+        let none = || refused("this node has no seat in the cluster: recover one that has");
+        Ok(Self { own: others.remove(name).ok_or_else(none)?, others })
     }
 }
 
@@ -104,46 +194,45 @@ pub fn reseed(config: &Config) -> Result<Index, NodeError> {
     let identity = Identity::blank(replica.name, DiskId(1), true);
     let charter =
         Charter { cluster_id: fastrand::u64(1..), tier: replica.tier, window: WINDOW_DEFAULT };
-    begin_era(found, &open_store(&config.state_dir())?, identity, charter, replica.initial_cluster)
+    let seats = Seats::around(&identity.name, replica.initial_cluster)?;
+    let store = open_store(&config.state_dir())?;
+    let held = store.progress().position;
+    if held.index < found.terms.base().index {
+        return Err(refused("this directory's state does not reach its log: restore it again"));
+    }
+    begin_era(found, &store, identity, charter, seats, held, None)
 }
 
+/// Applies the log up to `held`, and goes on from there. Every node will report the revisions from
+/// `first_lost` up to the era's first as lost.
 fn begin_era(
     found: Found,
     store: &Store,
     mut old: Identity,
     charter: Charter,
-    mut seats: BTreeMap<Name, String>,
+    seats: Seats,
+    held: Position,
+    first_lost: Option<Index>,
 ) -> Result<Index, NodeError> {
-    let (name, terms) = (old.name.clone(), found.terms.clone());
-    let Some(peer_address) = seats.remove(&name) else {
-        return Err(refused("this node has no seat in the cluster: recover one that has"));
-    };
-    let applied = state_found(store)?.applied;
-    if applied.index < terms.base().index {
-        return Err(refused("this node's state does not reach its log: recover another node"));
-    }
-
-    // Entries that may never have been committed are about to be applied. From here on the node
-    // must not start as it was.
-    old.renewal = Some(Renewal::Recovering);
-    let old_term = found.meta.term.max(applied.term);
-    let meta = Meta { host: old.encode(), ..found.meta.clone() };
-    let log = found.accept(meta, drop)?;
-    if terms.term(applied.index) == Some(applied.term) {
-        apply_all(&log, store, terms.last().index)?;
-    }
-
-    let held = store.progress().position;
     let mut rng = fastrand::Rng::new();
-    let disk = DiskId::random(&mut rng);
+    let (name, disk) = (old.name.clone(), DiskId::random(&mut rng));
+    let old_term = found.meta.term.max(held.term);
     let era = Era { number: (old_term.0 >> ERA_SHIFT) + 1, origin: Some((held, disk)) };
     let position =
         Position { term: Term(era.number << ERA_SHIFT), index: unused_index(held.index) };
-    let mut members = vec![Member {
-        role: Role::Voter,
-        ..Member::vacant(disk, name.clone(), peer_address, false)
-    }];
-    for (name, address) in seats {
+    let loss =
+        first_lost.map(|from| Loss { term: position.term, from, through: position.index - 1 });
+
+    // Entries that may never have been committed are about to be applied. From here on the node
+    // must not start as it was.
+    (old.renewal, old.loss) = (Some(Renewal::Recovering), loss);
+    let meta = Meta { host: old.encode(), ..found.meta.clone() };
+    let log = found.accept(meta, drop)?;
+    apply_through(&log.reader().bulk(), store, held.index)?;
+
+    let mut members =
+        vec![Member { role: Role::Voter, ..Member::vacant(disk, name.clone(), seats.own, false) }];
+    for (name, address) in seats.others {
         members.push(Member::vacant(DiskId::random(&mut rng), name, address, true));
     }
     let voters_min = if members.len() > 1 { members.len() / 2 + 1 } else { 0 };
@@ -151,24 +240,16 @@ fn begin_era(
     store.skip_to(position, membership.encode())?;
 
     let mut identity = Identity::blank(name, disk, true);
-    (identity.membership, identity.seated) = (membership, true);
+    (identity.membership, identity.seated, identity.loss) = (membership, true, loss);
     log.reset(position)?;
     log.save(Meta { term: position.term, vote: None, host: identity.encode() })?;
     log.close()?;
     Ok(position.index)
 }
 
-fn apply_all(log: &Log, store: &Store, last: Index) -> Result<(), NodeError> {
-    let reader = log.reader().bulk();
+fn apply_through(log: &Reader, store: &Store, last: Index) -> Result<(), NodeError> {
     while store.progress().position.index < last {
-        match reader.entries(store.progress().position.index + 1, last, APPLY_BYTES_MAX) {
-            Ok(entries) => drop(store.apply(&entries)?),
-            Err(error @ tidemark_log::Error::Damaged { .. }) => {
-                eprintln!("Stopping early, since {error}");
-                break;
-            }
-            Err(error) => return Err(error.into()),
-        }
+        store.apply(&log.entries(store.progress().position.index + 1, last, APPLY_BYTES_MAX)?)?;
     }
     Ok(())
 }
@@ -190,13 +271,16 @@ fn refused(why: &str) -> NodeError {
 }
 
 /// What the disk holds, and what going on from it would lose.
-impl fmt::Display for Recovery {
+impl fmt::Display for Preview {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { found, identity, applied, .. } = self;
-        let held = found.terms.last().max(*applied);
-        writeln!(f, "{} holds everything up to {held}.", identity.name)?;
-        if applied.index < found.terms.base().index {
-            writeln!(f, "But its state ends at index {}, before its log begins.", applied.index)?;
+        let Self { recovery: Recovery { found, identity, .. }, claimed, kept, .. } = self;
+        let last = self.last_revision();
+        writeln!(f, "{} holds everything up to {kept}.", identity.name)?;
+        if let Some(damage) = &self.state_damage {
+            writeln!(f, "Its state would be discarded, and rebuilt from its log: {damage}")?;
+        }
+        if let Some(damage) = &self.log_damage {
+            writeln!(f, "Its log cannot be read beyond that: {damage}")?;
         }
         if identity.former.is_some() || found.copied.is_some() {
             writeln!(
@@ -205,9 +289,10 @@ impl fmt::Display for Recovery {
             )?;
         }
 
-        writeln!(f, "Accepting the loss gives up every write after revision {}:", held.index)?;
+        writeln!(f, "Accepting the loss gives up every write after revision {last}:")?;
         let doubt = identity.doubt.or(identity.former.and_then(|former| former.doubt));
-        match doubt.max(doubt_of(found, identity.tier().unwrap_or_default())) {
+        let doubt = doubt.max(doubt_of(found, identity.tier().unwrap_or_default()));
+        match doubt.max(Some(*claimed)) {
             Some(mark) if mark.index.0 == u64::MAX => {
                 writeln!(
                     f,
@@ -215,11 +300,11 @@ impl fmt::Display for Recovery {
                     mark.term
                 )?;
             }
-            Some(mark) if mark > held => writeln!(f, "- this node had reached {mark}")?,
+            Some(mark) if mark > *kept => writeln!(f, "- this node had reached {mark}")?,
             _ => writeln!(f, "- this node knows of none that it held itself")?,
         }
         for member in &identity.membership.members {
-            if let Some(seen) = identity.seen_committed(member.disk).filter(|it| *it > held.index) {
+            if let Some(seen) = identity.seen_committed(member.disk).filter(|it| *it > last) {
                 writeln!(f, "- {} was seen to have committed revision {seen}", member.name)?;
             }
         }

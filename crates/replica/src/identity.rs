@@ -48,7 +48,8 @@ pub enum Renewal {
     Recovering,
 }
 
-/// Writes that a relaxed cluster acknowledged and may have lost to a majority's power loss.
+/// Acknowledged writes that may be lost: to a relaxed majority's power loss, or because an operator
+/// accepted it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Loss {
     /// The term in which the cluster went on.
@@ -63,7 +64,7 @@ impl fmt::Display for Loss {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "a majority lost unflushed writes before term {}: any write acknowledged with a \
+            "the cluster may have lost writes before term {}: any write acknowledged with a \
              revision from {} to {} is gone, and those revisions are void",
             self.term, self.from, self.through
         )

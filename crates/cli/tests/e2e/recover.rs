@@ -1,10 +1,15 @@
 //! `tidemark recover --accept-loss`, from a disk that lacks acknowledged writes.
 
+use std::fs;
+use std::path::{Path, PathBuf};
+
 use etcd_client::GetOptions;
+use tidemark_node::status::PossibleLoss;
 
 use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{assert_says, eventually, tidemark};
+use crate::tools::{contents, flip_a_bit};
 
 /// The survivor `n1` misses ten writes. Then `n2` and `n3` lose their disks, while `n4` and `n5`,
 /// which hold the ten, are down.
@@ -53,12 +58,103 @@ async fn an_accepted_loss_is_announced_and_its_writes_and_revisions_never_return
     }
     for node in &cluster.nodes {
         assert_eq!(node.status().await.cluster_id, cluster_id);
+        let status = node.await_status("the loss", |it| it.possible_loss.is_some()).await;
+        let PossibleLoss { first_index, last_index } = status.possible_loss.unwrap();
+        assert_eq!([first_index, last_index], [held + 1, resumed - 1].map(i64::cast_unsigned));
         let client = node.connect().await;
         for options in [GetOptions::new(), GetOptions::new().with_serializable()] {
             let all = Some(options.with_prefix());
             let get = async || client.kv_client().get("key/", all.clone()).await;
             assert_eq!(eventually("a get", get).await.kvs().len(), 15, "on {}", node.name);
         }
+    }
+}
+
+/// The state is gone, so all depends on the log, in which the sixth of twenty writes then rots.
+#[tokio::test]
+async fn rot_in_the_log_is_lost_only_by_an_operator_who_has_been_shown_it() {
+    let (mut cluster, recover) = stopped_after(20, "--log-retain 1GiB").await;
+    let dir = cluster.nodes[0].data_dir.clone();
+    fs::remove_dir_all(dir.join("state")).unwrap();
+    let sound = number_after(&tidemark(&recover).await.unwrap(), "every write after revision ");
+    assert!(sound >= cluster.acknowledged["key/000019"].0);
+    let (rotten, value) = cluster.acknowledged.split_off("key/000005").pop_first().unwrap().1;
+    rot(&dir.join("log"), &value);
+
+    let log = contents(&dir.join("log"));
+    for consent in [String::new(), format!("--after {sound}")] {
+        let refusal = tidemark(&format!("{recover} --accept-loss {consent}")).await.unwrap_err();
+        assert_says(&refusal, "nothing has been changed");
+    }
+    let warning = tidemark(&recover).await.unwrap();
+    assert_eq!(number_after(&warning, "every write after revision "), rotten - 1);
+    assert_eq!(number_after(&warning, "--accept-loss --after "), rotten - 1);
+    assert!(log == contents(&dir.join("log")));
+
+    tidemark(&format!("{recover} --accept-loss --after {}", rotten - 1)).await.unwrap();
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
+    let loss = cluster.nodes[0].status().await.possible_loss.unwrap();
+    assert_eq!(loss.first_index, rotten.cast_unsigned());
+}
+
+#[tokio::test]
+async fn a_rotten_state_is_rebuilt_from_the_log_before_the_log_is_discarded() {
+    let (mut cluster, recover) = stopped_after(20, "--log-retain 1GiB").await;
+    let dir = cluster.nodes[0].data_dir.clone();
+    rot(&dir.join("state"), &cluster.acknowledged["key/000005"].1);
+
+    let done = tidemark(&format!("{recover} --accept-loss")).await.unwrap();
+    tidemark(&format!("verify {}", dir.display())).await.unwrap();
+    assert_says(&done, "rebuilt from its log");
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn a_rotten_state_that_the_log_cannot_rebuild_is_refused_and_left_as_it_is() {
+    let (mut cluster, recover) = stopped_after(60, "--log-retain 2MiB").await;
+    cluster.start_all().await;
+    cluster.nodes[0].await_status("a trimmed log", |it| it.first_index > 1).await;
+    cluster.nodes[0].stop().await;
+    let dir = cluster.nodes[0].data_dir.clone();
+    let mut rotten = cluster.acknowledged["key/000005"].1.clone();
+    rot(&dir.join("state"), &rotten);
+
+    let log = contents(&dir.join("log"));
+    let refusal = tidemark(&format!("{recover} --accept-loss")).await.unwrap_err();
+    assert_says(&refusal, "recover another node");
+    assert!(log == contents(&dir.join("log")));
+
+    // The same bit again: had the state been discarded, there would be nothing to mend.
+    rotten[0] ^= 4;
+    rot(&dir.join("state"), &rotten);
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+/// One node whose writes fill several segments, and the command that recovers it.
+async fn stopped_after(writes: usize, flags: &str) -> (Cluster, String) {
+    let mut cluster = Cluster::start(1, &format!("--segment-size 2MiB {flags}")).await;
+    cluster.write(writes, 256 << 10).await;
+    cluster.nodes[0].stop().await;
+    let dir = cluster.nodes[0].data_dir.display();
+    let recover = format!("recover {dir} --runtime-dir {dir}.run");
+    (cluster, recover)
+}
+
+/// Flips a bit in the first byte of `value` under `dir`, but not in a hard link elsewhere.
+fn rot(dir: &Path, value: &[u8]) {
+    let holds = |(path, bytes): (PathBuf, Vec<u8>)| {
+        let offset = bytes.windows(32).position(|it| it == &value[..32])?;
+        Some((path, bytes, offset))
+    };
+    let found: Vec<_> = contents(dir).into_iter().filter_map(holds).collect();
+    assert!(!found.is_empty(), "the value is not in {}", dir.display());
+    for (path, bytes, offset) in found {
+        fs::remove_file(&path).unwrap();
+        fs::write(&path, bytes).unwrap();
+        flip_a_bit(&path, offset as u64);
     }
 }
 
