@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use super::{Serial, copy, eventually, files, files_named, open};
-use crate::{Checkpoint, FileInfo, Incoming, Listing, Staged, Store, kind};
+use crate::{Checkpoint, FileInfo, Incoming, Listing, PIECE_BYTES, Staged, Store, kind};
 
 fn receive_file(checkpoint: &Checkpoint, incoming: &Incoming, number: usize) {
     let mut from = checkpoint.open(&incoming.listing().files[number]).unwrap();
@@ -143,4 +143,19 @@ fn a_checkpoint_outlives_a_restart_but_not_its_expiry() {
     assert_eq!(store.expire_checkpoints(Duration::ZERO, 4), Ok(0));
     assert!(store.find_checkpoint(listing.id).is_none());
     eventually("its links go", || files(&dir.path().join("trash")).is_empty());
+}
+
+/// `/dev/null` takes every write and refuses every flush, so the first error is the first flush.
+#[test]
+fn a_file_that_is_received_is_first_flushed_after_8_mib() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    let files = vec![FileInfo { name: "1.values".into(), size: 16 << 20, crc: 0 }];
+    let listing = Listing { id: 1, source: 1, progress: store.progress(), files };
+    let incoming = store.receive(listing).unwrap();
+    std::os::unix::fs::symlink("/dev/null", dir.path().join("incoming/part")).unwrap();
+
+    let (mut file, piece) = (incoming.create(0).unwrap(), vec![0; PIECE_BYTES]);
+    let flushed_at = (1..=64).find(|_| file.write(&piece).is_err());
+    assert_eq!(flushed_at, Some((8 << 20) / PIECE_BYTES));
 }

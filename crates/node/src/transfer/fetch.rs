@@ -36,12 +36,12 @@ impl Transfer {
 
         for number in missing {
             let size = incoming.listing().files[number].size;
+            let created = self.on_disk(move |_| Ok((incoming.create(number)?, incoming)));
             let file;
-            (file, incoming) =
-                self.on_disk(move |_| Ok((incoming.create(number)?, incoming))).await?;
+            (file, incoming) = wire.busy(created).await?;
             self.receive_file(&mut wire, file, size).await?;
         }
-        let staged = self.on_disk(move |store| store.stage(incoming)).await?;
+        let staged = wire.busy(self.on_disk(move |store| store.stage(incoming))).await?;
         // If the donor does not hear this, its checkpoint expires.
         let _ = wire.send(Kind::Done, &[]).await;
         Ok(staged)
@@ -52,7 +52,7 @@ impl Transfer {
         wire: &mut Wire<impl AsyncRead + AsyncWrite + Unpin>,
         at_least: Index,
     ) -> Result<Listing, TransferError> {
-        let unfinished = self.on_disk(|store| Ok(store.unfinished_transfer())).await?;
+        let unfinished = wire.busy(self.on_disk(|store| Ok(store.unfinished_transfer()))).await?;
         let resume = unfinished.map_or(0, |listing| listing.id);
         wire.send(Kind::Ask, [at_least.0, resume].map(u64::to_le_bytes).as_flattened()).await?;
 
@@ -73,10 +73,10 @@ impl Transfer {
         let mut piece = self.receive_piece(wire, &mut left_bytes).await?;
         while let Some(bytes) = piece {
             let len = bytes.len() as u64;
-            // Neither is cancelled for the other: an abandoned write would still hold the file.
             let written = self.on_disk(move |_| file.write(&bytes).map(|()| file));
-            let (written, next) = tokio::join!(written, self.receive_piece(wire, &mut left_bytes));
-            (file, piece) = (written?, next?);
+            let next = self.receive_piece(wire, &mut left_bytes).await;
+            // The write is awaited even after an error: an abandoned one would still hold the file.
+            (file, piece) = (wire.busy(written).await?, next?);
 
             let mut progress = self.progress.lock();
             progress.received_bytes += len;
@@ -84,7 +84,7 @@ impl Transfer {
                 fetching.done_bytes += len;
             }
         }
-        self.on_disk(move |_| file.finish()).await
+        wire.busy(self.on_disk(move |_| file.finish())).await
     }
 
     /// `None` once the file is complete.

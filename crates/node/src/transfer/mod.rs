@@ -141,12 +141,13 @@ impl Transfer {
         }
     }
 
-    async fn on_disk<T: Send + 'static>(
+    /// Starts `task` at once, so that the caller can use the connection before it awaits the result.
+    fn on_disk<T: Send + 'static>(
         &self,
         task: impl FnOnce(&Store) -> Result<T, StoreError> + Send + 'static,
-    ) -> Result<T, TransferError> {
+    ) -> impl Future<Output = Result<T, TransferError>> {
         let store = self.store.clone();
-        let finished = tokio::task::spawn_blocking(move || task(&store)).await;
-        Ok(finished.map_err(io::Error::other)??)
+        let running = tokio::task::spawn_blocking(move || task(&store));
+        async move { Ok(running.await.map_err(io::Error::other)??) }
     }
 }

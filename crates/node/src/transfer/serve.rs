@@ -114,16 +114,18 @@ impl Transfer {
         let read = |mut file: CheckedFile| {
             self.on_disk(move |_| Ok((file.next_piece()?.map(<[u8]>::to_vec), file)))
         };
-        let mut next = read(opened.await?).await?;
+        let file = wire.busy(opened).await?;
+        let mut next = wire.busy(read(file)).await?;
         while let (Some(piece), file) = next {
-            let send = async {
-                self.pace.take_async(piece.len()).await;
-                wire.send(Kind::Piece, &piece).await
-            };
-            let (following, sent) = tokio::join!(read(file), send);
-            sent?;
+            let following = read(file);
+            self.pace.take_async(piece.len()).await;
+            if let Err(error) = wire.send(Kind::Piece, &piece).await {
+                // An abandoned read would still hold the store.
+                drop(following.await);
+                return Err(error);
+            }
             self.progress.lock().sent_bytes += piece.len() as u64;
-            next = following?;
+            next = wire.busy(following).await?;
         }
         Ok(())
     }

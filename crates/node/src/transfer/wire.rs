@@ -10,22 +10,28 @@
 //! ```
 //!
 //! The donor may send `Decline(reason)` in place of any frame. An end that is busy with its disk
-//! sends `Wait`, so that a long flush is not taken for death. Frames need no checksum: the
-//! listing has its own, and holds one for each file.
+//! sends `Wait`, so that a long flush is not taken for death. The other end hears that while it
+//! sends too, since a busy peer does not read. Frames need no checksum: the listing has its own,
+//! and holds one for each file.
 
+use std::future::pending;
+use std::io;
 use std::pin::pin;
 use std::time::Duration;
 
 use tidemark_ledger::PIECE_BYTES;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::time::timeout;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf, split};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::TransferError;
 
 /// Room for some 700,000 files, ten times what 2 TB has.
 const LISTING_BYTES_MAX: usize = 16 << 20;
 /// So many `Wait`s in a row, some minutes' worth, mean a hung disk behind a live process.
-const WAITS_MAX: usize = 120;
+pub(super) const WAITS_MAX: usize = 120;
+pub(super) const WAIT: Header = [Kind::Wait as u8, 0, 0, 0, 0];
+
+type Header = [u8; 5];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
@@ -51,29 +57,45 @@ impl Kind {
 }
 
 pub(super) struct Wire<S> {
-    stream: S,
+    reader: Reader<S>,
+    writer: WriteHalf<S>,
     silence_max: Duration,
+    last_sent: Instant,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
     pub fn new(stream: S, silence_max: Duration) -> Self {
-        Self { stream, silence_max }
+        let (stream, writer) = split(stream);
+        let reader = Reader { stream, header: Header::default(), header_bytes: 0 };
+        Self { reader, writer, silence_max, last_sent: Instant::now() }
     }
 
     pub async fn send(&mut self, kind: Kind, body: &[u8]) -> Result<(), TransferError> {
         let [l0, l1, l2, l3] = (body.len() as u32).to_le_bytes();
-        let sent = timeout(self.silence_max, async {
-            self.stream.write_all(&[kind as u8, l0, l1, l2, l3]).await?;
-            self.stream.write_all(body).await?;
-            self.stream.flush().await
+        let mut sent = pin!(async {
+            self.writer.write_all(&[kind as u8, l0, l1, l2, l3]).await?;
+            self.writer.write_all(body).await?;
+            self.writer.flush().await
         });
-        Ok(sent.await.map_err(|_| TransferError::Silent)??)
+        for _ in 0..WAITS_MAX {
+            tokio::select! {
+                biased;
+                // First, or those of a long transfer would pile up and look like one long stall.
+                () = self.reader.skip_wait() => {}
+                sent = &mut sent => {
+                    self.last_sent = Instant::now();
+                    return Ok(sent?);
+                }
+                () = sleep(self.silence_max) => break,
+            }
+        }
+        Err(TransferError::Silent)
     }
 
     /// The body of the next frame, which must be of the kind `expected`.
     pub async fn receive(&mut self, expected: Kind) -> Result<Vec<u8>, TransferError> {
         for _ in 0..WAITS_MAX {
-            let frame = timeout(self.silence_max, self.frame(expected)).await;
+            let frame = timeout(self.silence_max, self.reader.frame(expected)).await;
             match frame.map_err(|_| TransferError::Silent)?? {
                 (Kind::Wait, _) => {}
                 (Kind::Decline, reason) => {
@@ -86,24 +108,50 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
         Err(TransferError::Silent)
     }
 
-    /// Runs `work`, telling the peer now and then that this end is alive.
-    pub async fn busy<T>(
-        &mut self,
-        work: impl Future<Output = Result<T, TransferError>>,
-    ) -> Result<T, TransferError> {
-        let mut work = pin!(work);
-        loop {
-            match timeout(self.silence_max / 4, &mut work).await {
-                Ok(result) => return result,
-                Err(_) => self.send(Kind::Wait, &[]).await?,
+    /// Runs `work` to its end, telling the peer now and then that this end is alive. The time
+    /// counts from the last frame, since many short flushes are as silent as a long one.
+    pub async fn busy<T>(&mut self, work: impl Future<Output = T>) -> T {
+        let (mut work, gap) = (pin!(work), self.silence_max / 4);
+        // A broken connection is for its next use to report. The work may need it no more.
+        while self.last_sent.elapsed() < gap || self.send(Kind::Wait, &[]).await.is_ok() {
+            if let Ok(result) = timeout_at(self.last_sent + gap, &mut work).await {
+                return result;
             }
+        }
+        work.await
+    }
+}
+
+struct Reader<S> {
+    stream: ReadHalf<S>,
+    /// What has arrived of the next frame's header.
+    header: Header,
+    header_bytes: usize,
+}
+
+impl<S: AsyncRead> Reader<S> {
+    /// Cancelling it loses nothing.
+    async fn peek(&mut self) -> io::Result<Header> {
+        while self.header_bytes < self.header.len() {
+            match self.stream.read(&mut self.header[self.header_bytes..]).await? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                read => self.header_bytes += read,
+            }
+        }
+        Ok(self.header)
+    }
+
+    /// Ends only if the next frame is a `Wait`. Anything else is left for [`Self::frame`].
+    async fn skip_wait(&mut self) {
+        match self.peek().await {
+            Ok(WAIT) => self.header_bytes = 0,
+            _ => pending().await,
         }
     }
 
     async fn frame(&mut self, expected: Kind) -> Result<(Kind, Vec<u8>), TransferError> {
-        let mut header = [0; 5];
-        self.stream.read_exact(&mut header).await?;
-        let [byte, length @ ..] = header;
+        let [byte, length @ ..] = self.peek().await?;
+        self.header_bytes = 0;
         let kind =
             [expected, Kind::Wait, Kind::Decline].into_iter().find(|&kind| kind as u8 == byte);
         let kind = kind.ok_or(TransferError::Protocol("an unexpected frame"))?;

@@ -1,3 +1,5 @@
+mod slow_disk;
+
 use std::sync::Arc;
 use std::time::Duration;
 
