@@ -303,6 +303,23 @@ fn a_node_whose_donor_has_lost_its_state_too_calls_for_the_operator() {
 }
 
 #[test]
+fn nodes_that_fetch_at_once_take_different_followers() {
+    heals(&trimming(5), |world| {
+        let [leader, one, _, other, _] = world.cast();
+        world.write_until_trimmed(leader, Index(20))?;
+        world.catch_up()?;
+        world.weather.fetch.usual_max = LONG;
+        world.restart(&[one, other], Stop::Kill, &[Harm::StateLost])?;
+        let donors = |it: &World| [one, other].map(|at| it.node(at).identity().donor.clone());
+        world.until("both pick a donor", |it| donors(it).iter().all(Option::is_some))?;
+        let (donors, leads) = (donors(world), Some(world.node(leader).identity().name.clone()));
+        assert!(donors[0] != donors[1] && !donors.contains(&leads), "{donors:?}, led by {leads:?}");
+        world.weather = Weather::FAIR;
+        world.restart(&[one, other], Stop::Kill, &[])
+    });
+}
+
+#[test]
 fn the_only_voter_that_has_the_state_cannot_be_removed() {
     heals(&trimming(2), |world| {
         let [leader, other] = world.cast();
