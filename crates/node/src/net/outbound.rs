@@ -5,7 +5,9 @@
 //! times would otherwise be half of a leader's driver.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -27,9 +29,17 @@ const REDIAL_MIN: Duration = Duration::from_millis(10);
 const REDIAL_MAX: Duration = Duration::from_millis(200);
 /// A buffer that a burst made larger than this is given back.
 const KEPT_BYTES_MAX: usize = 2 << 20;
-/// A connection moves to the sender's thread above this many bytes a second, and back below half.
-const HEAVY_BYTES_PER_SEC: f64 = 24e6;
-const WEIGHING_PERIOD: Duration = Duration::from_millis(10);
+const WEIGHING: Weighing =
+    Weighing { period: Duration::from_millis(10), light: 0.0..24e6, heavy: 12e6..f64::INFINITY };
+
+/// When a connection moves. The rates are in bytes a second, and overlap so that it does not flap.
+struct Weighing {
+    period: Duration,
+    /// At these it stays on the driver's thread.
+    light: Range<f64>,
+    /// At these it stays on the sender's.
+    heavy: Range<f64>,
+}
 
 /// The connections to every other member.
 pub(crate) struct Links {
@@ -38,6 +48,7 @@ pub(crate) struct Links {
     queue_bytes_max: usize,
     /// A node with little memory has none.
     sender: Option<Worker>,
+    weighing: &'static Weighing,
     by_name: BTreeMap<Name, Link>,
 }
 
@@ -70,7 +81,14 @@ impl Links {
         queue_bytes_max: usize,
         sender: Option<Worker>,
     ) -> Self {
-        Self { greeter, inbox, queue_bytes_max, sender, by_name: BTreeMap::new() }
+        Self {
+            greeter,
+            inbox,
+            queue_bytes_max,
+            sender,
+            weighing: &WEIGHING,
+            by_name: BTreeMap::new(),
+        }
     }
 
     /// Keeps connections to exactly these names, on the current runtime.
@@ -84,7 +102,7 @@ impl Links {
             self.by_name.entry(name.clone()).or_insert_with(|| {
                 let lanes = <[Arc<Lane>; 2]>::default();
                 let (greeter, inbox) = (self.greeter.clone(), self.inbox.clone());
-                let sender = self.sender.as_ref().map(|sender| sender.handle.clone());
+                let sender = self.sender.as_ref().map(|it| (it.handle.clone(), self.weighing));
                 let keep = keep_up(greeter, inbox, name, address.clone(), lanes.clone(), sender);
                 Link { address, lanes, task: tokio::spawn(keep).abort_handle() }
             });
@@ -126,7 +144,7 @@ async fn keep_up(
     name: Name,
     address: String,
     lanes: [Arc<Lane>; 2],
-    sender: Option<Handle>,
+    sender: Option<(Handle, &'static Weighing)>,
 ) {
     let (mut pause, mut told) = (REDIAL_MIN, String::new());
     for connection in 0.. {
@@ -175,19 +193,21 @@ struct Pump {
 
 impl Pump {
     /// Ends only when the connection fails.
-    async fn run(mut self, sender: Option<&Handle>) -> io::Result<std::convert::Infallible> {
-        let light = 0.0..sender.map_or(f64::INFINITY, |_| HEAVY_BYTES_PER_SEC);
+    async fn run(mut self, sender: Option<&(Handle, &Weighing)>) -> io::Result<Infallible> {
         loop {
-            self = self.run_while(light.clone()).await?;
-            let Some(sender) = sender else { continue };
+            let Some((sender, Weighing { period, light, heavy })) = sender else {
+                self = self.run_while(0.0..f64::INFINITY, Duration::MAX).await?;
+                continue;
+            };
+            self = self.run_while(light.clone(), *period).await?;
             // A set, because dropping one ends its task.
             let mut away = JoinSet::new();
-            away.spawn_on(self.run_while(HEAVY_BYTES_PER_SEC / 2.0..f64::INFINITY), sender);
+            away.spawn_on(self.run_while(heavy.clone(), *period), sender);
             self = away.join_next().await.expect("there is one")??;
         }
     }
 
-    async fn run_while(mut self, bytes_per_sec: std::ops::Range<f64>) -> io::Result<Self> {
+    async fn run_while(mut self, bytes_per_sec: Range<f64>, period: Duration) -> io::Result<Self> {
         let (mut letters, mut sending) = (Vec::new(), BytesMut::new());
         let (mut since, mut sent_bytes) = (Instant::now(), 0);
         loop {
@@ -215,7 +235,7 @@ impl Pump {
                     sending = BytesMut::new();
                 }
                 let elapsed = since.elapsed();
-                if elapsed > WEIGHING_PERIOD {
+                if elapsed > period {
                     if !bytes_per_sec.contains(&(sent_bytes as f64 / elapsed.as_secs_f64())) {
                         return Ok(self);
                     }
@@ -233,28 +253,4 @@ impl Pump {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::pin::pin;
-    use std::task::{Context, Waker};
-
-    use tokio::net::{TcpListener, TcpStream};
-
-    use super::*;
-
-    /// Only the first letter in a queue calls the pump, so a lost call would silence the lane.
-    #[tokio::test]
-    async fn the_pump_of_an_old_connection_passes_on_a_call_for_the_new_one() {
-        let peer = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let stream = TcpStream::connect(peer.local_addr().unwrap()).await.unwrap();
-        let lane = Arc::<Lane>::default();
-        *lane.queue.lock() = Some(Queue::default());
-        let old = Pump { lane: lane.clone(), connection: 0, stream: Stream::Left(stream) };
-        let (mut old, mut context) = (pin!(old.run(None)), Context::from_waker(Waker::noop()));
-        assert!(old.as_mut().poll(&mut context).is_pending());
-
-        *lane.queue.lock() = Some(Queue { connection: 1, ..Queue::default() });
-        lane.wake.notify_one();
-        assert!(old.poll(&mut context).is_ready());
-        assert!(pin!(lane.wake.notified()).poll(&mut context).is_ready());
-    }
-}
+mod tests;
