@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use tidemark_ledger::StoreError;
+use tidemark_ledger::{Store, StoreError};
 use tidemark_log::Log;
-use tidemark_replica::BootError;
+use tidemark_replica::{BootError, Replica};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
@@ -24,6 +24,7 @@ use crate::gate::Gate;
 use crate::metrics::Metrics;
 use crate::net::{self, Greeter, Links};
 use crate::open::{Opened, open};
+use crate::pace::Pace;
 use crate::publisher::{Publisher, Seen};
 use crate::readers::Readers;
 use crate::scrub::Scrubber;
@@ -121,6 +122,34 @@ struct Disks {
 }
 
 impl Disks {
+    /// Recovers the log and the state, and starts the threads that apply and scrub.
+    fn open(
+        config: &Config,
+        inbox: &Inbox,
+        pace: &Arc<Pace>,
+    ) -> Result<(Self, Arc<Store>, Replica), NodeError> {
+        let gate = Arc::new(Gate::new(inbox.clone()));
+        let flush_gate = gate.clone();
+        let Opened { log, store, replica } =
+            open(config, Arc::new(move |index| flush_gate.pass(index)), inbox.clone())?;
+
+        let reports = inbox.clone();
+        let report = move |report| reports.post(Event::State(report));
+        let applier = Applier::start(
+            store.clone(),
+            &log.reader(),
+            pace.clone(),
+            config.for_applier(),
+            report,
+        )?;
+        let rot = inbox.clone();
+        let rot = move |through| rot.post(Event::Rot(through));
+        let scrub = |scrub| Scrubber::start(store.clone(), log.reader(), pace.clone(), scrub, rot);
+        let scrubber = config.for_scrub().map(scrub).transpose()?;
+        let disks = Self { log: Arc::new(log), applier: Arc::new(applier), gate, scrubber };
+        Ok((disks, store, replica))
+    }
+
     /// The log first, so that all that the state has applied is durable when it is flushed.
     fn close(self, flush_state: bool) -> Result<(), NodeError> {
         drop(self.scrubber);
@@ -139,34 +168,14 @@ impl Node {
     fn start(config: &Config, background: &Handle) -> Result<Self, NodeError> {
         // Before the disk is touched, so that a mistake in the flags changes nothing.
         drop(Listeners::bind(config)?);
-        let peers = api::listen("--listen-peer", &config.listen_peer)?;
-        let tls = PeerTls::load(config)?;
-        tls::warn_if_exposed("--listen-peer", peers.local_addr()?, tls.is_on());
+        let (peers, tls) = listen_for_peers(config)?;
 
-        let (inbox, events) = Inbox::new();
-        let gate = Arc::new(Gate::new(inbox.clone()));
-        let flush_gate = gate.clone();
-        let Opened { log, store, replica } =
-            open(config, Arc::new(move |index| flush_gate.pass(index)), inbox.clone())?;
-        let (log, pace) = (Arc::new(log), Arc::new(config.pace()));
-        let metrics = Arc::new(Metrics::new(Arc::downgrade(&log)));
-
-        let reports = inbox.clone();
-        let report = move |report| reports.post(Event::State(report));
-        let applier = Applier::start(
-            store.clone(),
-            &log.reader(),
-            pace.clone(),
-            config.for_applier(),
-            report,
-        )?;
-        let applier = Arc::new(applier);
+        let ((inbox, events), pace) = (Inbox::new(), Arc::new(config.pace()));
+        let (disks, store, replica) = Disks::open(config, &inbox, &pace)?;
+        let Disks { log, applier, gate, .. } = &disks;
+        let metrics = Arc::new(Metrics::new(Arc::downgrade(log)));
         let transfer =
             Arc::new(Transfer::new(store.clone(), pace.clone(), TransferConfig::default()));
-        let rot = inbox.clone();
-        let rot = move |through| rot.post(Event::Rot(through));
-        let scrub = |scrub| Scrubber::start(store.clone(), log.reader(), pace.clone(), scrub, rot);
-        let scrubber = config.for_scrub().map(scrub).transpose()?;
         let expiring = transfer.clone();
         background.spawn(async move { expiring.expire().await });
 
@@ -209,7 +218,7 @@ impl Node {
             log: log.clone(),
             applier: applier.clone(),
             gate: gate.clone(),
-            links: Links::new(greeter.clone(), inbox.clone(), 2 * config.queue_bytes_max(), sender),
+            links: Links::new(greeter, inbox.clone(), 2 * config.queue_bytes_max(), sender),
             readers: Readers::new(config.reader_threads(), &store, &inbox),
             catch_up: catch_up.clone(),
             publisher,
@@ -219,26 +228,43 @@ impl Node {
             round: Round::default(),
         };
 
-        let members = door.clone();
-        let donate = move |socket| {
-            let members = members.clone();
-            catch_up.donate(socket, move |disk| members.is_member(disk));
-        };
-        let accepting = inbox.clone();
-        let accept = async move {
-            net::accept(TcpListener::from_std(peers)?, greeter, accepting, donate).await;
-            io::Result::Ok(())
-        };
+        let accept = accept_peers(peers, catch_up, door.clone());
         let ended = spawn_driver(driver.run(events, config.tick()), accept)?;
 
-        // A client's balancer uses a node as soon as it can connect. So it cannot, for the moment
-        // that a healthy cluster takes to find this node.
-        let patience = Instant::now() + 2 * config.election_timeout;
-        while !door.is_ready() && Instant::now() < patience {
-            thread::sleep(Duration::from_millis(2));
-        }
+        wait_to_be_found(config, &door);
         let front = Front::start(config, Listeners::bind(config)?, door, metrics)?;
-        Ok(Self { front, inbox, ended, disks: Disks { log, applier, gate, scrubber } })
+        Ok(Self { front, inbox, ended, disks })
+    }
+}
+
+fn listen_for_peers(config: &Config) -> Result<(std::net::TcpListener, PeerTls), NodeError> {
+    let listener = api::listen("--listen-peer", &config.listen_peer)?;
+    let tls = PeerTls::load(config)?;
+    tls::warn_if_exposed("--listen-peer", listener.local_addr()?, tls.is_on());
+    Ok((listener, tls))
+}
+
+/// Takes peers' connections for ever, and gives the state to the members that ask for it.
+async fn accept_peers(
+    listener: std::net::TcpListener,
+    catch_up: CatchUp,
+    door: Arc<Door>,
+) -> io::Result<()> {
+    let (greeter, inbox) = (catch_up.greeter.clone(), catch_up.inbox.clone());
+    let donate = move |socket| {
+        let door = door.clone();
+        catch_up.donate(socket, move |disk| door.is_member(disk));
+    };
+    net::accept(TcpListener::from_std(listener)?, greeter, inbox, donate).await;
+    Ok(())
+}
+
+/// A client's balancer uses a node as soon as it can connect. So it cannot, for the moment that a
+/// healthy cluster takes to find this node.
+fn wait_to_be_found(config: &Config, door: &Door) {
+    let patience = Instant::now() + 2 * config.election_timeout;
+    while !door.is_ready() && Instant::now() < patience {
+        thread::sleep(Duration::from_millis(2));
     }
 }
 
