@@ -65,7 +65,15 @@ fixed in `e74b24b`). A node was still receiving state 30 s after the faults: 931
 went at 23 to 71 MB/s. The receiver flushed each 256 KiB before it took the next, and the donor read a piece only once it
 had sent the last. Now reads, sends and writes overlap, and a flush comes every 8 MiB. In
 [the one repeat](../docs/promises.md#on-separate-machines), on other machines, 57 transfers went at 51 to 157 MB/s, and
-every cluster healed within 2.4 s. The median, 95 MB/s, is still under the budget's floor. The fix came with no regression test.
+every cluster healed within 2.4 s. The median, 95 MB/s, is still under the budget's floor.
+The tests came later: `transfer/tests/slow_disk.rs` holds each end's disk still, and
+`a_file_that_is_received_is_first_flushed_after_8_mib` watches for the first flush.
+
+**A slow disk was taken for a dead peer** (found while writing those tests, not in a run). `Wait` was sent only before
+the first file, and a donor that was blocked in a send would not have heard it. So a flush or a read of 10 s, or many
+short flushes while the sockets were full, ended the transfer, and the file began again. Now both ends send `Wait` during
+all their disk work, timed from their last frame, and listen for it while they send
+(`a_receiver_whose_disk_stalls_is_not_taken_for_dead`, and the three tests after it).
 
 **Seen and left alone.** The records of replaced values are deleted without a log. If a node stops before the
 next flush, those of a file that is wholly gone stay in RocksDB, about 20 bytes each, unless a merge covers
