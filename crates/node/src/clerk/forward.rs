@@ -21,11 +21,20 @@ pub(super) struct Forwards<T> {
     /// It starts at random, so that an answer meant for an earlier process matches nothing.
     last_id: u64,
     sent: BTreeMap<u64, Sent<T>>,
+    /// The tick of the last letter from each name that calls have been passed to.
+    heard_at: BTreeMap<Name, u64>,
 }
 
 impl<T> Forwards<T> {
     pub fn new(seed: u64) -> Self {
-        Self { last_id: fastrand::Rng::with_seed(seed).u64(..u64::MAX / 2), sent: BTreeMap::new() }
+        let last_id = fastrand::Rng::with_seed(seed).u64(..u64::MAX / 2);
+        Self { last_id, sent: BTreeMap::new(), heard_at: BTreeMap::new() }
+    }
+
+    pub fn note_letter(&mut self, from: &Name, now: u64) {
+        if let Some(heard_at) = self.heard_at.get_mut(from) {
+            *heard_at = now;
+        }
     }
 
     pub fn next_id(&mut self) -> u64 {
@@ -47,6 +56,7 @@ impl<T> Clerk<T> {
         };
         let (id, job) = (self.forwards.next_id(), call.job.clone());
         self.tasks.push(Task::Send(name.clone(), Letter::Forward { id, to, job }));
+        self.forwards.heard_at.entry(name.clone()).or_insert(self.now);
         self.forwards.sent.insert(id, Sent { to: name, led_at: self.now, call });
     }
 
@@ -71,8 +81,22 @@ impl<T> Clerk<T> {
         }
     }
 
+    /// A leader that was replaced for its silence is not waited for. Under load, the writes that
+    /// went to it fill the door, and would keep every new one from its successor.
+    pub(super) fn give_up_on_silent_leaders(&mut self) {
+        let Some(successor) = self.replica.leader() else { return };
+        let silent: Vec<Name> = (self.forwards.heard_at)
+            .extract_if(.., |name, at| *name != successor.name && *at + ELECTION_TICKS <= self.now)
+            .map(|(name, _)| name)
+            .collect();
+        for name in silent {
+            self.give_up_forwards("the leader fell silent", |sent| sent.to == name);
+        }
+    }
+
     /// A leader that was deposed but is alive soon learns what became of its entries, and says.
     pub(super) fn tick_forwards(&mut self) {
+        self.give_up_on_silent_leaders();
         let now = self.now;
         if let Some(leader) = self.replica.leader() {
             for sent in self.forwards.sent.values_mut().filter(|sent| sent.to == leader.name) {

@@ -194,6 +194,7 @@ impl<T> Clerk<T> {
 
     /// Takes a letter from the node that calls itself `from`.
     pub fn handle_letter(&mut self, from: &Name, letter: Letter) {
+        self.forwards.note_letter(from, self.now);
         match letter {
             Letter::Replica(message) => self.replica.handle_message(from, message),
             Letter::Forward { id, to, job } => {
@@ -251,6 +252,7 @@ impl<T> Clerk<T> {
         let news = (self.replica.leader().map(|it| it.disk), self.replica.may_answer());
         if std::mem::replace(&mut self.parked_under, news) != news {
             self.give_up_questions();
+            self.give_up_on_silent_leaders();
             self.retry_parked();
         }
         self.poll_writes();

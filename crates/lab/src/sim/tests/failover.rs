@@ -1,8 +1,12 @@
 //! How long a cluster is without a leader when the last one falls silent.
 
 use tidemark_log::{Index, Tier};
+use tidemark_node::clerk::Job;
+use tidemark_node::failure::Failure;
 
-use crate::sim::agenda::{TICK, Time};
+use crate::sim::agenda::{Latency, TICK, Time};
+use crate::sim::calls::Ask;
+use crate::sim::fault::Fault;
 use crate::sim::plan::Plan;
 use crate::sim::violation::Checked;
 use crate::sim::world::World;
@@ -10,12 +14,18 @@ use crate::sim::world::World;
 /// 600 ms at the server's default tick.
 const PAUSE_MAX: Time = 24 * TICK;
 
-/// From the moment that the leader falls silent until its successor has committed a write.
-fn pause(plan: Plan) -> Checked<Time> {
-    let mut world = World::new(plan);
+/// A cluster in fair weather, all caught up, with no clients but the test's.
+fn settled(founders: usize, seed: u64) -> Checked<World> {
+    let mut world = World::new(Plan { seed, ..Plan::plain(Tier::Strict, founders) });
     world.loaded = false;
     world.until("the cluster is founded", |it| it.has_caught_up(Index(2)))?;
     world.run_for(20 * TICK)?;
+    Ok(world)
+}
+
+/// From the moment that the leader falls silent until its successor has committed a write.
+fn pause(founders: usize, seed: u64) -> Checked<Time> {
+    let mut world = settled(founders, seed)?;
     let old = world.leader().expect("it has been founded");
     world.write(old, 1)?;
     world.censor(move |from, to, _| from == old || to == old);
@@ -31,8 +41,64 @@ fn pause(plan: Plan) -> Checked<Time> {
 fn writes_resume_within_two_election_timeouts_of_a_silent_loss() {
     for founders in [3, 5] {
         for seed in 0..500 {
-            let pause = pause(Plan { seed, ..Plan::plain(Tier::Strict, founders) }).unwrap();
+            let pause = pause(founders, seed).unwrap();
             assert!(pause < PAUSE_MAX, "{founders} nodes, seed {seed}: {} ticks", pause / TICK);
         }
     }
+}
+
+/// A follower has room for only so many open writes. Under load, those that it passed to the silent
+/// leader take it all, so nothing reaches the successor until they have been answered.
+#[test]
+fn writes_passed_to_a_silent_leader_are_given_up_as_soon_as_it_has_a_successor() -> Checked {
+    for seed in 0..100 {
+        let mut world = settled(5, seed)?;
+        let [old, followers @ ..] = world.cast::<5>();
+        world.censor(move |from, to, _| from == old || to == old);
+        let mut calls = Vec::from(followers.map(|follower| world.ask(follower, Ask::Put)));
+        world.run_for(8 * TICK)?;
+        calls.extend(followers.map(|follower| world.ask(follower, Ask::Put)));
+        world.until("another leads", |it| it.leader().is_some_and(|leader| leader != old))?;
+        world.run_for(2 * TICK)?;
+        for call in calls {
+            let answer = &world.calls.all[call].answer;
+            assert!(
+                matches!(answer, Some(Err(Failure::OutcomeUnknown(_)))),
+                "seed {seed}: {answer:?}"
+            );
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_write_passed_to_a_leader_that_hands_over_waits_for_its_word() -> Checked {
+    for seed in 0..100 {
+        let mut world = settled(5, seed)?;
+        let [old, successor, follower, ..] = world.cast::<5>();
+        let quick = world.weather.read;
+        world.weather.read = Latency { usual_max: 6 * TICK, ..quick };
+        let call = world.ask(follower, Ask::Put);
+        world.run_for(TICK / 2)?;
+        world.weather.read = quick;
+        world.call(old, Job::MoveLeader(world.node(successor).identity().disk));
+        world.until("it hands over", |it| it.leader() == Some(successor))?;
+        let answer = world.answer_to(call)?;
+        assert!(!matches!(answer, Err(Failure::OutcomeUnknown(_))), "seed {seed}: {answer:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_write_passed_to_a_silent_leader_that_has_no_successor_yet_waits_for_its_word() -> Checked {
+    for seed in 0..100 {
+        let mut world = settled(5, seed)?;
+        let [leader, follower, ..] = world.cast::<5>();
+        world.censor(move |from, to, _| from != leader && to != leader);
+        world.inflict(Fault::Pause { machine: leader, lasts: 20 * TICK })?;
+        let call = world.ask(follower, Ask::Put);
+        let answer = world.answer_to(call)?;
+        assert!(!matches!(answer, Err(Failure::OutcomeUnknown(_))), "seed {seed}: {answer:?}");
+    }
+    Ok(())
 }
