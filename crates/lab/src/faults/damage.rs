@@ -20,6 +20,10 @@ use crate::trial::RECOVERY_LIMIT;
 
 /// The most that is damaged of a tail, as a power of two.
 const TAIL_BYTES_LOG2_MAX: u32 = 20;
+/// The scrub promises a rate, not a time. So a state that would take it longer than this at its
+/// default rate, which is half of what [`RECOVERY_LIMIT`] leaves after its rest, gets a higher one.
+const SCRUB_PASS_SECONDS: u64 = 45;
+const SCRUB_RATE_DEFAULT: u64 = 8 << 20;
 
 /// What a stopped node may find when it starts again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -234,7 +238,11 @@ impl Stage {
             return Ok(());
         }
         self.kill(&[node])?;
-        self.start(&[node])?;
+        let files = walk(&self.data_dir(node).join("state"))?;
+        let bytes: u64 = files.iter().filter_map(|it| it.metadata().ok()).map(|it| it.len()).sum();
+        let rate = bytes / SCRUB_PASS_SECONDS;
+        let faster = (rate > SCRUB_RATE_DEFAULT).then(|| format!("--scrub-rate={rate}"));
+        self.start_with(&[node], faster.as_slice())?;
         if !self.until(RECOVERY_LIMIT, is_sound)? {
             let story =
                 format!("{}'s state is still rotten after {RECOVERY_LIMIT:?}", node_name(node));

@@ -19,6 +19,12 @@ const DISK_FAULTS: [Fault; 3] = [Fault::Read, Fault::Write, Fault::Flush];
 impl Stage {
     /// Starts those that are stopped, on their usual command line.
     pub fn start(&mut self, nodes: &[usize]) -> Result<()> {
+        self.start_with(nodes, &[])
+    }
+
+    /// Starts those that are stopped, with `extra` after their usual flags.
+    pub fn start_with(&mut self, nodes: &[usize], extra: &[String]) -> Result<()> {
+        let flags = [&self.machines.cluster.spec().arguments, extra].concat();
         self.check_exits()?;
         let stopped = self.those(nodes, |life| life == Life::Stopped);
         if stopped.is_empty() {
@@ -29,7 +35,7 @@ impl Stage {
         }
         self.end_isolations();
         for &node in &stopped {
-            self.machines.cluster.start(node)?;
+            self.machines.cluster.start_with(node, &flags)?;
             self.lives[node] = Life::Running;
         }
         self.begin_isolations();
