@@ -59,6 +59,13 @@ impl<K: Keys> Keys for Layered<'_, K> {
             None => self.below.value(key, meta),
         }
     }
+
+    fn values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
+        if self.above.is_empty() {
+            return self.below.values(rows);
+        }
+        rows.iter().map(|&(key, meta)| self.value(key, meta)).collect()
+    }
 }
 
 fn show(key: &[u8], latest: &Latest, visit: &mut Visitor<'_>) -> Result<(), Refusal> {

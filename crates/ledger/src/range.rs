@@ -41,17 +41,20 @@ pub(crate) fn answer(
     })?;
     selection.keep_best();
 
-    let mut kvs = Vec::with_capacity(selection.hits.len());
-    for Hit { key, meta, value } in selection.hits {
+    let mut unread = Vec::new();
+    for Hit { key, meta, value } in &selection.hits {
         let value_len = if request.keys_only { 0 } else { meta.value_len };
         room.take(ROW_OVERHEAD_BYTES + key.len() + value_len)?;
-        let value = match value {
-            _ if request.keys_only => Bytes::new(),
-            Some(value) => value,
-            None => keys.value(&key, meta)?,
-        };
-        kvs.push(meta.key_value(key, value));
+        if value.is_none() && !request.keys_only {
+            unread.push((&key[..], *meta));
+        }
     }
+    let mut read = keys.values(&unread)?.into_iter();
+    let key_value = |Hit { key, meta, value }| {
+        let value = if request.keys_only { None } else { value.or_else(|| read.next()) };
+        meta.key_value(key, value.unwrap_or_default())
+    };
+    let kvs = selection.hits.into_iter().map(key_value).collect();
     Ok(RangeResponse { header: None, kvs, more: selection.matched > selection.limit, count })
 }
 

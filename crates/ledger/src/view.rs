@@ -72,6 +72,11 @@ pub trait Keys {
 
     /// The value of a key that a scan has shown with `meta`.
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal>;
+
+    /// The values of several such keys, in the same order. That may take fewer reads.
+    fn values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
+        rows.iter().map(|&(key, meta)| self.value(key, meta)).collect()
+    }
 }
 
 /// The state as it was when one entry had been applied, and no later one.

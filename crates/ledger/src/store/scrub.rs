@@ -26,7 +26,9 @@ impl Store {
     /// Checks the MANIFEST and begins a pass over the other files.
     pub fn scrub(&self) -> Result<Scrub, StoreError> {
         let database = self.database();
-        let files = LiveFiles::pinned(&database, |live| Ok(live.data))?;
+        let mut files = LiveFiles::pinned(&database, |live| Ok(live.data))?;
+        // A restart begins a new pass. In a fixed order, the last files might never have their turn.
+        fastrand::shuffle(&mut files);
         Ok(Scrub { database: Arc::downgrade(&database), files, current: None })
     }
 

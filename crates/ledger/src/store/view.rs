@@ -10,6 +10,7 @@ use super::StoreError;
 use super::database::Database;
 use super::error::At;
 use super::layout::{self, ROW, prefixed};
+use super::values::Wanted;
 use crate::{Keys, Membership, Meta, Progress, Refusal, Row, Span, View, Visitor};
 
 self_cell::self_cell!(
@@ -113,12 +114,24 @@ impl Keys for StoreView {
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
         if layout::is_apart(meta.value_len) {
-            let database = self.database();
-            let value = database.values.read(meta.value_id(), meta.value_len);
-            return Ok(value.map_err(|error| database.fail_read(error))?);
+            return Ok(self.values(&[(key, meta)])?.remove(0));
         }
         let bytes = self.get(&prefixed(ROW, key))?.ok_or(Refusal::KeyNotFound)?;
         Ok(Bytes::copy_from_slice(self.row(key, &bytes)?.value.ok_or_else(|| self.garbled())?))
+    }
+
+    fn values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
+        let (mut values, mut wanted) = (vec![Bytes::new(); rows.len()], Vec::new());
+        for (&(key, meta), value) in rows.iter().zip(&mut values) {
+            if layout::is_apart(meta.value_len) {
+                wanted.push(Wanted { id: meta.value_id(), len: meta.value_len, value });
+            } else {
+                *value = self.value(key, meta)?;
+            }
+        }
+        let database = self.database();
+        database.values.read(&mut wanted).map_err(|error| database.fail_read(error))?;
+        Ok(values)
     }
 }
 

@@ -164,6 +164,22 @@ fn the_scrub_reads_every_byte_and_blames_nobody_for_compaction() {
 }
 
 #[test]
+fn passes_that_are_always_cut_short_still_come_to_every_file() {
+    let (_, state) = stopped_state();
+    for file in [".values", ".slots"].map(|kind| files_named(state.path(), kind)).concat() {
+        let dir = tempfile::tempdir().unwrap();
+        copy(state.path(), dir.path());
+        flip(&dir.path().join(file.strip_prefix(state.path()).unwrap()), 100);
+        let store = open(dir.path());
+        let finds_rot = |_| {
+            let mut pass = store.scrub().unwrap();
+            (0..3).any(|_| pass.step().is_err())
+        };
+        assert!((0..500).any(finds_rot), "{file:?}");
+    }
+}
+
+#[test]
 fn a_directory_deleted_under_a_running_state_is_rebuilt_either_way() {
     let (model, donor) = stopped_state();
     let checkpoint = open(donor.path()).checkpoint().unwrap();

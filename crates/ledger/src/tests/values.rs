@@ -60,6 +60,21 @@ fn the_values_of_sealed_segments_are_not_written_again_and_outlive_the_log() {
 }
 
 #[test]
+fn a_range_reads_values_that_were_written_together_together() {
+    let reads = || -> usize {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.lines().find_map(|line| line.strip_prefix("syscr: ")).unwrap().parse().unwrap()
+    };
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    model.fill(&mut Rng::with_seed(9), 1500);
+    let (_log, store) = node(dir.path(), &model.log, &model.log);
+    let before = reads();
+    let keys = contents(&store.view()).unwrap().len();
+    let reads = reads() - before;
+    assert!(reads < keys / 5, "{reads} reads for {keys} keys");
+}
+
+#[test]
 fn a_segment_that_differs_from_what_was_applied_is_not_borrowed() {
     let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
     model.fill(&mut Rng::with_seed(2), 1500);

@@ -5,7 +5,6 @@
 
 use std::collections::HashSet;
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -17,7 +16,7 @@ use tidemark_log::Index;
 use super::Values;
 use super::list::Record;
 use super::shelf::Shelf;
-use super::slot::Slot;
+use super::slot::{GAP_BYTES_MAX, Slot, runs};
 use super::writer::Writer;
 use crate::ValueId;
 use crate::store::database::Database;
@@ -28,9 +27,6 @@ use crate::store::{StoreConfig, StoreError};
 /// Small shelves are merged this many at a time or more, so that their number follows their bytes.
 const MERGED_MIN: usize = 8;
 const MERGED_MAX: usize = 64;
-/// A read costs about as much as this many bytes more, so a shorter gap is read through.
-const GAP_BYTES_MAX: u64 = 16 << 10;
-const READ_BYTES_MAX: u64 = 128 << 10;
 /// The list is saved once for this many jobs.
 const JOBS_PER_SAVE_MAX: usize = 8;
 /// Applying waits behind each batch of deletions.
@@ -203,26 +199,14 @@ fn survey(database: &Database, shelf: &Shelf, horizon: Index) -> Result<Survey, 
     Ok(Survey { kept, dying_bytes, buried, estimate })
 }
 
-/// Values that lie near each other are read together.
-fn copy(shelf: &Shelf, mut slots: &[Slot], writer: &mut Writer<'_>) -> Result<(), StoreError> {
-    let (path, mut piece) = (&shelf.values_path, Vec::new());
-    let file = File::open(path).at(path)?;
+fn copy(shelf: &Shelf, slots: &[Slot], writer: &mut Writer<'_>) -> Result<(), StoreError> {
+    let file = File::open(&shelf.values_path).at(&shelf.values_path)?;
     let _ = fadvise(&file, 0, None, Advice::Random);
-    while let Some(start) = slots.first().map(|slot| u64::from(slot.offset)) {
-        let is_near = |[one, next]: &[Slot; 2]| {
-            u64::from(next.offset) <= one.end() + GAP_BYTES_MAX
-                && next.end() <= start + READ_BYTES_MAX
-        };
-        let count = 1 + slots.array_windows().take_while(|pair| is_near(pair)).count();
-        let near;
-        (near, slots) = slots.split_at(count);
-        piece.resize((near[count - 1].end() - start) as usize, 0);
-        file.read_exact_at(&mut piece, start).at(path)?;
-        writer.note_read(piece.len() + GAP_BYTES_MAX as usize);
-        for slot in near {
-            let value = &piece[(u64::from(slot.offset) - start) as usize..][..slot.len as usize];
-            shelf.verify(slot, value)?;
-            writer.copy(slot.id, value)?;
+    for near in runs(slots) {
+        let span = near[near.len() - 1].end() - u64::from(near[0].offset);
+        writer.note_read((span + GAP_BYTES_MAX) as usize);
+        for (slot, value) in near.iter().zip(shelf.read_run(&file, near)?) {
+            writer.copy(slot.id, &value)?;
         }
     }
     Ok(())

@@ -45,6 +45,13 @@ pub(super) struct Setting {
     pub log: OnceLock<Reader>,
 }
 
+/// A value to read, and where to put it.
+pub(super) struct Wanted<'a> {
+    pub id: ValueId,
+    pub len: usize,
+    pub value: &'a mut Bytes,
+}
+
 /// Locks are taken in the order of the fields. Only the first two are held across I/O. A flush
 /// needs those, so neither is held across a call to RocksDB, which may wait for one.
 pub(super) struct Values {
@@ -125,20 +132,31 @@ impl Values {
         Ok(self.due(last).is_some())
     }
 
-    /// A value that the row of some view names.
-    pub fn read(&self, id: ValueId, len: usize) -> Result<Bytes, StoreError> {
-        let missing = || StoreError::damaged(&self.path, format!("{id:?} is missing"));
-        let contents = self.contents.read();
-        if id.index > contents.through {
-            let held = contents.held.get(contents.held.partition_point(|it| it.last < id.index));
-            return held.and_then(|held| held.find(id)).ok_or_else(missing);
+    /// Reads values that the rows of some view name. Those that were written together are read
+    /// together.
+    pub fn read(&self, mut wanted: &mut [Wanted<'_>]) -> Result<(), StoreError> {
+        wanted.sort_unstable_by_key(|wanted| wanted.id);
+        while let Some(id) = wanted.first().map(|wanted| wanted.id) {
+            let missing = || StoreError::damaged(&self.path, format!("{id:?} is missing"));
+            let contents = self.contents.read();
+            if id.index > contents.through {
+                let held = &contents.held;
+                let held = held.get(held.partition_point(|it| it.last < id.index));
+                *wanted[0].value = held.and_then(|held| held.find(id)).ok_or_else(missing)?;
+                wanted = &mut wanted[1..];
+                continue;
+            }
+            let shelf = shelf_of(&contents.shelves, id.index).ok_or_else(missing)?.clone();
+            drop(contents);
+            if shelf.open()? {
+                self.note_opened(&shelf);
+            }
+            let count = wanted.partition_point(|wanted| wanted.id.index <= shelf.entries().1);
+            let shelved;
+            (shelved, wanted) = wanted.split_at_mut(count);
+            shelf.read(shelved)?;
         }
-        let shelf = shelf_of(&contents.shelves, id.index).ok_or_else(missing)?.clone();
-        drop(contents);
-        if shelf.open()? {
-            self.note_opened(&shelf);
-        }
-        shelf.read(id, len)
+        Ok(())
     }
 
     fn note_opened(&self, shelf: &Arc<Shelf>) {

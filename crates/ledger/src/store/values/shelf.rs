@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
 use tidemark_log::Index;
 
+use super::Wanted;
 use super::list::{Record, SLOTS, VALUES, file_name};
-use super::slot::{SLOT_BYTES, Slot};
+use super::slot::{SLOT_BYTES, Slot, runs};
 use crate::ValueId;
 use crate::store::StoreError;
 use crate::store::error::At;
@@ -85,30 +86,62 @@ impl Shelf {
         Ok(Arc::new(Files { values: open(&self.values_path)?, slots: open(&self.slots_path)? }))
     }
 
-    pub fn read(&self, id: ValueId, len: usize) -> Result<Bytes, StoreError> {
-        let files = self.files()?;
-        let slot = self.find(&files.slots, id)?;
-        let missing = || StoreError::damaged(&self.slots_path, format!("{id:?} is missing"));
-        let (slot, mut value) = (slot.ok_or_else(missing)?, vec![0; len]);
-        files.values.read_exact_at(&mut value, slot.offset.into()).at(&self.values_path)?;
-        self.verify(&slot, &value)?;
-        Ok(value.into())
-    }
-
-    pub fn verify(&self, slot: &Slot, value: &[u8]) -> Result<(), StoreError> {
-        if slot.matches(value) {
-            return Ok(());
+    /// `wanted` is sorted by id.
+    pub fn read(&self, wanted: &mut [Wanted<'_>]) -> Result<(), StoreError> {
+        let (files, mut window) = (self.files()?, Vec::new());
+        let find = |&Wanted { id, len, .. }: &Wanted<'_>| {
+            let slot = self.find(&files.slots, id, &mut window)?;
+            let missing = || StoreError::damaged(&self.slots_path, format!("{id:?} is missing"));
+            slot.filter(|slot| slot.len as usize == len).ok_or_else(missing)
+        };
+        let slots: Vec<_> = wanted.iter().map(find).collect::<Result<_, _>>()?;
+        let mut wanted = wanted.iter_mut();
+        for near in runs(&slots) {
+            for (value, wanted) in self.read_run(&files.values, near)?.zip(&mut wanted) {
+                // A slice would keep the whole run in memory.
+                *wanted.value = if near.len() > 1 { Bytes::copy_from_slice(&value) } else { value };
+            }
         }
-        let detail = format!("the value at {} fails its checksum", slot.offset);
-        Err(StoreError::damaged(&self.values_path, detail))
+        Ok(())
     }
 
-    /// An interpolation search.
-    fn find(&self, file: &File, id: ValueId) -> Result<Option<Slot>, StoreError> {
+    /// The values of one of the [`runs`], checked, from one read of its `file`.
+    pub fn read_run(
+        &self,
+        file: &File,
+        near: &[Slot],
+    ) -> Result<impl Iterator<Item = Bytes>, StoreError> {
+        let start = u64::from(near[0].offset);
+        let mut piece = vec![0; (near[near.len() - 1].end() - start) as usize];
+        file.read_exact_at(&mut piece, start).at(&self.values_path)?;
+        let place = move |slot: &Slot| {
+            (u64::from(slot.offset) - start) as usize..(slot.end() - start) as usize
+        };
+        if let Some(slot) = near.iter().find(|slot| !slot.matches(&piece[place(slot)])) {
+            let detail = format!("the value at {} fails its checksum", slot.offset);
+            return Err(StoreError::damaged(&self.values_path, detail));
+        }
+        let piece = Bytes::from(piece);
+        Ok(near.iter().map(move |slot| piece.slice(place(slot))))
+    }
+
+    /// An interpolation search, unless the slot is in the `window` that the last search left.
+    fn find(
+        &self,
+        file: &File,
+        id: ValueId,
+        window: &mut Vec<[u8; SLOT_BYTES]>,
+    ) -> Result<Option<Slot>, StoreError> {
+        let search = |window: &[_]| {
+            let at = window.binary_search_by_key(&id, |slot| Slot::decode(slot).id);
+            at.map(|at| Slot::decode(&window[at]))
+        };
+        if let Ok(slot) = search(window) {
+            return Ok(Some(slot));
+        }
         // Each bound is a place in the file, with about the index of the slot there.
         let mut low = (0, self.record.first.0 as f64);
         let mut high = (self.record.slots.size / SLOT_BYTES as u64, self.record.last.0 as f64);
-        let mut buffer = [[0; SLOT_BYTES]; WINDOW_SLOTS as usize];
         let mut guesses = 0..GUESSES_MAX;
         while low.0 < high.0 {
             let guess = |_| (id.index.0 as f64 - low.1) / (high.1 - low.1).max(1.0);
@@ -116,13 +149,13 @@ impl Shelf {
             let middle = low.0 + (share * (high.0 - low.0) as f64) as u64;
             let start = middle.saturating_sub(WINDOW_SLOTS / 2).max(low.0);
             let end = high.0.min(start + WINDOW_SLOTS);
-            let window = &mut buffer[..(end - start) as usize];
+            window.resize((end - start) as usize, [0; SLOT_BYTES]);
             let offset = start * SLOT_BYTES as u64;
             file.read_exact_at(window.as_flattened_mut(), offset).at(&self.slots_path)?;
 
             let near = |at: usize| Slot::decode(&window[at]).id.index.0 as f64;
-            match window.binary_search_by_key(&id, |slot| Slot::decode(slot).id) {
-                Ok(at) => return Ok(Some(Slot::decode(&window[at]))),
+            match search(window) {
+                Ok(slot) => return Ok(Some(slot)),
                 Err(0) => high = (start, near(0)),
                 Err(at) if at == window.len() => low = (end, near(at - 1)),
                 Err(_) => break,

@@ -13,6 +13,9 @@ use crate::ValueId;
 use crate::store::file::crc32c;
 
 pub(super) const SLOT_BYTES: usize = 24;
+/// A read costs about as much as this many bytes more, so a shorter gap is read through.
+pub(super) const GAP_BYTES_MAX: u64 = 16 << 10;
+const RUN_BYTES_MAX: u64 = 128 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Slot {
@@ -47,6 +50,18 @@ impl Slot {
     pub fn matches(&self, value: &[u8]) -> bool {
         value.len() == self.len as usize && check(self.id, value) == self.check
     }
+}
+
+/// Splits `slots` into runs whose values follow each other closely enough to be read together.
+pub(super) fn runs(mut slots: &[Slot]) -> impl Iterator<Item = &[Slot]> {
+    std::iter::from_fn(move || {
+        let start = u64::from(slots.first()?.offset);
+        let is_near = |[one, next]: &&[Slot; 2]| {
+            (one.end()..=one.end() + GAP_BYTES_MAX).contains(&next.offset.into())
+                && next.end() <= start + RUN_BYTES_MAX
+        };
+        slots.split_off(..=slots.array_windows().take_while(is_near).count())
+    })
 }
 
 fn check(id: ValueId, value: &[u8]) -> u32 {
