@@ -187,7 +187,7 @@ impl Driver {
                 self.links.send(&to, letter);
             }
             Task::Answer(caller, answer) => caller.answer(answer),
-            Task::Prefetch(evaluation) => self.readers.prefetch(evaluation),
+            Task::Prefetch(evaluation) => self.readers.prefetch(evaluation, now),
             Task::Read(read) => self.readers.serve(read),
             Task::Replica(action) => self.act(action, now)?,
         }

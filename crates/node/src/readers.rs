@@ -4,7 +4,7 @@
 //! disk. Ranges get few, so that long scans can neither hold up the rest nor fill the memory.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidemark_ledger::{Prefetched, Refusal, Store, View, prefetch, read};
 
@@ -13,8 +13,14 @@ use crate::door::Caller;
 use crate::event::{Event, Inbox};
 use crate::pool::{Pool, Work};
 
+/// A write that comes this long after the last finds the pool asleep, and the driver with time.
+static QUIET: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| Duration::from_micros(std::env::var("X_QUIET").map_or(300, |v| v.parse().unwrap())));
+
 /// Narrow, then wide.
 pub(crate) struct Readers {
+    /// For the driver's own use.
+    prefetcher: Prefetcher,
+    last_prefetch: Instant,
     prefetchers: [Pool<Prefetcher>; 2],
     servers: [Pool<Server>; 2],
 }
@@ -24,12 +30,21 @@ impl Readers {
         let prefetcher = || Prefetcher { store: store.clone(), inbox: inbox.clone() };
         let server = || Server { store: store.clone(), inbox: inbox.clone() };
         Self {
+            prefetcher: prefetcher(),
+            last_prefetch: Instant::now(),
             prefetchers: threads_max.map(|threads| Pool::new("prefetch", threads, prefetcher())),
             servers: threads_max.map(|threads| Pool::new("read", threads, server())),
         }
     }
 
-    pub fn prefetch(&mut self, evaluation: Evaluation<Caller>) {
+    /// Waking a thread and being woken by it takes far longer than reading a row from memory, so a
+    /// quiet node does that on the spot.
+    pub fn prefetch(&mut self, evaluation: Evaluation<Caller>, now: Instant) {
+        if now - std::mem::replace(&mut self.last_prefetch, now) >= *QUIET
+            && let Some(rows) = self.prefetcher.store.view().prefetch_cached(evaluation.request())
+        {
+            return self.prefetcher.deliver(now, vec![(evaluation, rows)]);
+        }
         self.prefetchers[usize::from(evaluation.request().is_wide())].gather(evaluation);
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rust_rocksdb::{DBPinnableSlice, ReadOptions, Snapshot};
+use rust_rocksdb::{DBPinnableSlice, ReadOptions, ReadTier, Snapshot};
 use tidemark_log::Position;
 
 use super::StoreError;
@@ -11,7 +11,7 @@ use super::database::Database;
 use super::error::At;
 use super::layout::{self, ROW, prefixed};
 use super::values::Wanted;
-use crate::{Keys, Membership, Meta, Progress, Refusal, Row, Span, View, Visitor};
+use crate::{Keys, Membership, Meta, Prefetched, Progress, Refusal, Request, Row, Span, View, Visitor, prefetch};
 
 self_cell::self_cell!(
     struct Pinned {
@@ -31,6 +31,7 @@ pub struct StoreView(Arc<Inner>);
 
 struct Inner {
     options: ReadOptions,
+    cached_options: ReadOptions,
     pinned: Pinned,
     progress: Progress,
 }
@@ -46,9 +47,19 @@ impl StoreView {
     pub(super) fn new(database: Arc<Database>, progress: Progress) -> Self {
         database.values.pin(progress.position.index);
         let pinned = Pinned::new(database, |database| database.db.snapshot());
-        let mut options = ReadOptions::default();
-        options.set_snapshot(pinned.borrow_dependent());
-        Self(Arc::new(Inner { options, pinned, progress }))
+        let [options, cached_options] = [ReadTier::All, ReadTier::BlockCache].map(|tier| {
+            let mut options = ReadOptions::default();
+            options.set_snapshot(pinned.borrow_dependent());
+            options.set_read_tier(tier);
+            options
+        });
+        Self(Arc::new(Inner { options, cached_options, pinned, progress }))
+    }
+
+    /// What [`prefetch`] would give, if that takes only single rows that are in memory. It never
+    /// waits for the disk.
+    pub fn prefetch_cached(&self, request: &Request) -> Option<Prefetched> {
+        Some(prefetch(&Cached(self), request)).filter(|prefetched| prefetched.rows.is_ok())
     }
 
     /// The last entry applied and the running hash.
@@ -138,5 +149,30 @@ impl Keys for StoreView {
 impl View for StoreView {
     fn applied(&self) -> Position {
         self.0.progress.position
+    }
+}
+
+/// A view that refuses whatever would need the disk. Nothing is blamed for that.
+struct Cached<'a>(&'a StoreView);
+
+impl Keys for Cached<'_> {
+    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        let (Self(view), Span::Key(key)) = (self, span) else {
+            return Err(Refusal::StateUnreadable);
+        };
+        match view.database().db.get_pinned_opt(prefixed(ROW, key), &view.0.cached_options) {
+            Ok(bytes) => bytes.map_or(Ok(()), |bytes| visit(view.row(key, &bytes)?)),
+            Err(_) => Err(Refusal::StateUnreadable),
+        }
+    }
+
+    fn value(&self, _: &[u8], _: Meta) -> Result<Bytes, Refusal> {
+        Err(Refusal::StateUnreadable)
+    }
+}
+
+impl View for Cached<'_> {
+    fn applied(&self) -> Position {
+        self.0.applied()
     }
 }
