@@ -19,6 +19,9 @@ use tidemark_log::{Error, Index, Reader};
 
 use crate::pace::Pace;
 
+/// What opening a file counts as.
+const STEP_BYTES_MIN: usize = 4 << 10;
+
 /// How hard the scrub works.
 #[derive(Clone, Copy, Debug)]
 pub struct ScrubConfig {
@@ -31,6 +34,13 @@ pub struct ScrubConfig {
 impl Default for ScrubConfig {
     fn default() -> Self {
         Self { bytes_per_sec: 16 << 20, rest: Duration::from_secs(30) }
+    }
+}
+
+impl ScrubConfig {
+    /// From the start of a step to the start of the next. Reading takes part of that.
+    fn time_for(self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.bytes_per_sec.max(1) as f64)
     }
 }
 
@@ -74,25 +84,25 @@ struct Passes<F> {
 
 impl<F: FnMut(Index)> Passes<F> {
     fn run(&mut self, pace: &Pace, config: ScrubConfig, stopped: &Receiver<()>) {
-        let piece =
-            Duration::from_secs_f64(PIECE_BYTES as f64 / config.bytes_per_sec.max(1) as f64);
         let [mut log_at, mut state_at] = [Instant::now() + config.rest; 2];
         let mut pause = config.rest;
         while stopped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
-            let (more, at) = if log_at <= state_at {
+            let began = Instant::now();
+            let (read, at) = if log_at <= state_at {
                 (self.log_step(), &mut log_at)
             } else {
                 (self.state_step(), &mut state_at)
             };
             let now = Instant::now();
-            *at = if more { now } else { now + config.rest };
-            let until_due = log_at.min(state_at).saturating_duration_since(now);
-            pause = piece.max(pace.reserve(PIECE_BYTES)).max(until_due);
+            *at = if read.is_some() { now } else { now + config.rest };
+            let bytes = read.unwrap_or(0).max(STEP_BYTES_MIN);
+            let due = log_at.min(state_at).max(began + config.time_for(bytes));
+            pause = due.saturating_duration_since(now).max(pace.reserve(bytes));
         }
     }
 
-    /// Returns whether the pass goes on.
-    fn log_step(&mut self) -> bool {
+    /// Returns about how much it read, or `None` at the end of the pass.
+    fn log_step(&mut self) -> Option<usize> {
         let next = self.log.scrub(self.log_next, PIECE_BYTES).unwrap_or_else(|error| {
             tracing::error!(%error, "the scrub cannot read the log");
             let Error::Damaged { through, .. } = error else { return None };
@@ -100,16 +110,16 @@ impl<F: FnMut(Index)> Passes<F> {
             Some(through + 1)
         });
         self.log_next = next.unwrap_or_default();
-        next.is_some()
+        next.map(|_| PIECE_BYTES)
     }
 
-    /// Returns whether the pass goes on.
-    fn state_step(&mut self) -> bool {
+    /// Returns how much it read, or `None` at the end of the pass.
+    fn state_step(&mut self) -> Option<usize> {
         let pass = self.state.take().map_or_else(|| self.store.scrub(), Ok);
-        match pass.and_then(|mut pass| Ok(pass.step()?.map(|_| pass))) {
-            Ok(rest) => self.state = rest,
-            Err(error) => tracing::error!(%error, "the scrub cannot read the state"),
-        }
-        self.state.is_some()
+        let stepped = pass.and_then(|mut pass| Ok(pass.step()?.map(|bytes| (pass, bytes))));
+        let failed = |error: &_| tracing::error!(%error, "the scrub cannot read the state");
+        let (pass, bytes) = stepped.inspect_err(failed).ok()??;
+        self.state = Some(pass);
+        Some(bytes)
     }
 }

@@ -1,7 +1,9 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use super::{ScrubConfig, Scrubber};
+use tidemark_log::Index;
+
+use super::{Passes, ScrubConfig, Scrubber};
 use crate::fixture::{Home, PATIENCE, append, eventually, flip, history};
 use crate::pace::Pace;
 
@@ -28,4 +30,21 @@ fn rot_that_no_read_would_touch_is_found_in_the_log_and_the_state() {
 
     flip(&home.files(&["db-", ".values"])[0], 100);
     eventually("the state's rot", || store.poll().is_err_and(|error| error.is_damage()));
+}
+
+/// Each step once counted as a whole piece, so a pass over many files fell far short of its rate.
+#[test]
+fn a_pass_over_the_state_counts_the_bytes_that_it_reads() {
+    let home = Home::new();
+    let (store, log) = (home.store(), home.log());
+    for entries in history(400, 1000).chunks(100) {
+        store.apply(entries).unwrap();
+        store.flush_and_wait().unwrap();
+    }
+    let log_rot = |_| panic!("the log is empty");
+    let mut passes = Passes { store, log: log.reader(), log_rot, log_next: Index(0), state: None };
+    let counted: usize = std::iter::from_fn(|| passes.state_step()).sum();
+    let files = [".sst", ".values", ".slots"].map(|kind| home.files(&["db-", kind])).concat();
+    let bytes: u64 = files.iter().map(|file| file.metadata().unwrap().len()).sum();
+    assert_eq!(counted as u64, bytes);
 }
