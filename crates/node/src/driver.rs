@@ -1,6 +1,6 @@
 //! The one thread that runs the clerk and the replica, with the sockets to the other members.
 //!
-//! It never touches the disk. It takes every event that is waiting, polls once, and hands each
+//! It never waits for the disk. It takes every event that is waiting, polls once, and hands each
 //! task to the thread that does it, so batches grow with the load and no timer is involved.
 
 use std::sync::Arc;

@@ -14,7 +14,7 @@ use crate::event::{Event, Inbox};
 use crate::pool::{Pool, Work};
 
 /// A write that comes this long after the last finds the pool asleep, and the driver with time.
-static QUIET: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| Duration::from_micros(std::env::var("X_QUIET").map_or(300, |v| v.parse().unwrap())));
+const QUIET: Duration = Duration::from_micros(300);
 
 /// Narrow, then wide.
 pub(crate) struct Readers {
@@ -40,7 +40,7 @@ impl Readers {
     /// Waking a thread and being woken by it takes far longer than reading a row from memory, so a
     /// quiet node does that on the spot.
     pub fn prefetch(&mut self, evaluation: Evaluation<Caller>, now: Instant) {
-        if now - std::mem::replace(&mut self.last_prefetch, now) >= *QUIET
+        if now - std::mem::replace(&mut self.last_prefetch, now) >= QUIET
             && let Some(rows) = self.prefetcher.store.view().prefetch_cached(evaluation.request())
         {
             return self.prefetcher.deliver(now, vec![(evaluation, rows)]);

@@ -11,7 +11,10 @@ use super::database::Database;
 use super::error::At;
 use super::layout::{self, ROW, prefixed};
 use super::values::Wanted;
-use crate::{Keys, Membership, Meta, Prefetched, Progress, Refusal, Request, Row, Span, View, Visitor, prefetch};
+use crate::{
+    Keys, Membership, Meta, Prefetched, Progress, Refusal, Request, Row, Span, View, Visitor,
+    prefetch,
+};
 
 self_cell::self_cell!(
     struct Pinned {
