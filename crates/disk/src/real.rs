@@ -144,10 +144,6 @@ impl File for RealFile {
         self.file.set_len(len)
     }
 
-    fn reserve(&self, len: u64) {
-        let _ = rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, len);
-    }
-
     fn stat(&self) -> io::Result<Stat> {
         self.file.metadata().map(|metadata| stat(&metadata))
     }

@@ -54,9 +54,6 @@ pub trait File: Debug + Send + Sync {
     fn flush(&self) -> io::Result<()>;
     /// Truncates the file, or extends it with a hole.
     fn set_len(&self, len: u64) -> io::Result<()>;
-    /// Sets aside room for the first `len` bytes, and changes neither the length nor what is read.
-    /// It is only advice, and does nothing unless it is overridden.
-    fn reserve(&self, _len: u64) {}
     /// Describes the file, even if it has no name any more.
     fn stat(&self) -> io::Result<Stat>;
     /// Drops the file's clean pages from the page cache.

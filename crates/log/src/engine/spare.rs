@@ -55,9 +55,6 @@ impl Spare {
         if len > config.file_len() {
             handle.set_len(config.file_len()).context("shorten", &path)?;
         }
-        // A file that grows in pieces soon has more extents than fit its inode. Every flush then
-        // writes one block more, and waits for it alone.
-        handle.reserve(config.file_len());
         let file = SegmentFile { id: SegmentId { number, salt: Salt(disk.nonce()) }, path, handle };
         // The third block is there so that writing the index will need no space.
         for offset in head::MARK_OFFSETS.into_iter().chain([head::INDEX_OFFSET]) {
