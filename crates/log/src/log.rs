@@ -42,7 +42,6 @@ struct Shared {
     engine: Engine,
     closing: AtomicBool,
     flusher_has_work: AtomicBool,
-    flushing: AtomicBool,
     /// When the mark gets a flush of its own. It changes only under the flusher's lock.
     mark_at: Mutex<Option<Instant>>,
     writer_bell: Bell,
@@ -139,7 +138,6 @@ impl Log {
             engine,
             closing: AtomicBool::new(false),
             flusher_has_work: AtomicBool::new(false),
-            flushing: AtomicBool::new(false),
             mark_at: Mutex::new(None),
             writer_bell: Bell::default(),
             flusher_bell: Bell::default(),
@@ -200,8 +198,6 @@ impl Shared {
     fn run_writer(&self, writer: &mut Writer) -> Result<()> {
         let (engine, config) = (&self.engine, &self.engine.config);
         let strict = config.tier == Tier::Strict;
-        // An experiment. It is not safe: of two flushes of one descriptor, only one sees an error.
-        let overlaps = strict && std::env::var_os("TIDEMARK_TWO_FLUSHES").is_some();
         let mut flush_at = None;
         loop {
             let closing = self.is_closing()?;
@@ -220,9 +216,7 @@ impl Shared {
             flush_at = writer.has_unflushed().then(due);
 
             if engine.has_handed_over() {
-                if overlaps && !closing {
-                    self.flush_overlapping()?;
-                } else if closing || (strict && engine.queued_bytes() < BACKLOG_BYTES) {
+                if closing || (strict && engine.queued_bytes() < BACKLOG_BYTES) {
                     self.flush()?;
                 } else {
                     self.flusher_has_work.store(true, Ordering::SeqCst);
@@ -277,27 +271,12 @@ impl Shared {
         let Some(batch) = flusher.take(&self.engine) else { return Ok(()) };
         self.writer_bell.ring();
         let started = Instant::now();
-        self.flushing.store(true, Ordering::SeqCst);
-        let flushed = flusher.flush_batch(&self.engine, &batch);
-        self.flushing.store(false, Ordering::SeqCst);
-        if flushed? {
+        if flusher.flush_batch(&self.engine, &batch)? {
             let now = Instant::now();
             self.engine.stats.lock().flush_micros.record((now - started).as_micros() as u64);
             if self.mark_at.lock().replace(now + MARK_DELAY).is_none() {
                 self.flusher_bell.ring();
             }
-        }
-        Ok(())
-    }
-
-    /// Gives the flusher's thread the batch if that is idle, and otherwise flushes beside it.
-    fn flush_overlapping(&self) -> Result<()> {
-        if !self.flushing.load(Ordering::SeqCst) {
-            self.flusher_has_work.store(true, Ordering::SeqCst);
-            self.flusher_bell.ring();
-        } else if let Some(mut batch) = self.engine.take_handed_over() {
-            batch.flush_early()?;
-            self.engine.flusher.lock().flush_batch(&self.engine, &batch)?;
         }
         Ok(())
     }

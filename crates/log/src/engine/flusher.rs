@@ -19,8 +19,6 @@ pub(crate) struct Batch {
     pub ticket: Ticket,
     pub entries: u64,
     pub bytes: u64,
-    /// Its files were flushed beside the flush before it.
-    is_flushed: bool,
 }
 
 impl Batch {
@@ -28,13 +26,6 @@ impl Batch {
         if self.files.last().is_none_or(|last| last.id != file.id) {
             self.files.push(file.clone());
         }
-    }
-
-    /// Flushes its files without waiting for the flusher, and so without the mark.
-    pub fn flush_early(&mut self) -> Result<()> {
-        self.files.iter().try_for_each(|file| file.flush())?;
-        self.is_flushed = true;
-        Ok(())
     }
 
     pub fn absorb(&mut self, later: &Self) {
@@ -109,11 +100,11 @@ impl Flusher {
         if self.marked.as_ref().is_none_or(|marked| marked.id != newest.id) {
             (self.marked, self.marks) = (Some(newest.clone()), Default::default());
         }
-        if !batch.is_flushed {
-            if !self.marks.contains(&self.durable) {
-                self.write_mark(newest)?;
-            }
-            batch.files.iter().try_for_each(|file| file.flush())?;
+        if !self.marks.contains(&self.durable) {
+            self.write_mark(newest)?;
+        }
+        for file in &batch.files {
+            file.flush()?;
         }
         self.durable = batch.last;
         if engine.config.tier == Tier::Strict {

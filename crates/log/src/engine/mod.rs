@@ -96,11 +96,6 @@ impl Engine {
         self.handed_over.lock().is_some()
     }
 
-    /// What was handed over, for a flush beside the one in progress.
-    pub fn take_handed_over(&self) -> Option<flusher::Batch> {
-        self.handed_over.lock().take()
-    }
-
     pub fn handed_over_bytes(&self) -> u64 {
         self.handed_over.lock().as_ref().map_or(0, |batch| batch.bytes)
     }
