@@ -197,18 +197,13 @@ impl Driver {
     fn act(&mut self, action: Action, now: Instant) -> Result<(), Ended> {
         match action {
             Action::Log(op) => {
-                let last = if let Op::Append(entries) = &op {
-                    entries.last().map(|it| it.index)
-                } else {
-                    None
-                };
+                let entries = if let Op::Append(entries) = &op { &entries[..] } else { &[] };
+                let last = entries.last().map(|it| it.index);
+                let bytes = entries.iter().map(|it| it.payload.len()).sum();
                 let ticket = self.log.submit(op).map_err(|error| Err(error.into()))?;
                 if last.is_some() {
-                    self.stopwatch.appending(
-                        ticket,
-                        last.filter(|_| self.clerk.replica().is_leader()),
-                        now,
-                    );
+                    let proposed = last.filter(|_| self.clerk.replica().is_leader());
+                    self.stopwatch.appending(ticket, bytes, proposed, now);
                 }
             }
             Action::Apply { through, entries } => {
