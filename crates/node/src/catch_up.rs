@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 use crate::apply::Applier;
 use crate::event::{Event, Inbox};
 use crate::net::{Greeter, Purpose};
-use crate::pace::{Pace, Work};
+use crate::pace::Pace;
 use crate::transfer::{Transfer, TransferError};
 
 /// One append's worth. Live entries wait behind it, on the sender's thread and on the disk.
@@ -41,8 +41,7 @@ impl CatchUp {
                 }
                 Vec::new()
             });
-            let bytes = entries.iter().map(|entry| entry.payload.len()).sum();
-            std::thread::sleep(pace.reserve(Work::Chase, bytes));
+            pace.take(entries.iter().map(|entry| entry.payload.len()).sum());
             inbox.post(Event::LogRead(from, entries));
         });
     }

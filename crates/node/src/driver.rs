@@ -197,13 +197,18 @@ impl Driver {
     fn act(&mut self, action: Action, now: Instant) -> Result<(), Ended> {
         match action {
             Action::Log(op) => {
-                let entries = if let Op::Append(entries) = &op { &entries[..] } else { &[] };
-                let last = entries.last().map(|it| it.index);
-                let bytes = entries.iter().map(|it| it.payload.len()).sum();
+                let last = if let Op::Append(entries) = &op {
+                    entries.last().map(|it| it.index)
+                } else {
+                    None
+                };
                 let ticket = self.log.submit(op).map_err(|error| Err(error.into()))?;
                 if last.is_some() {
-                    let proposed = last.filter(|_| self.clerk.replica().is_leader());
-                    self.stopwatch.appending(ticket, bytes, proposed, now);
+                    self.stopwatch.appending(
+                        ticket,
+                        last.filter(|_| self.clerk.replica().is_leader()),
+                        now,
+                    );
                 }
             }
             Action::Apply { through, entries } => {

@@ -1,12 +1,9 @@
 //! The one budget that all background I/O shares, so that appends come first.
 //!
-//! Catch-up reads, replay, state transfer and the scrub book each piece with [`Pace::reserve`].
-//! Whoever sees a commit or a log flush finish calls [`Pace::observe`]. When more than one in a
-//! hundred is slow, the budget is cut by a third; while they are not, it climbs back.
-//!
-//! It never falls below the rate at which the log grows, so a transfer piles up no more log than
-//! it has state to send. A [`Work::Chase`] gets twice that, because one that is slower than the
-//! writes never ends.
+//! Catch-up reads, state transfer and the scrub call [`Pace::take`] (or [`Pace::take_async`])
+//! for each piece. Whoever sees a commit or a log flush finish calls [`Pace::observe`]. When more
+//! than one in a hundred is slow, the budget is cut by a third; while they are not, it climbs
+//! back. It never falls below a floor, because a catch-up slower than the writes never ends.
 //!
 //! Compaction cannot be made to wait here without slowing clients in turn. It has a fixed limit
 //! of its own, and what it writes is [charged](Pace::charge): the others get what is left.
@@ -20,15 +17,15 @@ use parking_lot::Mutex;
 const WINDOW: Duration = Duration::from_millis(100);
 /// How long it takes to climb from nothing to the ceiling.
 const RECOVERY: Duration = Duration::from_secs(2);
-/// The log's growth is averaged over this long, and so is compaction, which is charged in lumps.
-const SPREAD: Duration = Duration::from_secs(2);
+/// Compaction is charged in lumps, as each job ends, and averaged over this long.
+const CHARGE_SPREAD: Duration = Duration::from_secs(2);
 /// Unused time that may be made up for. Timers fire up to this late, which must not cost rate.
 const CREDIT_MAX: Duration = Duration::from_millis(2);
 
 /// The bounds of the budget.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PaceConfig {
-    /// What background work gets however slowly the log grows.
+    /// What background work always gets. Keep it well above the rate at which the log grows.
     pub floor_bytes_per_sec: u64,
     /// What it gets while nothing is slow.
     pub ceiling_bytes_per_sec: u64,
@@ -39,20 +36,11 @@ pub struct PaceConfig {
 impl Default for PaceConfig {
     fn default() -> Self {
         Self {
-            floor_bytes_per_sec: 64 << 20,
+            floor_bytes_per_sec: 128 << 20,
             ceiling_bytes_per_sec: 512 << 20,
             latency_target: Duration::from_millis(3),
         }
     }
-}
-
-/// What a piece of I/O is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Work {
-    /// It has a fixed amount to do: a transfer, or the scrub.
-    Fixed,
-    /// It has to gain on the log: a follower's catch-up, or a replay.
-    Chase,
 }
 
 /// A node's budget for background I/O.
@@ -62,7 +50,6 @@ pub struct Pace {
     observed: AtomicU64,
     slow: AtomicU64,
     charged: AtomicU64,
-    logged: AtomicU64,
     /// `None` if pacing is off.
     budget: Option<Mutex<Budget>>,
 }
@@ -82,7 +69,6 @@ impl Pace {
             observed: zero(),
             slow: zero(),
             charged: zero(),
-            logged: zero(),
             budget: None,
         }
     }
@@ -100,51 +86,38 @@ impl Pace {
         self.charged.fetch_add(bytes, Ordering::Relaxed);
     }
 
-    /// Counts what is appended to the log.
-    pub fn note_logged(&self, bytes: usize) {
-        self.logged.fetch_add(bytes as u64, Ordering::Relaxed);
+    /// Blocks until it is the turn of `bytes`. Keep pieces to a megabyte or less.
+    pub fn take(&self, bytes: usize) {
+        std::thread::sleep(self.reserve(bytes));
     }
 
-    /// Waits until it is the turn of `bytes` of a transfer.
+    /// Like [`Self::take`], on a runtime.
     pub async fn take_async(&self, bytes: usize) {
-        let wait = self.reserve(Work::Fixed, bytes);
+        let wait = self.reserve(bytes);
         if !wait.is_zero() {
             tokio::time::sleep(wait).await;
         }
     }
 
-    /// Books `bytes`, and says how long to wait before using them. Keep them to a megabyte or less.
-    pub fn reserve(&self, work: Work, bytes: usize) -> Duration {
+    /// Books `bytes`, and says how long to wait before using them.
+    pub fn reserve(&self, bytes: usize) -> Duration {
         let Some(budget) = &self.budget else { return Duration::ZERO };
         let (mut budget, now) = (budget.lock(), Instant::now());
         if now >= budget.adjusted + WINDOW {
-            let [observed, slow, charged, logged] =
-                [&self.observed, &self.slow, &self.charged, &self.logged]
-                    .map(|counter| counter.swap(0, Ordering::Relaxed));
-            budget.adjust(now, Window { observed, slow, charged, logged });
+            let drain = |counter: &AtomicU64| counter.swap(0, Ordering::Relaxed);
+            budget.adjust(now, drain(&self.observed), drain(&self.slow), drain(&self.charged));
         }
-        budget.reserve(now, work, bytes)
+        budget.reserve(now, bytes)
     }
-}
-
-/// What was counted since the budget was last adjusted.
-#[derive(Clone, Copy, Default)]
-struct Window {
-    observed: u64,
-    slow: u64,
-    charged: u64,
-    logged: u64,
 }
 
 /// The arithmetic, with time as an argument. Rates are in bytes a second.
 #[derive(Debug)]
 struct Budget {
-    floor_min: f64,
     floor: f64,
     ceiling: f64,
     rate: f64,
     charged_rate: f64,
-    logged_rate: f64,
     adjusted: Instant,
     /// When everything booked so far has had its time.
     free_at: Instant,
@@ -154,40 +127,28 @@ impl Budget {
     fn new(config: PaceConfig, now: Instant) -> Self {
         let floor = config.floor_bytes_per_sec.max(1) as f64;
         let ceiling = (config.ceiling_bytes_per_sec as f64).max(floor);
-        Self {
-            floor_min: floor,
-            floor,
-            ceiling,
-            rate: ceiling,
-            charged_rate: 0.0,
-            logged_rate: 0.0,
-            adjusted: now,
-            free_at: now,
-        }
+        Self { floor, ceiling, rate: ceiling, charged_rate: 0.0, adjusted: now, free_at: now }
     }
 
-    fn adjust(&mut self, now: Instant, Window { observed, slow, charged, logged }: Window) {
+    fn adjust(&mut self, now: Instant, observed: u64, slow: u64, charged: u64) {
         let elapsed = now - std::mem::replace(&mut self.adjusted, now);
-        let weight = elapsed.div_duration_f64(SPREAD).min(1.0);
-        for (rate, bytes) in [(&mut self.charged_rate, charged), (&mut self.logged_rate, logged)] {
-            *rate += weight * (bytes as f64 / elapsed.as_secs_f64() - *rate);
-        }
-        // Where most are slow, the disk is, and yielding further would only put off the repair.
-        let floor_min = if slow * 2 > observed { 2.0 * self.floor_min } else { self.floor_min };
-        self.floor = floor_min.max(self.logged_rate).min(self.ceiling);
         self.rate = if slow * 100 > observed {
             self.rate * 2.0 / 3.0
         } else {
             self.rate + self.ceiling * elapsed.div_duration_f64(RECOVERY)
         }
         .clamp(self.floor, self.ceiling);
+        let weight = elapsed.div_duration_f64(CHARGE_SPREAD).min(1.0);
+        self.charged_rate += weight * (charged as f64 / elapsed.as_secs_f64() - self.charged_rate);
     }
 
-    fn reserve(&mut self, now: Instant, work: Work, bytes: usize) -> Duration {
-        let floor = if work == Work::Chase { 2.0 * self.floor } else { self.floor };
-        let available = (self.rate - self.charged_rate).max(floor);
+    fn available(&self) -> f64 {
+        (self.rate - self.charged_rate).max(self.floor)
+    }
+
+    fn reserve(&mut self, now: Instant, bytes: usize) -> Duration {
         let start = self.free_at.max(now.checked_sub(CREDIT_MAX).unwrap_or(now));
-        self.free_at = start + Duration::from_secs_f64(bytes as f64 / available);
+        self.free_at = start + Duration::from_secs_f64(bytes as f64 / self.available());
         start.saturating_duration_since(now)
     }
 }
@@ -198,70 +159,48 @@ mod tests {
 
     const MIB: u64 = 1 << 20;
 
-    /// A tenth of a second in which `slow` of 1,000 commits are slow.
-    fn slow(slow: u64) -> Window {
-        Window { observed: 1000, slow, ..Window::default() }
-    }
-
-    /// The MiB that greedy `work` gets in each second, which is ten such windows.
-    fn run(work: Work, seconds: &[Window]) -> Vec<u64> {
+    /// The MiB that a greedy reader gets in each second, while `slow` of 1,000 commits a window
+    /// are slow and compaction writes `charged_mib` a second.
+    fn run(phases: &[(u64, u64)]) -> Vec<u64> {
         let mut now = Instant::now();
         let mut budget = Budget::new(PaceConfig::default(), now);
-        let second = |&window: &Window| {
+        let mut second = |&(slow, charged_mib): &(u64, u64)| {
             let (end, mut taken) = (now + Duration::from_secs(1), 0);
             while now < end {
                 if now >= budget.adjusted + WINDOW {
-                    budget.adjust(now, window);
+                    budget.adjust(now, 1000, slow, charged_mib * MIB / 10);
                 }
-                now += budget.reserve(now, work, MIB as usize / 4);
+                now += budget.reserve(now, MIB as usize / 4);
                 taken += MIB / 4;
             }
             taken / MIB
         };
-        seconds.iter().map(second).collect()
-    }
-
-    fn settled(work: Work, window: Window) -> u64 {
-        run(work, &[window; 12])[11]
+        phases.iter().map(&mut second).collect()
     }
 
     #[test]
     fn yields_to_slow_commits_down_to_the_floor_and_recovers() {
-        let mib = run(Work::Fixed, &[0, 50, 50, 0, 0, 0].map(slow));
+        let mib = run(&[(0, 0), (50, 0), (50, 0), (0, 0), (0, 0), (0, 0)]);
         assert!(mib[0].abs_diff(512) <= 2, "{mib:?}");
         assert!(mib[1] < 256, "{mib:?}");
-        assert!(mib[2].abs_diff(64) <= 2, "{mib:?}");
+        assert!(mib[2].abs_diff(128) <= 2, "{mib:?}");
         assert!(mib[5].abs_diff(512) <= 2, "{mib:?}");
     }
 
     #[test]
     fn a_rare_slow_commit_costs_nothing() {
-        assert!(settled(Work::Fixed, slow(10)).abs_diff(512) <= 2);
-    }
-
-    #[test]
-    fn a_disk_that_is_always_slow_is_still_repaired_quickly() {
-        assert!(settled(Work::Fixed, slow(600)).abs_diff(128) <= 2);
-    }
-
-    #[test]
-    fn a_transfer_keeps_up_with_the_log_and_a_chase_gains_on_it() {
-        let growing = Window { logged: 20 * MIB, ..slow(50) };
-        assert!(settled(Work::Fixed, growing).abs_diff(200) <= 5);
-        assert!(settled(Work::Chase, growing).abs_diff(400) <= 10);
-        assert!(settled(Work::Chase, slow(50)).abs_diff(128) <= 2);
+        assert!(run(&[(10, 0); 3])[2].abs_diff(512) <= 2);
     }
 
     #[test]
     fn compaction_is_charged_but_cannot_starve_the_rest() {
-        let compacting = |mib| Window { charged: mib * MIB / 10, ..slow(0) };
-        assert!(settled(Work::Fixed, compacting(200)).abs_diff(312) <= 5);
-        assert!(settled(Work::Fixed, compacting(2000)).abs_diff(64) <= 2);
+        assert!(run(&[(0, 200); 12])[11].abs_diff(312) <= 5);
+        assert!(run(&[(0, 2000); 12])[11].abs_diff(128) <= 2);
     }
 
     #[test]
     fn switched_off_it_never_waits() {
         let pace = Pace::off();
-        assert_eq!([(); 2].map(|()| pace.reserve(Work::Fixed, 1 << 40)), [Duration::ZERO; 2]);
+        assert_eq!([pace.reserve(1 << 40), pace.reserve(1 << 40)], [Duration::ZERO; 2]);
     }
 }

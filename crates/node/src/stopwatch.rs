@@ -52,14 +52,7 @@ impl Stopwatch {
     }
 
     /// `proposed` is the last index, if this node leads.
-    pub fn appending(
-        &mut self,
-        ticket: Ticket,
-        bytes: usize,
-        proposed: Option<Index>,
-        now: Instant,
-    ) {
-        self.pace.note_logged(bytes);
+    pub fn appending(&mut self, ticket: Ticket, proposed: Option<Index>, now: Instant) {
         start(&mut self.appends, ticket, now);
         match proposed {
             Some(index) => start(&mut self.proposals, index, now),

@@ -32,8 +32,6 @@ const PIECE_BYTES: u64 = 512 << 10;
 const HELD_BYTES_MIN: u64 = 2 << 20;
 /// The trash is emptied over about this many seconds, within these bounds on the rate.
 const SPREAD_SECS: u64 = 4;
-/// The same for a whole state in it, which comes once, and while the node is busy catching up.
-const STATE_SPREAD_SECS: u64 = 30;
 const BYTES_PER_SEC_MIN: u64 = 32 << 20;
 const BYTES_PER_SEC_MAX: u64 = 384 << 20;
 
@@ -167,9 +165,7 @@ impl Worker {
         let paths = list(directory).unwrap_or_default();
         let bytes: u64 =
             paths.iter().filter_map(|it| Some(fs::symlink_metadata(it).ok()?.len())).sum();
-        let is_trash = directory == self.directory.trash();
-        let secs = if is_trash { SPREAD_SECS } else { STATE_SPREAD_SECS };
-        let bytes_per_sec = (bytes / secs).max(bytes_per_sec_min).min(BYTES_PER_SEC_MAX);
+        let bytes_per_sec = (bytes / SPREAD_SECS).max(bytes_per_sec_min).min(BYTES_PER_SEC_MAX);
         let mut removed = false;
         for path in paths {
             let Ok(metadata) = fs::symlink_metadata(&path) else { continue };

@@ -9,7 +9,7 @@ use tidemark_ledger::{Staged, Store, StoreError, StoreStats};
 use tidemark_log::{Entry, Error, Index, Reader};
 
 use super::{ApplyConfig, Command, Mailbox, Report, weight};
-use crate::pace::{self, Pace};
+use crate::pace::Pace;
 
 /// One write to RocksDB. Larger ones are no faster, and keep reads waiting for longer.
 const BATCH_BYTES_MAX: usize = 1 << 20;
@@ -149,8 +149,9 @@ impl<R: FnMut(Report)> Worker<R> {
         let through = through.min(self.applied + BATCH_ENTRIES_MAX);
         let wait = match self.log.entries(self.applied + 1, through, BATCH_BYTES_MAX) {
             Ok(entries) => {
+                // Only half counts: applying must gain on a log that arrives at the full budget.
                 let bytes: usize = entries.iter().map(weight).sum();
-                self.read_at = Instant::now() + self.pace.reserve(pace::Work::Chase, bytes);
+                self.read_at = Instant::now() + self.pace.reserve(bytes / 2);
                 return self.apply(&entries);
             }
             Err(Error::NotThere { .. }) => RETRY_UNWRITTEN,

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use tidemark_ledger::{PIECE_BYTES, Scrub, Store};
 use tidemark_log::{Error, Index, Reader};
 
-use crate::pace::{Pace, Work};
+use crate::pace::Pace;
 
 /// What opening a file counts as.
 const STEP_BYTES_MIN: usize = 4 << 10;
@@ -97,7 +97,7 @@ impl<F: FnMut(Index)> Passes<F> {
             *at = if read.is_some() { now } else { now + config.rest };
             let bytes = read.unwrap_or(0).max(STEP_BYTES_MIN);
             let due = log_at.min(state_at).max(began + config.time_for(bytes));
-            pause = due.saturating_duration_since(now).max(pace.reserve(Work::Fixed, bytes));
+            pause = due.saturating_duration_since(now).max(pace.reserve(bytes));
         }
     }
 
