@@ -3,6 +3,7 @@
 //! It never waits for the disk. It takes every event that is waiting, polls once, and hands each
 //! task to the thread that does it, so batches grow with the load and no timer is involved.
 
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -39,22 +40,21 @@ pub(crate) struct Driver {
     pub stopwatch: Stopwatch,
     pub metrics: Arc<Metrics>,
     pub applied: watch::Sender<u64>,
-    pub round: Round,
-}
-
-/// What is kept from one round to the next.
-#[derive(Default)]
-pub(crate) struct Round {
-    tasks: Vec<Task<Caller>>,
+    /// Empty between rounds, and kept for its memory.
+    pub tasks: Vec<Task<Caller>>,
     /// Who waits for this node to stop leading.
-    retiring: Option<oneshot::Sender<()>>,
+    pub retiring: Option<oneshot::Sender<()>>,
 }
 
-/// Why the driver ends.
-type Ended = Result<Exit, NodeError>;
+/// Breaks with why the driver ends.
+type Flow = ControlFlow<Result<Exit, NodeError>>;
 
 impl Driver {
-    pub async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Event>, tick: Duration) -> Ended {
+    pub async fn run(
+        mut self,
+        mut inbox: mpsc::UnboundedReceiver<Event>,
+        tick: Duration,
+    ) -> Result<Exit, NodeError> {
         let mut ticks = tokio::time::interval(tick);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut events = Vec::new();
@@ -64,7 +64,7 @@ impl Driver {
                 _ = ticks.tick() => true,
                 _ = inbox.recv_many(&mut events, EVENTS_PER_ROUND_MAX) => false,
             };
-            if let Err(ended) = self.turn(ticked, &mut events) {
+            if let Break(ended) = self.turn(ticked, &mut events) {
                 return ended;
             }
             // Let the sockets write what this round queued, and read what has arrived.
@@ -74,7 +74,7 @@ impl Driver {
         }
     }
 
-    fn turn(&mut self, ticked: bool, events: &mut Vec<Event>) -> Result<(), Ended> {
+    fn turn(&mut self, ticked: bool, events: &mut Vec<Event>) -> Flow {
         let now = Instant::now();
         for event in events.drain(..) {
             self.handle(event, now)?;
@@ -85,23 +85,23 @@ impl Driver {
             self.publisher.tick(self.clerk.replica());
         }
 
-        let mut tasks = std::mem::take(&mut self.round.tasks);
+        let mut tasks = std::mem::take(&mut self.tasks);
         self.clerk.poll(&mut tasks);
         for task in tasks.drain(..) {
             self.perform(task, now)?;
         }
-        self.round.tasks = tasks;
+        self.tasks = tasks;
         self.readers.submit(now);
 
         let replica = self.clerk.replica();
         self.gate.open_through(replica.settled());
         self.publisher.watch_elections(replica);
         let succeeded = !replica.is_leader() && replica.leader().is_some();
-        drop(self.round.retiring.take_if(|_| succeeded));
-        Ok(())
+        drop(self.retiring.take_if(|_| succeeded));
+        Continue(())
     }
 
-    fn handle(&mut self, event: Event, now: Instant) -> Result<(), Ended> {
+    fn handle(&mut self, event: Event, now: Instant) -> Flow {
         match event {
             Event::Call(caller, job) => self.clerk.handle_call(caller, job),
             Event::Net(NetEvent::Letters(from, letters)) => {
@@ -114,7 +114,7 @@ impl Driver {
             Event::Net(NetEvent::Down(name)) => self.clerk.handle_link_down(&name),
             Event::Net(NetEvent::InboundOpened(name)) => self.links.hurry(&name),
             Event::Net(NetEvent::InboundClosed(name)) => self.clerk.handle_letters_lost(&name),
-            Event::Log(Notice::Failed(error)) => return Err(Err(error.into())),
+            Event::Log(Notice::Failed(error)) => return Break(Err(error.into())),
             Event::Log(notice) => {
                 if let (Notice::Durable { ticket }, Tier::Strict)
                 | (Notice::Written { ticket }, Tier::Relaxed) = (&notice, self.log.config().tier)
@@ -141,14 +141,14 @@ impl Driver {
             Event::FetchFailed => self.clerk.replica_mut().handle_fetch_ended(false),
             Event::FlushWanted => self.clerk.replica_mut().flush_log(),
             Event::HandOver(done) => {
-                self.round.retiring = self.clerk.replica_mut().hand_over(None).then_some(done);
+                self.retiring = self.clerk.replica_mut().hand_over(None).then_some(done);
             }
-            Event::Stop => return Err(Ok(Exit::Stopped)),
+            Event::Stop => return Break(Ok(Exit::Stopped)),
         }
-        Ok(())
+        Continue(())
     }
 
-    fn handle_report(&mut self, report: Report, now: Instant) -> Result<(), Ended> {
+    fn handle_report(&mut self, report: Report, now: Instant) -> Flow {
         let replica = self.clerk.replica_mut();
         match report {
             Report::Applied(progress) => {
@@ -175,12 +175,12 @@ impl Driver {
                 self.metrics.corruptions.inc();
                 replica.handle_state_damaged();
             }
-            Report::Failed(error) => return Err(Err(error.into())),
+            Report::Failed(error) => return Break(Err(error.into())),
         }
-        Ok(())
+        Continue(())
     }
 
-    fn perform(&mut self, task: Task<Caller>, now: Instant) -> Result<(), Ended> {
+    fn perform(&mut self, task: Task<Caller>, now: Instant) -> Flow {
         match task {
             Task::Send(to, letter) => {
                 self.stopwatch.sent(&letter, now);
@@ -191,10 +191,10 @@ impl Driver {
             Task::Read(read) => self.readers.serve(read),
             Task::Replica(action) => self.act(action, now)?,
         }
-        Ok(())
+        Continue(())
     }
 
-    fn act(&mut self, action: Action, now: Instant) -> Result<(), Ended> {
+    fn act(&mut self, action: Action, now: Instant) -> Flow {
         match action {
             Action::Log(op) => {
                 let last = if let Op::Append(entries) = &op {
@@ -202,7 +202,10 @@ impl Driver {
                 } else {
                     None
                 };
-                let ticket = self.log.submit(op).map_err(|error| Err(error.into()))?;
+                let ticket = match self.log.submit(op) {
+                    Ok(ticket) => ticket,
+                    Err(error) => return Break(Err(error.into())),
+                };
                 if last.is_some() {
                     self.stopwatch.appending(
                         ticket,
@@ -221,10 +224,10 @@ impl Driver {
                 let address = self.clerk.replica().addresses().remove(&from).unwrap_or_default();
                 self.catch_up.fetch((from, address, disk), at_least, &self.applier);
             }
-            Action::Restart => return Err(Ok(Exit::Restart)),
-            Action::Quit(why) => return Err(Err(NodeError::Refused(why))),
+            Action::Restart => return Break(Ok(Exit::Restart)),
+            Action::Quit(why) => return Break(Err(NodeError::Refused(why))),
             Action::Send(..) => unreachable!("the clerk turns these into letters"),
         }
-        Ok(())
+        Continue(())
     }
 }

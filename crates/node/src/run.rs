@@ -18,7 +18,7 @@ use crate::catch_up::CatchUp;
 use crate::clerk::Clerk;
 use crate::config::Config;
 use crate::door::{Door, Files};
-use crate::driver::{Driver, Round};
+use crate::driver::Driver;
 use crate::event::{Event, Inbox};
 use crate::gate::Gate;
 use crate::metrics::Metrics;
@@ -225,7 +225,8 @@ impl Node {
             stopwatch: Stopwatch::new(metrics.clone(), pace),
             metrics: metrics.clone(),
             applied,
-            round: Round::default(),
+            tasks: Vec::new(),
+            retiring: None,
         };
 
         let accept = accept_peers(peers, catch_up, door.clone());
