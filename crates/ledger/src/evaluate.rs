@@ -33,7 +33,7 @@ pub(crate) fn evaluate(
         before: keys,
         at,
         effects: Vec::new(),
-        own: Layer::new(),
+        own: Layer::default(),
         own_effects: 0,
         room: Room(RESPONSE_BYTES_MAX),
     };

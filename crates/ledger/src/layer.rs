@@ -21,8 +21,9 @@ pub(crate) struct Latest {
 }
 
 /// Not an ordered map: every write looks up single keys several times, and few name a range. Those
-/// pay with a pass over the layer, which holds only what is on its way.
-pub(crate) type Layer = HashMap<Bytes, Latest>;
+/// pay with a pass over the layer, which holds only what is on its way. That also bounds what keys
+/// chosen to collide could cost, so the hash is a fast one.
+pub(crate) type Layer = HashMap<Bytes, Latest, foldhash::fast::RandomState>;
 
 /// `below`, as `above` changes it.
 pub(crate) struct Layered<'a, K> {

@@ -102,7 +102,7 @@ impl Sequencer {
             entry_bytes_max,
             applied,
             last_write: applied,
-            overlay: Layer::new(),
+            overlay: Layer::default(),
             pending: VecDeque::new(),
             bytes: 0,
             tickets: VecDeque::new(),
@@ -144,7 +144,7 @@ impl Sequencer {
         let rows = if usable { prefetched.rows } else { Err(Refusal::Stale) };
 
         let outcome = rows.and_then(|rows| {
-            let empty = Layer::new();
+            let empty = Layer::default();
             let above = if self.lacks(Rule::OverlayIsConsulted) { &empty } else { &self.overlay };
             let (response, effects) = evaluate(&Layered { above, below: &rows }, saw, request)?;
             if effects.is_empty() {
