@@ -67,3 +67,28 @@ chosen the same donor and shared its budget, the paced run lasted 110 s, and its
 it does whenever this disk has taken some 20 GB of new data. Receivers now choose different donors.
 
 **Transfer**, at `8a4cb45`: `transfer --size 2GB`, with health checks, finished in 54.5 s through a crash of each end.
+
+## A gentler transfer is worse
+
+`catch-up --load=--health-check`, after receivers stopped sharing a donor and transfers became faster. Each line is one
+run, paced and then unpaced. Times are in s, and the p99 of the whole run in ms.
+
+| | Paced: by log, by snapshot, p99 | Unpaced |
+|---|---|---|
+| `45ab88a` | 37.6, 30.7, 76 | 5.2, 18.3, 16.6 |
+| The same again | 7.0, 31.0, 6.6 | 6.2, 12.8, 7.2 |
+| With a floor of 64 MiB/s that follows the log's growth (`a3dba22`, removed by `fd23caf`) | 8.1, 98.6, 315 | 6.2, 14.0, 7.5 |
+
+The first run had stalls of up to 240 ms for half a minute, during the catch-up by log. We did not find their cause. For
+the second we watched the disk's counters, and neither it nor the cluster stalled.
+
+**What pacing does.** In the second run, the p99 of a tenth of a second during the transfers was mostly 5 or 6 ms paced,
+and 8 to 12 unpaced. But the paced transfers lasted over twice as long, so the whole runs come out level.
+
+**Why we tried a lower floor.** Pacing sat at its floor of 128 MiB/s. In runs of 22 s with a small state, a floor of 48 took
+the p99 from 5.6 to 4.3, and pieces of 64 KiB instead of 256 did nothing (5.9). So we built a floor that is only as high as
+the log's growth, and twice that for work that has to gain on the log.
+
+**Why it lost.** The five logs write 360 MB/s to one virtual disk, and some 25 GB into the run that disk gave no more than
+450 to 480. The slower transfers were still going then, writes queued, and 0.1% were refused. The short runs had ended before
+that. Where the disk has no room to spare, finishing soon matters more than being gentle, so the floor stays at 128.

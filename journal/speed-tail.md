@@ -82,5 +82,4 @@ thing to try.
 
 A write takes 2.2 ms on average, and 1.1 of that is the append. The device answers each request in 15 to 35 µs,
 but flushing a growing file takes three round trips to it, with a kernel thread woken between them. A second
-flush in flight would hide some of the wait, at the price of more interrupts on that one core. It was not built,
-and nor were io_uring or relaying through followers.
+flush in flight [was tried next](speed-flush.md). Relaying through followers was not built.

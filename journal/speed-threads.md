@@ -43,6 +43,8 @@ kernel wakes the next thread on the spinner's core. It was a one-line experiment
 
 ## Not built
 
+This was at `e3d8678`. [A quorum first](speed-tail.md#a-quorum-first) and [a second flush](speed-flush.md) came later.
+
 Sending to a quorum first, and relaying through followers. The first does not lower the bytes that the
 leader must send, only their order. The second would halve them, and is the next thing to try where the
 network is the limit. Nor did we try io_uring or several flushes in flight: this disk serves one
