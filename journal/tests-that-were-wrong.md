@@ -2,7 +2,7 @@
 
 When a fault test fails, we fix the system. These are the times when the test was at fault instead. Somebody
 who did not write the change then read each, and asked what the old test would have caught that the new one
-does not. Five were tightened again. One is still weaker, and says so.
+does not. Five were tightened again. One is still weaker, and one is still wrong. Each says so.
 
 ## The fault runner
 
@@ -97,3 +97,39 @@ the runner stopped the nodes in the middle of that read, and then blamed them fo
 
 None of this excuses seed 700, whose node needed 30.3 s even from the end of the partition. That was
 [the server's fault](faults-bugs-found.md).
+
+## The wait for the scrub
+
+Before a state becomes the only copy, `await_scrub` restarts its node and allows 120 s for unread rot to be found and
+repaired. Seed 7200 failed that at 40,000 writes/s. f6a2c6a keeps the 120 s, and gives that restart a `--scrub-rate` of
+the state's bytes over 45 s, if that is above the default. Someone who did not write it read and tried it at e9964e4.
+
+| Question | Answer |
+|---|---|
+| Was the old test wrong? | Yes. The scrub promises a rate. After its 30 s of rest, the default reads 755 MB in the time left, and that state had over 1 GB |
+| Is the new one as strict? | Up to 377 MB it is the same test. Above, the limit, the load and the check are the same, and the flag must work too. It is milder in one thing: from 377 to 755 MB a scrub may be up to twice too slow, where it had less room |
+| Can it fail? | Yes. A server whose scrub skips the state failed 8 of 8 runs of `--seed 7310 --runs 8 --rate 1000 --story rot --seconds 60`, and the real one passed all 8. At `--seed 7300 --runs 4 --rate 200 --seconds 45` it passed: no rot there needed the scrub |
+| Does it pass every correct server? | **No.** See below |
+
+The timeline says "unread rot was found and repaired" also when a start finds the rot or drops its file, so that line
+is no proof of the scrub. Nor is the pass of seed 7200 at e9964e4, which never had to wait.
+
+**It allows for no growth.** Only `rot` rests the clients for the wait. Elsewhere a pass reads the files that there are
+30 s after the restart. In a scratch copy, a story put rot in the oldest file of values after 22 s at 40,000 writes/s,
+and the pass took that file last, as a shuffle may. One run a row:
+
+| Rate reckoned from | State at the restart, and in the pass | Rate | Server | Result |
+|---|---|---|---|---|
+| The state, as now | 435 and 979 MB | 9.7 MB/s | As it is | Failed. Even at its full rate that pass would end after 131 s |
+| The state and its growth | 435 and 964 MB | 23.4 MB/s | As it is | Failed, and again when repeated to count its steps |
+| The same | 427 and 960 MB | 23.2 MB/s | Without the log's pass | Found after 70 s, repaired after 88 |
+
+**The second row is the server's fault.** The log's pass and the state's take turns under one rate, and the log's goes
+on to segments that were sealed after it began. Under load it never ends, so the state got 10.4 of 23.3 MB/s. The
+documents promise the state the whole rate. 2f44c59 did not touch this.
+
+**How the test should be.** Keep the 120 s and the load. Reckon the rate from the state's bytes, plus `--log-retain`,
+plus what the load offers in the 30 s of rest (its rate times its mean entry, or nothing if the clients rest), over
+45 s. A pass then ends by 75 s, which leaves 45 for a transfer that took 18. Write the bytes and the rate in the timeline.
+Since the shuffle and the timing decide whether a run meets the worst case, the rate also needs a test of its own:
+beside a log that grows faster than it is read, the state must get what the documents say.
