@@ -16,13 +16,14 @@ use super::stage::Stage;
 use crate::check::Promise;
 use crate::cluster::{node_name, remove_dir_if_present};
 use crate::history::Amnesia;
-use crate::trial::RECOVERY_LIMIT;
+use crate::trial::{RECOVERY_LIMIT, Terms};
 
 /// The most that is damaged of a tail, as a power of two.
 const TAIL_BYTES_LOG2_MAX: u32 = 20;
 /// The scrub promises a rate, not a time. So a state that would take it longer than this at its
 /// default rate, which is half of what [`RECOVERY_LIMIT`] leaves after its rest, gets a higher one.
 const SCRUB_PASS_SECONDS: u64 = 45;
+const SCRUB_REST_SECONDS: u64 = 30;
 const SCRUB_RATE_DEFAULT: u64 = 8 << 20;
 
 /// What a stopped node may find when it starts again.
@@ -238,10 +239,7 @@ impl Stage {
             return Ok(());
         }
         self.kill(&[node])?;
-        let files = walk(&self.data_dir(node).join("state"))?;
-        let bytes: u64 = files.iter().filter_map(|it| it.metadata().ok()).map(|it| it.len()).sum();
-        let rate = bytes / SCRUB_PASS_SECONDS;
-        let faster = (rate > SCRUB_RATE_DEFAULT).then(|| format!("--scrub-rate={rate}"));
+        let faster = self.scrub_rate_needed(node)?.map(|rate| format!("--scrub-rate={rate}"));
         self.start_with(&[node], faster.as_slice())?;
         if !self.until(RECOVERY_LIMIT, is_sound)? {
             let story =
@@ -250,6 +248,21 @@ impl Stage {
         }
         self.record("unread rot was found and repaired", &[node], "");
         self.heal().map(drop)
+    }
+
+    /// The rate at which a stopped node's next pass ends in time, if the default is too low. By then
+    /// its state has gained what is in its log, and what is written during the scrub's rest.
+    fn scrub_rate_needed(&self, node: usize) -> io::Result<Option<u64>> {
+        let files = walk(self.data_dir(node))?;
+        let held: u64 = files.iter().filter_map(|it| it.metadata().ok()).map(|it| it.len()).sum();
+        let Terms { rate, sizes, .. } = self.trial.terms;
+        let writes = if self.trial.load.is_resting() { 0 } else { u64::from(rate) };
+        let bytes = held + SCRUB_REST_SECONDS * writes * sizes.entry_bytes();
+        let rate = SCRUB_RATE_DEFAULT.max(bytes / SCRUB_PASS_SECONDS);
+        self.trial
+            .timeline
+            .note(format!("  the scrub has up to {bytes} bytes, at {rate} a second"));
+        Ok((rate > SCRUB_RATE_DEFAULT).then_some(rate))
     }
 
     /// Empties a stopped node's runtime directory, which takes the exact mark with it.

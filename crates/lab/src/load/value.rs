@@ -29,6 +29,15 @@ pub enum Sizes {
 }
 
 impl Sizes {
+    /// About how large the entry of a write is, on average.
+    pub fn entry_bytes(self) -> u64 {
+        match self {
+            Self::Light => 500,
+            Self::Harbor => 1_750,
+            Self::Churn => 11_000,
+        }
+    }
+
     /// The value that the operation with this id writes.
     pub(super) fn value(self, id: u32) -> Bytes {
         [&id.to_be_bytes(), self.body(id)].concat().into()
