@@ -79,7 +79,9 @@ pass had the same order, and a restart begins a new one, so a node that restarte
 Each pass is now shuffled (`9bc0d08`, `passes_that_are_always_cut_short_still_come_to_every_file`). In the next run, on a
 crowded machine, the scrub took 71 s to find rot in a state that its rate should have covered in under 60. It paused for
 a whole piece's time after every step, however little that had read and however long the read had taken. It now counts
-bytes, from the start of a step (`2f44c59`, `a_pass_over_the_state_counts_the_bytes_that_it_reads`).
+bytes, from the start of a step (`2f44c59`, `a_pass_over_the_state_counts_the_bytes_that_it_reads`). That was not all:
+whoever checked [the story's new form](tests-that-were-wrong.md#the-wait-for-the-scrub) found that the log's pass, which under
+load never ends, took half of the rate. Each now has its own (`the_state_gets_its_whole_rate_beside_an_endless_log_on_a_slow_disk`).
 
 **11. A range read each value on its own** (the same runs, whose last read of every key had not ended after six minutes).
 That was two reads a value, and on mounted disks none is cached. A range now sorts its values by where they were written,

@@ -1,8 +1,8 @@
 //! Reads the sealed log and the state, slowly and for ever, to find rot while peers still have
 //! good copies.
 //!
-//! The two take turns piece by piece, so that a pass over terabytes of state does not put off the
-//! log's. Rot in the log goes to the callback. Rot in the state is recorded by the store, and comes
+//! Each has a rate of its own, so that neither a pass over terabytes of state nor one over a log that
+//! keeps growing puts off the other. Rot in the log goes to the callback. Rot in the state is recorded by the store, and comes
 //! out of the applier as `Damaged`, just as if a read had found it.
 
 #[cfg(test)]
@@ -21,11 +21,14 @@ use crate::pace::Pace;
 
 /// What opening a file counts as.
 const STEP_BYTES_MIN: usize = 4 << 10;
+/// A step that had to wait, for the other's or for the disk, makes up for this much.
+const CREDIT_MAX: Duration = Duration::from_millis(100);
 
 /// How hard the scrub works.
 #[derive(Clone, Copy, Debug)]
 pub struct ScrubConfig {
-    /// Its own cap, beneath the shared budget. A server's is `--scrub-rate`.
+    /// The state's rate, if the shared budget allows it. A server's is `--scrub-rate`. The log, which
+    /// is small and soon trimmed, is read beside it at half of that.
     pub bytes_per_sec: u64,
     /// The rest before the first pass, and after each.
     pub rest: Duration,
@@ -37,10 +40,37 @@ impl Default for ScrubConfig {
     }
 }
 
-impl ScrubConfig {
-    /// From the start of a step to the start of the next. Reading takes part of that.
-    fn time_for(self, bytes: usize) -> Duration {
-        Duration::from_secs_f64(bytes as f64 / self.bytes_per_sec.max(1) as f64)
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Part {
+    Log,
+    State,
+}
+
+/// When each part's next step is due. Time is an argument.
+struct Schedule {
+    config: ScrubConfig,
+    due: [Instant; 2],
+}
+
+impl Schedule {
+    fn new(config: ScrubConfig, now: Instant) -> Self {
+        Self { config, due: [now + config.rest; 2] }
+    }
+
+    fn next(&self) -> (Part, Instant) {
+        let [log, state] = self.due;
+        if log <= state { (Part::Log, log) } else { (Part::State, state) }
+    }
+
+    /// A step has `read` so much, or has ended its pass.
+    fn advance(&mut self, part: Part, read: Option<usize>, now: Instant) {
+        let rate = self.config.bytes_per_sec.max(1) as f64;
+        let rate = if part == Part::Log { rate / 2.0 } else { rate };
+        let due = &mut self.due[part as usize];
+        *due = read.map_or(now + self.config.rest, |bytes| {
+            let start = now.checked_sub(CREDIT_MAX).unwrap_or(now).max(*due);
+            start + Duration::from_secs_f64(bytes as f64 / rate)
+        });
     }
 }
 
@@ -84,20 +114,14 @@ struct Passes<F> {
 
 impl<F: FnMut(Index)> Passes<F> {
     fn run(&mut self, pace: &Pace, config: ScrubConfig, stopped: &Receiver<()>) {
-        let [mut log_at, mut state_at] = [Instant::now() + config.rest; 2];
-        let mut pause = config.rest;
+        let (mut schedule, mut pause) = (Schedule::new(config, Instant::now()), config.rest);
         while stopped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
-            let began = Instant::now();
-            let (read, at) = if log_at <= state_at {
-                (self.log_step(), &mut log_at)
-            } else {
-                (self.state_step(), &mut state_at)
-            };
-            let now = Instant::now();
-            *at = if read.is_some() { now } else { now + config.rest };
-            let bytes = read.unwrap_or(0).max(STEP_BYTES_MIN);
-            let due = log_at.min(state_at).max(began + config.time_for(bytes));
-            pause = due.saturating_duration_since(now).max(pace.reserve(bytes));
+            let (part, _) = schedule.next();
+            let read = if part == Part::Log { self.log_step() } else { self.state_step() };
+            let (read, now) = (read.map(|bytes| bytes.max(STEP_BYTES_MIN)), Instant::now());
+            schedule.advance(part, read, now);
+            let (_, due) = schedule.next();
+            pause = due.saturating_duration_since(now).max(pace.reserve(read.unwrap_or(0)));
         }
     }
 

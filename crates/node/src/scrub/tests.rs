@@ -1,9 +1,9 @@
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidemark_log::Index;
 
-use super::{Passes, ScrubConfig, Scrubber};
+use super::{Part, Passes, Schedule, ScrubConfig, Scrubber};
 use crate::fixture::{Home, PATIENCE, append, eventually, flip, history};
 use crate::pace::Pace;
 
@@ -47,4 +47,22 @@ fn a_pass_over_the_state_counts_the_bytes_that_it_reads() {
     let files = [".sst", ".values", ".slots"].map(|kind| home.files(&["db-", kind])).concat();
     let bytes: u64 = files.iter().map(|file| file.metadata().unwrap().len()).sum();
     assert_eq!(counted as u64, bytes);
+}
+
+/// Under load the log's pass never ends. The two once shared a rate, and reading came on top.
+#[test]
+fn the_state_gets_its_whole_rate_beside_an_endless_log_on_a_slow_disk() {
+    const PIECE: usize = 256 << 10;
+    let config = ScrubConfig { bytes_per_sec: 8 << 20, rest: Duration::from_secs(30) };
+    let mut now = Instant::now();
+    let (mut schedule, end) = (Schedule::new(config, now), now + Duration::from_secs(130));
+    let mut read = [0; 2];
+    while now < end {
+        let (part, due) = schedule.next();
+        now = now.max(due) + Duration::from_millis(15);
+        schedule.advance(part, Some(PIECE), now);
+        read[part as usize] += PIECE;
+    }
+    let mib = [Part::Log, Part::State].map(|part| read[part as usize] >> 20);
+    assert!(mib[0].abs_diff(400) <= 1 && mib[1].abs_diff(800) <= 1, "{mib:?}");
 }
