@@ -6,7 +6,7 @@ either system, so we repeated the comparison with a machine for each node and a 
 Tidemark was faster than etcd in every pair of runs, and served 40,000 writes a second of both
 workloads with none failed. **It missed the p99 of 5 ms in every run**, even at 4,000 a second.
 [A later repeat](#again-with-values-written-once), on a slower network, adds power cuts. In one of its runs
-Tidemark served only 26,000 of the 40,000.
+Tidemark served only 26,000 of the 40,000. [A third](#a-third-time) served all of it, and met the p99 in one run of nine.
 
 ## Set-up
 
@@ -167,3 +167,60 @@ Of 1,899,859 writes, 1,753,322 were answered, 102,338 refused and 44,199 left un
 all 1,221,386 keys were read back.** All five nodes ended ready at the same index, and none reported damage. This is
 the benchmark's [own check](../docs/benchmarks.md#tidemark-bench): it knows of every key that it exists and checks
 its bytes, but remembers the revision of only the newest 262,144 of each kind.
+
+## A third time
+
+Commit e9964e4, on six other machines of the same kind, with the second set's commands and turns. The round trip was
+about 1 ms, as in the first set. Tidemark was faster than etcd in every pair and failed no write, but **met the p99 of
+5 ms in only one run of nine**. No run had a wrong answer or an election. The sender's p99 lateness was under 0.9 ms.
+
+| Load, writes/s | System | Run | Served/s | p50 | p99 | p99.9 | Read p99 | Writes failed |
+|---|---|---|---|---|---|---|---|---|
+| `harbor` 4,000 | Tidemark | 1 | 4,002 | 3.44 | 5.63 | 9.34 | 5.82 | 0 |
+| `harbor` 4,000 | Tidemark | 2 | 4,012 | 3.31 | 4.58 | 7.23 | 4.61 | 0 |
+| `harbor` 4,000 | Tidemark | 3 | 4,000 | 3.36 | 6.01 | 197.63 | 6.08 | 0 |
+| `harbor` 4,000 | etcd | 1 | 3,992 | 6.21 | 12.80 | 18.69 | 16.64 | 0 |
+| `harbor` 4,000 | etcd | 2 | 4,007 | 5.98 | 10.24 | 16.89 | 14.27 | 0 |
+| `harbor` 4,000 | etcd | 3 | 4,005 | 5.86 | 11.26 | 22.91 | 14.53 | 0 |
+| `harbor` 40,000 | Tidemark | 1 | 39,980 | 10.88 | 34.56 | 42.75 | 34.05 | 0 |
+| `harbor` 40,000 | Tidemark | 2 | 39,926 | 8.06 | 15.68 | 31.74 | 16.64 | 0 |
+| `harbor` 40,000 | Tidemark | 3 | 39,994 | 8.06 | 13.31 | 24.45 | 14.65 | 0 |
+| `harbor` 40,000 | etcd | 1 | 17,322 | failed | failed | failed | 1105.92 | 56% |
+| `harbor` 40,000 | etcd | 2 | 18,508 | failed | failed | failed | failed | 53% |
+| `harbor` 40,000 | etcd | 3 | 17,414 | failed | failed | failed | 1974.27 | 56% |
+| `small` 40,000 | Tidemark | 1 | 40,040 | 5.34 | 8.16 | 10.69 | 8.13 | 0 |
+| `small` 40,000 | Tidemark | 2 | 40,006 | 5.28 | 8.16 | 12.93 | 8.19 | 0 |
+| `small` 40,000 | Tidemark | 3 | 39,942 | 5.73 | 9.09 | 23.68 | 9.21 | 0 |
+| `small` 40,000 | etcd | 1 | 21,425 | 524.29 | failed | failed | failed | 46% |
+| `small` 40,000 | etcd | 2 | 22,660 | 226.30 | failed | failed | 946.17 | 43% |
+| `small` 40,000 | etcd | 3 | 22,905 | 236.54 | failed | failed | failed | 42% |
+
+The floor, from machine a after each pair of runs:
+
+| Load, writes/s | p50 | p99 |
+|---|---|---|
+| `harbor` 4,000 | 2.05, 1.91, 2.12 | 2.98, 2.76, 6.70 |
+| `harbor` 40,000 | 2.59, 2.46, 2.89 | 15.60, 6.04, 14.81 |
+| `small` 40,000 | 2.01, 2.11, 2.15 | 3.19, 3.22, 4.71 |
+
+**At 40,000 small writes the floor met 5 ms this time, and Tidemark did not.** Its p99.9 of 198 ms in the third `harbor`
+run at 4,000 is unexplained: it came in one second, and the nodes logged no warning. The figures are mostly better than
+the first set's, but so is the floor's median, so the code cannot claim all of that.
+
+### Replacing a follower, paced and not
+
+Here each node has a disk of its own. A new cluster took 600,000 `harbor` writes, and then `--workload small --rate 40000
+--health-check --warm-up 2 --seconds 38`. Ten seconds into that, follower e was killed, wiped and started at once, and
+fetched 1.27 GB from another follower. The runs are in their order, and "unpaced" is `--background-rate 0`.
+
+| | Donor | MB/s | Ready after | p99 | p99.9 | A second's p99 until ready: median, worst | In the other seconds |
+|---|---|---|---|---|---|---|---|
+| Paced | a | 173 | 10.5 s | 11.52 | 25.47 | 10.9, 26.6 | 10.2, 30.7 |
+| Unpaced | b | 105 | 15.9 s | 8.70 | 70.14 | 8.5, 17.8 | 8.3, 181.3 |
+| Unpaced | a | 180 | 9.2 s | 9.34 | 13.38 | 9.4, 13.3 | 9.3, 10.0 |
+| Paced | b | 97 | 16.3 s | 10.94 | 36.86 | 10.9, 101.4 | 9.8, 18.6 |
+
+Each run failed 278 to 293 writes, all in the second of the kill, and had no wrong answer or election.
+**Pacing did not help.** Even unpaced, a transfer stayed under the default 200 MiB/s, and raised a typical second's
+p99 by 0.2 ms or less. Its speed went with the donor, not the setting. The paced runs were the slower outside the transfer
+too, and two runs of each cannot tell whether that is the setting or chance.
