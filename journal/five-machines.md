@@ -204,7 +204,7 @@ The floor, from machine a after each pair of runs:
 | `small` 40,000 | 2.01, 2.11, 2.15 | 3.19, 3.22, 4.71 |
 
 **At 40,000 small writes the floor met 5 ms this time, and Tidemark did not.** Its p99.9 of 198 ms in the third `harbor`
-run at 4,000 is unexplained: it came in one second, and the nodes logged no warning. The figures are mostly better than
+run at 4,000 is unexplained: some requests of one 0.3 s stretch waited, and the nodes logged no warning. The figures are mostly better than
 the first set's, but so is the floor's median, so the code cannot claim all of that.
 
 ### Replacing a follower, paced and not
@@ -222,5 +222,5 @@ fetched 1.27 GB from another follower. The runs are in their order, and "unpaced
 
 Each run failed 278 to 293 writes, all in the second of the kill, and had no wrong answer or election.
 **Pacing did not help.** Even unpaced, a transfer stayed under the default 200 MiB/s, and raised a typical second's
-p99 by 0.2 ms or less. Its speed went with the donor, not the setting. The paced runs were the slower outside the transfer
+p99 by only 0.1 to 0.2 ms. Its speed went with the donor, not the setting. The paced runs were the slower outside the transfer
 too, and two runs of each cannot tell whether that is the setting or chance.
