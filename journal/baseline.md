@@ -80,3 +80,17 @@ on another such VM. The processors waited for 1 to 7 s a run, but for 20 s in th
 
 So **on these AMD machines the 5 ms is narrowly missed**, where the Intel machine of [the benchmarks](../docs/benchmarks.md#results)
 gives 3.3 to 3.7. An append takes 1.6 ms here and 1.1 there, and every other stage is about half as long again too.
+
+## Against `e9964e4`
+
+In turn on a 32-core AMD VM, three times: `tidemark sweep --systems floor,strict`, with `--rates 100 --seconds 8`, then
+`--rates 40000 --seconds 10`, then `--workload small --rates 150000 --seconds 5`. The processors waited for 1 to 13 s a run.
+
+| | Baseline | `e9964e4` |
+|---|---|---|
+| `harbor`, 100/s: p50 over the floor's | 1.61, 1.31, 1.55 | 1.49, 1.54, 1.31 |
+| `harbor`, 40,000/s: p50 | 3.87, 3.92, 4.51 | 3.23, 3.15, 3.12 |
+| p99 | 22.0, 16.6, 26.9 | 5.18, 4.61, 4.51 |
+| The floor's p99 | 1.35, 1.42, 1.36 | 1.42, 1.47, 1.31 |
+| `small`, 150,000/s offered: served | 78,325, 79,782, 79,443 | 149,682, 149,995, 149,772 |
+| p99 | over 1% fail | 11.8, 10.8, 11.7 |
