@@ -57,7 +57,7 @@ narrowed to 768, which fills as fast. The scenario was changed to freeze 16 time
 | Before | 11 of 306 to 444, and **660, 676, 687, 688, 701** | 304 to 474; in the five slow ones, 372 to 474 |
 | After, two runs | 32 of 310 to 458 | 302 to 449; 14 of them over 372 |
 
-It has not been timed at 40,000 writes/s since.
+At 40,000 writes/s on a quiet AMD VM, the longest of three pauses was then 361, 418 and 397 ms in three runs.
 
 **Wrong guesses.** The early retry above, and the lag of two followers since a round goes to a quorum first
 (`27d7faa`). At 20,000 writes/s, with the real door, 16 freezes paused for 443 ms at most. A follower with a

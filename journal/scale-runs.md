@@ -92,3 +92,17 @@ the log's growth, and twice that for work that has to gain on the log.
 **Why it lost.** The five logs write 360 MB/s to one virtual disk, and some 25 GB into the run that disk gave no more than
 450 to 480. The slower transfers were still going then, writes queued, and 0.1% were refused. The short runs had ended before
 that. Where the disk has no room to spare, finishing soon matters more than being gentle, so the floor stays at 128.
+
+## At `a6aaa32`
+
+**Trimming** ran at last at full length and 40,000/s. It has a spike of 17 to 34 ms exactly every 120.03 s, from 73 s on,
+and its three worst tenths of a second are among those. The server has no timer of that length, and nothing in it began 47 s before the
+load, so we take them for the machine's. One more bad second, at 1,095 s, came with pauses of the disk. The second cycle
+was no worse than the first. The 17 KB a write that a short run had metered
+was 5.4 KB here.
+
+**Then the host slowed,** and `transfer`, `large-state` and `catch-up` had medians of 4.5 to 8.7 ms where they had had 2.3 to 3.4.
+We first suspected the scrub, whose rate was the only change to the server. But the median was high from the first second,
+before the scrub starts; the sender, which runs none of the server's code, needed a third more CPU; and plain `harbor`, which had
+given 2.3 ms with the same program, now gave 3.5. Those runs stand in [docs/scale.md](../docs/scale.md) as the worse ones. They show
+that five nodes on one disk have no margin for a transfer. `restart` was not run again.
