@@ -2,7 +2,8 @@
 
 When a fault test fails, we fix the system. These are the times when the test was at fault instead. Somebody
 who did not write the change then read each, and asked what the old test would have caught that the new one
-does not. Five were tightened again. One is still weaker, and one is still wrong. Each says so.
+does not. Five were tightened again. One is still weaker, and one is right only for states up to about 3 GB.
+Each says so.
 
 ## The fault runner
 
@@ -133,3 +134,22 @@ plus what the load offers in the 30 s of rest (its rate times its mean entry, or
 45 s. A pass then ends by 75 s, which leaves 45 for a transfer that took 18. Write the bytes and the rate in the timeline.
 Since the shuffle and the timing decide whether a run meets the worst case, the rate also needs a test of its own:
 beside a log that grows faster than it is read, the state must get what the documents say.
+
+### Read again at a6aaa32
+
+5e2e5d9 reckons the rate in that way, from the whole data directory. a6aaa32 gives the log's pass a rate of its own, and
+adds that test. Someone who wrote neither read both, and staged the same worst case once, with the rate and the scrub as
+committed: `faults --seed 7400 --runs 1 --rate 40000 --story rot`, which had 32,600 writes/s acknowledged.
+
+| Reckoned | State in the pass | Rate | Result |
+|---|---|---|---|
+| 1,062 MB | 965 MB | 23.6 MB/s | Passed. Found after 69 s, so the state had its whole rate, and repaired after 90 |
+
+| Question | Answer |
+|---|---|
+| Is it as strict? | The limit, the load and the check are the same. All 13 waits at 1,000 writes/s kept the default rate, so there it was the same test. The old scrub failed this case at 23.4 MB/s (the second row above), and so would still be caught. It is milder where it reckons too much: shared files count twice, and a churning load counts as 330 MB of growth although its state levels off |
+| Does it pass every correct server? | **Up to about 3 GB.** The 45 s that are left for the repair do not grow with the state. Under load, transfers took 20 s here, 24 s in seed 7200's wait, and 52 s once that state was near 4 GB |
+| Does the new unit test hold the rate? | It holds the schedule, on a virtual clock. It does not run the scrub's loop, or the shared budget |
+
+The same fixed 120 s are allowed for every healing, and seed 7200 [missed them](../docs/promises.md#the-latest-check) in
+`accept-loss`, with 5.9 GB. That is recorded as a failure, and the test was not changed.
