@@ -83,6 +83,8 @@ impl Driver {
             self.clerk.tick();
             self.links.connect_to(self.clerk.replica().addresses());
             self.publisher.tick(self.clerk.replica());
+            let is_regrowing = self.clerk.replica().identity().membership.voters_min > 0;
+            self.catch_up.pace.set_suspended(is_regrowing);
         }
 
         let mut tasks = std::mem::take(&mut self.tasks);

@@ -8,7 +8,7 @@
 //! Compaction cannot be made to wait here without slowing clients in turn. It has a fixed limit
 //! of its own, and what it writes is [charged](Pace::charge): the others get what is left.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -50,6 +50,7 @@ pub struct Pace {
     observed: AtomicU64,
     slow: AtomicU64,
     charged: AtomicU64,
+    suspended: AtomicBool,
     /// `None` if pacing is off.
     budget: Option<Mutex<Budget>>,
 }
@@ -69,8 +70,15 @@ impl Pace {
             observed: zero(),
             slow: zero(),
             charged: zero(),
+            suspended: AtomicBool::new(false),
             budget: None,
         }
+    }
+
+    /// While a recovered cluster takes no writes, there is nobody to yield to, and every wait
+    /// lengthens the outage: all the other nodes are copying the state from one.
+    pub fn set_suspended(&self, suspended: bool) {
+        self.suspended.store(suspended, Ordering::Relaxed);
     }
 
     /// Reports how long a commit or a log flush took. It takes no lock.
@@ -101,7 +109,8 @@ impl Pace {
 
     /// Books `bytes`, and says how long to wait before using them.
     pub fn reserve(&self, bytes: usize) -> Duration {
-        let Some(budget) = &self.budget else { return Duration::ZERO };
+        let budget = self.budget.as_ref().filter(|_| !self.suspended.load(Ordering::Relaxed));
+        let Some(budget) = budget else { return Duration::ZERO };
         let (mut budget, now) = (budget.lock(), Instant::now());
         if now >= budget.adjusted + WINDOW {
             let drain = |counter: &AtomicU64| counter.swap(0, Ordering::Relaxed);
@@ -196,6 +205,16 @@ mod tests {
     fn compaction_is_charged_but_cannot_starve_the_rest() {
         assert!(run(&[(0, 200); 12])[11].abs_diff(312) <= 5);
         assert!(run(&[(0, 2000); 12])[11].abs_diff(128) <= 2);
+    }
+
+    #[test]
+    fn what_is_sent_while_it_is_suspended_neither_waits_nor_is_owed_later() {
+        let pace = Pace::new(PaceConfig::default());
+        pace.set_suspended(true);
+        assert_eq!([pace.reserve(1 << 40), pace.reserve(1 << 40)], [Duration::ZERO; 2]);
+        pace.set_suspended(false);
+        assert_eq!(pace.reserve(1 << 40), Duration::ZERO);
+        assert!(pace.reserve(1) > Duration::from_mins(1));
     }
 
     #[test]
