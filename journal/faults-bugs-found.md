@@ -88,6 +88,14 @@ That was two reads a value, and on mounted disks none is cached. A range now sor
 keeps the page of slots that it last read, and reads neighbours together (`9bc0d08`,
 `a_range_reads_values_that_were_written_together_together`). Keys that were written far apart gain nothing.
 
+**12. A recovery was paced for clients that it was refusing** (seed 7200 at 40,000 writes/s, at `a6aaa32`; `d1fec32`). After
+`recover --accept-loss`, four nodes copied 5.9 GB each from the fifth, out of its one budget of 200 MiB/s, and the cluster was
+down for 124 s. The budget is now suspended until the cluster takes writes. Serving two nodes first would have halved the
+outage, and not the time until all are whole. In `--seed 7200 --runs 1 --rate 40000 --story accept-loss --respite 40 --seconds 50`,
+run by the fix's author, four copies of 848 MB then took 2.7 to 4.0 s each, where the budget would have needed 16. The
+whole seed has not been run again. `what_is_sent_while_it_is_suspended_neither_waits_nor_is_owed_later` tests the budget, but
+no test shows that the driver suspends it.
+
 **Seen and left alone.** The records of replaced values are deleted without a log. If a node stops before the
 next flush, those of a file that is wholly gone stay in RocksDB, about 20 bytes each, unless a merge covers
 their range.
