@@ -9,6 +9,8 @@ const TOP: f64 = 64.0;
 const FIRST_PANEL_HEIGHT: f64 = 320.0;
 const PANEL_HEIGHT: f64 = 150.0;
 const PANEL_GAP: f64 = 24.0;
+/// Of a mark's label, on average and with some to spare.
+const LETTER_WIDTH: f64 = 6.5;
 /// Told apart with any kind of colour vision.
 const COLOURS: [&str; 5] = ["#0072b2", "#009e73", "#e69f00", "#aaaaaa", "#cc79a7"];
 /// A line with no more points than this shows them as dots.
@@ -130,7 +132,14 @@ impl fmt::Display for Chart {
         for (number, (at, label)) in self.marks.iter().enumerate() {
             let at = x.at(*at);
             path(f, "stroke='#555' stroke-dasharray='2 3'", &[(at, TOP), (at, bottom)])?;
-            text(f, (at + 3.0, TOP + 12.0 + 13.0 * (number % 5) as f64), "font-size='11'", label)?;
+            // Left of its line, if it would reach into the legend.
+            let fits = at + 3.0 + LETTER_WIDTH * label.chars().count() as f64 <= RIGHT;
+            let (at, style) = if fits {
+                (at + 3.0, "font-size='11'")
+            } else {
+                (at - 3.0, "font-size='11' text-anchor='end'")
+            };
+            text(f, (at, TOP + 12.0 + 13.0 * (number % 5) as f64), style, label)?;
         }
         writeln!(f, "</svg>")
     }
@@ -191,4 +200,23 @@ fn text(f: &mut Formatter<'_>, (x, y): (f64, f64), style: &str, words: &str) -> 
 fn short(tick: f64) -> String {
     let tick = (tick * 1000.0).round() / 1000.0;
     if tick >= 1000.0 { format!("{}k", tick / 1000.0) } else { tick.to_string() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_label_near_the_legend_lies_left_of_its_mark() {
+        let line = Line { name: "p99".into(), points: vec![(0.0, 1.0), (100.0, 1.0)] };
+        let chart = Chart {
+            title: String::new(),
+            caption: String::new(),
+            x: Axis::linear("s"),
+            panels: vec![Panel { y: Axis::linear("ms"), lines: vec![line], limit: None }],
+            marks: vec![(10.0, "n1 killed".into()), (98.0, "n1 is back".into())],
+        };
+        let svg = chart.to_string();
+        assert!(svg.contains("'11'>n1 killed<") && svg.contains("'end'>n1 is back<"), "{svg}");
+    }
 }
