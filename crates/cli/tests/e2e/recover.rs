@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use etcd_client::GetOptions;
 use tidemark_node::status::PossibleLoss;
@@ -67,6 +68,39 @@ async fn an_accepted_loss_is_announced_and_its_writes_and_revisions_never_return
             let get = async || client.kv_client().get("key/", all.clone()).await;
             assert_eq!(eventually("a get", get).await.kvs().len(), 15, "on {}", node.name);
         }
+    }
+}
+
+/// At the survivor's pace, a copy of its state would take over an hour.
+#[tokio::test]
+async fn a_recovered_cluster_is_paced_only_once_it_takes_writes() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(20, 256 << 10).await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    cluster.nodes[1..].iter().for_each(Node::wipe);
+    let dir = cluster.nodes[0].data_dir.display();
+    tidemark(&format!("recover {dir} --runtime-dir {dir}.run --accept-loss")).await.unwrap();
+
+    cluster.nodes[0].flags += " --background-rate 1KiB";
+    cluster.nodes[..2].iter_mut().for_each(Node::start);
+    cluster.leader().await;
+    cluster.write(2, 100).await;
+    cluster.assert_nothing_is_lost().await;
+
+    // A backup draws on the same budget. The wait lets the node's clock tick.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let back_up = async |node: &Node| {
+        let to = node.data_dir.with_extension("backup");
+        tidemark(&format!("backup --endpoints {} {}", node.client, to.display())).await
+    };
+    let unpaced = async {
+        back_up(&cluster.nodes[1]).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    };
+    tokio::select! {
+        ended = back_up(&cluster.nodes[0]) => panic!("the backup was not paced: {ended:?}"),
+        () = unpaced => {}
     }
 }
 
