@@ -93,8 +93,21 @@ keeps the page of slots that it last read, and reads neighbours together (`9bc0d
 down for 124 s. The budget is now suspended until the cluster takes writes. Serving two nodes first would have halved the
 outage, and not the time until all are whole. In `--seed 7200 --runs 1 --rate 40000 --story accept-loss --respite 40 --seconds 50`,
 run by the fix's author, four copies of 848 MB then took 2.7 to 4.0 s each, where the budget would have needed 16. The
-whole seed has not been run again. `what_is_sent_while_it_is_suspended_neither_waits_nor_is_owed_later` tests the budget, but
-no test shows that the driver suspends it.
+whole seed has not been run again. `what_is_sent_while_it_is_suspended_neither_waits_nor_is_owed_later` tests the budget, and
+`a_recovered_cluster_is_paced_only_once_it_takes_writes` that the driver suspends and resumes it.
+
+**13. A recovery that was run again after a crash was not the same recovery** (found by reading, and then by
+`crates/lab/tests/recover.rs`, which kills it and cuts its power at every file operation). No crash lost a write or used a
+revision again. But the second run went wrong in three ways:
+
+- Once the state had moved on, it began era 2, not era 1. Had the operator meanwhile recovered another node, this one would
+  have outranked that cluster, writes and all. It now begins the same era, from the same origin.
+- After a crash between the last save and "Done", it reported only the revisions after the first run's as lost, and so none
+  of those that were. A node that has not been started since its recovery now keeps the beginning of its loss.
+- The first run repaired the log, so the second preview no longer said how far the node had been.
+
+An interrupted `restore` was only read. It must be run again on an emptied directory, and says so. Until its state is
+installed, nothing marks the directory: started regardless, the node is an empty one, and may help to found an empty cluster.
 
 **Seen and left alone.** The records of replaced values are deleted without a log. If a node stops before the
 next flush, those of a file that is wholly gone stay in RocksDB, about 20 bytes each, unless a merge covers

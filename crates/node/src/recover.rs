@@ -7,6 +7,9 @@
 //!
 //! No other copy is left afterwards. So all that will be kept is read first, into a [`Preview`],
 //! and accepting the loss keeps exactly what that says, or fails with the log still whole.
+//!
+//! After a crash in the middle, the node starts as it was, or as recovered, or refuses to. Running
+//! the command again is right in each case, and accepts and reports the same loss.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -43,6 +46,8 @@ pub struct Preview {
     claimed: Position,
     /// The last that can be read, with all before it.
     kept: Position,
+    /// What that was before an interrupted recovery moved the state on, if one did.
+    origin: Option<Position>,
     /// If there is any, the state is rebuilt from the log.
     state_damage: Option<StoreError>,
     log_damage: Option<tidemark_log::Error>,
@@ -93,7 +98,11 @@ impl Recovery {
         let (terms, state_dir) = (&self.found.terms, self.data_dir.join("state"));
         let mut claimed = terms.last();
         let opened = Store::open(&state_dir, StoreConfig::small(), Arc::new(|_| false));
-        let opened = opened.map(|store| claimed = claimed.max(store.progress().position));
+        let mut origin = None;
+        let opened = opened.and_then(|store| {
+            claimed = claimed.max(store.progress().position);
+            origin_of(&self.identity, &store).map(|it| origin = it)
+        });
         let (mut kept, state_damage) =
             match opened.and_then(|()| verify_state(&state_dir, &mut on_bytes)) {
                 Err(error) if error.is_damage() => (Position::default(), Some(error)),
@@ -122,7 +131,7 @@ impl Recovery {
                 }
             }
         }
-        Ok(Preview { recovery: self, claimed, kept, state_damage, log_damage })
+        Ok(Preview { recovery: self, claimed, kept, origin, state_damage, log_damage })
     }
 }
 
@@ -143,7 +152,10 @@ impl Preview {
                  another node, or accept that with --accept-loss --after {last}"
             )));
         }
-        let Recovery { found, data_dir, identity } = self.recovery;
+        let reached = self.reached();
+        let Recovery { found, data_dir, mut identity } = self.recovery;
+        // The log is about to be repaired, and the preview after a crash must still say this.
+        identity.doubt = reached;
         let Membership { charter, members, .. } = identity.membership.clone();
         let voters = members.into_iter().filter(|it| it.role == Role::Voter || it.promote);
         let seats = voters.map(|member| (member.name, member.peer_address));
@@ -159,13 +171,25 @@ impl Preview {
         begin_era(found, &store, identity, charter, seats, self.kept, Some(last + 1))
     }
 
-    /// An interrupted recovery may have moved the state on already, past what it gave up.
+    /// An interrupted recovery may have moved the state on already, past what it gave up. So has
+    /// one that was all but done, if the node has not been started since.
     fn last_revision(&self) -> Index {
-        let Identity { loss, renewal, .. } = &self.recovery.identity;
+        let Identity { loss, renewal, opens, .. } = &self.recovery.identity;
         let begun = loss.filter(|loss| {
-            *renewal == Some(Renewal::Recovering) && loss.term > self.recovery.found.meta.term
+            *opens == 0
+                || *renewal == Some(Renewal::Recovering)
+                    && loss.term > self.recovery.found.meta.term
         });
         begun.map_or(self.kept.index, |loss| self.kept.index.min(loss.from - 1))
+    }
+
+    /// How far this node may have been, if that is beyond what it can give.
+    fn reached(&self) -> Option<Position> {
+        let Recovery { found, identity, .. } = &self.recovery;
+        let doubt = identity.doubt.or(identity.former.and_then(|former| former.doubt));
+        let doubt = doubt.max(doubt_of(found, identity.tier().unwrap_or_default()));
+        let mark = doubt.max(self.origin.or(Some(self.claimed)));
+        mark.filter(|mark| *mark > self.origin.unwrap_or(self.kept))
     }
 }
 
@@ -216,8 +240,9 @@ fn begin_era(
 ) -> Result<Index, NodeError> {
     let mut rng = fastrand::Rng::new();
     let (name, disk) = (old.name.clone(), DiskId::random(&mut rng));
-    let old_term = found.meta.term.max(held.term);
-    let era = Era { number: (old_term.0 >> ERA_SHIFT) + 1, origin: Some((held, disk)) };
+    let origin = origin_of(&old, store)?.unwrap_or(held);
+    let old_term = found.meta.term.max(origin.term);
+    let era = Era { number: (old_term.0 >> ERA_SHIFT) + 1, origin: Some((origin, disk)) };
     let position =
         Position { term: Term(era.number << ERA_SHIFT), index: unused_index(held.index) };
     let loss =
@@ -247,6 +272,16 @@ fn begin_era(
     Ok(position.index)
 }
 
+/// What the disk held before an interrupted recovery moved its state on, if one did. Going on from
+/// that era instead would outrank, and so discard, a cluster recovered from another disk meanwhile.
+fn origin_of(old: &Identity, store: &Store) -> Result<Option<Position>, StoreError> {
+    let moved_on = old.renewal == Some(Renewal::Recovering)
+        && old.loss.is_some_and(|loss| loss.term == store.progress().position.term);
+    let membership = store.membership()?.filter(|_| moved_on);
+    let origin = membership.and_then(|it| Membership::decode(&it.payload).ok()?.era.origin);
+    Ok(origin.map(|(held, _)| held))
+}
+
 fn apply_through(log: &Reader, store: &Store, last: Index) -> Result<(), NodeError> {
     while store.progress().position.index < last {
         store.apply(&log.entries(store.progress().position.index + 1, last, APPLY_BYTES_MAX)?)?;
@@ -273,8 +308,8 @@ fn refused(why: &str) -> NodeError {
 /// What the disk holds, and what going on from it would lose.
 impl fmt::Display for Preview {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { recovery: Recovery { found, identity, .. }, claimed, kept, .. } = self;
-        let last = self.last_revision();
+        let Self { recovery: Recovery { found, identity, .. }, kept, origin, .. } = self;
+        let (kept, last) = (origin.unwrap_or(*kept), self.last_revision());
         writeln!(f, "{} holds everything up to {kept}.", identity.name)?;
         if let Some(damage) = &self.state_damage {
             writeln!(f, "Its state would be discarded, and rebuilt from its log: {damage}")?;
@@ -290,9 +325,7 @@ impl fmt::Display for Preview {
         }
 
         writeln!(f, "Accepting the loss gives up every write after revision {last}:")?;
-        let doubt = identity.doubt.or(identity.former.and_then(|former| former.doubt));
-        let doubt = doubt.max(doubt_of(found, identity.tier().unwrap_or_default()));
-        match doubt.max(Some(*claimed)) {
+        match self.reached() {
             Some(mark) if mark.index.0 == u64::MAX => {
                 writeln!(
                     f,
@@ -300,8 +333,8 @@ impl fmt::Display for Preview {
                     mark.term
                 )?;
             }
-            Some(mark) if mark > *kept => writeln!(f, "- this node had reached {mark}")?,
-            _ => writeln!(f, "- this node knows of none that it held itself")?,
+            Some(mark) => writeln!(f, "- this node had reached {mark}")?,
+            None => writeln!(f, "- this node knows of none that it held itself")?,
         }
         for member in &identity.membership.members {
             if let Some(seen) = identity.seen_committed(member.disk).filter(|it| *it > last) {

@@ -38,7 +38,12 @@ pub struct Mount {
 impl Mount {
     /// Mounts an empty disk on an existing directory.
     pub fn new(path: &Path, seed: u64) -> io::Result<Self> {
-        let (path, disk) = (path.to_owned(), FaultDisk::new(seed));
+        Self::of(path, FaultDisk::new(seed))
+    }
+
+    /// Mounts a disk as it is, such as the fork of another.
+    pub fn of(path: &Path, disk: FaultDisk) -> io::Result<Self> {
+        let path = path.to_owned();
         let mut mount =
             Self { path, disk, gate: Arc::default(), tally: Arc::default(), session: None };
         mount.attach()?;
