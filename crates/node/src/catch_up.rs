@@ -9,7 +9,6 @@ use tidemark_replica::{DiskId, Name};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 
-use crate::apply::Applier;
 use crate::event::{Event, Inbox};
 use crate::net::{Greeter, Purpose};
 use crate::pace::Pace;
@@ -46,9 +45,9 @@ impl CatchUp {
         });
     }
 
-    /// Pulls a checkpoint and gives it to the applier, which reports what became of it.
-    pub fn fetch(&self, donor: (Name, String, DiskId), at_least: Index, applier: &Arc<Applier>) {
-        let (this, applier) = (self.clone(), Arc::downgrade(applier));
+    /// Pulls a checkpoint, and tells the driver how that went.
+    pub fn fetch(&self, donor: (Name, String, DiskId), at_least: Index) {
+        let this = self.clone();
         self.runtime.spawn(async move {
             let (name, address, disk) = donor;
             tracing::info!("fetching the state from {name}, as of index {at_least} or later");
@@ -59,10 +58,9 @@ impl CatchUp {
                 }
                 this.transfer.fetch(stream, disk.0, at_least).await
             };
-            match (fetched.await, applier.upgrade()) {
-                (Ok(staged), Some(applier)) => applier.install(staged),
-                (Ok(_), None) => {}
-                (Err(error), _) => {
+            match fetched.await {
+                Ok(staged) => this.inbox.post(Event::Fetched(staged)),
+                Err(error) => {
                     tracing::warn!("cannot fetch the state from {name}: {error}");
                     this.inbox.post(Event::FetchFailed);
                 }

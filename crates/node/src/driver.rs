@@ -133,12 +133,18 @@ impl Driver {
                 }
             }
             Event::Served(origin, answer) => self.clerk.answer(origin, answer),
+            Event::LongRange(read) => self.readers.serve_long(read),
             Event::LogRead(from, entries) => {
                 self.clerk.replica_mut().handle_log_read(from, entries);
             }
             Event::Rot(through) => {
                 self.metrics.corruptions.inc();
                 self.clerk.replica_mut().handle_rot(through);
+            }
+            Event::Fetched(staged) => {
+                if self.clerk.replica_mut().handle_fetched(staged.progress().position.index) {
+                    self.applier.install(staged);
+                }
             }
             Event::FetchFailed => self.clerk.replica_mut().handle_fetch_ended(false),
             Event::FlushWanted => self.clerk.replica_mut().flush_log(),
@@ -224,7 +230,7 @@ impl Driver {
             Action::FlushState => self.applier.flush(),
             Action::FetchState { from, disk, at_least } => {
                 let address = self.clerk.replica().addresses().remove(&from).unwrap_or_default();
-                self.catch_up.fetch((from, address, disk), at_least, &self.applier);
+                self.catch_up.fetch((from, address, disk), at_least);
             }
             Action::Restart => return Break(Ok(Exit::Restart)),
             Action::Quit(why) => return Break(Err(NodeError::Refused(why))),

@@ -5,12 +5,12 @@
 
 use std::time::Instant;
 
-use tidemark_ledger::Prefetched;
+use tidemark_ledger::{Prefetched, Staged};
 use tidemark_log::{Entry, Index, Notice};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::apply::Report;
-use crate::clerk::{Answer, Evaluation, Job, Origin};
+use crate::clerk::{Answer, Evaluation, Job, Origin, Read};
 use crate::door::Caller;
 use crate::net::NetEvent;
 
@@ -23,10 +23,14 @@ pub(crate) enum Event {
     Prefetched(Instant, Vec<(Evaluation<Caller>, Prefetched)>),
     /// A read that a peer asked for has been served.
     Served(Origin<Caller>, Answer),
+    /// A range has turned out to be too long for the threads that serve short ones.
+    LongRange(Read<Caller>),
     /// Old entries from that index, for a follower.
     LogRead(Index, Vec<Entry>),
     /// The log is unreadable up to that index.
     Rot(Index),
+    /// A peer's checkpoint is here. Dropping it keeps its files for the next fetch.
+    Fetched(Staged),
     FetchFailed,
     /// The state is waiting for the log to be durable.
     FlushWanted,

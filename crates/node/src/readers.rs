@@ -1,12 +1,13 @@
 //! Reads of the state: for a write to be judged against, and for a client.
 //!
-//! Each kind has two pools. Single keys get many threads, since they may all be waiting for the
-//! disk. Ranges get few, so that long scans can neither hold up the rest nor fill the memory.
+//! Single keys get many threads, since they may all be waiting for the disk. Long ranges get few, so
+//! that they can neither hold up the rest nor fill the memory. A client's range is first tried as a
+//! short one, on many threads of their own.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidemark_ledger::{Prefetched, Refusal, Store, View, prefetch, read};
+use tidemark_ledger::{Prefetched, Refusal, Store, View, prefetch, read, read_within};
 
 use crate::clerk::{Done, Evaluation, Origin, Read};
 use crate::door::Caller;
@@ -15,25 +16,35 @@ use crate::pool::{Pool, Work};
 
 /// A write that comes this long after the last finds the pool asleep, and the driver with time.
 const QUIET: Duration = Duration::from_micros(300);
+/// A range that has to look at more than this is long.
+const SHORT_RANGE_BYTES_MAX: usize = 512 << 10;
 
-/// Narrow, then wide.
 pub(crate) struct Readers {
     /// For the driver's own use.
     prefetcher: Prefetcher,
     last_prefetch: Instant,
+    /// Narrow, then wide.
     prefetchers: [Pool<Prefetcher>; 2],
-    servers: [Pool<Server>; 2],
+    keys: Pool<Server>,
+    short_ranges: Pool<Server>,
+    long_ranges: Pool<Server>,
 }
 
 impl Readers {
     pub fn new(threads_max: [usize; 2], store: &Arc<Store>, inbox: &Inbox) -> Self {
         let prefetcher = || Prefetcher { store: store.clone(), inbox: inbox.clone() };
-        let server = || Server { store: store.clone(), inbox: inbox.clone() };
+        let servers = |name, threads_max, bytes_max| {
+            let server = Server { store: store.clone(), inbox: inbox.clone(), bytes_max };
+            Pool::new(name, threads_max, server)
+        };
+        let [many, few] = threads_max;
         Self {
             prefetcher: prefetcher(),
             last_prefetch: Instant::now(),
             prefetchers: threads_max.map(|threads| Pool::new("prefetch", threads, prefetcher())),
-            servers: threads_max.map(|threads| Pool::new("read", threads, server())),
+            keys: servers("read", many, None),
+            short_ranges: servers("read-short", many, Some(SHORT_RANGE_BYTES_MAX)),
+            long_ranges: servers("read-long", few, None),
         }
     }
 
@@ -49,13 +60,20 @@ impl Readers {
     }
 
     pub fn serve(&mut self, read: Read<Caller>) {
-        self.servers[usize::from(read.request.is_wide())].gather(read);
+        if read.request.is_wide() { &mut self.short_ranges } else { &mut self.keys }.gather(read);
+    }
+
+    /// Takes a read that came back as [`Event::LongRange`].
+    pub fn serve_long(&mut self, read: Read<Caller>) {
+        self.long_ranges.gather(read);
     }
 
     /// Starts everything that has been given since the last call.
     pub fn submit(&mut self, now: Instant) {
         self.prefetchers.iter_mut().for_each(|pool| pool.submit(now));
-        self.servers.iter_mut().for_each(|pool| pool.submit(now));
+        for pool in [&mut self.keys, &mut self.short_ranges, &mut self.long_ranges] {
+            pool.submit(now);
+        }
     }
 }
 
@@ -83,18 +101,24 @@ impl Work for Prefetcher {
 struct Server {
     store: Arc<Store>,
     inbox: Inbox,
+    /// A read that has to look at more is handed back.
+    bytes_max: Option<usize>,
 }
 
 impl Work for Server {
     type Job = Read<Caller>;
     type Output = Event;
 
-    fn run(&self, Read { origin, request, at_least }: Self::Job) -> Option<Event> {
+    fn run(&self, job: Self::Job) -> Option<Event> {
         let view = self.store.view();
-        let current = view.applied().index >= at_least;
-        let response = if current { read(&view, &request) } else { Err(Refusal::StateUnreadable) };
+        let response = match self.bytes_max {
+            _ if view.applied().index < job.at_least => Some(Err(Refusal::StateUnreadable)),
+            Some(bytes_max) => read_within(&view, &job.request, bytes_max),
+            None => Some(read(&view, &job.request)),
+        };
+        let Some(response) = response else { return Some(Event::LongRange(job)) };
         let answer = response.map(Done::Kv).map_err(Into::into);
-        match origin {
+        match job.origin {
             Origin::Client(caller) => {
                 caller.answer(answer);
                 None

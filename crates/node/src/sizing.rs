@@ -42,8 +42,8 @@ impl Config {
         self.election_timeout / ELECTION_TICKS as u32
     }
 
-    /// For single keys, enough cold reads at once to keep a fast disk busy. For ranges, which can
-    /// hold 40 MiB each, a few. They are started only when needed.
+    /// For single keys and short ranges, enough cold reads at once to keep a fast disk busy. For long
+    /// ranges, which can hold 40 MiB each, a few. They are started only when needed.
     pub(crate) fn reader_threads(&self) -> [usize; 2] {
         let one_for_each = |bytes: usize| (self.memory_limit_bytes as usize / bytes).max(1);
         [one_for_each(16 * MIB).min(32), one_for_each(512 * MIB).min(8)]

@@ -27,7 +27,8 @@ pub enum Action {
     },
     /// Flush the state, so that the log under it can go.
     FlushState,
-    /// Pull a checkpoint from a peer and install it, then call `Replica::handle_fetch_ended`.
+    /// Pull a checkpoint from a peer, and install it if `Replica::handle_fetched` says so. After that,
+    /// or a failure, call `Replica::handle_fetch_ended`.
     FetchState {
         /// The donor.
         from: Name,

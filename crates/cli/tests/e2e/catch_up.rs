@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use rustix::process::Signal;
+
 use crate::cluster::Cluster;
 
 /// Enough, with the next constant, to push the start of the log past a node that was away.
@@ -21,6 +23,14 @@ pub async fn trim_past(cluster: &mut Cluster, index: u64) {
         }
     }
     panic!("the log is never trimmed");
+}
+
+/// The same with one flood, for a test that needs the state to stay small.
+async fn outrun(cluster: &mut Cluster, index: u64) {
+    cluster.write(FLOOD.0, FLOOD.1).await;
+    for node in &cluster.nodes {
+        node.await_status("a trimmed log", |it| it.first_index > index + 1).await;
+    }
 }
 
 #[tokio::test]
@@ -48,6 +58,30 @@ async fn a_follower_catches_up_by_snapshot_once_the_log_is_trimmed() {
     cluster.start_all().await;
     cluster.assert_nothing_is_lost().await;
     assert_eq!(cluster.nodes[away].status().await.member_id, before.member_id);
+}
+
+#[tokio::test]
+async fn a_transfer_that_the_log_has_overtaken_is_topped_up_and_not_repeated() {
+    let mut cluster = Cluster::start(3, SHORT_LOG).await;
+    let follower = cluster.follower().await;
+    let mut away = cluster.nodes.remove(follower);
+    let written = away.status().await.written_index;
+    away.kill();
+    outrun(&mut cluster, written + 10).await;
+
+    away.flags += " --background-rate 4MiB";
+    away.start();
+    let begun = away.await_status("a transfer", |it| it.transfer.is_some()).await;
+    away.signal(Signal::STOP);
+    outrun(&mut cluster, begun.written_index + 10).await;
+    away.signal(Signal::CONT);
+
+    cluster.nodes.push(away);
+    cluster.assert_nothing_is_lost().await;
+    let messages = cluster.nodes[2].messages();
+    assert_eq!(messages.matches("installed a checkpoint").count(), 1, "{messages}");
+    let last = messages.lines().rfind(|it| it.contains("receiving a peer's state")).unwrap();
+    assert!(!last.contains("done_bytes=0 "), "{messages}");
 }
 
 #[tokio::test]

@@ -49,6 +49,7 @@ sights! {
     LogRotFound: "rot found in a log",
     StateRotFound: "rot found in a state",
     Installed: "checkpoints installed",
+    FetchedTooOld: "checkpoints that were too old when they arrived",
     FetchFailed: "fetches failed",
     MembershipAppended: "membership entries appended",
     Reshaped: "changes of membership by an operator",

@@ -50,6 +50,7 @@ pub enum Chore {
     Apply,
     Flushed(State),
     Fetch(Fetch),
+    Fetched(State),
     Install(State),
     /// The oldest of the reports arrives.
     Report,
@@ -174,6 +175,16 @@ impl World {
                 }
             }
             Chore::Fetch(fetch) => self.ask_donor(process, fetch),
+            Chore::Fetched(state) => {
+                if process.clerk.replica_mut().handle_fetched(state.position().index) {
+                    let install = Work::State(Chore::Install(state));
+                    self.schedule_with(process.machine, Latency::QUICK, install);
+                } else {
+                    process.applier.fetching = false;
+                    self.see(process.machine, Sight::FetchedTooOld);
+                }
+                return Ok(true);
+            }
             Chore::Install(state) => self.install(process, state),
             Chore::Report => {
                 self.take_report(process);
@@ -337,8 +348,8 @@ impl World {
             serving.applier.want_flush();
         }
         if flushing && giver.stored.position().index >= at_least {
-            let install = Chore::Install(giver.stored.clone());
-            return self.schedule_with(machine, self.weather.fetch, Work::State(install));
+            let fetched = Chore::Fetched(giver.stored.clone());
+            return self.schedule_with(machine, self.weather.fetch, Work::State(fetched));
         }
         let fetch = Fetch { donor, at_least, flushing, until };
         self.schedule(machine, TICK, Work::State(Chore::Fetch(fetch)));

@@ -10,8 +10,10 @@ use tidemark_etcd::pb::{
 use tidemark_log::Entry;
 
 use super::requests::Requests;
-use super::{Serial, contents, everything, put};
-use crate::{Effects, RESPONSE_BYTES_MAX, Refusal, Request, Response, View, revision};
+use super::{Serial, contents, everything, open, put};
+use crate::{
+    Effects, RESPONSE_BYTES_MAX, Refusal, Request, Response, View, read, read_within, revision,
+};
 
 fn txn(success: impl IntoIterator<Item = Op>) -> TxnRequest {
     let success = success.into_iter().map(|op| RequestOp { request: Some(op) }).collect();
@@ -20,6 +22,29 @@ fn txn(success: impl IntoIterator<Item = Op>) -> TxnRequest {
 
 fn delete_everything() -> DeleteRangeRequest {
     DeleteRangeRequest { key: "\0".into(), range_end: "\0".into(), prev_kv: false }
+}
+
+#[test]
+fn a_rationed_read_gives_the_whole_answer_or_none() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    let store = open(dir.path());
+    store.apply(&model.fill(&mut fastrand::Rng::with_seed(1), 2000)).unwrap();
+    let (sort_order, sort_target) = (SortOrder::Ascend.into(), SortTarget::Value.into());
+    let by_value = RangeRequest { limit: 1, sort_order, sort_target, ..everything() };
+    // About 860 rows of 200 bytes, and values of 1,500.
+    let needs = [
+        (RangeRequest { range_end: "key1".into(), ..everything() }, 0),
+        (RangeRequest { count_only: true, ..everything() }, 50_000),
+        (RangeRequest { limit: 1, ..everything() }, 50_000),
+        (everything(), 1_000_000),
+        (by_value, 1_000_000),
+    ];
+    for (range, too_little) in needs {
+        let (request, view) = (Request::Range(range), store.view());
+        assert!(read_within(&view, &request, too_little).is_none(), "{request:?}");
+        let enough = 4 * too_little.max(100_000);
+        assert!(read_within(&view, &request, enough) == Some(read(&model.state, &request)));
+    }
 }
 
 #[test]

@@ -103,6 +103,22 @@ impl Replica {
         self.state.needed = self.state.needed.max(self.state.applied);
     }
 
+    /// A checkpoint at `index` has arrived. Returns whether to install it. If not, that fetch is over.
+    ///
+    /// The log may have restarted past it meanwhile. Its files are then worth more where they are,
+    /// since a newer checkpoint from the same donor has most of them in common with it.
+    pub fn handle_fetched(&mut self, index: Index) -> bool {
+        let is_stale = index < self.needed();
+        if is_stale {
+            tracing::info!(
+                index = index.0,
+                "the checkpoint is too old by now; fetching what is newer"
+            );
+            self.handle_fetch_ended(true);
+        }
+        !is_stale
+    }
+
     /// A checkpoint has been installed, with the last membership entry that it had applied.
     pub fn handle_installed(&mut self, position: Position, membership: Option<&[u8]>) {
         self.settle();
@@ -119,11 +135,11 @@ impl Replica {
     }
 
     /// The fetch that [`Action::FetchState`] asked for is over.
-    pub fn handle_fetch_ended(&mut self, installed: bool) {
+    pub fn handle_fetch_ended(&mut self, succeeded: bool) {
         let fetch = &mut self.state.fetch;
         fetch.running = false;
-        fetch.failed = (!installed).then_some(self.now);
-        fetch.failures = if installed { 0 } else { fetch.failures + 1 };
+        fetch.failed = (!succeeded).then_some(self.now);
+        fetch.failures = if succeeded { 0 } else { fetch.failures + 1 };
     }
 
     /// The leader has said that `position` is committed. Returns whether this log has it.
