@@ -55,7 +55,6 @@ impl Config {
             segment_size: self.segment_bytes,
             // The state keeps most segments of a busy log, so zeroes would double what is written.
             prepare_bytes_per_second: 32 * MIB as u64,
-            cached_segments_max: usize::MAX,
             spent_dir: Some(Store::spent_dir(&self.state_dir())),
             ..tidemark_log::Config::new(self.log_dir(), &self.runtime_dir)
         }
@@ -65,7 +64,7 @@ impl Config {
         let config = StoreConfig::with_memory(self.memory_limit_bytes as usize / 2);
         // Whoever keeps little log has little disk.
         let garbage_bytes_min = config.garbage_bytes_min.min(self.log_retain_bytes);
-        StoreConfig { garbage_bytes_min, cached_value_bytes: u64::MAX, ..config }
+        StoreConfig { garbage_bytes_min, ..config }
     }
 
     pub(crate) fn for_replica(&self, seed: u64) -> tidemark_replica::Config {
