@@ -41,6 +41,9 @@ pub enum Failure {
     /// The request cannot be decoded, or asks for the impossible.
     #[error("tidemark: {0}; not applied")]
     Invalid(String),
+    /// The client cancelled the call before it had been read, so nobody hears this.
+    #[error("tidemark: the call was cancelled; not applied")]
+    Abandoned,
     /// The request is over the limit of 1.5 MiB.
     #[error("etcdserver: request is too large")]
     TooLarge,
@@ -59,7 +62,7 @@ impl Failure {
             Self::OutcomeUnknown(_) => Code::Unknown,
             Self::Rejected(_) => Code::FailedPrecondition,
             Self::NoSuchMember => Code::NotFound,
-            Self::Invalid(_) | Self::TooLarge => Code::InvalidArgument,
+            Self::Invalid(_) | Self::Abandoned | Self::TooLarge => Code::InvalidArgument,
             Self::NotServed(_) => Code::Unimplemented,
         }
     }
@@ -71,6 +74,7 @@ impl Failure {
             Self::Unavailable(_) | Self::NoLeader => Cause::Unavailable,
             Self::Refused(refusal) if refusal.is_transient() => Cause::Unavailable,
             Self::OutcomeUnknown(_) => Cause::OutcomeUnknown,
+            Self::Abandoned => Cause::Abandoned,
             _ => Cause::Invalid,
         }
     }

@@ -62,6 +62,8 @@ label! {
         Unavailable = "unavailable",
         /// A write that may or may not have happened.
         OutcomeUnknown = "outcome_unknown",
+        /// The client gave up before its request had been read.
+        Abandoned = "abandoned",
     }
 }
 

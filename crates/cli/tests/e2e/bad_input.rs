@@ -239,6 +239,20 @@ async fn refusals_that_nobody_reads_do_not_pile_up() {
 }
 
 #[tokio::test]
+async fn a_call_that_its_client_cancels_is_not_counted_as_malformed() {
+    let cluster = Cluster::start(1, "").await;
+    let node = &cluster.nodes[0];
+    let mut socket = TcpStream::connect(&node.client).await.unwrap();
+    let (call, cancel) = (frame(1, 4, 1, &headers(method::PUT)), frame(3, 0, 1, &[0, 0, 0, 8]));
+    socket.write_all(&[PREFACE, &call, &cancel].concat()).await.unwrap();
+    eventually("it is counted", async || {
+        let (_, metrics) = node.get("/metrics").await.unwrap();
+        metrics.contains("cause=\"abandoned\"} 1").then_some(()).ok_or(metrics)
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_mistake_on_the_command_line_is_one_line_that_says_what_to_change() {
     let mut cluster = Cluster::start(1, "").await;
     let running = &cluster.nodes[0];

@@ -144,7 +144,7 @@ impl Requests {
             let Some(chunk) = self.body.data().await else {
                 return if self.deframer.is_empty() { Ok(None) } else { Err(cut_short()) };
             };
-            let chunk = chunk.map_err(|_| cut_short())?;
+            let chunk = chunk.map_err(|_| Failure::Abandoned)?;
             let _ = self.body.flow_control().release_capacity(chunk.len());
             charge.grow(chunk.len())?;
             self.deframer.push(chunk);

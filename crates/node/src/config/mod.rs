@@ -153,6 +153,10 @@ impl Config {
             Address { host: source.host.clone(), port: listen_client.port }
         });
         let bytes = |size: Option<ByteSize>, default| size.map_or(default, |size| size.as_u64());
+        let memory_limit_bytes = bytes(given.memory_limit, 2 * GIB);
+        // The state holds a segment's values until it is sealed, or else writes them a second time.
+        let segment_bytes =
+            (memory_limit_bytes / 32 / MIB * MIB).clamp(SEGMENT_BYTES_MIN, 64 * MIB);
         let config = Self {
             runtime_dir: match given.runtime_dir {
                 Some(dir) => absolute(&dir, "--runtime-dir")?,
@@ -167,9 +171,9 @@ impl Config {
             initial_cluster,
             join: given.join.unwrap_or(false),
             durability: given.durability.unwrap_or_default(),
-            segment_bytes: bytes(given.segment_size, 64 * MIB),
+            segment_bytes: bytes(given.segment_size, segment_bytes),
             log_retain_bytes: bytes(given.log_retain, 4 * GIB),
-            memory_limit_bytes: bytes(given.memory_limit, 2 * GIB),
+            memory_limit_bytes,
             election_timeout: given.election_timeout.map_or(Duration::from_millis(300), Into::into),
             background_bytes_per_second: bytes(given.background_rate, 200 * MIB),
             scrub_bytes_per_second: bytes(given.scrub_rate, 8 * MIB),

@@ -47,7 +47,7 @@ pub struct Settings {
     /// When a write is acknowledged; the same on every member, for good [default: strict]
     #[arg(long, env = "TIDEMARK_DURABILITY")]
     pub durability: Option<Durability>,
-    /// The size of one log file [default: 64MiB]
+    /// The size of one log file [default: 64MiB, or 1/32 of --memory-limit if that is less]
     #[arg(long, env = "TIDEMARK_SEGMENT_SIZE", value_name = "SIZE")]
     pub segment_size: Option<ByteSize>,
     /// How much log is kept behind the snapshot, for followers and watchers [default: 4GiB]

@@ -27,6 +27,15 @@ fn defaults_are_the_documented_ones() {
 }
 
 #[test]
+fn a_default_segment_fits_twice_in_what_the_state_can_hold() {
+    let segment = |more| config(more).unwrap().segment_bytes / MIB;
+    assert_eq!(segment("--memory-limit 64GiB"), 64);
+    assert_eq!(segment("--memory-limit 500MB"), 14);
+    assert_eq!(segment("--memory-limit 64MiB"), 2);
+    assert_eq!(segment("--memory-limit 64MiB --segment-size 8MiB"), 8);
+}
+
+#[test]
 fn each_data_directory_has_a_runtime_directory_of_its_own() {
     let of = |dir| config(&format!("--data-dir {dir}")).unwrap().runtime_dir;
     assert_eq!(of("/a/n1"), of("/a/./n1/"));
