@@ -1,19 +1,24 @@
-//! How the process uses memory and cores. `journal/speed-tail.md` has the stall behind each choice.
+//! How the process uses memory and cores. `journal/speed-tail.md` has the stall behind each choice,
+//! and `journal/memory-limit.md` the overrun.
 
 use std::time::Duration;
-use std::{io, thread};
+use std::{fs, io, thread};
 
 use rustix::time::{ClockId, clock_gettime};
 
 /// Most of what a node allocates is freed on another thread, which glibc's allocator does slowly.
+/// It replaces `malloc` too, so that what RocksDB has freed can be used again, and given back.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A busy node needs its free memory again within a second, and a virtual machine's host may have
-/// taken it away by then. So it goes back only when the node is idle, or once a day.
+/// taken it away by then. So it goes back only when the node is idle or near its limit, or once a day.
 const PURGE_DELAY_MS: i64 = 24 * 60 * 60 * 1000;
 const IDLE_PERIOD: Duration = Duration::from_secs(5);
 const IDLE_CORES_MAX: f64 = 0.05;
+/// Between two looks at the memory. Under overload it grows by hundreds of MB a second.
+const BUSY_PAUSE: Duration = Duration::from_millis(25);
+const IDLE_PAUSE: Duration = Duration::from_millis(250);
 
 /// Call it before the first thread is started.
 pub fn settle_in() {
@@ -21,49 +26,71 @@ pub fn settle_in() {
     tidemark_bench::keep_off_disk_interrupts();
 }
 
-pub fn give_back_memory_when_idle() -> io::Result<()> {
+/// Starts the thread that decides when freed memory goes back to the system.
+pub fn watch_memory(limit_bytes: u64) -> io::Result<()> {
     let used = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    let mut purger = Purger { limit_bytes, idle_for: Duration::ZERO };
     let watch = move || {
         loop {
-            let before = used();
-            thread::sleep(IDLE_PERIOD);
-            give_back_if_idle(used().saturating_sub(before));
+            let (before, pause) = (used(), purger.pause());
+            thread::sleep(pause);
+            purger.look(used().saturating_sub(before).div_duration_f64(pause));
         }
     };
     thread::Builder::new().name("purge".into()).spawn(watch).map(drop)
 }
 
-/// `used` is the processor time of the last [`IDLE_PERIOD`].
-fn give_back_if_idle(used: Duration) {
-    if used < IDLE_PERIOD.mul_f64(IDLE_CORES_MAX) {
-        mimalloc::collect(true);
+struct Purger {
+    limit_bytes: u64,
+    idle_for: Duration,
+}
+
+impl Purger {
+    fn pause(&self) -> Duration {
+        if self.idle_for.is_zero() { BUSY_PAUSE } else { IDLE_PAUSE }
     }
+
+    /// The process has used this many `cores` during the last pause.
+    fn look(&mut self, cores: f64) {
+        let is_due = if cores < IDLE_CORES_MAX {
+            self.idle_for += self.pause();
+            self.idle_for >= IDLE_PERIOD
+        } else {
+            self.idle_for = Duration::ZERO;
+            resident_bytes().is_some_and(|bytes| bytes > self.limit_bytes / 4 * 3)
+        };
+        if is_due {
+            mimalloc::collect(true);
+            self.idle_for = Duration::ZERO;
+        }
+    }
+}
+
+fn resident_bytes() -> Option<u64> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
+    Some(line.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
     use std::hint::black_box;
 
     use super::*;
 
-    fn resident_mib() -> u64 {
-        let status = fs::read_to_string("/proc/self/status").unwrap();
-        let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
-        line.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
-    }
-
     #[test]
-    fn freed_memory_is_kept_while_busy_and_given_back_when_idle() {
+    fn freed_memory_is_kept_while_busy_unless_the_limit_is_near() {
         settle_in();
-        // As in a node, it is not the thread that used the memory that gives it back.
-        let after_using = |used| {
-            thread::spawn(move || give_back_if_idle(used)).join().unwrap();
-            resident_mib()
+        let before = resident_bytes().unwrap();
+        let kept_mib = |limit_bytes, cores| {
+            drop(black_box(vec![vec![1_u8; 64 << 10]; 2048]));
+            let mut purger = Purger { limit_bytes, idle_for: Duration::ZERO };
+            // As in a node, it is not the thread that used the memory that gives it back.
+            thread::spawn(move || (0..30).for_each(|_| purger.look(cores))).join().unwrap();
+            resident_bytes().unwrap().saturating_sub(before) >> 20
         };
-        let before = resident_mib();
-        drop(black_box(vec![vec![1_u8; 64 << 10]; 2048]));
-        let (busy, idle) = (after_using(IDLE_PERIOD / 10), after_using(IDLE_PERIOD / 100));
-        assert!(busy > before + 96 && idle < before + 32, "{before}, {busy} and {idle} MiB");
+        let near = before + (128 << 20);
+        let kept = [kept_mib(1 << 40, 0.1), kept_mib(1 << 40, 0.01), kept_mib(near, 0.1)];
+        assert!(kept[0] > 96 && kept[1] < 32 && kept[2] < 32, "{kept:?} MiB");
     }
 }

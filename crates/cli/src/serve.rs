@@ -33,7 +33,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // Asked now, because once an upgrade has replaced the file, the answer names a deleted one.
     let program = std::env::current_exe().context("cannot find this program's own path")?;
 
-    crate::machine::give_back_memory_when_idle().context("cannot start a thread")?;
+    crate::machine::watch_memory(config.memory_limit_bytes).context("cannot start a thread")?;
     let logging = start_logging(&config);
     let exit = tidemark_node::run(&config);
     drop(logging);

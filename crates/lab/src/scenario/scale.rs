@@ -253,12 +253,27 @@ pub(super) fn large_state(stage: &mut Stage) -> Result<()> {
 }
 
 pub(super) fn memory(stage: &mut Stage) -> Result<()> {
-    let flags = format!("{} --memory-limit {MEMORY_LIMIT_MIB}MiB", stage.retaining(RETAIN_S));
+    let rate = stage.rate;
+    for limit_mib in [MEMORY_LIMIT_MIB, MEMORY_LIMIT_MIB / 4] {
+        stage.rate = rate;
+        overload_within(stage, limit_mib)?;
+    }
+    Ok(())
+}
+
+fn overload_within(stage: &mut Stage, limit_mib: u64) -> Result<()> {
+    let flags = format!("{} --memory-limit {limit_mib}MiB", stage.retaining(RETAIN_S));
     let (mut nodes, length) = (stage.running_cluster(&flags)?, stage.length());
+    // A node that has just started has empty caches, and so memory to spare.
+    let filling = format!("--workload small --rate {} {}", 2 * stage.rate, stage.bounded_keys());
+    let label = format!("filling {limit_mib} MiB");
+    stage.measure(&mut nodes, &label, &filling, |nodes, _| nodes.sleep(4 * length))?;
+
     let [_, frozen, ..] = nodes.leader_first()?;
     let flags = format!("{} {} --connections 2000", stage.bounded_keys(), avoiding(&nodes, frozen));
     stage.rate *= OVERLOAD;
-    let report = stage.measure(&mut nodes, "overload", &flags, |nodes, load| {
+    let label = format!("overload in {limit_mib} MiB");
+    let report = stage.measure(&mut nodes, &label, &flags, |nodes, load| {
         load.mark(format!("freeze {}", node_name(frozen)));
         nodes.cluster.pause(frozen);
         nodes.sleep(length / 2)?;
@@ -270,6 +285,6 @@ pub(super) fn memory(stage: &mut Stage) -> Result<()> {
     nodes.look_after()?;
     stage.results.note("catch-up once the load is off, s", catch_up_s);
     let peak = nodes.meter.usage(report.seconds, report.writes.answered).peak_memory_bytes;
-    stage.results.at_most("peak memory, MiB", (peak >> 20) as f64, MEMORY_LIMIT_MIB as f64);
+    stage.results.at_most("peak memory, MiB", (peak >> 20) as f64, limit_mib as f64);
     Ok(())
 }
