@@ -93,7 +93,7 @@ keeps the page of slots that it last read, and reads neighbours together (`9bc0d
 down for 124 s. The budget is now suspended until the cluster takes writes. Serving two nodes first would have halved the
 outage, and not the time until all are whole. In `--seed 7200 --runs 1 --rate 40000 --story accept-loss --respite 40 --seconds 50`,
 run by the fix's author, four copies of 848 MB then took 2.7 to 4.0 s each, where the budget would have needed 16. The
-whole seed has not been run again. `what_is_sent_while_it_is_suspended_neither_waits_nor_is_owed_later` tests the budget, and
+whole seed [passed at `15d1cc7`](../docs/promises.md#the-latest-check), on a faster host. `what_is_sent_while_it_is_suspended_neither_waits_nor_is_owed_later` tests the budget, and
 `a_recovered_cluster_is_paced_only_once_it_takes_writes` that the driver suspends and resumes it.
 
 **13. A recovery that was run again after a crash was not the same recovery** (found by reading, and then by

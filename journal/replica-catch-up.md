@@ -35,3 +35,12 @@ on its way to being whole.
 that spreads its requests with no health check lost 11% of its writes, all certainly not applied, in
 the `transfer` scenario. We kept the refusal, because the promise says that such a node does not
 answer. `/readyz` is the health check. A member that is merely behind does pass clients on.
+
+**One checkpoint was not always enough.** On 20 machines a node lost power halfway through 944 MB, and was behind the
+leader's log again when it came back. It finished the transfer, installed a state that was by then too old, and fetched
+1,037 MB afresh, since installing moves the files that a second transfer could have kept. At 2 TB that is five more hours for
+one reboot. We could have broken the transfer off on learning that it was stale. But a newer checkpoint from the same donor
+shares nearly all of its files, so finishing wastes little, and takes no new message. The node now finishes, does not install,
+and asks again (`8973bf6`). That is option 2, used only where option 3 has been interrupted. In
+`a_transfer_that_the_log_has_overtaken_is_topped_up_and_not_repeated` the second transfer began at 0 of 43 MB before, and begins
+at half now. The next run on 20 machines met the case once, and kept 117 MB of 174.

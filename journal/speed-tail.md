@@ -29,7 +29,7 @@ a second on one core. The scheduler thinks that core idle, and a thread that nev
 | Memory kept, and only the load off that core (two runs) | 6.2, 5.3 | 7.5, 6.3 | 0.18, 0.17 |
 | Memory kept, and only the nodes off it (two runs) | 8.4, 4.9 | 34.6, 6.5 | 2.13, 1.22 |
 
-So a node now gives memory back only when it is idle, and every `tidemark` command keeps off the interrupt
+So a node now gives memory back only when it is idle or [near its limit](memory-limit.md), and every `tidemark` command keeps off the interrupt
 core of a single-queue virtio disk if it has eight others. The floor, and an etcd that `sweep` starts, get the
 same. **Another load generator on the same machine does not**, and as the last row shows, it will then measure
 its own lateness. Start it under `taskset`.
@@ -66,7 +66,7 @@ have acknowledged. Alternating runs, p99:
 | Bursts of three times | 12.5 | | 9.2 |
 
 It may cost `harbor` 0.1 ms, and spares `small` its bad runs, so it stays. Replacing RocksDB's allocator changed
-nothing that we could see, and is not committed.
+nothing that we could see, and was left out until [the memory limit needed it](memory-limit.md).
 
 ## Catch-up
 
