@@ -94,3 +94,35 @@ In turn on a 32-core AMD VM, three times: `tidemark sweep --systems floor,strict
 | The floor's p99 | 1.35, 1.42, 1.36 | 1.42, 1.47, 1.31 |
 | `small`, 150,000/s offered: served | 78,325, 79,782, 79,443 | 149,682, 149,995, 149,772 |
 | p99 | over 1% fail | 11.8, 10.8, 11.7 |
+
+## Against `15d1cc7`
+
+The same commands on another such VM, which had busy neighbours: the processors waited for 5, 48 and 83 s in the
+baseline's runs, and for 15, 66 and 58 s in the others.
+
+| | Baseline | `15d1cc7` |
+|---|---|---|
+| `harbor`, 100/s: p50 over the floor's | 1.46, 1.40, 1.31 | 1.71, 1.51, 1.22 |
+| `harbor`, 40,000/s: p50 | 5.54, 9.02, 15.6 | 3.66, 6.66, 4.45 |
+| p99 | 18.9, 42.8, 46.6 | 6.62, 16.6, 10.2 |
+| The floor's p99 | 1.43, 1.70, 1.70 | 1.40, 2.74, 1.41 |
+| `small`, 150,000/s offered: served | 68,439, 46,154, 43,525 | 149,848, 133,320, 119,425 |
+| p99 | most fail | 91, and twice over 1% fail |
+
+Those are worse than the table before, so we looked for a regression since. On a VM whose processors waited for under a
+second, in turn four times, there was none:
+
+| p99 | `e726434` | `15d1cc7` |
+|---|---|---|
+| `harbor`, 40,000/s | 4.96, 4.61, 4.22, 4.83 | 5.09, 4.58, 4.25, 4.64 |
+| `small`, 150,000/s | 22.3, 16.5, 11.0, 14.0 | 15.3, 10.9, 10.1, 12.7 |
+
+The `main` scenario on the Intel VM, in turn, after a first run of `15d1cc7` that gave 6.97 with a lateness of 0.86:
+
+| | `e726434` | `15d1cc7` |
+|---|---|---|
+| p99 | 4.83, 4.54, 5.12 | 4.22, 4.80, 6.27 |
+| The sender's own lateness, p99 | 0.26, 0.26, 0.70 | 0.20, 0.24, 0.60 |
+
+Either build met the budget when the sender was on time, and missed it when the sender was late. The sender runs none of the
+server's code, so we take it that some processors were slow in those runs. We did not find out why.

@@ -101,7 +101,8 @@ whole seed [passed at `15d1cc7`](../docs/promises.md#the-latest-check), on a fas
 revision again. But the second run went wrong in three ways:
 
 - Once the state had moved on, it began era 2, not era 1. Had the operator meanwhile recovered another node, this one would
-  have outranked that cluster, writes and all. It now begins the same era, from the same origin.
+  have outranked that cluster, writes and all. It now begins the same era, from the same origin. (After the last save
+  the recovery is complete, and running it again is a second one, of era 2.)
 - After a crash between the last save and "Done", it reported only the revisions after the first run's as lost, and so none
   of those that were. A node that has not been started since its recovery now keeps the beginning of its loss.
 - The first run repaired the log, so the second preview no longer said how far the node had been.

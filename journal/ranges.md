@@ -4,9 +4,9 @@
 40 MiB each: four by default, and one at 512 MiB. A scan of ten keys waited behind a count of all of them.
 
 **How we came to look, which was a wrong guess.** In a fault run at 40,000 writes/s a read of every key, page by page, had not
-ended after 510 s, and we blamed that one thread. The node's metrics from that run say otherwise. Nearly as many reads as
-were local had been answered within 5 ms, a round trip to the leader through the runner's proxies took 112 ms, and 263,000
-calls had been cancelled before they arrived. So the runner's own threads were probably starved, on a slow host beside
+ended after 510 s, and we blamed that one thread. The node's metrics from that run say otherwise. A fifth of the reads
+sent were local and a sixth were answered within 2 ms, a round trip to the leader through the runner's proxies took 112 ms, and 263,000
+calls were counted as malformed, as cancelled ones then were. So the runner's own threads were probably starved, on a slow host beside
 another such run. On a faster host the same story took 20 s with the old server and 19 with the new, each on 12 cores.
 
 ## Options
@@ -26,7 +26,7 @@ Only the last was built. `harbor` at 40,000/s with one short scan for twenty wri
 | Writes | 3.97, 4.51, 3.60 | 4.32, 4.25, 4.61 |
 
 Writes may pay a few tenths of a millisecond, since more cold reads now stand in the disk's queue at once. Writes that
-name a range are still prefetched on the few threads.
+name a range are still prefetched on the few threads, and the ration does not count deleted keys that a scan steps over.
 
 ## Read-heavy traffic still misses
 

@@ -106,3 +106,12 @@ We first suspected the scrub, whose rate was the only change to the server. But 
 before the scrub starts; the sender, which runs none of the server's code, needed a third more CPU; and plain `harbor`, which had
 given 2.3 ms with the same program, now gave 3.5. Those runs stand in [docs/scale.md](../docs/scale.md) as the worse ones. They show
 that five nodes on one disk have no margin for a transfer. `restart` was not run again.
+
+## At `15d1cc7`
+
+**`restart` filled the disk before it reached 50 GB.** It filled at 160,000 writes/s on 3,000 keys, of which 119,000 were served,
+and the two nodes that retain little log held about 12 GB each. We took that for a collector that had fallen behind, and nearly
+added garbage to the pressure on clients. A sample showed the collector mostly asleep, as it is when it has no need to hurry, and a
+count showed why: 192,540 keys after 14 s of such overload. The load bounds its keys by having each claim delete an old slot, and a
+refused claim deletes nothing. At 100,000/s, all served, the states stayed between 10 and 120 MB. The scenario now fills at that rate.
+It remains true that uncollected garbage does not slow clients; no run has needed it to.

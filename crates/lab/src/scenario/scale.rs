@@ -22,8 +22,9 @@ const RETAIN_S: f64 = 5.0;
 const MEMORY_LIMIT_MIB: u64 = 2048;
 /// Times the usual rate.
 const OVERLOAD: u64 = 6;
-/// Times the usual rate, while a log is only being filled.
-const FILLING: u64 = 4;
+/// Of the usual rate, while a log is only being filled. It must be served: a refused claim deletes no
+/// old slot, so under overload the keys are not bounded, and fill the disk.
+const FILLING_PERCENT: u64 = 250;
 
 fn size(stage: &Stage, default_bytes: u64) -> u64 {
     stage.args.size.map_or(default_bytes, |size| size.as_u64())
@@ -162,7 +163,7 @@ pub(super) fn restart(stage: &mut Stage) -> Result<()> {
     nodes.cluster.kill(NODES - 1);
     nodes.cluster.kill(NODES - 2);
     // Few keys, so that the disk's time goes to the log and not to compaction.
-    let filling = format!("--keys 3000 --rate {}", FILLING * stage.rate);
+    let filling = format!("--keys 3000 --rate {}", FILLING_PERCENT * stage.rate / 100);
     let patience = stage.args.fill_seconds.map_or(Duration::MAX, Duration::from_secs);
     stage.measure(&mut nodes, "filling", &filling, |nodes, load| {
         while log_bytes(nodes, BIG) < bytes && load.elapsed() < patience {
