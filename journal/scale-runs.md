@@ -115,3 +115,7 @@ added garbage to the pressure on clients. A sample showed the collector mostly a
 count showed why: 192,540 keys after 14 s of such overload. The load bounds its keys by having each claim delete an old slot, and a
 refused claim deletes nothing. At 100,000/s, all served, the states stayed between 10 and 120 MB. The scenario now fills at that rate.
 It remains true that uncollected garbage does not slow clients; no run has needed it to.
+
+**Trimming** had ten moments in 28 minutes at which a tenth of a second's p99 passed 22 ms: four of 48 to 109 ms, and six of 23 to 32.
+No node logged a warning, and memory was far below where it is [given back](memory-limit.md). We have no trace of the disk from that
+run, and so no cause. The run at `a6aaa32` had nothing over 34 ms; one run of each cannot say whether the code or the host differs.
