@@ -12,6 +12,7 @@ mod event;
 pub mod failure;
 #[cfg(test)]
 mod fixture;
+pub mod formats;
 mod gate;
 pub mod metrics;
 mod net;

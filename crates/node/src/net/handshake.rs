@@ -1,8 +1,8 @@
 //! How a connection between members begins.
 //!
-//! The dialler sends a magic number with the protocol's version, and one byte for the purpose.
-//! Then comes TLS, if it is on, and then a hello each way. Whether the two belong to one cluster
-//! is for their replicas to find out.
+//! The dialler sends a magic number, and one byte for the purpose. Then comes TLS, if it is on, and
+//! then a hello each way. Each side checks that it can read the formats which the other announces.
+//! Whether the two belong to one cluster is for their replicas to find out.
 
 use std::io;
 use std::time::Duration;
@@ -17,10 +17,14 @@ use tokio::time::timeout;
 
 use super::frame::{self, Frames, invalid};
 use crate::config::Address;
+use crate::formats::Announcement;
 use crate::tls::{PeerTls, Stream};
 
-const MAGIC: [u8; 8] = *b"TIDEMK\x00\x01";
-const HELLO_BYTES_MAX: usize = 1024;
+/// This does not change with the protocol's version, which the hello carries.
+const MAGIC: [u8; 8] = *b"TIDEMK\x00\x02";
+/// Sent by builds of protocol version 1, whose hello announced no versions.
+const MAGIC_OF_VERSION_1: [u8; 8] = *b"TIDEMK\x00\x01";
+const HELLO_BYTES_MAX: usize = 16 << 10;
 
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,10 +34,13 @@ pub(crate) enum Purpose {
     Transfer,
 }
 
+/// The first message each way. It is a JSON object, so that any two builds can read each other's:
+/// a field that the receiver does not know is ignored. Give a new field `#[serde(default)]`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
     pub name: Name,
     pub disk: DiskId,
+    formats: Announcement,
 }
 
 /// This node's side of every handshake.
@@ -62,6 +69,7 @@ impl Greeter {
             let mut stream = self.tls.connect(&address.host, socket).await?;
             self.say_hello(&mut stream).await?;
             let hello = hear_hello(&mut stream).await?;
+            hello.formats.check_compatible().map_err(invalid)?;
             if hello.name != *name {
                 let found = hello.name;
                 return Err(invalid(format!("{found} answers there: check --initial-cluster")));
@@ -76,10 +84,16 @@ impl Greeter {
     pub async fn purpose_of(&self, socket: &mut TcpStream) -> io::Result<Purpose> {
         let mut preface = [0; MAGIC.len() + 1];
         self.in_time(socket.read_exact(&mut preface)).await?;
+        if preface.starts_with(&MAGIC_OF_VERSION_1) {
+            return Err(invalid(
+                "it has version 1 of the peer protocol, which is too old for this build: \
+                 run the same release of Tidemark on every member",
+            ));
+        }
         let purposes = [Purpose::Control, Purpose::Bulk, Purpose::Transfer];
         let purpose = purposes.into_iter().find(|it| *it as u8 == preface[MAGIC.len()]);
         let purpose = purpose.filter(|_| preface.starts_with(&MAGIC)).ok_or_else(|| {
-            invalid("it does not speak this version of the peer protocol; is it a client?")
+            invalid("it does not speak Tidemark's peer protocol; is it a client?")
         })?;
         self.tune(socket, purpose)?;
         Ok(purpose)
@@ -90,17 +104,20 @@ impl Greeter {
         self.in_time(async {
             let mut stream = self.tls.accept(socket).await?;
             let hello = hear_hello(&mut stream).await?;
+            // Even a peer that we refuse gets our hello, so that it too can say what is wrong.
             self.say_hello(&mut stream).await?;
+            hello.formats.check_compatible().map_err(invalid)?;
             Ok((stream, hello))
         })
         .await
     }
 
     async fn say_hello(&self, stream: &mut Stream) -> io::Result<()> {
-        let hello = Hello { name: self.name.clone(), disk: self.disk };
+        let hello =
+            Hello { name: self.name.clone(), disk: self.disk, formats: Announcement::ours() };
         let mut bytes = BytesMut::new();
         frame::put(&mut bytes, |out| {
-            postcard::to_io(&hello, out.writer()).expect("writing to memory cannot fail");
+            serde_json::to_writer(out.writer(), &hello).expect("writing to memory cannot fail");
         });
         stream.write_all(&bytes).await?;
         stream.flush().await
@@ -128,7 +145,7 @@ async fn hear_hello(stream: &mut Stream) -> io::Result<Hello> {
     let mut frames = Frames::new(HELLO_BYTES_MAX);
     loop {
         if let Some(body) = frames.take()? {
-            return postcard::from_bytes(&body).map_err(invalid);
+            return serde_json::from_slice(&body).map_err(invalid);
         }
         frames.fill(stream).await?;
     }
