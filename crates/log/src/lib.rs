@@ -6,15 +6,19 @@
 //!
 //! ```
 //! use std::sync::{Arc, mpsc};
-//! use tidemark_log::{Config, Entry, Index, Log, Notice, RealDisk, Term, Verdict};
+//! use tidemark_log::{Config, Entry, Index, Log, Notice, Position, RealDisk, Term, Verdict};
 //!
 //! # let root = tempfile::tempdir()?;
 //! # let (dir, runtime_dir) = (root.path().join("log"), root.path().join("run"));
 //! let found = Log::examine(Arc::new(RealDisk), Config::new(dir, runtime_dir))?;
 //! let mut meta = found.meta.clone();
-//! if let Verdict::PossiblyLost { reason, .. } = &found.verdict {
-//!     // Record it before the repair hides it, and do not vote as usual until caught up.
-//!     meta.host = format!("in doubt: {reason}").into();
+//! if let Verdict::PossiblyLost { exact_mark, .. } = found.verdict {
+//!     // Record the doubt before the repair hides it. Until this node has caught up, it must not
+//!     // vote for a log that ends before the mark. If the mark is unknown, it is the term's end.
+//!     let mark = exact_mark.unwrap_or(Position { term: meta.term, index: Index(u64::MAX) });
+//!     // Big-endian bytes sort as positions do. An earlier doubt may be higher, so keep the maximum.
+//!     let doubt = [mark.term.0.to_be_bytes(), mark.index.0.to_be_bytes()].concat();
+//!     meta.host = meta.host.max(doubt.into());
 //! }
 //! let (sender, notices) = mpsc::channel();
 //! let log = found.accept(meta, move |notice| drop(sender.send(notice)))?;
@@ -39,8 +43,9 @@
 //!    [`Notice::Written`] in the relaxed one. Send nothing that depends on a term or vote before
 //!    its [`Op::Save`] is durable.
 //! 2. On [`Verdict::PossiblyLost`], put the doubt into the [`Meta`] given to [`Found::accept`]: the
-//!    next open will find a repaired log. Until it has caught up, the node must not help to elect
-//!    a leader that lacks what it may have acknowledged.
+//!    next open will find a repaired log. If an earlier doubt is still there, keep the higher mark.
+//!    Until it has caught up, the node must not help to elect a leader that lacks what it may have
+//!    acknowledged.
 //! 3. If [`Found::copied`] or [`Found::had_predecessor`] is set, votes may be forgotten too. The
 //!    node must come back as a new member.
 //! 4. After [`Notice::Failed`], stop. Only a new open can tell what reached the disk.

@@ -4,7 +4,7 @@
 //! flushed: it lives exactly as long as the page cache does, and that is what it proves.
 //!
 //! ```text
-//! "TDMKrunt": log id u64 | nonce u64 | boot id u64 | meta saves u64 | mark 16
+//! "TDMKrunt": log id u64 | nonce u64 | boot id u64 | meta saves u64 | mark 16 | list epoch u64
 //! ```
 
 use std::path::{Path, PathBuf};
@@ -28,6 +28,8 @@ pub(crate) struct RuntimeCopy {
     /// The meta record has been saved at least this often.
     pub meta_saves: u64,
     pub mark: Position,
+    /// A list of segments with this epoch has been durable. Every cut and reset raises the epoch.
+    pub list_epoch: u64,
 }
 
 fn path(dir: &Path, log_id: u64) -> PathBuf {
@@ -46,6 +48,8 @@ impl RuntimeCopy {
             boot_id: fields.u64()?,
             meta_saves: fields.counter()?,
             mark: fields.position()?,
+            // Earlier versions did not write this field.
+            list_epoch: fields.counter().unwrap_or(0),
         })
     }
 }
@@ -71,6 +75,13 @@ impl RuntimeFile {
         if std::mem::replace(&mut self.copy.mark, mark) == mark { Ok(()) } else { self.write() }
     }
 
+    /// Records that a list with this epoch is durable, and that the log now ends at `mark`.
+    pub fn set_epoch(&mut self, list_epoch: u64, mark: Position) -> Result<()> {
+        self.copy.list_epoch = list_epoch;
+        self.copy.mark = mark;
+        self.write()
+    }
+
     pub fn set_meta_saves(&mut self, saves: u64) -> Result<()> {
         self.copy.meta_saves = saves;
         self.write()
@@ -78,12 +89,13 @@ impl RuntimeFile {
 
     /// One write within one page, which the death of a process cannot tear.
     fn write(&self) -> Result<()> {
-        let RuntimeCopy { log_id, nonce, boot_id, meta_saves, mark } = self.copy;
+        let RuntimeCopy { log_id, nonce, boot_id, meta_saves, mark, list_epoch } = self.copy;
         let bytes = frame::encode(MAGIC, |body| {
             for field in [log_id, nonce, boot_id, meta_saves] {
                 body.put_u64_le(field);
             }
             frame::put_position(body, mark);
+            body.put_u64_le(list_epoch);
         });
         self.file.write_at(0, &bytes).context("write", &self.path)
     }

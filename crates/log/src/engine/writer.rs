@@ -229,7 +229,8 @@ impl Writer {
         engine.keeper.lock().rewind(engine, change)?;
         engine.queue.lock().rewinds -= 1;
         engine.catalog.lock().calls_keeper = true;
-        engine.runtime.lock().set_mark(last)
+        let epoch = engine.catalog.lock().epoch;
+        engine.runtime.lock().set_epoch(epoch, last)
     }
 
     fn save(&mut self, engine: &Engine, meta: &Meta) -> Result<()> {

@@ -20,7 +20,7 @@ use crate::{Config, Error, Log, Meta, Notice, Result, SteppedLog, Terms, layout}
 pub enum Copied {
     /// Its meta files have other inode numbers or birth times than those that they were written to.
     OtherFiles,
-    /// The runtime directory remembers a later save or open of this log than the disk does.
+    /// The runtime directory remembers a later save, open, cut or reset of this log than the disk does.
     RuntimeIsAhead,
 }
 
@@ -64,6 +64,10 @@ pub(super) struct Site {
     pub survey: Survey,
     /// Bytes that may have been acknowledged are about to be cut off.
     pub damaged: bool,
+    /// The verdict was that acknowledged entries may be lost.
+    pub possibly_lost: bool,
+    /// The highest epoch of the list that the runtime directory remembers.
+    pub remembered_epoch: u64,
 }
 
 impl Found {
@@ -93,10 +97,14 @@ impl Found {
 
         let runtime = RuntimeCopy::read(&*disk, &config.runtime_dir, record.log_id);
         let remembered_saves = runtime.map_or(0, |copy| copy.meta_saves);
+        let remembered_epoch = runtime.map_or(0, |copy| copy.list_epoch);
+        // A log that was still being created, or whose list is lost, has no epoch to compare.
+        let has_list = record.epoch > 0 && survey.unreadable != Some(verdict::Loss::ListLost);
+        let rolled_back = has_list && remembered_epoch > survey.list.epoch;
         let copied = if meta_files.moved {
             Some(Copied::OtherFiles)
         } else {
-            (remembered_saves > meta_files.saves).then_some(Copied::RuntimeIsAhead)
+            (remembered_saves > meta_files.saves || rolled_back).then_some(Copied::RuntimeIsAhead)
         };
         meta_files.saves = meta_files.saves.max(remembered_saves);
         let trusted = runtime.filter(|copy| {
@@ -113,11 +121,27 @@ impl Found {
             tier: list.tier,
             tear: survey.tear.clone(),
         });
+        let verdict = trusted
+            .filter(|_| rolled_back)
+            .and_then(|copy| verdict::judge_rollback(&list.terms, copy.mark))
+            .unwrap_or(verdict);
+        let possibly_lost = matches!(verdict, Verdict::PossiblyLost { .. });
         let damaged = matches!(&verdict,
             Verdict::PossiblyLost { reason, .. } if *reason != verdict::Loss::CacheLost);
         let (meta, terms) = (record.meta.clone(), list.terms.clone());
         let (record, trusted_nonce) = (Some(record), trusted.map(|copy| copy.nonce));
-        let site = Site { disk, config, lock, meta_files, record, trusted_nonce, survey, damaged };
+        let site = Site {
+            disk,
+            config,
+            lock,
+            meta_files,
+            record,
+            trusted_nonce,
+            survey,
+            damaged,
+            possibly_lost,
+            remembered_epoch,
+        };
         Ok(Self { fresh: false, had_predecessor: false, meta, verdict, terms, copied, site })
     }
 
@@ -130,7 +154,18 @@ impl Found {
         let meta_files = Twin::new(&disk, &config.dir, (layout::META, meta::MAGIC));
         let survey = Survey::empty(Twin::new(&disk, &config.dir, (layout::LIST, list::MAGIC)));
         let (record, trusted_nonce, damaged) = (None, None, false);
-        let site = Site { disk, config, lock, meta_files, record, trusted_nonce, survey, damaged };
+        let site = Site {
+            disk,
+            config,
+            lock,
+            meta_files,
+            record,
+            trusted_nonce,
+            survey,
+            damaged,
+            possibly_lost: false,
+            remembered_epoch: 0,
+        };
         let (meta, terms) = Default::default();
         Self {
             fresh: true,

@@ -5,7 +5,9 @@
 //! 3. Save a list in which the prefix is sealed and nothing is open. Whatever lay behind a tear is
 //!    now outside the log for good, and new entries go to a new segment under a new salt.
 //!
-//! Step 2 comes before 3 because the old list may be the only proof of a clean close.
+//! If nothing is lost, step 2 comes before 3, because the old list may be the only proof of a clean
+//! close. If entries may be lost, step 2 comes last. Otherwise a crash between the two would leave
+//! the damage next to a lowered runtime mark, and the next open would report that mark as exact.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -29,8 +31,18 @@ const CUT_OFF_BYTES_MAX: u64 = 64 << 20;
 
 impl Site {
     pub fn repair(self, meta: Meta, listener: Listener) -> Result<(Engine, Writer, Box<dyn Lock>)> {
-        let Self { disk, config, lock, mut meta_files, record, trusted_nonce, mut survey, damaged } =
-            self;
+        let Self {
+            disk,
+            config,
+            lock,
+            mut meta_files,
+            record,
+            trusted_nonce,
+            mut survey,
+            damaged,
+            possibly_lost,
+            remembered_epoch,
+        } = self;
         let dir = &config.dir;
         meta.validate()?;
         if record.is_none() {
@@ -50,14 +62,26 @@ impl Site {
         meta_files.save(&record.encode())?;
 
         let list = &mut survey.list;
-        (list.epoch, list.mark) = (list.epoch + 1, list.terms.last());
+        let old_epoch = list.epoch;
+        list.epoch = old_epoch.max(remembered_epoch) + 1;
+        list.mark = list.terms.last();
         (list.tier, list.closed) = (config.tier, false);
         let (log_id, boot_id, meta_saves) = (record.log_id, disk.boot_id(), meta_files.saves);
-        let copy = RuntimeCopy { log_id, nonce, boot_id, meta_saves, mark: list.mark };
+        let copy = RuntimeCopy {
+            log_id,
+            nonce,
+            boot_id,
+            meta_saves,
+            mark: list.mark,
+            list_epoch: old_epoch,
+        };
+        if !possibly_lost {
+            RuntimeFile::create(&*disk, &config.runtime_dir, copy)?;
+        }
+        survey.list_files.save(&list.encode())?;
+        let copy = RuntimeCopy { list_epoch: list.epoch, ..copy };
         let mut runtime = RuntimeFile::create(&*disk, &config.runtime_dir, copy)?;
         record.earlier_nonce = nonce;
-
-        survey.list_files.save(&list.encode())?;
         if record.epoch == 0 {
             // From here on, a missing list is a loss.
             record.epoch = list.epoch;

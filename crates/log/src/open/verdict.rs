@@ -16,7 +16,7 @@ use std::fmt;
 use std::path::PathBuf;
 
 use super::Tail;
-use crate::{Index, Position, Tier};
+use crate::{Index, Position, Terms, Tier};
 
 /// What an open found.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,6 +64,11 @@ pub enum Loss {
     ListLost,
     /// A relaxed log was not closed, and the page cache may not have survived.
     CacheLost,
+    /// The directory is a copy from before a cut or reset, and lacks what was written after it.
+    RolledBack {
+        /// The last entry that may have been acknowledged.
+        mark: Position,
+    },
 }
 
 impl fmt::Display for Loss {
@@ -81,6 +86,9 @@ impl fmt::Display for Loss {
             Self::CacheLost => f.write_str(
                 "the log is relaxed and was not closed, and the machine may have lost power",
             ),
+            Self::RolledBack { mark } => {
+                write!(f, "the log is an old copy that lacks {mark}, which it had reached")
+            }
         }
     }
 }
@@ -115,6 +123,23 @@ pub(super) fn judge(evidence: Evidence) -> Verdict {
         (None, Some(Tail { path, end_offset })) => Verdict::Torn { path, offset: end_offset },
         (None, None) => Verdict::Clean,
     }
+}
+
+/// The verdict on a log that has been rolled back to before a cut or reset, if it lacks the entry
+/// at the exact mark.
+///
+/// [`judge`] compares indexes, which is enough while a log only grows. Suppose that entries 1 to 10
+/// of term 1 are copied, entries 6 to 8 are replaced in term 2, and the copy is restored. It reaches
+/// index 8, and yet it has lost three acknowledged entries.
+pub(super) fn judge_rollback(terms: &Terms, mark: Position) -> Option<Verdict> {
+    let holds_mark = terms.term(mark.index) == Some(mark.term);
+    (!holds_mark).then_some(Verdict::PossiblyLost {
+        reason: Loss::RolledBack { mark },
+        exact_mark: Some(mark),
+        // The cut or reset may have removed any entry that the copy's own mark covers.
+        flushed_mark: Position::default(),
+        ended_below_flushed_mark: true,
+    })
 }
 
 /// The further of two marks. A reset can pair a higher term with a lower index, so terms are no guide.

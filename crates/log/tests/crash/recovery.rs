@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tidemark_log::{
-    Config, Entry, Error, FaultDisk, Found, Index, Log, Meta, SteppedLog, Term, Verdict,
+    Config, Entry, Error, FaultDisk, Found, Index, Log, Meta, Position, SteppedLog, Term, Verdict,
 };
 
 use crate::model::{Checked, Crash, Model, State};
@@ -25,6 +25,13 @@ pub fn words(error: impl std::fmt::Display) -> String {
 
 fn is_lost(verdict: &Verdict) -> bool {
     matches!(verdict, Verdict::PossiblyLost { .. })
+}
+
+fn exact_mark(verdict: &Verdict) -> Option<Position> {
+    match verdict {
+        Verdict::PossiblyLost { exact_mark, .. } => *exact_mark,
+        _ => None,
+    }
 }
 
 impl Examiner {
@@ -74,6 +81,7 @@ impl Examiner {
         }
 
         let was_lost = is_lost(&found.verdict);
+        let first_exact_mark = exact_mark(&found.verdict);
         let disk_shows_loss = matches!(
             found.verdict,
             Verdict::PossiblyLost { exact_mark: None, .. }
@@ -103,6 +111,12 @@ impl Examiner {
                 );
                 let both = Crash { cache_kept: cache_kept && first.cache_kept, ..first };
                 model.check(both, &found, &again)?;
+            }
+            if let Some(mark) = exact_mark(&found.verdict).filter(|_| was_lost) {
+                require!(
+                    first_exact_mark.is_some_and(|first| mark >= first),
+                    "the repair changed the exact mark from {first_exact_mark:?} to {mark}"
+                );
             }
             let excused = was_lost || first.tail_damaged;
             let may_lose_cache = !cache_kept && (model.relaxed || self.is_relaxed());

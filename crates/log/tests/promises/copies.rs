@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use tidemark_disk::Restore;
-use tidemark_log::{Config, Copied, Disk, Index, Log, Op, RealDisk, Verdict};
+use tidemark_log::{
+    Config, Copied, Disk, Entry, Index, Log, Op, Position, RealDisk, Term, Verdict,
+};
 
-use crate::rig::{Rig, apply, fill, vote};
+use crate::rig::{Rig, apply, entry, fill, vote};
 
 #[test]
 fn a_restored_backup_is_a_copy_until_it_is_accepted() {
@@ -44,6 +46,41 @@ fn a_rollback_in_place_is_betrayed_by_the_runtime_copy() {
         }
         found.accept_stepped(vote(11)).unwrap();
         assert_eq!(rig.examine().unwrap().copied, None);
+    }
+}
+
+#[test]
+fn a_rollback_across_a_cut_or_reset_is_noticed_although_the_old_log_is_longer() {
+    let in_term_2 = |index| Entry { term: Term(2), ..entry(index) };
+    let replace = vec![Op::Cut { from: Index(6) }, Op::Append((6..=8).map(in_term_2).collect())];
+    let snapshot = Position { term: Term(2), index: Index(7) };
+    let cases = [
+        (replace, Some(in_term_2(8).position())),
+        (vec![Op::Reset(snapshot)], Some(snapshot)),
+        // The copy brings back entries that were cut, but it lacks none.
+        (vec![Op::Cut { from: Index(6) }], None),
+    ];
+    for (ops, missing) in cases {
+        let rig = Rig::new();
+        let mut log = rig.open();
+        fill(&mut log, 1..=10);
+        apply(&mut log, Op::Save(vote(2)));
+        let image = rig.disk.copy_dir(&rig.config.dir).unwrap();
+        for op in ops {
+            apply(&mut log, op);
+        }
+        rig.disk.crash();
+        rig.disk.restore_dir(&rig.config.dir, &image, Restore::InPlace).unwrap();
+
+        let found = rig.examine().unwrap();
+        assert_eq!(found.copied, Some(Copied::RuntimeIsAhead));
+        match found.verdict {
+            Verdict::PossiblyLost { exact_mark, .. } => assert_eq!(exact_mark, missing),
+            _ => assert_eq!(missing, None),
+        }
+        found.accept_stepped(vote(3)).unwrap();
+        let found = rig.examine().unwrap();
+        assert_eq!((found.copied, found.verdict), (None, Verdict::Clean));
     }
 }
 

@@ -262,3 +262,30 @@ fn a_log_without_its_vote_can_be_inspected_and_set_aside_whatever_crashes() {
         rig.disk.power_loss();
     }
 }
+
+#[test]
+fn an_interrupted_accept_never_reports_an_exact_mark_below_what_was_acknowledged() {
+    for power_was_lost in [false, true] {
+        // The mark on disk says 10, and 20 entries were acknowledged.
+        let rig = Rig::new();
+        let mut log = rig.open();
+        fill(&mut log, 1..=10);
+        log.submit(Op::Append(crate::rig::entries(11..=20))).unwrap();
+        log.step(tidemark_log::Step::Write);
+        log.step(tidemark_log::Step::Flush);
+        crate::rig::crash(&rig.disk, power_was_lost);
+        rig.disk.flip_bit(&rig.segment_files()[0], 13_000).unwrap();
+
+        let found = rig.examine().unwrap();
+        assert!(matches!(found.verdict, Verdict::PossiblyLost { .. }));
+        rig.disk.record_forks(true);
+        found.accept_stepped(vote(9)).unwrap();
+        for disk in rig.disk.take_forks() {
+            disk.crash();
+            let verdict = Rig { disk, config: rig.config.clone() }.examine().unwrap().verdict;
+            if let Verdict::PossiblyLost { exact_mark: Some(mark), .. } = verdict {
+                assert_eq!(mark.index, Index(20));
+            }
+        }
+    }
+}

@@ -49,6 +49,10 @@ pub fn assert_holds(reader: &Reader, indexes: RangeInclusive<u64>) {
     assert!(got == entries(indexes.clone()), "{indexes:?} came back as {} others", got.len());
 }
 
+pub fn crash(disk: &FaultDisk, power_is_lost: bool) {
+    if power_is_lost { disk.power_loss() } else { disk.crash() }
+}
+
 pub struct Rig {
     pub disk: FaultDisk,
     pub config: Config,
