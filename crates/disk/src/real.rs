@@ -3,7 +3,7 @@
 use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -12,7 +12,11 @@ use rustix::fs::{Advice, OFlags};
 
 use crate::{BLOCK, Disk, File, Lock, Mode, Stat};
 
-/// The machine's own file system.
+/// Entries may be confidential, so only the owner may use what is created here.
+const FILE_MODE: u32 = 0o600;
+const DIR_MODE: u32 = 0o700;
+
+/// The machine's own file system. It creates files with mode 0600 and directories with mode 0700.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RealDisk;
 
@@ -38,7 +42,7 @@ impl Disk for RealDisk {
     fn open(&self, path: &Path, mode: Mode) -> io::Result<Arc<dyn File>> {
         let mut options = fs::OpenOptions::new();
         options.read(true).write(!matches!(mode, Mode::Read | Mode::ReadDirect));
-        options.create(mode == Mode::Create);
+        options.create(mode == Mode::Create).mode(FILE_MODE);
         if matches!(mode, Mode::ReadDirect | Mode::WriteDirect) {
             match options.clone().custom_flags(OFlags::DIRECT.bits().cast_signed()).open(path) {
                 // This file system has no direct I/O.
@@ -67,7 +71,7 @@ impl Disk for RealDisk {
     }
 
     fn create_dir(&self, path: &Path) -> io::Result<()> {
-        fs::create_dir(path)
+        fs::DirBuilder::new().mode(DIR_MODE).create(path)
     }
 
     fn remove_dir(&self, path: &Path) -> io::Result<()> {
@@ -165,5 +169,22 @@ fn stat(metadata: &fs::Metadata) -> Stat {
         inode: metadata.ino(),
         birth_ns: birth.map(|since| since.as_nanos() as u64).filter(|&ns| ns != 0),
         links: metadata.nlink() as u32,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_files_and_directories_are_private() {
+        let root = tempfile::tempdir().unwrap();
+        let dir = root.path().join("data/log");
+        RealDisk.create_dir_all(&dir).unwrap();
+        RealDisk.open(&dir.join("file"), Mode::Create).unwrap();
+        let mode = |path: &Path| fs::metadata(path).unwrap().mode() & 0o777;
+        assert_eq!(mode(&root.path().join("data")), 0o700);
+        assert_eq!(mode(&dir), 0o700);
+        assert_eq!(mode(&dir.join("file")), 0o600);
     }
 }

@@ -57,6 +57,9 @@ pub struct Config {
     pub recycled_segments_max: usize,
     /// How many sealed segments are left in the page cache for readers. Default: 2.
     pub cached_segments_max: usize,
+    /// How long a write waits for room on a full disk before the log stops with [`Error::Full`].
+    /// The log goes on trimming meanwhile. Default: 10 s.
+    pub full_disk_wait: Duration,
     /// Where the host leaves files that it is done with, such as segments that it was
     /// [lent](crate::Reader::lend). The log takes one in place of making a new file. Default: none.
     pub spent_dir: Option<PathBuf>,
@@ -78,6 +81,7 @@ impl Config {
             prepare_bytes_per_second: 256 << 20,
             recycled_segments_max: 8,
             cached_segments_max: 2,
+            full_disk_wait: Duration::from_secs(10),
             spent_dir: None,
         }
     }

@@ -65,7 +65,8 @@ pub enum Error {
     )]
     Damaged { from: Index, through: Index, path: PathBuf, offset: u64, cause: String },
 
-    /// The disk is full. An open log stops.
+    /// The disk is full. An open log stops once an entry has waited for
+    /// [`Config::full_disk_wait`](crate::Config::full_disk_wait). It can be opened and trimmed again.
     #[error("the disk is full at {path}: make room, then restart")]
     Full { path: PathBuf },
     /// The file system failed. An open log stops, unless it was only reading.
@@ -79,6 +80,30 @@ pub enum Error {
     Stopped(Box<Error>),
 }
 
+impl Error {
+    /// Whether the cause is a full disk, or a lack of file descriptors. These pass, and say nothing
+    /// about the health of the log, so a read that failed in this way can be repeated later.
+    pub fn is_shortage(&self) -> bool {
+        match self {
+            Self::Full { .. } => true,
+            Self::Io { cause, .. } => matches!(cause.raw_os_error(), Some(ENFILE | EMFILE)),
+            _ => false,
+        }
+    }
+}
+
+/// The system, or the process, has too many open files. The numbers are the same on every Unix.
+const ENFILE: i32 = 23;
+const EMFILE: i32 = 24;
+
+/// Turns a shortage into `None`, for work that can be left undone or done later.
+pub(crate) fn unless_shortage<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error) if error.is_shortage() => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
 /// Adds to an I/O error what was being done, and to which file.
 pub(crate) trait Context<T> {
     fn context(self, action: &'static str, path: &Path) -> Result<T>;
@@ -87,7 +112,8 @@ pub(crate) trait Context<T> {
 impl<T> Context<T> for io::Result<T> {
     fn context(self, action: &'static str, path: &Path) -> Result<T> {
         self.map_err(|cause| match cause.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+            // A failed fsync may have dropped pages, so it must not pass for a shortage.
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded if action != "flush" => {
                 Error::Full { path: path.to_owned() }
             }
             _ => Error::Io { action, path: path.to_owned(), cause: Arc::new(cause) },

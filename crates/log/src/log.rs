@@ -27,6 +27,9 @@ const MARK_DELAY: Duration = Duration::from_millis(5);
 /// With this much queued, writing it beside the flush saves more than the hand-off costs.
 const BACKLOG_BYTES: u64 = 256 << 10;
 
+/// How soon background work is tried again after a shortage of space or file descriptors.
+const POSTPONED_WORK_PAUSE: Duration = Duration::from_millis(100);
+
 /// An open log. See the [crate's documentation](crate) for an example.
 ///
 /// Dropping it closes it, and waits for that.
@@ -122,6 +125,13 @@ impl Log {
         self.shared.engine.queued_bytes()
     }
 
+    /// Tells the log whether its disk is nearly full. While it is, the log deletes trimmed segments
+    /// at once instead of keeping them for reuse, and does not fill new ones with zeroes.
+    pub fn set_short_of_space(&self, short: bool) {
+        self.shared.engine.shortage.set_host_needs_space(short);
+        self.shared.keeper_bell.ring();
+    }
+
     /// Figures for metrics.
     pub fn stats(&self) -> Stats {
         self.shared.engine.stats()
@@ -134,6 +144,7 @@ impl Log {
     }
 
     pub(crate) fn start(engine: Engine, mut writer: Writer, lock: Box<dyn Lock>) -> Result<Self> {
+        engine.shortage.set_writer_may_wait(true);
         let shared = Arc::new(Shared {
             engine,
             closing: AtomicBool::new(false),
@@ -169,6 +180,7 @@ impl Log {
 
     fn stop(&mut self) {
         self.shared.closing.store(true, Ordering::SeqCst);
+        self.shared.engine.shortage.set_writer_may_wait(false);
         self.shared.ring_all();
         for thread in self.threads.drain(..) {
             // A panic has been reported as a failure already.
@@ -260,6 +272,7 @@ impl Shared {
             let pace = self.engine.keeper.lock().step(&self.engine)?;
             self.keeper_bell.wait(match pace {
                 Pace::Idle => None,
+                Pace::Postponed => Some(Instant::now() + POSTPONED_WORK_PAUSE),
                 Pace::After(pause) => Some(Instant::now() + pause),
             });
         }

@@ -23,7 +23,8 @@ pub enum Step {
 
 /// The same log as [`Log`](crate::Log), which works only when it is told to.
 ///
-/// It reads no clock, and takes its randomness from the disk. Dropping it is a crash.
+/// It reads no clock, and takes its randomness from the disk. Dropping it is a crash. It cannot
+/// wait, so it stops at once where a `Log` would wait for space or for a file descriptor.
 #[derive(Debug)]
 pub struct SteppedLog {
     engine: Engine,
@@ -77,7 +78,9 @@ impl SteppedLog {
             }
             Step::Mark => engine.flusher.lock().flush_mark(engine),
             Step::Background => {
-                engine.keeper.lock().step(engine).map(|pace| *keeper_is_idle = pace == Pace::Idle)
+                let pace = engine.keeper.lock().step(engine)?;
+                *keeper_is_idle = matches!(pace, Pace::Idle | Pace::Postponed);
+                Ok(())
             }
         });
         *keeper_is_idle &= !engine.take_keeper_call();
@@ -107,6 +110,12 @@ impl SteppedLog {
     /// See [`Log::queued_bytes`](crate::Log::queued_bytes).
     pub fn queued_bytes(&self) -> u64 {
         self.engine.queued_bytes()
+    }
+
+    /// See [`Log::set_short_of_space`](crate::Log::set_short_of_space).
+    pub fn set_short_of_space(&mut self, short: bool) {
+        self.engine.shortage.set_host_needs_space(short);
+        self.keeper_is_idle = false;
     }
 
     /// See [`Log::stats`](crate::Log::stats).

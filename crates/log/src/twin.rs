@@ -5,6 +5,7 @@
 //! - When a save returns, both are current. Damage to one of them forgets nothing.
 //! - A copy gets its name only once it is valid. An invalid one has therefore been torn or damaged,
 //!   and two invalid ones never mean that the log is new.
+//! - Each file is kept a block longer than its record, so that a full disk does not stop a save.
 //!
 //! Each file holds one frame: `save count u64 | its own inode u64 | its own birth time u64 | record`.
 
@@ -15,7 +16,7 @@ use std::sync::Arc;
 use bytes::BufMut;
 use tidemark_disk::{Disk, File, Mode, Stat};
 
-use crate::error::Context;
+use crate::error::{Context, unless_shortage};
 use crate::format::BLOCK;
 use crate::format::frame::{self, Fields, Magic, Unreadable};
 use crate::layout::TEMPORARY;
@@ -23,6 +24,9 @@ use crate::{Error, Result};
 
 /// A list of a million segments is smaller. It bounds what damage can make us read.
 const FILE_LEN_MAX: u64 = 64 << 20;
+
+/// The save count, the inode number and the birth time.
+const PREFIX_BYTES: usize = 24;
 
 /// How a file that was left by an earlier process is read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -126,7 +130,7 @@ impl Twin {
                 Some(open) => open.clone(),
                 None => match self.open(path, Mode::Write) {
                     Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                        self.create(path, record)?;
+                        self.copies[side].file = Some(self.create(path, record)?);
                         continue;
                     }
                     opened => opened.context("open", path)?,
@@ -136,16 +140,34 @@ impl Twin {
             file.flush().context("flush", path)?;
             self.copies[side].file = Some((file, stat));
         }
+        unless_shortage(self.reserve(record.len() + BLOCK as usize)).map(drop)
+    }
+
+    /// Lengthens both files, if need be, so that saving `record_bytes` will allocate nothing. It
+    /// touches no block of the record, so unlike a save it can be repeated after a failure.
+    pub fn reserve(&mut self, record_bytes: usize) -> Result<()> {
+        let len = ((frame::OVERHEAD + PREFIX_BYTES + record_bytes) as u64).next_multiple_of(BLOCK);
+        for Side { path, file } in &mut self.copies {
+            let Some((file, stat)) = file.as_mut().filter(|(_, stat)| stat.len < len) else {
+                continue;
+            };
+            let end = file.stat().context("examine", path)?.len.next_multiple_of(BLOCK);
+            if end < len {
+                file.write_at(end, &vec![0; (len - end) as usize]).context("extend", path)?;
+            }
+            stat.len = len;
+        }
         Ok(())
     }
 
-    fn create(&self, path: &Path, record: &[u8]) -> Result<()> {
+    fn create(&self, path: &Path, record: &[u8]) -> Result<(Arc<dyn File>, Stat)> {
         let temporary = self.dir.join(TEMPORARY);
         let (file, stat) = self.open(&temporary, Mode::Create).context("create", &temporary)?;
         file.write_at(0, &self.encode(stat, record)).context("write", &temporary)?;
         file.flush().context("flush", &temporary)?;
         self.disk.rename(&temporary, path).context("create", path)?;
-        self.disk.flush_dir(&self.dir).context("flush", &self.dir)
+        self.disk.flush_dir(&self.dir).context("flush", &self.dir)?;
+        Ok((file, stat))
     }
 
     fn open(&self, path: &Path, mode: Mode) -> io::Result<(Arc<dyn File>, Stat)> {

@@ -48,6 +48,7 @@ impl FaultDisk {
 impl Disk for FaultDisk {
     fn open(&self, path: &Path, mode: Mode) -> io::Result<Arc<dyn File>> {
         let mut state = self.looking()?;
+        state.take_descriptor()?;
         let inode = match state.tree.find(path) {
             Err(error) if mode == Mode::Create && error.kind() == io::ErrorKind::NotFound => {
                 state.begin_change()?;
@@ -68,8 +69,9 @@ impl Disk for FaultDisk {
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
-        let tree = &self.looking()?.tree;
-        Ok(tree.names(tree.find(dir)?)?.keys().cloned().collect())
+        let state = self.looking()?;
+        state.take_descriptor()?;
+        Ok(state.tree.names(state.tree.find(dir)?)?.keys().cloned().collect())
     }
 
     fn create_dir(&self, path: &Path) -> io::Result<()> {
@@ -94,6 +96,7 @@ impl Disk for FaultDisk {
 
     fn flush_dir(&self, dir: &Path) -> io::Result<()> {
         let mut state = self.0.lock();
+        state.take_descriptor()?;
         state.begin_change()?;
         let inode = state.tree.find(dir)?;
         state.inject(Fault::Flush)?;

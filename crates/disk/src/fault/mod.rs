@@ -54,6 +54,7 @@ struct State {
     fail_in: [Option<u64>; 3],
     failing: [bool; 3],
     capacity_bytes: Option<u64>,
+    out_of_descriptors: bool,
     garble: bool,
     forgetting: bool,
     forks: Option<Vec<FaultDisk>>,
@@ -74,6 +75,7 @@ impl FaultDisk {
             fail_in: [None; 3],
             failing: [false; 3],
             capacity_bytes: None,
+            out_of_descriptors: false,
             garble: false,
             forgetting: false,
             forks: None,
@@ -161,6 +163,12 @@ impl FaultDisk {
         self.0.lock().capacity_bytes = bytes;
     }
 
+    /// Fails every call that needs a new file descriptor with `EMFILE`, or stops doing so. Open
+    /// files keep working. A crash ends it.
+    pub fn set_out_of_descriptors(&self, out: bool) {
+        self.0.lock().out_of_descriptors = out;
+    }
+
     /// What counts towards the capacity.
     pub fn used_bytes(&self) -> u64 {
         self.0.lock().tree.used_bytes()
@@ -204,6 +212,7 @@ impl State {
         self.process += 1;
         self.locked.clear();
         self.halt_at = None;
+        self.out_of_descriptors = false;
         self.fail_in = [None; 3];
         self.tree.close_all();
     }
@@ -217,6 +226,10 @@ impl State {
 
     fn alive(&self) -> io::Result<()> {
         if self.halt_at.is_some_and(|at| self.changes > at) { Err(broken()) } else { Ok(()) }
+    }
+
+    fn take_descriptor(&self) -> io::Result<()> {
+        if self.out_of_descriptors { Err(Errno::MFILE.into()) } else { Ok(()) }
     }
 
     /// Comes before every change.

@@ -86,6 +86,12 @@ impl Catalog {
         }
     }
 
+    /// The length of the list if every segment were sealed, and one more were added.
+    pub(super) fn list_len_max(&self) -> usize {
+        let segments = self.sealed.len() + self.open.len() + self.spares.len() + 1;
+        List::len_max(self.terms.ends().len(), segments)
+    }
+
     /// How many open segments can be sealed. A later entry must be durable, and not only their
     /// own: then the flusher has moved its mark on, and will never touch these files again.
     pub(super) fn sealable(&self) -> usize {

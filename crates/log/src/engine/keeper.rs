@@ -4,6 +4,8 @@
 //! - It is sealed only when it is durable.
 //! - A file is shortened, used again or deleted only when both copies of the list allow it, and never
 //!   while it is lent.
+//! - A trim needs neither free space nor a new file descriptor. All other work here is postponed
+//!   when it lacks one of them, and never stops the log for that.
 
 use std::collections::VecDeque;
 use std::io;
@@ -14,12 +16,12 @@ use tidemark_disk::{AlignedBuf, Disk, Mode};
 
 use super::Engine;
 use super::spare::Spare;
-use crate::error::Context;
+use crate::error::{Context, unless_shortage};
 use crate::format::list::Segment;
 use crate::format::{BLOCK, head};
 use crate::loan::is_lent;
 use crate::twin::Twin;
-use crate::{Config, Notice, Result, Terms, layout};
+use crate::{Config, Error, Notice, Result, Terms, layout};
 
 /// One to move on to, and one more for while the list is being changed.
 const SPARES: usize = 2;
@@ -45,6 +47,8 @@ pub(crate) enum Pace {
     Idle,
     /// After this pause.
     After(Duration),
+    /// When it is called, or after a while: some work was postponed because of a shortage.
+    Postponed,
 }
 
 #[derive(Debug)]
@@ -59,6 +63,14 @@ pub(crate) struct Keeper {
     /// The durable index at the last deletion.
     deleted_at: u64,
     closed: bool,
+    /// The number of a spare whose creation met a shortage. Its file may exist, and its name may
+    /// not be durable.
+    unfinished_spare: Option<u64>,
+    /// The shortage that postponed some work in this step.
+    shortage: Option<Error>,
+    /// The log met a full disk when the next spare had this number. Until the writer has moved
+    /// on to that spare, no space is spent on zeroes or on recycled segments.
+    full_at_spare: Option<u64>,
 }
 
 impl Keeper {
@@ -73,11 +85,15 @@ impl Keeper {
             zeroes,
             deleted_at: 0,
             closed: false,
+            unfinished_spare: None,
+            shortage: None,
+            full_at_spare: None,
         }
     }
 
     /// Does the most urgent piece of work.
     pub fn step(&mut self, engine: &Engine) -> Result<Pace> {
+        self.shortage = None;
         engine.guarded(|| {
             let pace = if self.closed {
                 Pace::Idle
@@ -89,6 +105,8 @@ impl Keeper {
                 Pace::After(pause)
             } else if let Some(pause) = self.delete(engine)? {
                 Pace::After(pause)
+            } else if self.shortage.is_some() {
+                Pace::Postponed
             } else {
                 Pace::Idle
             };
@@ -98,11 +116,61 @@ impl Keeper {
     }
 
     /// Lists a spare for a writer that is waiting, unless one came while it waited for the lock.
+    /// A shortage is returned, and does not stop the log.
     pub(super) fn provide_spare(&mut self, engine: &Engine) -> Result<()> {
-        if engine.catalog.lock().spares.is_empty() {
-            engine.guarded(|| self.update_list(engine))?;
+        let has_spare = || !engine.catalog.lock().spares.is_empty();
+        while !has_spare() {
+            let changed = engine.guarded(|| self.update_list(engine))?;
+            if !changed {
+                return Err(self.shortage.take().expect("nothing else keeps a spare from coming"));
+            }
         }
         Ok(())
+    }
+
+    /// Makes sure that every segment can be sealed, and one added, without any further space.
+    pub(super) fn reserve_list(&mut self, engine: &Engine) -> Result<()> {
+        let len_max = engine.catalog.lock().list_len_max();
+        self.list_files.reserve(len_max)
+    }
+
+    /// For a writer that met a full disk: carries out the trim that is due, deletes the free files
+    /// and shrinks the spares. Returns whether any space was freed.
+    pub(super) fn make_room(&mut self, engine: &Engine) -> Result<bool> {
+        engine.guarded(|| {
+            let mut freed = self.give_up_zeroes(engine)?;
+            self.update_list(engine)?;
+            freed |= self.give_up_zeroes(engine)?;
+            while let Some((_, number)) = self.free.pop() {
+                let path = layout::segment_path(&engine.config.dir, number);
+                ignore_missing(engine.disk.remove_file(&path)).context("delete", &path)?;
+                freed = true;
+            }
+            Ok(freed)
+        })
+    }
+
+    /// Shrinks the spares and stops filling them. Returns whether any space was freed.
+    fn give_up_zeroes(&mut self, engine: &Engine) -> Result<bool> {
+        let spares = engine.catalog.lock().spares.clone();
+        self.full_at_spare = spares.front().map(|spare| spare.file.id.number);
+        spares.iter().try_fold(false, |freed, spare| Ok(freed | spare.shrink()?))
+    }
+
+    /// Whether the host has asked for space, or the log itself has recently met a full disk.
+    fn is_short_of_space(&self, engine: &Engine) -> bool {
+        let next_spare = engine.catalog.lock().spares.front().map(|spare| spare.file.id.number);
+        engine.shortage.host_needs_space()
+            || matches!(self.shortage, Some(Error::Full { .. }))
+            || (next_spare.is_some() && next_spare == self.full_at_spare)
+    }
+
+    /// Turns a shortage into `None`, and notes that the work must be tried again.
+    fn postpone_on_shortage<T>(&mut self, outcome: Result<T>) -> Result<Option<T>> {
+        if let Err(error) = &outcome {
+            self.shortage = Some(error.clone());
+        }
+        unless_shortage(outcome)
     }
 
     /// Seals every segment, applies a cut or reset to the terms, and drops what they leave out.
@@ -149,9 +217,17 @@ impl Keeper {
     /// Seals, trims and lists a spare, as far as each is due, in one change of the list.
     fn update_list(&mut self, engine: &Engine) -> Result<bool> {
         let catalog = engine.catalog.lock();
-        let (sealable, spares) = (catalog.sealable(), catalog.spares.len());
+        let (mut sealable, mut wants_spare) = (catalog.sealable(), catalog.spares.len() < SPARES);
         drop(catalog);
-        let spare = (spares < SPARES).then(|| self.create_spare(engine)).transpose()?;
+        // Sealing and a new spare lengthen the list. A trim shortens it, and must not wait for them.
+        if sealable > 0 || wants_spare {
+            let reserved = self.reserve_list(engine);
+            if self.postpone_on_shortage(reserved)?.is_none() {
+                (sealable, wants_spare) = (0, false);
+            }
+        }
+        let created = wants_spare.then(|| self.create_spare(engine)).transpose();
+        let spare = self.postpone_on_shortage(created)?.flatten();
         self.seal(engine, sealable)?;
 
         // The queue's lock keeps a cut from being accepted into what is being trimmed.
@@ -181,14 +257,35 @@ impl Keeper {
     }
 
     fn create_spare(&mut self, engine: &Engine) -> Result<Spare> {
-        let free = self.pop_free(engine)?;
-        if free.is_none() {
-            take_spent(&*engine.disk, &engine.config, self.next_number)?;
-        }
-        let number = free.unwrap_or(self.next_number);
-        self.next_number = self.next_number.max(number + 1);
+        let (disk, config) = (&*engine.disk, &engine.config);
+        // A free file comes first, since it needs no space.
+        let number = match self.pop_free(engine)? {
+            Some(number) => number,
+            None => self.prepare_new_number(disk, config)?,
+        };
         self.cached.retain(|&(cached, _)| cached != number);
-        Spare::create(&*engine.disk, &engine.config, number)
+        let created = Spare::create(disk, config, number);
+        if self.unfinished_spare == Some(number) {
+            self.unfinished_spare.take_if(|_| created.is_ok());
+        } else if created.is_err() {
+            self.free.push((head::LEN, number));
+            self.free.sort_unstable();
+        }
+        created
+    }
+
+    /// Picks a number that no free file has. If a file has it on return, its name is durable.
+    fn prepare_new_number(&mut self, disk: &dyn Disk, config: &Config) -> Result<u64> {
+        if let Some(number) = self.unfinished_spare {
+            // The last attempt may have left a name that a power loss would take. Start afresh.
+            let path = layout::segment_path(&config.dir, number);
+            ignore_missing(disk.remove_file(&path)).context("delete", &path)?;
+        }
+        let number = self.next_number;
+        self.next_number += 1;
+        self.unfinished_spare = Some(number);
+        take_spent(disk, config, number)?;
+        Ok(number)
     }
 
     /// The longest free file that is the log's alone.
@@ -248,7 +345,8 @@ impl Keeper {
             .back()
             .map_or((head::LEN, false), |tail| (tail.segment.end, tail.prepared < file_len));
         drop(catalog);
-        let Some(spare) = spare.filter(|_| config.prepare_bytes_per_second > 0) else {
+        let is_wanted = config.prepare_bytes_per_second > 0 && !self.is_short_of_space(engine);
+        let Some(spare) = spare.filter(|_| is_wanted) else {
             return Ok(None);
         };
         // Appends this fast come in batches too large to gain from it, and need the bandwidth.
@@ -256,7 +354,10 @@ impl Keeper {
         if used > spare.prepared() + lead_max.max(8 * PIECE_BYTES) {
             return Ok(None);
         }
-        spare.prepare(&self.zeroes, file_len)?;
+        if unless_shortage(spare.prepare(&self.zeroes, file_len))?.is_none() {
+            self.give_up_zeroes(engine)?;
+            return Ok(None);
+        }
         // Stay a little ahead of the tail, which spreads the work evenly over a segment's life.
         let ahead = !growing && spare.prepared() > used + used / 8 + 8 * PIECE_BYTES;
         let seconds = PIECE_BYTES as f64 / config.prepare_bytes_per_second as f64;
@@ -266,7 +367,8 @@ impl Keeper {
     /// Deletes a piece of a file that is not worth keeping. If a power loss undoes that, it is
     /// free again. Says how long to pause.
     fn delete(&mut self, engine: &Engine) -> Result<Option<Duration>> {
-        if self.free.len() <= engine.config.recycled_segments_max {
+        let is_urgent = self.is_short_of_space(engine);
+        if self.free.len() <= if is_urgent { 0 } else { engine.config.recycled_segments_max } {
             return Ok(None);
         }
         let (len, number) = &mut self.free[0];
@@ -277,14 +379,14 @@ impl Keeper {
         *len = len.saturating_sub(if busy { DELETION_BYTES_BUSY } else { DELETION_BYTES_QUIET });
         // Removing one name of several frees nothing, and so stalls nothing.
         let lent = is_lent(&*engine.disk, &path);
-        let deleted = if *len > 0 && !lent {
+        let deleted = if *len > 0 && !lent && !is_urgent {
             engine.disk.open(&path, Mode::Write).and_then(|file| file.set_len(*len))
         } else {
             self.free.remove(0);
             engine.disk.remove_file(&path)
         };
-        ignore_missing(deleted).context("delete", &path)?;
-        Ok(Some(if lent { LIST_PAUSE } else { DELETION_PAUSE }))
+        self.postpone_on_shortage(ignore_missing(deleted).context("delete", &path))?;
+        Ok(Some(if lent || is_urgent { LIST_PAUSE } else { DELETION_PAUSE }))
     }
 }
 
@@ -311,7 +413,7 @@ pub(crate) fn shorten(disk: &dyn Disk, config: &Config, segment: &Segment) -> Re
     let shortened = disk.open(&path, Mode::Write).and_then(|file| {
         if file.stat()?.len > len + config.segment_size / 8 { file.set_len(len) } else { Ok(()) }
     });
-    ignore_missing(shortened).context("shorten", &path)
+    unless_shortage(ignore_missing(shortened).context("shorten", &path)).map(drop)
 }
 
 fn ignore_missing(outcome: io::Result<()>) -> io::Result<()> {

@@ -11,6 +11,7 @@ mod catalog;
 mod flusher;
 mod keeper;
 mod queue;
+mod shortage;
 mod spare;
 mod tail;
 mod writer;
@@ -44,6 +45,7 @@ pub(crate) struct Engine {
     catalog: Arc<Mutex<Catalog>>,
     pub stats: Mutex<Stats>,
     failure: OnceLock<Error>,
+    pub shortage: shortage::ShortagePolicy,
     pub reader: Reader,
 }
 
@@ -76,6 +78,7 @@ impl Engine {
             catalog,
             stats: Mutex::default(),
             failure: OnceLock::new(),
+            shortage: shortage::ShortagePolicy::default(),
         }
     }
 

@@ -28,6 +28,14 @@ pub(super) struct Queued {
 }
 
 impl Queued {
+    /// If this is a trim: through which entry, and how many bytes to retain.
+    pub fn trim(&self) -> Option<(Index, u64)> {
+        match self.op {
+            Op::Trim { through, retain_bytes } => Some((through, retain_bytes)),
+            _ => None,
+        }
+    }
+
     fn is_barrier(&self) -> bool {
         matches!(self.op, Op::Cut { .. } | Op::Reset(_) | Op::Save(_))
     }
@@ -90,6 +98,12 @@ impl Queue {
             bytes += next.bytes;
             batch.push(next);
         }
+    }
+
+    /// The latest trim that has no cut, reset or save queued before it, as (through, retain bytes).
+    pub fn trim_before_any_barrier(&self) -> Option<(Index, u64)> {
+        let before_barrier = self.ops.iter().take_while(|queued| !queued.is_barrier());
+        before_barrier.filter_map(Queued::trim).last()
     }
 
     fn check_append(&self, entries: &[Entry], config: &Config) -> Result<u64> {

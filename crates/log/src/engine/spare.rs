@@ -83,10 +83,23 @@ impl Spare {
         file.write_at(offset, &zeroes[..(end - offset) as usize]).context("prepare", path)?;
         if end == file_len {
             // For speed alone: otherwise the first append would pay for recording the length.
-            file.flush().context("prepare", path)?;
+            file.flush().context("flush", path)?;
         }
         self.prepared.store(end, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// Gives back all of the file but its first blocks, unless the writer has taken it. Returns
+    /// whether that freed any space.
+    pub fn shrink(&self) -> Result<bool> {
+        let (filler, path) = (self.filler.lock(), &self.file.path);
+        let Some(file) = &*filler else { return Ok(false) };
+        if file.stat().context("examine", path)?.len <= head::LEN {
+            return Ok(false);
+        }
+        file.set_len(head::LEN).context("shorten", path)?;
+        self.prepared.store(head::LEN, Ordering::Relaxed);
+        Ok(true)
     }
 
     /// Ends the preparation, after the piece in progress, and says how far it got.

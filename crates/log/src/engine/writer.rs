@@ -7,6 +7,7 @@ use std::sync::Arc;
 use super::Engine;
 use super::flusher::Batch;
 use super::queue::Queued;
+use super::shortage::QueuedTrims;
 use super::tail::Tail;
 use crate::format::meta::MetaRecord;
 use crate::format::record;
@@ -87,16 +88,18 @@ impl Writer {
     fn write_batch(&mut self, engine: &Engine, ops: &[Queued], ticket: Ticket) -> Result<()> {
         let config = &engine.config;
         let bytes = ops.iter().map(|queued| queued.bytes).sum();
+        // Trims go first, because the appends of the same batch may need the room.
+        if let Some(trim) = ops.iter().rev().find_map(Queued::trim) {
+            let mut catalog = engine.catalog.lock();
+            catalog.trim = Some(trim);
+            catalog.calls_keeper |= catalog.trimmable() > 0;
+        }
         self.leave_tail_early(engine, bytes)?;
         let mut flush = config.tier == Tier::Strict;
         for queued in ops {
             match &queued.op {
                 Op::Append(entries) => entries.iter().try_for_each(|e| self.append(engine, e))?,
-                &Op::Trim { through, retain_bytes } => {
-                    let mut catalog = engine.catalog.lock();
-                    catalog.trim = Some((through, retain_bytes));
-                    catalog.calls_keeper |= catalog.trimmable() > 0;
-                }
+                Op::Trim { .. } => {}
                 Op::Flush => flush = true,
                 Op::Cut { .. } | Op::Reset(_) | Op::Save(_) => unreachable!("a barrier is alone"),
             }
@@ -157,7 +160,7 @@ impl Writer {
         let Some(tail) = self.tail.as_mut().filter(|tail| tail.unwritten_bytes() > 0) else {
             return Ok(());
         };
-        tail.write()?;
+        engine.outlast_shortage(QueuedTrims::MayOvertake, || tail.write())?;
         self.unflushed.get_or_insert_default().add_file(&tail.open.file);
         let mut catalog = engine.catalog.lock();
         let open = catalog.open.back_mut().expect("the tail is the last open segment");
@@ -173,7 +176,8 @@ impl Writer {
         let next_spare = || engine.catalog.lock().spares.front().map(Arc::clone);
         if next_spare().is_none() {
             engine.stats.lock().segment_waits += 1;
-            engine.keeper.lock().provide_spare(engine)?;
+            let provide = || engine.keeper.lock().provide_spare(engine);
+            engine.outlast_shortage(QueuedTrims::MayOvertake, provide)?;
         }
         let spare = next_spare().expect("only the writer takes spares");
         let tail = Tail::new(&spare, first, engine.config.file_len(), self.tail.take());
@@ -220,6 +224,8 @@ impl Writer {
         last: Position,
         change: impl FnOnce(&mut Terms),
     ) -> Result<()> {
+        let reserve = || engine.keeper.lock().reserve_list(engine);
+        engine.outlast_shortage(QueuedTrims::MustWait, reserve)?;
         self.tail = None;
         engine.flusher.lock().forget_segment();
         // Whichever list a crash leaves, the runtime mark must not be beyond its end.
@@ -238,7 +244,9 @@ impl Writer {
         (self.meta.epoch, self.meta.mark) = (catalog.epoch, catalog.durable);
         drop(catalog);
         self.meta.meta = meta.clone();
-        self.meta_files.save(&self.meta.encode())?;
+        let record = self.meta.encode();
+        engine.outlast_shortage(QueuedTrims::MustWait, || self.meta_files.reserve(record.len()))?;
+        self.meta_files.save(&record)?;
         engine.runtime.lock().set_meta_saves(self.meta_files.saves)
     }
 }

@@ -54,6 +54,11 @@ pub(crate) struct List {
 }
 
 impl List {
+    /// The most that a list with so many terms and segments can take when it is encoded.
+    pub fn len_max(terms: usize, segments: usize) -> usize {
+        54 + 16 * terms + 28 * segments
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let put_id = |body: &mut Vec<u8>, id: SegmentId| {
             body.put_u64_le(id.number);
@@ -79,6 +84,8 @@ impl List {
         for &id in &self.open {
             put_id(&mut body, id);
         }
+        let segments = self.sealed.len() + self.open.len();
+        assert!(body.len() <= Self::len_max(self.terms.ends().len(), segments));
         body
     }
 

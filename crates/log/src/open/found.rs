@@ -12,7 +12,7 @@ use crate::format::list;
 use crate::format::meta::{self, MetaRecord};
 use crate::runtime::RuntimeCopy;
 use crate::twin::{Look, Twin};
-use crate::{Config, Error, Log, Meta, Notice, Result, SteppedLog, Terms, layout};
+use crate::{Config, Error, Log, Meta, Notice, Position, Result, SteppedLog, Terms, layout};
 
 /// A sign that the directory is an old copy, which may have forgotten entries and votes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,8 +64,8 @@ pub(super) struct Site {
     pub survey: Survey,
     /// Bytes that may have been acknowledged are about to be cut off.
     pub damaged: bool,
-    /// The verdict was that acknowledged entries may be lost.
-    pub possibly_lost: bool,
+    /// Nothing beyond this was acknowledged, if that much is known.
+    pub exact_mark: Option<Position>,
     /// The highest epoch of the list that the runtime directory remembers.
     pub remembered_epoch: u64,
 }
@@ -125,7 +125,10 @@ impl Found {
             .filter(|_| rolled_back)
             .and_then(|copy| verdict::judge_rollback(&list.terms, copy.mark))
             .unwrap_or(verdict);
-        let possibly_lost = matches!(verdict, Verdict::PossiblyLost { .. });
+        let exact_mark = match verdict {
+            Verdict::PossiblyLost { exact_mark, .. } => exact_mark,
+            Verdict::Clean | Verdict::Torn { .. } => Some(list.terms.last()),
+        };
         let damaged = matches!(&verdict,
             Verdict::PossiblyLost { reason, .. } if *reason != verdict::Loss::CacheLost);
         let (meta, terms) = (record.meta.clone(), list.terms.clone());
@@ -139,7 +142,7 @@ impl Found {
             trusted_nonce,
             survey,
             damaged,
-            possibly_lost,
+            exact_mark,
             remembered_epoch,
         };
         Ok(Self { fresh: false, had_predecessor: false, meta, verdict, terms, copied, site })
@@ -163,7 +166,7 @@ impl Found {
             trusted_nonce,
             survey,
             damaged,
-            possibly_lost: false,
+            exact_mark: Some(Position::default()),
             remembered_epoch: 0,
         };
         let (meta, terms) = Default::default();

@@ -1,13 +1,13 @@
 //! Turns what was found into an open log.
 //!
 //! 1. Save the host's meta, with a new nonce. From here on its doubt cannot be forgotten.
-//! 2. Set the runtime mark to the end of the prefix.
+//! 2. If the exact mark is known, put it into the runtime copy. The old list may be its only proof.
 //! 3. Save a list in which the prefix is sealed and nothing is open. Whatever lay behind a tear is
 //!    now outside the log for good, and new entries go to a new segment under a new salt.
+//! 4. Lower the runtime mark to the end of the prefix.
 //!
-//! If nothing is lost, step 2 comes before 3, because the old list may be the only proof of a clean
-//! close. If entries may be lost, step 2 comes last. Otherwise a crash between the two would leave
-//! the damage next to a lowered runtime mark, and the next open would report that mark as exact.
+//! Step 4 must follow step 3. Otherwise a crash between the two would leave the damage next to a
+//! lowered runtime mark, and the next open would report that mark as exact.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -19,7 +19,7 @@ use super::aside;
 use super::found::Site;
 use super::survey::Survey;
 use crate::engine::{self, Catalog, Engine, Keeper, Listener, Writer};
-use crate::error::Context;
+use crate::error::{Context, unless_shortage};
 use crate::format::head;
 use crate::format::meta::MetaRecord;
 use crate::loan::is_lent;
@@ -40,7 +40,7 @@ impl Site {
             trusted_nonce,
             mut survey,
             damaged,
-            possibly_lost,
+            exact_mark,
             remembered_epoch,
         } = self;
         let dir = &config.dir;
@@ -62,8 +62,8 @@ impl Site {
         meta_files.save(&record.encode())?;
 
         let list = &mut survey.list;
-        let old_epoch = list.epoch;
-        list.epoch = old_epoch.max(remembered_epoch) + 1;
+        let old_epoch = list.epoch.max(remembered_epoch);
+        list.epoch = old_epoch + 1;
         list.mark = list.terms.last();
         (list.tier, list.closed) = (config.tier, false);
         let (log_id, boot_id, meta_saves) = (record.log_id, disk.boot_id(), meta_files.saves);
@@ -75,8 +75,8 @@ impl Site {
             mark: list.mark,
             list_epoch: old_epoch,
         };
-        if !possibly_lost {
-            RuntimeFile::create(&*disk, &config.runtime_dir, copy)?;
+        if let Some(mark) = exact_mark {
+            RuntimeFile::create(&*disk, &config.runtime_dir, RuntimeCopy { mark, ..copy })?;
         }
         survey.list_files.save(&list.encode())?;
         let copy = RuntimeCopy { list_epoch: list.epoch, ..copy };
@@ -99,7 +99,9 @@ impl Site {
                 continue;
             }
             let file = disk.open(&path, Mode::Write).context("open", &path)?;
-            file.write_at(head::INDEX_OFFSET, &points.encode(id.salt)).context("write", &path)?;
+            // A reader can rebuild an index for which there is no room.
+            let written = file.write_at(head::INDEX_OFFSET, &points.encode(id.salt));
+            unless_shortage(written.context("write", &path))?;
         }
         if let Some(last) = survey.list.sealed.last() {
             engine::shorten(&*disk, &config, last)?;

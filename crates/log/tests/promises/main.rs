@@ -9,6 +9,7 @@ mod loans;
 mod refusals;
 mod rig;
 mod segments;
+mod shortages;
 mod threads;
 
 #[test]

@@ -1,0 +1,87 @@
+//! What the writer does when the disk is full, or the process has no free file descriptor.
+//!
+//! Both conditions pass, and neither harms what is already written, so the refused call can be
+//! repeated. A failed fsync is different: it is never repeated, and never counts as a shortage.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use super::Engine;
+use crate::{Error, Result};
+
+/// The pause between two attempts at a call that was refused.
+const RETRY_PAUSE: Duration = Duration::from_millis(10);
+
+/// The two switches by which a log's owner steers its response to a shortage.
+#[derive(Debug, Default)]
+pub(crate) struct ShortagePolicy {
+    writer_may_wait: AtomicBool,
+    host_needs_space: AtomicBool,
+}
+
+impl ShortagePolicy {
+    /// Only a log that runs on threads, and is not closing, can wait for a shortage to pass.
+    pub fn set_writer_may_wait(&self, may_wait: bool) {
+        self.writer_may_wait.store(may_wait, Ordering::SeqCst);
+    }
+
+    pub fn set_host_needs_space(&self, needs_space: bool) {
+        self.host_needs_space.store(needs_space, Ordering::SeqCst);
+    }
+
+    pub fn host_needs_space(&self) -> bool {
+        self.host_needs_space.load(Ordering::SeqCst)
+    }
+}
+
+/// Whether trims that are still in the queue may be carried out to make room.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum QueuedTrims {
+    /// The writer is appending. No trim depends on that.
+    MayOvertake,
+    /// The writer is saving, cutting or resetting. A later trim may depend on it: the record being
+    /// saved can name the snapshot that replaces the trimmed entries.
+    MustWait,
+}
+
+impl Engine {
+    /// Repeats `attempt` for as long as a shortage refuses it and there is hope.
+    ///
+    /// On a full disk the log first gives up all the space that it can do without. The caller must
+    /// hold no lock, and a refused attempt must leave nothing half done.
+    pub(super) fn outlast_shortage<T>(
+        &self,
+        trims: QueuedTrims,
+        mut attempt: impl FnMut() -> Result<T>,
+    ) -> Result<T> {
+        let mut full_since = None;
+        loop {
+            let error = match attempt() {
+                Err(error) if error.is_shortage() => error,
+                outcome => return outcome,
+            };
+            let is_full = matches!(error, Error::Full { .. });
+            if is_full && self.make_room(trims)? {
+                continue;
+            }
+            let timed_out = |since: &mut Option<Instant>| {
+                since.get_or_insert_with(Instant::now).elapsed() >= self.config.full_disk_wait
+            };
+            let may_wait = self.shortage.writer_may_wait.load(Ordering::SeqCst);
+            if !may_wait || (is_full && timed_out(&mut full_since)) {
+                return Err(error);
+            }
+            std::thread::sleep(RETRY_PAUSE);
+            self.check_running()?;
+        }
+    }
+
+    /// Returns whether any space was freed.
+    fn make_room(&self, trims: QueuedTrims) -> Result<bool> {
+        let queued_trim = self.queue.lock().trim_before_any_barrier();
+        if trims == QueuedTrims::MayOvertake && queued_trim.is_some() {
+            self.catalog.lock().trim = queued_trim;
+        }
+        self.keeper.lock().make_room(self)
+    }
+}

@@ -1,0 +1,181 @@
+//! A full disk, and a process that has run out of file descriptors.
+
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+
+use tidemark_disk::Mode;
+use tidemark_log::{Disk, Entry, Error, Index, Log, Notice, Op, Step, Term, Ticket};
+
+use crate::rig::{Rig, apply, assert_holds, entries, entry, fill, vote};
+
+const SEGMENT_FILE_BYTES: u64 = (32 + 12) << 10;
+
+fn trim(through: u64) -> Op {
+    Op::Trim { through: Index(through), retain_bytes: 0 }
+}
+
+fn start(rig: &Rig) -> (Log, Receiver<Notice>) {
+    let (sender, notices) = mpsc::channel();
+    let log = rig.examine().unwrap().accept(vote(9), move |notice| drop(sender.send(notice)));
+    (log.unwrap(), notices)
+}
+
+/// Waits until `wanted` is durable, and fails the test if the log stops first.
+fn wait_for(notices: &Receiver<Notice>, wanted: Ticket) {
+    for notice in notices {
+        match notice {
+            Notice::Durable { ticket } if ticket >= wanted => return,
+            Notice::Failed(error) => panic!("{error}"),
+            _ => {}
+        }
+    }
+}
+
+/// Deletes the spare segments of a stopped log, so that the next open must make new ones.
+fn delete_spares(rig: &Rig) {
+    rig.open().close().unwrap();
+    let tail = rig.inspect().tail.unwrap().path;
+    for path in rig.segment_files().into_iter().filter(|path| *path > tail) {
+        rig.disk.delete(&path).unwrap();
+    }
+}
+
+#[test]
+fn a_trim_frees_space_however_little_room_is_left() {
+    for room in (0..100_000).step_by(4096) {
+        let mut rig = Rig::killed_at(600);
+        rig.config.recycled_segments_max = 0;
+        delete_spares(&rig);
+        let used = rig.disk.used_bytes();
+        rig.disk.set_capacity(Some(used + room));
+        let mut log = rig.open();
+        apply(&mut log, Op::Flush);
+
+        let notices = apply(&mut log, trim(550));
+        assert!(notices.iter().any(|notice| matches!(notice, Notice::Trimmed { .. })));
+        assert!(rig.disk.used_bytes() < used, "with {room} bytes of room");
+        fill(&mut log, 601..=700);
+        assert_holds(&log.reader(), 551..=700);
+    }
+}
+
+#[test]
+fn a_trim_works_although_the_list_of_segments_cannot_grow() {
+    let rig = Rig::killed_at(40);
+    let mut log = rig.open();
+    log.settle();
+    // The list records each term, so sealing these entries would need several more blocks.
+    let own_term = |index| Entry { term: Term(index), payload: "".into(), ..entry(index) };
+    log.submit(Op::Append((41..=1500).map(own_term).collect())).unwrap();
+    log.step(Step::Write);
+    log.step(Step::Flush);
+    rig.disk.set_capacity(Some(0));
+    let notices = apply(&mut log, trim(40));
+    assert!(notices.iter().any(|notice| matches!(notice, Notice::Trimmed { .. })));
+}
+
+#[test]
+fn zeroes_and_recycled_segments_give_way_to_entries() {
+    let mut rig = Rig::killed_at(600);
+    let mut log = rig.open();
+    apply(&mut log, trim(550));
+    drop(log);
+    // One large segment has to grow into the space of the files that wait to be used again.
+    rig.config.segment_size = 1 << 20;
+    rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+    let mut log = rig.open();
+    fill(&mut log, 601..=800);
+    assert_holds(&log.reader(), 551..=800);
+}
+
+#[test]
+fn a_log_that_is_told_of_a_shortage_keeps_no_recycled_segments() {
+    let rig = Rig::killed_at(900);
+    let mut log = rig.open();
+    apply(&mut log, trim(880));
+    let used = rig.disk.used_bytes();
+    log.set_short_of_space(true);
+    log.settle();
+    assert!(rig.disk.used_bytes() + 5 * SEGMENT_FILE_BYTES < used);
+    fill(&mut log, 901..=1000);
+}
+
+#[test]
+fn a_vote_a_cut_and_a_close_need_no_room() {
+    let rig = Rig::killed_at(100);
+    rig.disk.power_loss();
+    rig.disk.set_capacity(Some(0));
+    // The host adds its doubt to a record that filled its block.
+    let larger = tidemark_log::Meta { host: vec![7; 4096].into(), ..vote(10) };
+    let mut log = rig.examine().unwrap().accept_stepped(larger).unwrap();
+    apply(&mut log, Op::Save(vote(11)));
+    apply(&mut log, Op::Cut { from: Index(90) });
+    log.close().unwrap();
+    assert_eq!(rig.examine().unwrap().meta, vote(11));
+}
+
+#[test]
+fn an_append_waits_for_room_and_a_later_trim_provides_it() {
+    let rig = Rig::killed_at(600);
+    delete_spares(&rig);
+    rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+    let (log, notices) = start(&rig);
+    let ticket = log.append(entries(601..=700)).unwrap();
+    assert!(notices.recv_timeout(Duration::from_millis(100)).is_err());
+    log.submit(trim(550)).unwrap();
+    wait_for(&notices, ticket);
+    assert_holds(&log.reader(), 551..=700);
+}
+
+#[test]
+fn a_trim_never_overtakes_a_save() {
+    let mut rig = Rig::killed_at(600);
+    delete_spares(&rig);
+    rig.config.full_disk_wait = Duration::from_millis(200);
+    rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+    let (log, notices) = start(&rig);
+    log.append(entries(601..=700)).unwrap();
+    // This record may name the snapshot that makes the trim safe.
+    log.save(vote(10)).unwrap();
+    log.submit(trim(550)).unwrap();
+    assert!(matches!(notices.recv().unwrap(), Notice::Failed(Error::Full { .. })));
+    assert_holds(&log.reader(), 1..=600);
+}
+
+#[test]
+fn an_append_waits_until_another_file_is_deleted() {
+    let rig = Rig::killed_at(100);
+    let other = std::path::Path::new("/other");
+    rig.disk.open(other, Mode::Create).unwrap().set_len(1 << 20).unwrap();
+    rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+    let (log, notices) = start(&rig);
+    let ticket = log.append(entries(101..=1000)).unwrap();
+    std::thread::sleep(Duration::from_millis(100));
+    rig.disk.remove_file(other).unwrap();
+    wait_for(&notices, ticket);
+    assert_holds(&log.reader(), 1..=1000);
+}
+
+#[test]
+fn running_out_of_file_descriptors_only_delays_the_log() {
+    let mut rig = Rig::new();
+    rig.config.recycled_segments_max = 0;
+    rig.config.full_disk_wait = Duration::ZERO;
+    let (log, notices) = start(&rig);
+    wait_for(&notices, log.append(entries(1..=600)).unwrap());
+
+    rig.disk.set_out_of_descriptors(true);
+    log.submit(trim(500)).unwrap();
+    log.save(vote(10)).unwrap();
+    wait_for(&notices, log.cut(Index(591)).unwrap());
+    assert!(log.reader().entries(Index(590), Index(590), 0).unwrap_err().is_shortage());
+    let ticket = log.append(entries(591..=1200)).unwrap();
+    std::thread::sleep(Duration::from_millis(250));
+    rig.disk.set_out_of_descriptors(false);
+
+    wait_for(&notices, ticket);
+    let after_power_loss = rig.fork();
+    after_power_loss.disk.power_loss();
+    assert_holds(&after_power_loss.open().reader(), 501..=1200);
+    log.close().unwrap();
+}
