@@ -13,6 +13,7 @@ use tidemark_node::config::{Durability, default_runtime_dir};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::endpoints::statuses;
+use crate::init::Init;
 
 const POLL: Duration = Duration::from_millis(50);
 const STOP_TIME_MAX: Duration = Duration::from_secs(10);
@@ -83,6 +84,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 async fn supervise(args: &Args, dir: &Path, nodes: &mut [Node]) -> anyhow::Result<()> {
     nodes.iter_mut().try_for_each(Node::start)?;
     let clients: Vec<_> = nodes.iter().map(|node| Client::new(&node.endpoint)).collect();
+    let mut init = Init::new(clients.clone());
     let mut explain_at = Instant::now() + Duration::from_secs(10);
     let tier = loop {
         // First a pause: what answers on these ports now may be another cluster.
@@ -90,6 +92,11 @@ async fn supervise(args: &Args, dir: &Path, nodes: &mut [Node]) -> anyhow::Resul
         let answers = statuses(&clients).await;
         if let Some(death) = nodes.iter_mut().find_map(Node::take_death) {
             bail!("{death}");
+        }
+        // A directory that has been used before needs no init.
+        if answers.iter().all(|answer| answer.as_ref().is_ok_and(|status| status.cluster_id == 0)) {
+            // If it is refused, the nodes' statuses say what they are waiting for.
+            let _ = init.step().await;
         }
         if let Ok(first) = &answers[0]
             && answers.iter().all(|answer| answer.as_ref().is_ok_and(|status| status.ready))

@@ -3,6 +3,7 @@
 mod backup;
 mod dev;
 mod endpoints;
+mod init;
 mod inspect;
 mod machine;
 mod progress;
@@ -29,6 +30,8 @@ struct Cli {
 enum Command {
     /// Run one node
     Serve(Box<serve::Args>),
+    /// Create a new cluster, once, from nodes that are running on empty disks
+    Init(init::Args),
     /// Run a cluster on this machine, a process a node, until Ctrl-C
     Dev(dev::Args),
     /// Show each node's role and positions, and what it is waiting for
@@ -52,6 +55,7 @@ fn main() {
     machine::settle_in();
     let outcome = match Cli::parse().command {
         Command::Serve(args) => serve::run(*args),
+        Command::Init(args) => init::run(&args),
         Command::Dev(args) => dev::run(&args),
         Command::Status(args) => status::run(&args),
         Command::Inspect(args) => inspect::run(&args),

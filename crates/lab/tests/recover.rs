@@ -120,6 +120,7 @@ impl Machine {
             client_address: String::new(),
             tier: Tier::Strict,
             join: false,
+            listen_ticks: 0,
             window: WINDOW_DEFAULT,
             retain_bytes: 0,
             pin_bytes_max: 0,

@@ -44,6 +44,8 @@ pub trait Backend: Send + Sync + 'static {
 /// A change to the cluster itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Admin {
+    /// Creates a cluster with this id. It has to be repeated while it fails as unavailable.
+    Init(u64),
     /// Adds a member, which is then started with `--join`.
     AddMember {
         /// Where the others will dial it.

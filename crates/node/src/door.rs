@@ -141,6 +141,7 @@ impl Backend for Door {
             Admin::AddMember { peer_address, learner } => {
                 Job::Change(Change::Add { peer_address: peer_address.to_string(), learner })
             }
+            Admin::Init(cluster_id) => Job::Init(cluster_id),
             Admin::Promote(id) => Job::Change(Change::Promote(DiskId(id))),
             Admin::Remove(id) => Job::Change(Change::Remove(DiskId(id))),
             Admin::MoveLeader(id) => Job::MoveLeader(DiskId(id)),

@@ -17,6 +17,9 @@ use crate::door;
 use crate::pace::{Pace, PaceConfig};
 use crate::scrub::ScrubConfig;
 
+/// A cluster redials a silent member at least this often at the default election timeout, even if
+/// that member's machine was off and never refused a connection.
+const LISTEN_BEFORE_INIT: Duration = Duration::from_millis(1500);
 const MIB: usize = 1 << 20;
 
 /// The effects of the largest request, with room for their framing. It is the same on every node,
@@ -76,6 +79,9 @@ impl Config {
             client_address: self.advertise_client.to_string(),
             tier: self.durability.into(),
             join: self.join,
+            listen_ticks: (LISTEN_BEFORE_INIT * ELECTION_TICKS as u32)
+                .div_duration_f64(self.election_timeout)
+                .ceil() as u64,
             window: WINDOW_DEFAULT,
             retain_bytes: self.log_retain_bytes,
             pin_bytes_max: self.log_retain_bytes.max(64 * MIB as u64),

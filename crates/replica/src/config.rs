@@ -27,6 +27,8 @@ pub struct Config {
     pub tier: Tier,
     /// Never help to found a cluster: this node joins one that exists.
     pub join: bool,
+    /// How long an empty disk listens for a cluster that counts on it, before `init` may use it.
+    pub listen_ticks: u64,
     /// The W of rule 5, if this node founds the cluster.
     pub window: u64,
     /// How much log is kept behind the flushed state.
@@ -89,6 +91,10 @@ pub enum Rule {
     DiscardDiverged,
     /// 7: a cluster forms only when every initial member is new.
     AllNew,
+    /// 7: and only when the operator asks.
+    ExplicitInit,
+    /// 7: and only after each has given an existing cluster time to call it.
+    ListenBeforeInit,
     /// 8: files that are not the same files reveal a copy.
     CopySign,
     /// 8: a peer's memory reveals a copy.
@@ -101,7 +107,7 @@ pub enum Rule {
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 23] = [
         Self::EnterDoubt,
         Self::KeepDoubt,
         Self::Rewind,
@@ -119,6 +125,8 @@ impl Rule {
         Self::StateIsSnapshot,
         Self::DiscardDiverged,
         Self::AllNew,
+        Self::ExplicitInit,
+        Self::ListenBeforeInit,
         Self::CopySign,
         Self::Witness,
         Self::Vetting,

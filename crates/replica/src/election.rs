@@ -91,6 +91,7 @@ mod tests {
             client_address: String::new(),
             tier,
             join: false,
+            listen_ticks: 0,
             window: 0,
             retain_bytes: 0,
             pin_bytes_max: 0,

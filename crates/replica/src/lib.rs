@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `boot` | What a starting node makes of its disk (rules 1, 7 and 8) |
 //! | `identity`, `membership` | What is kept beside the term and vote |
+//! | `init` | What it takes to create a cluster (rule 7) |
 //! | `election` | Whose votes count (rules 3 and 4) |
 //! | `durability` | What may be acknowledged (rule 5) |
 //! | `report`, `peers` | What members keep telling each other, and what they have heard |
@@ -31,6 +32,7 @@ mod config;
 mod durability;
 mod election;
 mod identity;
+mod init;
 mod membership;
 mod message;
 mod peers;
@@ -44,6 +46,7 @@ pub use action::{Action, Kind};
 pub use boot::{Boot, BootError, Start, StateFound, boot, doubt_of};
 pub use config::{Config, ELECTION_TICKS, Rule, WINDOW_DEFAULT};
 pub use identity::{DiskId, Former, Identity, Loss, Name, Renewal};
+pub use init::InitError;
 pub use membership::{Charter, Era, Member, Membership, Role};
 pub use message::{Message, Pledge};
 pub use replica::{Change, ChangeError, Progress, Replica, Round};

@@ -57,6 +57,12 @@ impl Peers {
         (now <= echoed + ANSWER_TICKS_MAX).then_some(report)
     }
 
+    /// Whether the latest report from this name was written after it had seen our tick `since`.
+    pub fn has_echoed(&self, name: &str, since: u64) -> bool {
+        let answer = self.by_name.get(name).and_then(|peer| peer.answer.as_ref());
+        answer.is_some_and(|(echoed, _)| *echoed >= since)
+    }
+
     pub fn occupants(&self, now: u64) -> impl Iterator<Item = (&Name, &Report)> {
         self.by_name.keys().filter_map(move |name| Some((name, self.occupant(name, now)?)))
     }

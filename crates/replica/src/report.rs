@@ -32,6 +32,15 @@ impl Standing {
     }
 }
 
+/// What a node on a new disk offers to a request to init.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Founding {
+    /// The names that it would create a cluster with.
+    pub names: Vec<Name>,
+    /// Whether it has been up for long enough to have been called by a cluster that counts on it.
+    pub has_listened: bool,
+}
+
 /// One member's account of itself, made for one other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -44,8 +53,10 @@ pub(crate) struct Report {
     pub tier: Tier,
     pub peer_address: String,
     pub client_address: String,
-    /// The names that the sender would found a cluster with, if it is new.
-    pub founding: Option<Vec<Name>>,
+    /// Present if the sender is new.
+    pub founding: Option<Founding>,
+    /// The cluster id in a request to init that the sender has just been given.
+    pub init_request: Option<u64>,
     /// Whether the sender's id has yet to join.
     pub seeking: bool,
     pub membership: Membership,

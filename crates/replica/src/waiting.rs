@@ -10,9 +10,14 @@ use crate::Name;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Waiting {
     /// A new disk, with no cluster yet.
-    Founding {
-        /// The initial members that do not answer as new.
+    NeedsInit {
+        /// The initial members that do not answer.
         missing: Vec<Name>,
+    },
+    /// An empty disk that a cluster has called, but has not yet been able to call back.
+    Claimed {
+        /// The member that called.
+        caller: Name,
     },
     /// A used disk that has lost its identity, with no cluster in sight.
     Orphaned,
@@ -74,11 +79,22 @@ fn accept_loss(best: &str) -> String {
 impl fmt::Display for Waiting {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Founding { missing } => write!(
+            Self::NeedsInit { missing } => {
+                f.write_str(
+                    "this disk is empty and no cluster has been found. A new cluster needs \
+                     `tidemark init`, once. If this node has been a member before, do not run \
+                     that: check that its disk is mounted and that the other members are up",
+                )?;
+                if missing.is_empty() {
+                    return Ok(());
+                }
+                write!(f, ". No answer from {}", missing.join(", "))
+            }
+            Self::Claimed { caller } => write!(
                 f,
-                "this disk is empty and no cluster has been found. A new one forms only when all \
-                 initial members are present and new: start {}",
-                missing.join(", ")
+                "this disk is empty, and {caller} has called from a cluster that has a seat for \
+                 it. This node joins once {caller} answers at the address that the cluster has \
+                 on record. If {caller} has moved, add it to --initial-cluster"
             ),
             Self::Orphaned => f.write_str(
                 "this node has no identity of its own and waits to join the cluster: start its \

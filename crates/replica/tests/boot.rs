@@ -24,6 +24,7 @@ fn config(tier: Tier) -> Config {
         client_address: String::new(),
         tier,
         join: false,
+        listen_ticks: 0,
         window: 8,
         retain_bytes: 0,
         pin_bytes_max: 0,

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use tempfile::TempDir;
 use tidemark_etcd::{Client, pb};
 
@@ -60,8 +60,18 @@ impl Cluster {
         let nodes = (1..=NODES).map(start).collect::<Result<_>>()?;
         let endpoints = (1..=NODES).map(|node| address(node, 12379)).collect();
         let cluster = Self { endpoints, _nodes: nodes, _runtime_dir: runtime_dir, dir };
+        if system != System::Etcd {
+            cluster.init()?;
+        }
         cluster.wait_until_serving()?;
         Ok(cluster)
+    }
+
+    fn init(&self) -> Result<()> {
+        let mut init = Command::new(std::env::current_exe()?);
+        let output = init.args(["init", "--endpoints", &self.endpoints.join(",")]).output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+        Ok(())
     }
 
     #[tokio::main(flavor = "current_thread")]

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use tidemark_node::status::{Role, Status};
 
 use crate::node::Node;
-use crate::program::eventually;
+use crate::program::{eventually, init};
 
 /// A hundred ports, below those that the kernel gives to outgoing connections.
 pub struct Ports {
@@ -50,10 +50,18 @@ impl Cluster {
 
     pub async fn start(size: u16, flags: &str) -> Self {
         let mut cluster = Self::plan(size, "127.0.0.1", flags);
-        cluster.start_all().await;
+        cluster.start_new("").await;
         cluster
     }
 
+    /// Starts every node, and creates the cluster with `tidemark init` and these flags.
+    pub async fn start_new(&mut self, init_flags: &str) {
+        self.nodes.iter_mut().filter(|node| !node.is_started()).for_each(Node::start);
+        init(&self.endpoints(), init_flags).await.unwrap();
+        self.leader().await;
+    }
+
+    /// Starts every node of a cluster that exists already.
     pub async fn start_all(&mut self) {
         self.nodes.iter_mut().filter(|node| !node.is_started()).for_each(Node::start);
         self.leader().await;

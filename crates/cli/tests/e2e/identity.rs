@@ -11,7 +11,7 @@ use crate::program::assert_says;
 
 /// Watches for a few election timeouts that a node never claims to be ready, and that it refuses
 /// both kinds of read.
-async fn assert_stays_out(node: &Node) {
+pub async fn assert_stays_out(node: &Node) {
     // It opens its ports together, and not at once.
     assert!(!node.status().await.ready, "{} got in", node.name);
     let never_ready = async {
@@ -88,7 +88,7 @@ async fn a_cluster_forms_only_when_every_founder_is_present() {
     let names_the_absent = |why: &String| why.contains("n3");
     cluster.nodes[0].await_status("why", |it| it.waiting.iter().any(names_the_absent)).await;
     assert_stays_out(&cluster.nodes[0]).await;
-    cluster.start_all().await;
+    cluster.start_new("").await;
 }
 
 #[tokio::test]

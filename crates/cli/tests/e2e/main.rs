@@ -13,6 +13,7 @@ mod catch_up;
 mod differential;
 mod etcdctl;
 mod identity;
+mod init;
 mod members;
 mod observability;
 mod recover;

@@ -4,10 +4,12 @@ use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{assert_says, etcdctl, eventually};
 
-/// Adds `n4` as an operator would, from what etcdctl prints. It is not started.
-async fn add_fourth(cluster: &mut Cluster, flags: &str) -> String {
-    let mut node = Node::new("n4", cluster.dir.path(), "127.0.0.1", cluster.ports.base + 30);
-    let add = format!("member add n4 --peer-urls http://{} {flags}", node.peer);
+/// Adds the next node as an operator would, from what etcdctl prints. It is not started.
+pub async fn add_member(cluster: &mut Cluster, flags: &str) -> String {
+    let count = cluster.nodes.len() as u16;
+    let (name, port) = (format!("n{}", count + 1), cluster.ports.base + 10 * count);
+    let mut node = Node::new(&name, cluster.dir.path(), "127.0.0.1", port);
+    let add = format!("member add {name} --peer-urls http://{} {flags}", node.peer);
     let through = &cluster.nodes[cluster.follower().await].client;
     let printed = eventually("an addition", async || etcdctl(through, &add).await).await;
     let members = printed.split("ETCD_INITIAL_CLUSTER=\"").nth(1).unwrap().split('"').next();
@@ -16,7 +18,7 @@ async fn add_fourth(cluster: &mut Cluster, flags: &str) -> String {
     printed.split_whitespace().nth(1).unwrap().to_owned()
 }
 
-async fn await_voters(cluster: &Cluster, voters: usize) {
+pub async fn await_voters(cluster: &Cluster, voters: usize) {
     for node in cluster.nodes.iter().filter(|node| node.is_started()) {
         node.await_status("the voters", |status| {
             status.members.len() == voters && status.members.iter().all(|it| !it.learner)
@@ -30,7 +32,7 @@ async fn a_learner_is_added_and_promoted_and_the_leader_removed() {
     let mut cluster = Cluster::start(3, "").await;
     cluster.write(20, 300).await;
     let at = cluster.endpoints();
-    let id = add_fourth(&mut cluster, "--learner").await;
+    let id = add_member(&mut cluster, "--learner").await;
     let promote = format!("member promote {id}");
     assert_says(&etcdctl(&at, &promote).await.unwrap_err(), "not applied");
     cluster.nodes[3].start();
@@ -60,7 +62,7 @@ async fn a_learner_is_added_and_promoted_and_the_leader_removed() {
 async fn a_member_added_as_a_voter_votes_once_it_has_caught_up() {
     let mut cluster = Cluster::start(3, "").await;
     cluster.write(5, 300).await;
-    add_fourth(&mut cluster, "").await;
+    add_member(&mut cluster, "").await;
     cluster.start_all().await;
     await_voters(&cluster, 4).await;
     cluster.assert_nothing_is_lost().await;

@@ -57,6 +57,10 @@ pub async fn tidemark(arguments: &str) -> Result<String, String> {
     run(&mut command(TIDEMARK, arguments), "").await
 }
 
+pub async fn init(endpoints: &str, flags: &str) -> Result<String, String> {
+    tidemark(&format!("init --endpoints {endpoints} --timeout 80 {flags}")).await
+}
+
 pub fn etcdctl_command(endpoints: &str, arguments: &str) -> Command {
     let mut etcdctl = command("etcdctl", "--dial-timeout 60s --command-timeout 60s");
     etcdctl.args(arguments.split_whitespace());

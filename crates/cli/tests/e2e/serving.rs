@@ -73,7 +73,7 @@ every_shape! {
 #[tokio::test]
 async fn members_can_be_known_by_host_name() {
     let mut cluster = Cluster::plan(3, "localhost", "");
-    cluster.start_all().await;
+    cluster.start_new("").await;
     cluster.write(6, 10).await;
     cluster.assert_nothing_is_lost().await;
     let members = etcdctl(&cluster.endpoints(), "member list").await.unwrap();

@@ -77,7 +77,8 @@ fn authority(dir: &Path, name: &str) -> CertifiedIssuer<'static, KeyPair> {
 async fn a_cluster_serves_etcdctl_over_tls_and_refuses_bad_certificates_with_the_reason() {
     let certificates = Certificates::new();
     let flags = certificates.for_clients() + &certificates.as_peer("member");
-    let cluster = Cluster::start(3, &flags).await;
+    let mut cluster = Cluster::plan(3, "127.0.0.1", &flags);
+    cluster.start_new(&certificates.as_client("client")).await;
     let node = &cluster.nodes[cluster.follower().await];
     let (at, good) = (format!("https://{}", node.client), certificates.as_client("client"));
     eventually("a put", async || etcdctl(&at, &format!("{good} put slot ada")).await).await;
@@ -100,7 +101,8 @@ async fn a_cluster_serves_etcdctl_over_tls_and_refuses_bad_certificates_with_the
 async fn clients_need_no_certificate_unless_one_is_required() {
     let certificates = Certificates::new();
     let flags = certificates.for_clients();
-    let cluster = Cluster::start(1, &flags[flags.find("--cert-file").unwrap()..]).await;
+    let mut cluster = Cluster::plan(1, "127.0.0.1", &flags[flags.find("--cert-file").unwrap()..]);
+    cluster.start_new(&certificates.as_anybody()).await;
     let at = format!("https://{}", cluster.nodes[0].client);
     etcdctl(&at, &format!("{} put slot ada", certificates.as_anybody())).await.unwrap();
 }

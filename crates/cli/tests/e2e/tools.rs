@@ -213,6 +213,7 @@ async fn flags_override_variables_and_variables_the_file() {
     let mut serve = command(TIDEMARK, "serve --name flag");
     serve.env("TIDEMARK_CONFIG", &file).env("TIDEMARK_NAME", "variable");
     let _running = serve.env("TIDEMARK_DURABILITY", "relaxed").spawn().unwrap();
+    crate::program::init(client, "").await.unwrap();
     let status = node.await_status("ready", |status| status.ready).await;
     assert_eq!((status.name.as_str(), status.tier.to_string().as_str()), ("flag", "relaxed"));
 }

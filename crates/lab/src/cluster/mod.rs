@@ -4,7 +4,7 @@
 //! use tidemark_lab::cluster::{Cluster, Spec, System};
 //!
 //! let mut cluster = Cluster::new(Spec::new(System::Tidemark, "/tmp/example"))?;
-//! cluster.start_all()?;
+//! cluster.start_new()?;
 //! println!("{:?}", cluster.endpoints());
 //! cluster.kill(0);
 //! cluster.start(0)?;
@@ -12,6 +12,7 @@
 //! ```
 
 mod block;
+mod init;
 mod links;
 mod process;
 mod system;
@@ -28,6 +29,7 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 
 use self::block::Block;
+pub use self::init::Init;
 use self::links::Dialler;
 pub use self::links::Links;
 pub use self::process::{MMAP_THRESHOLD, Process};
@@ -149,6 +151,17 @@ impl Cluster {
     /// The network between the nodes. It has an effect only if [`Spec::proxied`] is set.
     pub fn links(&self) -> &Links {
         &self.links
+    }
+
+    /// Starts every node that is not running, and creates the cluster. etcd does that by itself.
+    pub fn start_new(&mut self) -> anyhow::Result<()> {
+        self.start_all()?;
+        if self.spec.system == System::Tidemark { self.init("")?.finish() } else { Ok(()) }
+    }
+
+    /// Starts `tidemark init` with these further flags, and does not wait for it.
+    pub fn init(&self, flags: &str) -> anyhow::Result<Init> {
+        Init::spawn(&self.spec.binary, &self.endpoints(), flags, &self.spec.dir)
     }
 
     /// Starts every node that is not running.

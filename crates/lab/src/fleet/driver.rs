@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use super::journal::{Event, Journal};
 use super::plan::Plan;
 use crate::check::Promise;
-use crate::cluster::Tier;
+use crate::cluster::{Init, Tier};
 use crate::faults::NODES;
 use crate::history::Blackout;
 use crate::load::CALL_TIMEOUT;
@@ -22,6 +22,8 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
 pub(super) fn run(plan: &Plan<'_>) -> Result<()> {
     let mut journal = Journal::open(plan)?;
+    // They run beside the load if the nodes are late. A cluster that never forms fails its trial.
+    let _inits: Vec<_> = plan.clusters_driven().map(|it| init(plan, it)).collect::<Result<_>>()?;
     while plan.elapsed().is_zero() {
         sleep(TICK);
     }
@@ -37,6 +39,12 @@ pub(super) fn run(plan: &Plan<'_>) -> Result<()> {
     journal.add(&Event::Finished)?;
     ensure!(reports.iter().all(|report| report.violation_count == 0), "a promise was broken");
     Ok(())
+}
+
+fn init(plan: &Plan<'_>, cluster: usize) -> Result<Init> {
+    let client = |node| plan.seat(cluster, node, Path::new("")).client;
+    let endpoints: Vec<_> = (0..NODES).map(client).collect();
+    Init::spawn(&plan.args.binary(), &endpoints, "", &plan.args.cluster_dir(cluster))
 }
 
 fn drive(plan: &Plan<'_>, cluster: usize) -> Result<Report> {

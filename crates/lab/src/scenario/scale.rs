@@ -157,7 +157,7 @@ pub(super) fn restart(stage: &mut Stage) -> Result<()> {
     let mut nodes = stage.cluster(&stage.retaining(RETAIN_S))?;
     let retain_all = stage.arguments(&format!("--log-retain {}", 10 * bytes));
     nodes.cluster.start_with(BIG, &retain_all)?;
-    nodes.cluster.start_all()?;
+    nodes.cluster.start_new()?;
     nodes.wait_all_ready()?;
     let keys = stage.bounded_keys();
     nodes.cluster.kill(NODES - 1);
@@ -227,6 +227,7 @@ pub(super) fn large_state(stage: &mut Stage) -> Result<()> {
     let flags = format!("{retention} --memory-limit {} --segment-size {segment}", memory / 2);
     let mut nodes = stage.cluster(&flags)?;
     (0..NODES).try_for_each(|node| start_limited(&mut nodes, node))?;
+    nodes.cluster.init("")?.finish()?;
     nodes.wait_all_ready()?;
 
     let mut preloaded = 0;

@@ -101,7 +101,7 @@ impl Stage {
     /// Five nodes that are ready.
     pub(super) fn running_cluster(&mut self, flags: &str) -> Result<Nodes> {
         let mut nodes = self.cluster(flags)?;
-        nodes.cluster.start_all()?;
+        nodes.cluster.start_new()?;
         nodes.wait_all_ready()?;
         Ok(nodes)
     }

@@ -102,6 +102,7 @@ pub(super) fn tls(stage: &mut Stage) -> Result<()> {
         let (serve, load) = certificates::issue(&nodes.cluster.spec().dir, nodes.cluster.seats())?;
         let arguments = stage.arguments(&format!("{} {serve}", stage.retaining(RETAIN_S)));
         (0..NODES).try_for_each(|node| nodes.cluster.start_with(node, &arguments))?;
+        nodes.cluster.init(&load)?.finish()?;
         nodes.wait_all_ready()?;
         let flags = format!("{} {load}", stage.bounded_keys());
         let report = stage.measure_calm(&mut nodes, &format!("tls {round}"), &flags)?;

@@ -17,6 +17,9 @@ use super::trace::{At, story};
 use super::violation::{Checked, broken};
 use super::world::{Event, World};
 
+/// Several rounds of reports, as in the server.
+const LISTEN_TICKS: u64 = 12;
+
 impl World {
     pub fn boot_after(&mut self, machine: usize, delay: Time) {
         self.machines[machine].boot_at = Some(self.now() + delay);
@@ -153,8 +156,10 @@ impl World {
         }
     }
 
+    /// A machine's command line never changes. A founder's names only the founders. A spare's has
+    /// `--join`, and names every machine.
     fn replica_config(&mut self, machine: usize) -> Config {
-        let (plan, joins) = (&self.plan, self.machines[machine].joins);
+        let (plan, joins) = (&self.plan, machine >= self.plan.founders);
         let listed = if joins { plan.machines() } else { plan.founders };
         Config {
             name: name_of(machine),
@@ -162,6 +167,7 @@ impl World {
             client_address: String::new(),
             tier: plan.tier,
             join: joins,
+            listen_ticks: LISTEN_TICKS,
             window: plan.window,
             retain_bytes: plan.retain_bytes,
             pin_bytes_max: plan.pin_bytes_max,

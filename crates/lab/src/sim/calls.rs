@@ -203,6 +203,11 @@ impl Calls {
                 require!(committed, Durability, "call {id} was shown a membership that never was");
                 Sight::Reshaped
             }
+            (Job::Init(cluster_id), Ok(Done::Members(members))) => {
+                let is_ours = members.charter.is_some_and(|it| it.cluster_id == *cluster_id);
+                require!(is_ours, OneHistory, "call {id} was shown another request's cluster");
+                Sight::Created
+            }
             (Job::MoveLeader(_), Ok(_)) => Sight::LeaderMoved,
             (_, Err(_)) => Sight::NotApplied,
             (_, Ok(_)) => return broken!(Linearizability, "call {id} got another call's answer"),

@@ -221,12 +221,10 @@ impl World {
         self.call(through, job);
     }
 
-    /// From now on, every command line lists every machine.
     fn add(&mut self, machine: usize, learner: bool) {
         if self.history.tip().index.0 == 0 {
             return;
         }
-        self.machines.iter_mut().for_each(|it| it.joins = true);
         if self.machines[machine].runs == 0 && self.machines[machine].boot_at.is_none() {
             self.boot_after(machine, 1);
         }

@@ -265,16 +265,8 @@ impl World {
         Ok(())
     }
 
-    /// If every founder's disk were empty, they would rightly found a new cluster.
     fn empty(&mut self, machine: usize) -> std::io::Result<()> {
-        let remembers = |other: usize| {
-            let it = &self.machines[other];
-            let may_forget = it.harmed && (it.backup.is_some() || it.shelved.is_some());
-            other != machine && !may_forget && it.saved_identity().is_some_and(|it| it.used)
-        };
-        let anchored = (0..self.plan.founders).any(remembers);
         let it = &mut self.machines[machine];
-        it.joins |= !anchored;
         let old = it.saved_identity().filter(|it| it.seated);
         (it.stored, it.rollback) = (State::default(), None);
         it.saved.clear();
@@ -304,8 +296,7 @@ impl World {
         let Some(how) = log else { return Ok(()) };
         it.disk.restore_dir(Path::new(LOG_DIR), &backup.log, how)?;
         it.saved = inspect(&scratch(&it.disk)).and_then(|it| it.meta).unwrap_or_default().host;
-        // The copy may be from before the cluster was founded.
-        (it.rotten, it.joins) = (true, true);
+        it.rotten = true;
         let restored = it.saved_identity().map(|identity| identity.disk);
         // What it had witnessed of others is gone.
         for other in self.machines.iter_mut().filter_map(|it| it.rollback.as_mut()) {

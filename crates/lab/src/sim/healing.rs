@@ -194,7 +194,10 @@ impl World {
         let calls_for_operator =
             |machine| match self.replica(machine).and_then(tidemark_replica::Replica::waiting) {
                 Some(
-                    Waiting::DisksGone { .. } | Waiting::PossibleLoss { .. } | Waiting::Orphaned,
+                    Waiting::DisksGone { .. }
+                    | Waiting::PossibleLoss { .. }
+                    | Waiting::Orphaned
+                    | Waiting::NeedsInit { .. },
                 ) => self.leader().is_none(),
                 Some(Waiting::Fetching { donor: None, .. }) => none_whole,
                 _ => false,

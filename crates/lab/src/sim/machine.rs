@@ -63,7 +63,6 @@ pub fn number_of(name: &str) -> usize {
     usize::from(name.as_bytes()[1] - b'0')
 }
 
-#[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
 pub struct Machine {
     pub name: Name,
     pub disk: FaultDisk,
@@ -93,8 +92,6 @@ pub struct Machine {
     pub harmed: bool,
     /// Its log may have rot that a scrub would find.
     pub rotten: bool,
-    /// Whether it has been told of every machine, and to found no cluster.
-    pub joins: bool,
     pub backup: Option<Backup>,
     pub shelved: Option<Shelved>,
     pub rollback: Option<Rollback>,
@@ -124,7 +121,6 @@ impl Machine {
             harms: Vec::new(),
             harmed: false,
             rotten: false,
-            joins: false,
             backup: None,
             shelved: None,
             rollback: None,

@@ -20,6 +20,7 @@ sights! {
     ClaimRefused: "writes answered that wrote nothing",
     NotApplied: "calls answered \"not applied\"",
     OutcomeUnknown: "calls answered \"outcome unknown\"",
+    Created: "requests to init answered with their cluster",
     Booted: "boots",
     BootFailed: "boots cut short by a crash or a failing disk",
     Killed: "kills",

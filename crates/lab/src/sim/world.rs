@@ -37,6 +37,8 @@ pub enum Event {
     },
     /// The next client calls.
     Client,
+    /// An operator's `tidemark init` repeats its request for a cluster with this id.
+    Init(u64),
     Fault(Fault),
 }
 
@@ -104,6 +106,9 @@ impl World {
             world.boot_after(machine, delay);
         }
         world.agenda.after(0, Event::Client);
+        // Two operators race to create the cluster.
+        world.agenda.after(0, Event::Init(1));
+        world.agenda.after(0, Event::Init(2));
         world
     }
 
@@ -123,7 +128,7 @@ impl World {
             Event::Boot(machine)
             | Event::Letter { to: machine, .. }
             | Event::Work { machine, .. } => (self.now(), Some(machine)),
-            Event::Client | Event::Fault(_) => (self.now(), None),
+            Event::Client | Event::Init(_) | Event::Fault(_) => (self.now(), None),
         };
         self.sights.clear();
         if let Some(resumes) = place.map(|it| self.machines[it].paused_until).filter(|at| *at > now)
@@ -151,6 +156,10 @@ impl World {
                 if self.loaded {
                     self.call_at_random();
                 }
+                Ok(())
+            }
+            Event::Init(cluster_id) => {
+                self.repeat_init(cluster_id);
                 Ok(())
             }
             Event::Fault(fault) => self.inflict(fault),
@@ -201,6 +210,15 @@ impl World {
         let delay = self.weather.network.draw(&mut self.rng);
         self.agenda.after(delay, Event::Letter { from, to, sent, letter });
         Ok(())
+    }
+
+    /// Asks any initial member, and again soon, until the cluster has committed its first entry.
+    fn repeat_init(&mut self, cluster_id: u64) {
+        if self.history.tip().index.0 == 0 {
+            let (machine, gap) = (self.rng.usize(..self.plan.founders), self.rng.u64(1..2 * TICK));
+            self.call(machine, Job::Init(cluster_id));
+            self.agenda.after(gap, Event::Init(cluster_id));
+        }
     }
 
     /// Clients come in bursts, and favour whoever takes itself for the leader.

@@ -6,6 +6,8 @@ use bytes::Bytes;
 pub const STATUS: &str = "/tidemark.Node/Status";
 /// Takes a [`BackupRequest`] and returns a stream of [`BackupPiece`].
 pub const BACKUP: &str = "/tidemark.Node/Backup";
+/// Takes an [`InitRequest`] and returns an [`InitReply`]. `FAILED_PRECONDITION` is a refusal.
+pub const INIT: &str = "/tidemark.Node/Init";
 
 /// A request with nothing to say.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
@@ -17,6 +19,22 @@ pub struct StatusReply {
     /// A [`Status`](crate::status::Status) as JSON.
     #[prost(bytes = "bytes", tag = "1")]
     pub json: Bytes,
+}
+
+/// What `tidemark init` repeats until the cluster exists.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct InitRequest {
+    /// The new cluster's id: random, not zero, and the same in every repetition.
+    #[prost(uint64, tag = "1")]
+    pub cluster_id: u64,
+}
+
+/// Whether the request has to be repeated.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct InitReply {
+    /// Why it has to. Absent once this node durably belongs to the cluster with that id.
+    #[prost(string, optional, tag = "1")]
+    pub waiting: Option<String>,
 }
 
 /// What `tidemark backup` asks for.

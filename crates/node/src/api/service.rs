@@ -90,6 +90,17 @@ impl<B: Backend> Service<B> {
         own::StatusReply { json: self.backend.status().to_json().into() }
     }
 
+    pub(super) async fn init(&self, request: own::InitRequest) -> Result<own::InitReply, Failure> {
+        if request.cluster_id == 0 {
+            return Err(Failure::Invalid("a cluster's id cannot be zero".to_owned()));
+        }
+        match self.backend.admin(Admin::Init(request.cluster_id)).await {
+            Ok(_) => Ok(own::InitReply { waiting: None }),
+            Err(Failure::Unavailable(why)) => Ok(own::InitReply { waiting: Some(why) }),
+            Err(failure) => Err(failure),
+        }
+    }
+
     /// Tidemark raises no alarms: a node with a full or damaged disk steps aside by itself.
     pub(super) fn alarm(&self, request: pb::AlarmRequest) -> Result<pb::AlarmResponse, Failure> {
         if request.action() == pb::alarm_request::AlarmAction::Activate {

@@ -1,11 +1,20 @@
-//! On the leader: changes of membership and of leader.
+//! The operator's requests: creating the cluster, and changes of membership and of leader.
 
 use tidemark_replica::{Change, ChangeError, DiskId};
 
-use super::{Call, Clerk, Done};
+use super::{Call, Clerk, Done, Origin};
 use crate::failure::Failure;
 
 impl<T> Clerk<T> {
+    pub(super) fn init(&mut self, cluster_id: u64, client: T) {
+        let answer = match self.replica.request_init(cluster_id) {
+            Ok(()) => Ok(Done::Members(self.replica.identity().membership.clone())),
+            Err(error) if error.is_final() => Err(Failure::Rejected(error.to_string())),
+            Err(error) => Err(Failure::Unavailable(error.to_string())),
+        };
+        self.answer(Origin::Client(client), answer);
+    }
+
     pub(super) fn change_membership(&mut self, change: Change, call: Call<T>) {
         match self.replica.change_membership(change) {
             Ok(next) => self.await_commit(next.position, call, Done::Members(next)),

@@ -103,6 +103,7 @@ impl Letter {
                 Job::Kv(_) => Header::Request { id, to },
                 Job::Change(change) => Header::Change { id, to, change: change.clone() },
                 Job::MoveLeader(successor) => Header::MoveLeader { id, to, successor: *successor },
+                Job::Init(_) => unreachable!("a request to init is never forwarded"),
             },
             Self::Answer { id, ref answer } => match answer {
                 Ok(Done::Kv(_)) => Header::Response { id },

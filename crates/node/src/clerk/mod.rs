@@ -6,7 +6,7 @@
 //! | `writes` | On the leader: admission, evaluation, and the wait for a commit |
 //! | `reads` | ReadIndex on the leader and on a follower, and the wait for the state |
 //! | `forward` | On a follower: calls passed to the leader |
-//! | `admin` | Changes of membership and of leader |
+//! | `admin` | Creating the cluster, and changes of membership and of leader |
 //! | `letter` | What clerks send each other, and its bytes |
 //!
 //! Every call gets exactly one answer, within [`CALL_TICKS_MAX`]. A call is sent round again only
@@ -46,6 +46,8 @@ pub enum Job {
     Change(Change),
     /// A change of leader.
     MoveLeader(DiskId),
+    /// The creation of a cluster with this id. It is answered at once, and never forwarded.
+    Init(u64),
 }
 
 impl Job {
@@ -188,6 +190,9 @@ impl<T> Clerk<T> {
 
     /// Takes a client's call. The host bounds how many it has open.
     pub fn handle_call(&mut self, client: T, job: Job) {
+        if let Job::Init(cluster_id) = job {
+            return self.init(cluster_id, client);
+        }
         let deadline = self.now + CALL_TICKS_MAX;
         self.route(Call { origin: Origin::Client(client), job, deadline });
     }
@@ -302,6 +307,7 @@ impl<T> Clerk<T> {
                 let serializable = request.is_serializable();
                 self.route_read(call, serializable);
             }
+            Job::Init(_) => unreachable!("a request to init is answered where it arrives"),
             _ if !self.replica.is_leader() => self.forward(call),
             Job::Kv(_) => self.admit(call),
             Job::Change(change) => self.change_membership(change.clone(), call),

@@ -42,7 +42,9 @@ impl<T> Evaluation<T> {
     pub fn request(&self) -> &Request {
         match &self.call.job {
             Job::Kv(request) => request,
-            Job::Change(_) | Job::MoveLeader(_) => unreachable!("only KV writes are admitted"),
+            Job::Change(_) | Job::MoveLeader(_) | Job::Init(_) => {
+                unreachable!("only KV writes are admitted")
+            }
         }
     }
 }

@@ -40,7 +40,7 @@ pub struct Settings {
     /// Every member's name and peer address, this one included
     #[arg(long, env = "TIDEMARK_INITIAL_CLUSTER", value_name = "NAME=HOST:PORT,...")]
     pub initial_cluster: Option<String>,
-    /// This member was added with `etcdctl member add`: it never founds a cluster
+    /// This member was added with `etcdctl member add`: `tidemark init` refuses it
     #[arg(long, env = "TIDEMARK_JOIN", num_args = 0..=1, default_missing_value = "true")]
     #[arg(require_equals = true, value_name = "BOOL")]
     pub join: Option<bool>,

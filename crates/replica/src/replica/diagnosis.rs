@@ -20,9 +20,10 @@ impl Replica {
             return Some(Waiting::Renewing);
         }
         if self.membership().charter.is_none() {
-            return stranger().or(Some(match self.founding_names() {
-                Some(_) => Waiting::Founding { missing: self.not_new() },
-                None => Waiting::Orphaned,
+            return stranger().or(Some(match (self.claimant(), self.founding_names()) {
+                (Some(caller), _) => Waiting::Claimed { caller },
+                (None, Some(_)) => Waiting::NeedsInit { missing: self.missing_initial_members() },
+                (None, None) => Waiting::Orphaned,
             }));
         }
         if !self.has_seat_in(self.membership()) {

@@ -1,4 +1,4 @@
-//! Reports: founding a cluster (rule 7), vetting and witnesses (rule 8), and the leader's orders.
+//! Reports: finding a cluster (rule 7), vetting and witnesses (rule 8), and the leader's orders.
 
 use std::collections::BTreeMap;
 
@@ -8,8 +8,8 @@ use super::Replica;
 use super::persist::Unsaved;
 use crate::config::ELECTION_TICKS;
 use crate::message::Body;
-use crate::report::{Orders, Report, Stamp, Standing};
-use crate::{Action, Charter, Member, Membership, Message, Name, Renewal, Role, Rule, Start};
+use crate::report::{Founding, Orders, Report, Stamp, Standing};
+use crate::{Action, Member, Membership, Message, Name, Renewal, Rule, Start};
 
 const CALLERS_MAX: usize = 16;
 /// How long a caller, or a stranger, is remembered after its last report.
@@ -61,7 +61,7 @@ impl Replica {
         let now = self.now;
         self.gossip.callers.retain(|_, (_, called)| now < *called + MEMORY_TICKS);
         self.gossip.stranger.take_if(|(_, heard)| now >= *heard + MEMORY_TICKS);
-        self.found_if_all_new();
+        self.create_unasked_if_sabotaged();
         self.vet();
         self.gossip.news = true;
     }
@@ -75,16 +75,16 @@ impl Replica {
     }
 
     fn send_report(&mut self, to: &Name) {
+        self.send_report_with(to, None);
+    }
+
+    pub(super) fn send_report_with(&mut self, to: &Name, init_request: Option<u64>) {
         if self.identity.renewal.is_some() {
             return;
         }
         // A target must lie past everything proposed so far.
         self.settle();
         let echo = self.peers.stamp(to);
-        // A committed membership is a fact whether or not we have saved it. A founding one is
-        // not: a founder that forgot it would found again.
-        let founding_unsaved =
-            self.membership().position == Position::default() && self.durability.is_saving();
         let report = Report {
             stamp: Stamp { disk: self.identity.disk, boot: self.gossip.boot, tick: self.now },
             echo,
@@ -92,9 +92,12 @@ impl Replica {
             tier: self.config.tier,
             peer_address: self.peer_address().to_owned(),
             client_address: self.config.client_address.clone(),
-            founding: self.founding_names(),
+            founding: self
+                .founding_names()
+                .map(|names| Founding { names, has_listened: self.has_listened() }),
+            init_request,
             seeking: !self.identity.seated,
-            membership: if founding_unsaved {
+            membership: if self.is_saving_new_cluster() {
                 Membership::default()
             } else {
                 self.membership().clone()
@@ -144,7 +147,7 @@ impl Replica {
             let why = format!("this disk is an old copy: {from} remembers it further along");
             return self.renew(Renewal::NewId, &why);
         }
-        // A blank disk joins a cluster only on the word of a node at one of its own addresses.
+        // A blank disk joins a cluster only on the word of a node that it has itself dialled.
         if echo.is_some() || self.membership().charter.is_some() {
             self.learn_membership(&report.membership);
         }
@@ -152,8 +155,11 @@ impl Replica {
             self.learn_from_member(&report, echo.is_some());
         }
         if let Some(echo) = echo {
+            let init_request = report.init_request;
             reply |= self.peers.note_answer(from, echo.tick, report);
-            self.found_if_all_new();
+            if let Some(cluster_id) = init_request {
+                self.handle_relayed_init(cluster_id, echo.tick);
+            }
             self.vet();
         }
         if reply {
@@ -238,7 +244,8 @@ impl Replica {
     }
 
     /// Whether to listen to this name at all. Beyond the members, that is a node that claims a
-    /// vacant seat, and one of ours that has yet to learn that it was removed.
+    /// vacant seat, one of ours that has yet to learn that it was removed, and a member of a
+    /// cluster that has a seat for this empty disk.
     fn should_answer(&mut self, from: &Name, report: &Report) -> bool {
         let members = &self.membership().members;
         if self.config.initial_cluster.contains_key(from)
@@ -246,14 +253,28 @@ impl Replica {
         {
             return true;
         }
-        let welcome = members.iter().any(|it| it.is_seat_of(from, &report.peer_address))
-            || (self.membership().charter.is_some() && report.membership.charter.is_some());
+        let address = if self.membership().charter.is_none() {
+            self.address_of_claimant(from, &report.membership)
+        } else {
+            let welcome = members.iter().any(|it| it.is_seat_of(from, &report.peer_address))
+                || report.membership.charter.is_some();
+            welcome.then(|| report.peer_address.clone())
+        };
         let room =
             self.gossip.callers.len() < CALLERS_MAX || self.gossip.callers.contains_key(from);
-        if welcome && room {
-            self.gossip.callers.insert(from.clone(), (report.peer_address.clone(), self.now));
-        }
-        welcome && room
+        let Some(address) = address.filter(|_| room) else { return false };
+        self.gossip.callers.insert(from.clone(), (address, self.now));
+        true
+    }
+
+    /// An empty disk answers a caller that is not on its command line only at the address that the
+    /// caller's cluster has on record for it, never at the one that the caller gives.
+    ///
+    /// A copy of B's directory is served on other ports, for a rehearsal, and dials A, whose disk
+    /// has just been replaced. If A called the copy back, it would join the rehearsal.
+    fn address_of_claimant(&self, caller: &Name, theirs: &Membership) -> Option<String> {
+        let seat = theirs.members.iter().find(|member| member.name == *caller)?;
+        self.has_seat_in(theirs).then(|| seat.peer_address.clone())
     }
 
     fn is_old_copy(&self, remembered: Option<Standing>) -> bool {
@@ -271,46 +292,6 @@ impl Replica {
             >= self.membership().majority()
             || !self.config.keeps(Rule::Vetting);
         self.gossip.news |= self.gossip.vetted;
-    }
-
-    /// The names that this node would found a cluster with, if it may.
-    pub(super) fn founding_names(&self) -> Option<Vec<Name>> {
-        let new = self.membership().charter.is_none() && !self.identity.used && !self.config.join;
-        new.then(|| self.config.initial_cluster.keys().cloned().collect())
-    }
-
-    /// The initial members that do not answer as new members of the same list.
-    pub(super) fn not_new(&self) -> Vec<Name> {
-        let names = self.founding_names();
-        let is_new = |name: &Name| {
-            *name == self.config.name
-                || self.peers.occupant(name, self.now).is_some_and(|it| it.founding == names)
-        };
-        self.config.initial_cluster.keys().filter(|name| !is_new(name)).cloned().collect()
-    }
-
-    /// Only the first name founds, so that there is one list of disks and not several.
-    fn found_if_all_new(&mut self) {
-        let Some(names) = self.founding_names() else { return };
-        let excused = if self.config.keeps(Rule::AllNew) { 0 } else { (names.len() - 1) / 2 };
-        let not_new = self.not_new();
-        if names[0] != self.config.name || not_new.len() > excused {
-            return;
-        }
-        let seat = |(name, peer_address): (&Name, &String)| {
-            let (disk, client_address) = match self.peers.occupant(name, self.now) {
-                Some(report) => (report.stamp.disk, report.client_address.clone()),
-                None => (self.identity.disk, self.config.client_address.clone()),
-            };
-            let (name, peer_address) = (name.clone(), peer_address.clone());
-            let (role, promote) = (Role::Voter, false);
-            Member { disk, alias: None, name, peer_address, client_address, role, promote }
-        };
-        let new = self.config.initial_cluster.iter().filter(|(name, _)| !not_new.contains(name));
-        let members = new.map(seat).collect();
-        let (tier, window) = (self.config.tier, self.config.window);
-        let charter = Some(Charter { cluster_id: self.rng.u64(1..), tier, window });
-        self.learn_membership(&Membership { charter, members, ..Membership::default() });
     }
 
     fn obey(&mut self, orders: Orders) {

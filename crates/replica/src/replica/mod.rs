@@ -7,7 +7,8 @@
 //! | `voting` | When to campaign, and the votes held back |
 //! | `leading` | Proposals, old entries for followers, giving way |
 //! | `confirm` | ReadIndex: rounds that confirm leadership |
-//! | `gossip` | Reports: founding, vetting, witnesses, the leader's orders |
+//! | `init` | Creating a cluster, when the operator asks |
+//! | `gossip` | Reports: vetting, witnesses, the leader's orders |
 //! | `seats` | Membership: adopting it, and changing it |
 //! | `state` | Applying, trimming, and fetching a checkpoint |
 //! | `diagnosis` | Why the node is waiting |
@@ -19,6 +20,7 @@ mod confirm;
 mod consensus;
 mod diagnosis;
 mod gossip;
+mod init;
 mod leading;
 mod persist;
 mod seats;
@@ -40,6 +42,7 @@ use self::state::State;
 use self::voting::Voting;
 use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS, REPORT_TICKS};
 use crate::durability::Durability;
+use crate::init::RollCall;
 use crate::message::Body;
 use crate::peers::Peers;
 use crate::storage::Storage;
@@ -66,6 +69,7 @@ pub struct Replica {
     leading: Option<Leading>,
     peers: Peers,
     gossip: Gossip,
+    roll_call: RollCall,
     state: State,
     actions: Vec<Action>,
 }
@@ -117,6 +121,7 @@ impl Replica {
             leading: None,
             peers: Peers::default(),
             gossip: Gossip::new(rng.u64(..), &start, last),
+            roll_call: RollCall::default(),
             state: State::new(start.state.applied.index),
             actions: Vec::new(),
             identity: start.identity,

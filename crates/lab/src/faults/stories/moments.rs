@@ -168,12 +168,20 @@ pub(in crate::faults) fn founding(stage: &mut Stage) -> Result<()> {
     let moment = Moment { name: "founding", changes: 150, ..RECOVERING };
     lie_in_wait(stage, first, &moment);
     stage.start(&ALL)?;
+    let init = stage.machines.cluster.init("")?;
+    // An empty disk listens for this long before it lets a cluster be created.
+    stage.until(Duration::from_millis(1500), |stage| {
+        stage.is_mounted() && stage.machines.mounts[first].is_hung()
+    })?;
     spring(stage, first, &moment, Duration::from_millis(500))?;
     match stage.rng.u8(..3) {
-        0 if stage.is_strict() => stage.cut_power(&ALL),
-        1 => stage.kill(&ALL),
-        _ => stage.strike(&[second]),
+        0 if stage.is_strict() => stage.cut_power(&ALL)?,
+        1 => stage.kill(&ALL)?,
+        _ => stage.strike(&[second])?,
     }
+    // That one command must see it through, whichever of its replies were lost.
+    stage.heal()?;
+    init.finish()
 }
 
 fn lie_in_wait(stage: &mut Stage, node: usize, moment: &Moment) {

@@ -8,14 +8,15 @@ use super::seeds::threads;
 use super::story::{A_WHILE, Story, breaks, ends_in, heals};
 use crate::sim::agenda::TICK;
 use crate::sim::calls::Ask;
-use crate::sim::fault::Stop;
+use crate::sim::fault::{Fault, Stop};
 use crate::sim::harm::{Damage, Harm};
 use crate::sim::plan::{Plan, Sabotage, Weather};
 use crate::sim::sight::Sight;
 use crate::sim::soak::Soak;
-use crate::sim::violation::Promise;
+use crate::sim::violation::{Checked, Promise};
+use crate::sim::world::World;
 
-const BY_STORY: [Rule; 7] = [
+const BY_STORY: [Rule; 8] = [
     Rule::Rewind,
     Rule::UnknownMark,
     Rule::MajorityOfMarks,
@@ -23,6 +24,7 @@ const BY_STORY: [Rule; 7] = [
     Rule::FlushFirstEntry,
     Rule::DiscardDiverged,
     Rule::AllNew,
+    Rule::ListenBeforeInit,
 ];
 
 /// The log makes a save durable only with every entry before it, so the end of a doubt can never
@@ -142,9 +144,40 @@ fn two_empty_disks_of_three_found_no_second_cluster() {
         world.write(0, 1)?;
         world.isolate(&[2]);
         world.restart(&[0, 1], Stop::Kill, &[Harm::Emptied])?;
-        world.run_for(A_WHILE)
+        world.init_through(0)
     };
     let plan = Plan::plain(Strict, 3);
     ends_in(Sight::AwaitsOperator, &plan, story);
     breaks(Promise::OneLeader, Sabotage::Replica(Rule::AllNew), &plan, story);
+}
+
+/// Grows a cluster of one to three, and restarts its founder on an empty disk.
+fn replace_the_disk_of_a_sole_founder(world: &mut World) -> Checked {
+    for machine in [1, 2] {
+        world.inflict(Fault::Add { machine, learner: false })?;
+        world.until("it votes", |it| {
+            it.history.membership().is_some_and(|it| it.voters().count() > machine)
+        })?;
+        world.catch_up()?;
+    }
+    world.write(0, 1)?;
+    world.catch_up()?;
+    world.restart(&[0], Stop::Kill, &[Harm::Emptied])
+}
+
+#[test]
+fn a_sole_founder_on_an_empty_disk_waits_for_the_cluster_that_it_cannot_hear() {
+    needs(Rule::ExplicitInit, Promise::OneLeader, &Plan::plain(Strict, 1), |world| {
+        replace_the_disk_of_a_sole_founder(world)?;
+        world.isolate(&[0]);
+        world.run_for(A_WHILE)
+    });
+}
+
+#[test]
+fn a_sole_founder_on_an_empty_disk_refuses_an_init_that_comes_as_it_starts() {
+    needs(Rule::ListenBeforeInit, Promise::OneLeader, &Plan::plain(Strict, 1), |world| {
+        replace_the_disk_of_a_sole_founder(world)?;
+        world.init_through(0)
+    });
 }

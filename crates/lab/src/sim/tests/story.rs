@@ -1,7 +1,7 @@
 //! The words in which stories are told.
 
 use tidemark_log::{Index, Position};
-use tidemark_node::clerk::{Answer, Letter};
+use tidemark_node::clerk::{Answer, Job, Letter};
 use tidemark_replica::{Pledge, Replica};
 
 use crate::sim::agenda::{TICK, Time};
@@ -153,6 +153,15 @@ impl World {
     pub fn tear(&mut self, machines: &[usize], how: Stop) -> Checked {
         self.run_for(4 * TICK)?;
         self.restart(machines, how, &[Harm::Tail(Damage::Flipped, 1)])
+    }
+
+    /// Repeats a request to init through this machine for a while, as the command does.
+    pub fn init_through(&mut self, machine: usize) -> Checked {
+        for _ in 0..A_WHILE / TICK {
+            self.call(machine, Job::Init(3));
+            self.run_for(TICK)?;
+        }
+        Ok(())
     }
 
     /// Adds a spare, and returns once it has caught up.

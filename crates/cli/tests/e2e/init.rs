@@ -1,0 +1,147 @@
+//! Only `tidemark init` creates a cluster, and an empty disk never starts a second one.
+
+use rustix::process::Signal;
+
+use crate::cluster::Cluster;
+use crate::identity::assert_stays_out;
+use crate::members::{add_member, await_voters};
+use crate::node::Node;
+use crate::program::{assert_says, init, tidemark};
+
+/// A cluster that was created on `founders` nodes, whose command lines name no others, and then
+/// grew to five.
+async fn grown_from(founders: u16) -> Cluster {
+    let mut cluster = Cluster::start(founders, "").await;
+    for voters in usize::from(founders) + 1..=5 {
+        add_member(&mut cluster, "").await;
+        cluster.start_all().await;
+        await_voters(&cluster, voters).await;
+    }
+    cluster.write(5, 10).await;
+    cluster
+}
+
+fn replace_disks(nodes: &mut [Node]) {
+    nodes.iter_mut().for_each(Node::kill);
+    nodes.iter().for_each(Node::wipe);
+    nodes.iter_mut().for_each(Node::start);
+}
+
+#[tokio::test]
+async fn a_sole_founder_with_a_replaced_disk_rejoins_the_grown_cluster() {
+    let mut cluster = grown_from(1).await;
+    let cluster_id = cluster.nodes[1].status().await.cluster_id;
+    replace_disks(&mut cluster.nodes[..1]);
+    // As a start-up script would, with no pause.
+    assert_says(&init(&cluster.nodes[0].client, "").await.unwrap_err(), "already belongs");
+    cluster.leader().await;
+    assert_eq!(cluster.nodes[0].status().await.cluster_id, cluster_id);
+    cluster.write(5, 10).await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn three_founders_with_replaced_disks_start_no_second_cluster() {
+    let mut cluster = grown_from(3).await;
+    let cluster_id = cluster.nodes[4].status().await.cluster_id;
+    replace_disks(&mut cluster.nodes[..3]);
+    assert_says(&init(&cluster.nodes[1].client, "").await.unwrap_err(), "refused");
+    for node in &cluster.nodes[..3] {
+        let offers_a_way = |why: &String| why.contains("tidemark recover");
+        let status = node.await_status("why", |it| it.waiting.iter().any(offers_a_way)).await;
+        assert_eq!(status.cluster_id, cluster_id);
+    }
+    assert_stays_out(&cluster.nodes[0]).await;
+}
+
+#[tokio::test]
+async fn five_disks_that_failed_to_mount_wait_and_serve_the_ledger_once_they_are_back() {
+    let mut cluster = Cluster::start(5, "").await;
+    cluster.write(5, 10).await;
+    let unmounted = |node: &Node| node.data_dir.with_extension("unmounted");
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    for node in &mut cluster.nodes {
+        std::fs::rename(&node.data_dir, unmounted(node)).unwrap();
+        std::fs::remove_dir_all(node.data_dir.with_extension("run")).unwrap();
+        node.start();
+    }
+    let first = &cluster.nodes[0];
+    assert_stays_out(first).await;
+    let (code, why) = first.get("/readyz").await.unwrap();
+    assert_eq!(code, 503);
+    assert_says(&why, "tidemark init");
+    let status = tidemark(&format!("status --endpoints {}", first.client)).await.unwrap();
+    assert_says(&status, "tidemark init");
+    first.await_message("tidemark init").await;
+
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    for node in &cluster.nodes {
+        node.wipe();
+        std::fs::rename(unmounted(node), &node.data_dir).unwrap();
+    }
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn concurrent_inits_through_different_members_create_one_cluster() {
+    let mut cluster = Cluster::plan(3, "127.0.0.1", "");
+    let [second, third] = [1, 2].map(|node| cluster.nodes[node].client.clone());
+    let start_late = async {
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        cluster.nodes.iter_mut().for_each(Node::start);
+    };
+    let (one, other, ()) = tokio::join!(init(&second, ""), init(&third, ""), start_late);
+    let ((Ok(created), Err(refusal)) | (Err(refusal), Ok(created))) = (&one, &other) else {
+        panic!("exactly one must succeed: {one:?}, {other:?}");
+    };
+    cluster.write(3, 10).await;
+    for node in &cluster.nodes {
+        let cluster_id = format!("{:x}", node.status().await.cluster_id);
+        assert_says(created, &cluster_id);
+        assert_says(refusal, &cluster_id);
+        assert_says(&init(&node.client, "").await.unwrap_err(), "already belongs");
+    }
+}
+
+#[tokio::test]
+async fn an_init_that_gave_up_names_the_missing_member_and_never_fires_later() {
+    let mut cluster = Cluster::plan(3, "127.0.0.1", "");
+    cluster.nodes.iter_mut().for_each(Node::start);
+    let all_answer = |why: &String| !why.contains("No answer");
+    for node in &cluster.nodes {
+        node.await_status("its peers", |it| it.waiting.iter().any(all_answer)).await;
+    }
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    // n2 does not know yet that n1 is paused, so its requests wait in n1's socket.
+    cluster.nodes[0].signal(Signal::STOP);
+    let gave_up = init(&cluster.nodes[1].client, "--timeout 4").await.unwrap_err();
+    assert_says(&gave_up, "n1");
+    cluster.nodes[0].signal(Signal::CONT);
+    assert_stays_out(&cluster.nodes[0]).await;
+    assert_eq!(cluster.nodes[0].status().await.cluster_id, 0);
+    cluster.start_new("").await;
+}
+
+#[tokio::test]
+async fn an_empty_disk_does_not_join_a_copy_that_dials_it_from_another_address() {
+    let mut cluster = Cluster::start(1, "").await;
+    add_member(&mut cluster, "").await;
+    cluster.start_all().await;
+    await_voters(&cluster, 2).await;
+    cluster.nodes[1].kill();
+    replace_disks(&mut cluster.nodes[..1]);
+
+    let mut copy = Node::new("n2", cluster.dir.path(), "127.0.0.1", cluster.ports.base + 50);
+    copy.data_dir = cluster.dir.path().join("copy");
+    copy.flags = format!("--initial-cluster n1={},n2={}", cluster.nodes[0].peer, copy.peer);
+    let paths = format!("-a {} {}", cluster.nodes[1].data_dir.display(), copy.data_dir.display());
+    crate::program::run(&mut crate::program::command("cp", &paths), "").await.unwrap();
+    copy.start();
+    assert_stays_out(&cluster.nodes[0]).await;
+    assert_eq!(cluster.nodes[0].status().await.cluster_id, 0);
+
+    copy.kill();
+    cluster.nodes[1].start();
+    cluster.nodes[0].await_status("its own cluster", |it| it.cluster_id != 0).await;
+}
