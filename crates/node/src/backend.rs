@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidemark_ledger::{Request, Response, Store};
 use tidemark_log::Reader;
+use tidemark_replica::{WatchLimit, WatchRefusal};
 use tokio::sync::watch;
 
 use crate::config::Address;
@@ -28,8 +29,11 @@ pub trait Backend: Send + Sync + 'static {
     /// A recent view of this node. It waits for nothing, a majority least of all.
     fn status(&self) -> Status;
 
-    /// The applied index. Every entry up to it is committed, and is in the log unless trimmed.
+    /// The index that the state has applied. It says nothing about what the log holds there.
     fn applied(&self) -> watch::Receiver<u64>;
+
+    /// How far watchers may read the log, or why they may not.
+    fn watch_limit(&self) -> watch::Receiver<Result<WatchLimit, WatchRefusal>>;
 
     /// The log, which is the change feed.
     fn log(&self) -> &Reader;

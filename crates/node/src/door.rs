@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tidemark_ledger::{Request, Response, Store};
 use tidemark_log::Reader;
-use tidemark_replica::{Change, DiskId};
+use tidemark_replica::{Change, DiskId, WatchLimit, WatchRefusal};
 use tokio::sync::{oneshot, watch};
 
 use crate::backend::{Admin, Backend};
@@ -73,6 +73,7 @@ pub(crate) struct Door {
 /// What watchers and backups read without going through the driver.
 pub(crate) struct Files {
     pub applied: watch::Receiver<u64>,
+    pub watch_limit: watch::Receiver<Result<WatchLimit, WatchRefusal>>,
     pub log: Reader,
     pub store: Arc<Store>,
     pub pace: Arc<Pace>,
@@ -156,6 +157,10 @@ impl Backend for Door {
 
     fn applied(&self) -> watch::Receiver<u64> {
         self.files.applied.clone()
+    }
+
+    fn watch_limit(&self) -> watch::Receiver<Result<WatchLimit, WatchRefusal>> {
+        self.files.watch_limit.clone()
     }
 
     fn log(&self) -> &Reader {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidemark_log::{Log, Notice, Op, Tier};
-use tidemark_replica::Action;
+use tidemark_replica::{Action, WatchLimit, WatchRefusal};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
@@ -40,6 +40,7 @@ pub(crate) struct Driver {
     pub stopwatch: Stopwatch,
     pub metrics: Arc<Metrics>,
     pub applied: watch::Sender<u64>,
+    pub watch_limit: watch::Sender<Result<WatchLimit, WatchRefusal>>,
     /// Empty between rounds, and kept for its memory.
     pub tasks: Vec<Task<Caller>>,
     /// Who waits for this node to stop leading.
@@ -97,6 +98,8 @@ impl Driver {
 
         let replica = self.clerk.replica();
         self.gate.open_through(replica.settled());
+        let limit = replica.watch_limit();
+        self.watch_limit.send_if_modified(|known| std::mem::replace(known, limit) != limit);
         self.publisher.watch_elections(replica);
         let succeeded = !replica.is_leader() && replica.leader().is_some();
         drop(self.retiring.take_if(|_| succeeded));

@@ -180,8 +180,10 @@ impl Node {
         background.spawn(async move { expiring.expire().await });
 
         let (applied, applied_watch) = watch::channel(replica.applied().0);
+        let (watch_limit, watched_limit) = watch::channel(replica.watch_limit());
         let files = Files {
             applied: applied_watch,
+            watch_limit: watched_limit,
             log: log.reader(),
             store: store.clone(),
             pace: pace.clone(),
@@ -225,6 +227,7 @@ impl Node {
             stopwatch: Stopwatch::new(metrics.clone(), pace),
             metrics: metrics.clone(),
             applied,
+            watch_limit,
             tasks: Vec::new(),
             retiring: None,
         };

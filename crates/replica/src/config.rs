@@ -103,11 +103,13 @@ pub enum Rule {
     Vetting,
     /// Term and vote are flushed before a message depends on them.
     FlushVote,
+    /// Watchers read the log only as far as it has written committed entries.
+    WatchWrittenOnly,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 24] = [
         Self::EnterDoubt,
         Self::KeepDoubt,
         Self::Rewind,
@@ -131,5 +133,6 @@ impl Rule {
         Self::Witness,
         Self::Vetting,
         Self::FlushVote,
+        Self::WatchWrittenOnly,
     ];
 }

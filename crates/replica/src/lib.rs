@@ -49,6 +49,6 @@ pub use identity::{DiskId, Former, Identity, Loss, Name, Renewal};
 pub use init::InitError;
 pub use membership::{Charter, Era, Member, Membership, Role};
 pub use message::{Message, Pledge};
-pub use replica::{Change, ChangeError, Progress, Replica, Round};
+pub use replica::{Change, ChangeError, Progress, Replica, Round, WatchLimit, WatchRefusal};
 pub use waiting::Waiting;
 pub use wire::WireError;

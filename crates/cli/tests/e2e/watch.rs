@@ -1,12 +1,18 @@
 //! Watch: in order, without gaps, from any retained revision.
 
-use etcd_client::{EventType, WatchFilterType, WatchOptions, WatchResponse, WatchStream};
+use std::time::Duration;
+
+use etcd_client::{
+    Compare, CompareOp, EventType, Txn, TxnOp, WatchFilterType, WatchOptions, WatchResponse,
+    WatchStream,
+};
+use rustix::process::Signal;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::catch_up::{SHORT_LOG, trim_past};
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{assert_says, etcdctl, etcdctl_command, patiently};
+use crate::program::{assert_says, etcdctl, etcdctl_command, eventually, patiently};
 
 async fn next(stream: &mut WatchStream) -> WatchResponse {
     patiently("a watch response", stream.message()).await.unwrap().unwrap()
@@ -153,4 +159,104 @@ async fn etcdctl_keeps_watching_when_its_node_restarts() {
     cluster.start_all().await;
     etcdctl(&at, "del slot/1").await.unwrap();
     expect(["DELETE", "slot/1", ""]).await;
+}
+
+fn claim(slot: &str, buyer: &str) -> Txn {
+    let is_free = Compare::create_revision(slot, CompareOp::Equal, 0);
+    Txn::new().when([is_free]).and_then([TxnOp::put(slot, buyer, None)])
+}
+
+/// Watches `slot` from revision `from`, resuming at once after each error, as stock clients do.
+/// Returns the first buyer that it is shown, or `None` if it is told that `from` is compacted.
+async fn first_buyer(mut client: etcd_client::Client, slot: &str, from: i64) -> Option<String> {
+    loop {
+        let options = WatchOptions::new().with_start_revision(from);
+        let Ok(mut stream) = client.watch(slot, Some(options)).await else { continue };
+        while let Ok(Some(response)) = stream.message().await {
+            if let Some(event) = response.events().first() {
+                return Some(event.kv().unwrap().value_str().unwrap().to_owned());
+            }
+            if response.compact_revision() > 0 {
+                return None;
+            }
+        }
+    }
+}
+
+/// With two members down, the old leader keeps its log until it has installed the checkpoint.
+#[tokio::test]
+async fn a_deposed_leader_that_installs_a_checkpoint_never_shows_its_uncommitted_claim() {
+    let mut cluster = Cluster::start(5, SHORT_LOG).await;
+    cluster.write(5, 300).await;
+    let leader = cluster.leader().await;
+    let mut old = cluster.nodes.remove(leader);
+    let mut client = old.connect().await;
+    let before = old.status().await.written_index;
+    let watcher = tokio::spawn(first_buyer(client.clone(), "slot", before.cast_signed() + 1));
+
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    tokio::spawn(async move { client.txn(claim("slot", "never committed")).await });
+    let stale = old.await_status("the claim in its log", |it| it.written_index > before).await;
+    old.signal(Signal::STOP);
+
+    cluster.start_all().await;
+    let mut client = cluster.nodes[0].connect().await;
+    assert!(client.txn(claim("slot", "the buyer")).await.unwrap().succeeded());
+    trim_past(&mut cluster, stale.written_index + 10).await;
+    let leader = cluster.leader().await;
+    cluster.nodes[(leader + 1) % 4].kill();
+    cluster.nodes[(leader + 2) % 4].kill();
+    // A member counts as present until it has been silent for two election timeouts or so.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    old.signal(Signal::CONT);
+
+    assert_eq!(patiently("the watch's end", watcher).await.unwrap(), None);
+    old.await_message("installed a checkpoint").await;
+    old.kill();
+}
+
+#[tokio::test]
+async fn watches_on_a_removed_member_end_with_the_reason() {
+    let cluster = Cluster::start(3, "").await;
+    let node = &cluster.nodes[cluster.follower().await];
+    let mut plain = watch(node, "slot", WatchOptions::new().with_progress_notify()).await;
+    // etcdctl requires a leader, and would resume the watch after most errors.
+    let mut watcher = etcdctl_command(&node.client, "watch slot --rev 1").spawn().unwrap();
+    etcdctl(&node.client, "put slot ada").await.unwrap();
+    let mut lines = BufReader::new(watcher.stdout.take().unwrap()).lines();
+    patiently("etcdctl's first event", lines.next_line()).await.unwrap();
+
+    let remove = format!("member remove {:x}", node.status().await.member_id);
+    let leader = &cluster.nodes[cluster.leader().await].client;
+    eventually("a removal", async || etcdctl(leader, &remove).await).await;
+
+    let ended = async {
+        loop {
+            if let Err(error) = plain.message().await {
+                return error.to_string();
+            }
+        }
+    };
+    assert_says(&patiently("the watch's end", ended).await, "not a member of the cluster");
+    let output = patiently("etcdctl's end", watcher.wait_with_output()).await.unwrap();
+    assert_says(&String::from_utf8_lossy(&output.stderr), "not a member of the cluster");
+    let refused = node.connect().await.watch("slot", None).await.unwrap_err();
+    assert_says(&refused.to_string(), "not a member of the cluster");
+}
+
+#[tokio::test]
+async fn a_node_without_a_majority_reports_no_progress_until_it_has_one_again() {
+    let mut cluster = Cluster::start(3, "").await;
+    let mut stream =
+        watch(&cluster.nodes[0], "a", WatchOptions::new().with_progress_notify()).await;
+    cluster.nodes[1..].iter_mut().for_each(Node::kill);
+    stream.request_progress().await.unwrap();
+    // Longer than the interval between periodic reports.
+    let report = tokio::time::timeout(Duration::from_secs(7), stream.message()).await;
+    assert!(report.is_err(), "{report:?}");
+
+    cluster.start_all().await;
+    let mut ids = [next(&mut stream).await.watch_id(), next(&mut stream).await.watch_id()];
+    ids.sort_unstable();
+    assert_eq!(ids, [-1, 0], "the requested report and the periodic one");
 }

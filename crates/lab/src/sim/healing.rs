@@ -57,6 +57,9 @@ impl World {
                 && world.calls.has_written_since(began)
                 && world.has_caught_up(tip + 1)
         })?;
+        if end.is_none() {
+            self.await_watchers()?;
+        }
         Ok(end.unwrap_or(Sight::Healed))
     }
 

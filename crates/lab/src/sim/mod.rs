@@ -6,7 +6,7 @@
 //! | The world | `world`, `agenda`, `machine` |
 //! | The host of the real code | `boot`, `process`, `log`, `state` |
 //! | Faults | `fault`, `harm`, and the `nemesis` that picks them |
-//! | Checks | `history`, `conduct`, `calls`, `watch`, `healing`, `violation` |
+//! | Checks | `history`, `conduct`, `calls`, `watch`, `watchers`, `healing`, `violation` |
 //! | Scripted runs | `tests` |
 
 mod agenda;
@@ -31,6 +31,7 @@ mod tests;
 mod trace;
 mod violation;
 mod watch;
+mod watchers;
 mod world;
 
 use std::time::Instant;

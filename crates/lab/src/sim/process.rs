@@ -22,6 +22,7 @@ use super::state::{Applier, Chore};
 use super::trace::detail;
 use super::violation::{Checked, broken, require};
 use super::watch::Seen;
+use super::watchers::Watcher;
 use super::world::{Event, World};
 
 /// The clerk's deadline does not run while a call is with a reader, which can stall several times.
@@ -53,6 +54,7 @@ pub struct Process {
     pub clerk: Clerk<CallId>,
     pub log: SteppedLog,
     pub applier: Applier,
+    pub watcher: Watcher,
     pub seen: Seen,
     /// Why it is over, once it is.
     pub ended: Option<Stop>,
@@ -70,6 +72,7 @@ impl Process {
     pub fn new(machine: usize, clerk: Clerk<CallId>, log: SteppedLog, applier: Applier) -> Self {
         Self {
             machine,
+            watcher: Watcher::new(clerk.replica().identity().disk.0),
             seen: Seen::at_boot(clerk.replica()),
             last: log.reader().terms().last(),
             clerk,
@@ -109,7 +112,7 @@ impl World {
             return Ok(());
         }
         let Some(mut process) = self.machines[machine].process.take() else { return Ok(()) };
-        let worked = self.work(&mut process, work);
+        let worked = self.work(&mut process, work).and_then(|()| self.serve_watcher(&mut process));
         self.plan_log_steps(&mut process);
         let ended = process.ended;
         self.machines[machine].process = Some(process);
@@ -238,6 +241,7 @@ impl World {
             self.perform(process, task)?;
         }
         process.applier.open_gate(process.clerk.replica().settled());
+        process.watcher.publish(process.clerk.replica().watch_limit());
         self.plan_chores(process);
         Ok(())
     }

@@ -21,6 +21,8 @@ sights! {
     NotApplied: "calls answered \"not applied\"",
     OutcomeUnknown: "calls answered \"outcome unknown\"",
     Created: "requests to init answered with their cluster",
+    WatchAnswered: "responses with events sent to watchers",
+    WatchCompacted: "watchers told that their revision was compacted",
     Booted: "boots",
     BootFailed: "boots cut short by a crash or a failing disk",
     Killed: "kills",

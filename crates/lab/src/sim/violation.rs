@@ -13,6 +13,8 @@ pub enum Promise {
     OneHistory,
     /// Answers are those of one order of writes, which respects real time.
     Linearizability,
+    /// A watcher gets exactly the committed events, in order and with no gap.
+    Watch,
     /// A write that is said not to have happened never does.
     NotApplied,
     /// No term or vote is forgotten, and nobody votes twice.

@@ -18,7 +18,7 @@ mod probes;
 mod route;
 mod service;
 mod socket;
-mod watch;
+pub mod watch;
 
 use std::io;
 use std::net::SocketAddr;

@@ -10,7 +10,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
 use super::own;
-use super::watch::Feed;
+use super::watch::{Feed, Relay};
 use crate::backend::{Admin, Backend};
 use crate::config::Config;
 use crate::failure::Failure;
@@ -24,6 +24,7 @@ pub(super) struct Service<B> {
     pub(super) backend: Arc<B>,
     pub(super) metrics: Arc<Metrics>,
     pub(super) feed: Feed,
+    pub(super) relay: Relay,
     /// One backup is sent at a time.
     pub(super) backups: Arc<Semaphore>,
     /// The thread for watches and backups, which read files, and so may block.
@@ -46,6 +47,7 @@ impl<B: Backend> Service<B> {
             backend,
             metrics,
             feed: Feed::new(config.memory_limit_bytes as usize / 128),
+            relay: Relay::default(),
             backups: Arc::new(Semaphore::new(1)),
             readers,
             stopping: watch::Sender::new(false),

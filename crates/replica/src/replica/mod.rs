@@ -11,6 +11,7 @@
 //! | `gossip` | Reports: vetting, witnesses, the leader's orders |
 //! | `seats` | Membership: adopting it, and changing it |
 //! | `state` | Applying, trimming, and fetching a checkpoint |
+//! | `watching` | How far watchers may read the log |
 //! | `diagnosis` | Why the node is waiting |
 //!
 //! We drive `raft::Raft` rather than `RawNode`. Its `Ready` holds every message of a follower
@@ -26,6 +27,7 @@ mod persist;
 mod seats;
 mod state;
 mod voting;
+mod watching;
 
 use std::collections::BTreeMap;
 
@@ -40,6 +42,7 @@ use self::persist::Saved;
 pub use self::seats::{Change, ChangeError};
 use self::state::State;
 use self::voting::Voting;
+pub use self::watching::{WatchLimit, WatchRefusal};
 use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS, REPORT_TICKS};
 use crate::durability::Durability;
 use crate::init::RollCall;

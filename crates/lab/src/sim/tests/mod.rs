@@ -7,3 +7,4 @@ mod rules;
 mod seeds;
 mod story;
 mod traps;
+mod watchers;

@@ -1,9 +1,7 @@
 use prost::Message;
 use tidemark_etcd::grpc::Deframer;
 
-use super::feed::{Changes, Read};
 use super::*;
-use crate::api::budget::Budget;
 
 /// Entry `index` changes the key `index % 3`, unless it is void.
 fn event(index: u64) -> Option<pb::Event> {
@@ -59,15 +57,14 @@ fn receive(frames: Vec<u8>, seen: &mut [Seen]) {
 fn no_event_is_skipped_or_repeated_and_no_report_of_progress_lies() {
     for seed in 0..200 {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let account = Budget::new(0).open_account();
         let (mut watchers, mut seen) = (Watchers::default(), Vec::new());
         let (mut first, mut applied) = (1, 50);
         for step in 0..400 {
             match rng.u32(..if step < 150 { 8 } else { 1 }) {
                 1 | 2 => applied += rng.u64(..20),
                 3 => first = (first + rng.u64(..10)).min(applied),
-                4 => watchers.owe_progress(),
-                5 => watchers.owe_periodic_progress(),
+                4 => watchers.owe_progress(applied),
+                5 => watchers.owe_periodic_progress(applied),
                 6 => {
                     let (key, from) = (vec![b'0' + rng.u8(..3)].into(), rng.u64(1..applied + 9));
                     seen.push(Seen { key, through: from - 1, compacted: false });
@@ -77,7 +74,7 @@ fn no_event_is_skipped_or_repeated_and_no_report_of_progress_lies() {
                         progress_notify: rng.bool(),
                         ..Default::default()
                     };
-                    watchers.create(&create, pb::ResponseHeader::default(), &account);
+                    watchers.create(&create, pb::ResponseHeader::default(), |_| Ok(()));
                 }
                 _ if watchers.wanted_index() <= applied => {
                     let read = |from: u64| {
@@ -94,7 +91,14 @@ fn no_event_is_skipped_or_repeated_and_no_report_of_progress_lies() {
                         })
                     };
                     let (header, mut frames) = (pb::ResponseHeader::default(), Vec::new());
-                    assert!(watchers.advance(applied, header, read, &mut frames).unwrap());
+                    let mut has_read = false;
+                    let mut read = read;
+                    let read = |from| {
+                        has_read = true;
+                        read(from)
+                    };
+                    watchers.advance(applied, header, read, &mut frames).unwrap();
+                    assert!(has_read || !frames.is_empty(), "a turn did nothing");
                     assert!(frames.len() < 2 * watchers::BATCH_BYTES);
                     receive(frames, &mut seen);
                 }
@@ -106,4 +110,26 @@ fn no_event_is_skipped_or_repeated_and_no_report_of_progress_lies() {
             seen.reach(applied);
         }
     }
+}
+
+#[test]
+fn no_progress_is_reported_below_the_revision_that_a_majority_confirmed() {
+    let header = pb::ResponseHeader { revision: 10, ..Default::default() };
+    let create = pb::WatchCreateRequest { progress_notify: true, ..Default::default() };
+    let mut watchers = Watchers::default();
+    watchers.create(&create, header, |_| Ok(()));
+    watchers.owe_progress(12);
+    watchers.owe_periodic_progress(12);
+
+    let mut reports_at = |limit: u64| {
+        let nothing = |first| Changes { first, last: limit, events: Vec::new(), bytes: 0 };
+        let mut frames = Vec::new();
+        let read = |from| Ok(Read::Changes(Arc::new(nothing(from))));
+        watchers.advance(limit, header, read, &mut frames).unwrap();
+        assert!(watchers.wanted_index() > limit, "the stream would spin");
+        let mut deframer = Deframer::new(usize::MAX);
+        deframer.push(frames.into());
+        std::iter::from_fn(|| deframer.pop().unwrap()).count()
+    };
+    assert_eq!([10, 11, 12, 12].map(&mut reports_at), [0, 0, 2, 0]);
 }

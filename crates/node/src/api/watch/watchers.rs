@@ -4,7 +4,6 @@
 //! from there on. The events of one revision are never split between responses.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_etcd::grpc;
@@ -14,7 +13,6 @@ use tidemark_etcd::pb::{Event, ResponseHeader, WatchCreateRequest, WatchResponse
 use tidemark_ledger::Span;
 
 use super::feed::{Changes, Read};
-use crate::api::budget::{Account, Charge};
 use crate::failure::Failure;
 
 /// One turn ends once it has made this much, so that other streams get theirs.
@@ -25,7 +23,7 @@ const WATCHER_BYTES: usize = 256;
 /// Stands for no watcher in a refusal, and for all of them in a report of progress.
 const NO_ID: i64 = -1;
 
-struct Watcher {
+struct Watcher<Charge> {
     key: Bytes,
     range_end: Bytes,
     no_put: bool,
@@ -47,7 +45,7 @@ enum Progress {
     Owed,
 }
 
-impl Watcher {
+impl<Charge> Watcher<Charge> {
     fn wants(&self, event: &Event) -> bool {
         let Some(kv) = &event.kv else { return false };
         let filtered = if event.r#type() == EventType::Put { self.no_put } else { self.no_delete };
@@ -67,25 +65,34 @@ impl Watcher {
     }
 }
 
-#[derive(Default)]
-pub(super) struct Watchers {
-    by_id: BTreeMap<i64, Watcher>,
+/// The watchers of one stream. Each holds a `Charge` for its memory until it is removed.
+pub struct Watchers<Charge> {
+    by_id: BTreeMap<i64, Watcher<Charge>>,
     next_id: i64,
     /// Where the next turn begins, so that one far behind does not starve the others.
     turn_id: i64,
     progress_owed: bool,
+    /// The latest revision that a majority has confirmed for a report of progress.
+    confirmed: u64,
 }
 
-impl Watchers {
-    /// Answers a request for a watcher. The header's revision is the present one.
-    pub(super) fn create(
+impl<Charge> Default for Watchers<Charge> {
+    fn default() -> Self {
+        Self { by_id: BTreeMap::new(), next_id: 0, turn_id: 0, progress_owed: false, confirmed: 0 }
+    }
+}
+
+impl<Charge> Watchers<Charge> {
+    /// Answers a request for a watcher. The header's revision is the present one. `charge` is
+    /// given the watcher's size in bytes, and may refuse it.
+    pub fn create(
         &mut self,
         request: &WatchCreateRequest,
         header: ResponseHeader,
-        account: &Arc<Account>,
+        charge: impl FnOnce(usize) -> Result<Charge, Failure>,
     ) -> WatchResponse {
         let created = WatchResponse { header: Some(header), created: true, ..Default::default() };
-        match self.admit(request, header.revision, account) {
+        match self.admit(request, header.revision, charge) {
             Ok(watch_id) => WatchResponse { watch_id, ..created },
             Err(cancel_reason) => {
                 WatchResponse { watch_id: NO_ID, canceled: true, cancel_reason, ..created }
@@ -97,7 +104,7 @@ impl Watchers {
         &mut self,
         request: &WatchCreateRequest,
         now: i64,
-        account: &Arc<Account>,
+        charge: impl FnOnce(usize) -> Result<Charge, Failure>,
     ) -> Result<i64, String> {
         if request.prev_kv {
             return Err("tidemark: prev_kv is not served: the log holds no previous values".into());
@@ -123,7 +130,7 @@ impl Watchers {
             }
             id => id,
         };
-        let charge = account.charge(WATCHER_BYTES + key.len() + request.range_end.len());
+        let charge = charge(WATCHER_BYTES + key.len() + request.range_end.len());
         let floor = if request.start_revision == 0 { now } else { request.start_revision - 1 };
         let watcher = Watcher {
             // Copied, or each would keep a whole read buffer alive.
@@ -150,13 +157,22 @@ impl Watchers {
         Some(WatchResponse { header: Some(header), watch_id, canceled: true, ..Default::default() })
     }
 
-    /// The client asked how far the stream has come. It is told once every watcher is level.
-    pub(super) fn owe_progress(&mut self) {
+    /// The client asked how far the stream has come, and a linearizable read has since returned
+    /// `confirmed`. The client is told once every watcher is level with that.
+    pub(super) fn owe_progress(&mut self, confirmed: u64) {
+        self.confirmed = self.confirmed.max(confirmed);
         self.progress_owed = true;
     }
 
-    /// An interval has passed: watchers that asked, and had no news in it, are owed a report.
-    pub(super) fn owe_periodic_progress(&mut self) {
+    /// Whether any watcher has asked for reports of progress at intervals.
+    pub(super) fn wants_periodic_progress(&self) -> bool {
+        self.by_id.values().any(|watcher| watcher.progress != Progress::Unwanted)
+    }
+
+    /// An interval has passed, and a linearizable read has since returned `confirmed`. Watchers
+    /// that asked, and had no news in the interval, are owed a report.
+    pub(super) fn owe_periodic_progress(&mut self, confirmed: u64) {
+        self.confirmed = self.confirmed.max(confirmed);
         for watcher in self.by_id.values_mut() {
             watcher.progress = match watcher.progress {
                 Progress::Unwanted => Progress::Unwanted,
@@ -166,25 +182,35 @@ impl Watchers {
         }
     }
 
-    /// The applied index at which there is something to do.
-    pub(super) fn wanted_index(&self) -> u64 {
-        let each = self.by_id.values().map(|watcher| match watcher.progress {
-            Progress::Owed => watcher.next - 1,
-            _ => watcher.next,
-        });
-        let all = self.progress_owed.then(|| self.by_id.values().map(|it| it.floor).max());
-        each.chain(all.map(Option::unwrap_or_default)).min().unwrap_or(u64::MAX)
+    /// A report of progress tells a client that it is up to date, so it is sent only once the node
+    /// has reached a revision that a majority confirmed after the report fell due.
+    ///
+    /// Otherwise a node that is cut off would keep telling a client that a slot is still free,
+    /// long after the others have sold it.
+    fn may_report_progress(&self, limit: u64) -> bool {
+        limit >= self.confirmed
     }
 
-    /// Takes one turn: moves watchers towards `applied`, and appends their framed responses to
-    /// `frames`. Says whether it got anywhere.
-    pub(super) fn advance(
+    /// The limit at which there is something to do.
+    pub fn wanted_index(&self) -> u64 {
+        let each = self.by_id.values().map(|watcher| match watcher.progress {
+            Progress::Owed => watcher.next.min(self.confirmed.max(watcher.next - 1)),
+            _ => watcher.next,
+        });
+        let floors = self.by_id.values().map(|watcher| watcher.floor);
+        let all = self.progress_owed.then(|| floors.fold(self.confirmed, u64::max));
+        each.chain(all).min().unwrap_or(u64::MAX)
+    }
+
+    /// Takes one turn: moves watchers towards the index `limit`, and appends their framed
+    /// responses to `frames`.
+    pub fn advance(
         &mut self,
-        applied: u64,
+        limit: u64,
         header: ResponseHeader,
         mut read: impl FnMut(u64) -> Result<Read, Failure>,
         frames: &mut Vec<u8>,
-    ) -> Result<bool, Failure> {
+    ) -> Result<(), Failure> {
         let at = |watch_id, revision: u64| WatchResponse {
             header: Some(ResponseHeader { revision: revision.cast_signed(), ..header }),
             watch_id,
@@ -192,17 +218,18 @@ impl Watchers {
         };
         let (later, earlier) = (self.by_id.range(self.turn_id..), self.by_id.range(..self.turn_id));
         let ids: Vec<i64> = later.chain(earlier).map(|(id, _)| *id).collect();
-        let (mut events_seen, mut advanced) = (0, false);
+        let may_report = self.may_report_progress(limit);
+        let mut events_seen = 0;
         for id in ids {
             self.turn_id = id;
             if frames.len() >= BATCH_BYTES || events_seen >= TURN_EVENTS_MAX {
                 break;
             }
             let watcher = self.by_id.get_mut(&id).expect("listed just now");
-            let response = if watcher.next <= applied {
+            let response = if watcher.next <= limit {
                 match read(watcher.next)? {
                     Read::Changes(changes) => {
-                        (events_seen, advanced) = (events_seen + changes.events.len(), true);
+                        events_seen += changes.events.len();
                         let events = watcher.pass(&changes);
                         (!events.is_empty())
                             .then(|| WatchResponse { events, ..at(id, changes.last) })
@@ -210,9 +237,8 @@ impl Watchers {
                     Read::Trimmed { first } => {
                         self.by_id.remove(&id);
                         let compact_revision = first.cast_signed();
-                        Some(WatchResponse { canceled: true, compact_revision, ..at(id, applied) })
+                        Some(WatchResponse { canceled: true, compact_revision, ..at(id, limit) })
                     }
-                    Read::NotYet => None,
                 }
             } else {
                 None
@@ -222,19 +248,21 @@ impl Watchers {
             }
             // Under a steady load a watcher is level only here, just after its read.
             if let Some(watcher) = self.by_id.get_mut(&id)
+                && may_report
                 && watcher.progress == Progress::Owed
-                && watcher.next == applied + 1
+                && watcher.next == limit + 1
             {
                 watcher.progress = Progress::Quiet;
-                frames.extend_from_slice(&grpc::encode(&at(id, applied)));
+                frames.extend_from_slice(&grpc::encode(&at(id, limit)));
             }
         }
         if self.progress_owed
-            && self.by_id.values().all(|it| it.floor <= applied && applied < it.next)
+            && may_report
+            && self.by_id.values().all(|it| it.floor <= limit && limit < it.next)
         {
             self.progress_owed = false;
-            frames.extend_from_slice(&grpc::encode(&at(NO_ID, applied)));
+            frames.extend_from_slice(&grpc::encode(&at(NO_ID, limit)));
         }
-        Ok(advanced || !frames.is_empty())
+        Ok(())
     }
 }

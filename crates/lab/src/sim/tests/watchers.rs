@@ -1,0 +1,73 @@
+//! What watchers are shown, and when they are sent away. Every other run checks their events too.
+
+use tidemark_log::Tier::Strict;
+use tidemark_replica::{Rule, WatchLimit, WatchRefusal};
+
+use super::story::{A_WHILE, LONG, Story, breaks, heals};
+use crate::sim::agenda::TICK;
+use crate::sim::calls::Ask;
+use crate::sim::fault::Fault;
+use crate::sim::machine::Set;
+use crate::sim::plan::{Plan, Sabotage};
+use crate::sim::sight::Sight;
+use crate::sim::violation::Promise;
+
+/// With two members away, the old leader may not drop its log before it has the checkpoint.
+#[test]
+fn a_deposed_leader_that_installs_a_checkpoint_never_shows_its_uncommitted_writes() {
+    let story: Story = |world| {
+        let [old, second, third, ..] = world.cast::<5>();
+        world.write(old, 2)?;
+        world.catch_up()?;
+        world.isolate(&[old]);
+        for _ in 0..3 {
+            world.ask(old, Ask::Put);
+        }
+        world.until("another leads", |it| it.leader().is_some_and(|it| it != old))?;
+        let [leader, ..] = world.cast::<5>();
+        while world.node(leader).progress().trimmed <= world.last(old).index {
+            world.write(leader, 1)?;
+        }
+        let others = [second, third, (old + 3) % 5].into_iter().filter(|it| *it != leader);
+        let away: Vec<usize> = others.take(2).collect();
+        world.isolate(&away);
+        world.run_for(A_WHILE / 2)?;
+        world.isolate_only(&away);
+        let installed = world.tally.of(Sight::Installed);
+        world.until("it installs", |it| it.tally.of(Sight::Installed) > installed)?;
+        world.run_for(4 * TICK)
+    };
+    let plan = Plan { flush_entries: 1, retain_bytes: 0, ..Plan::plain(Strict, 5) };
+    heals(&plan, story);
+    breaks(Promise::Watch, Sabotage::Replica(Rule::WatchWrittenOnly), &plan, story);
+}
+
+#[test]
+fn a_removed_member_sends_its_watchers_away_whether_it_led_or_followed() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let [leader, follower, ..] = world.cast::<5>();
+        for machine in [follower, leader] {
+            world.run_for(A_WHILE)?;
+            assert!(world.node(machine).watch_limit().is_ok());
+            world.inflict(Fault::Remove { machine })?;
+            world.until("its watchers are refused", |it| {
+                it.node(machine).watch_limit() == Err(WatchRefusal::NotAMember)
+            })?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_follower_that_hears_the_leader_but_is_not_heard_has_no_leader_for_its_watchers() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [_, mute, _] = world.cast();
+        world.run_for(A_WHILE)?;
+        assert!(world.node(mute).watch_limit().is_ok_and(WatchLimit::has_leader));
+        world.cut(Set::of([mute]), Set::ALL, LONG);
+        world.run_for(A_WHILE)?;
+        assert!(world.node(mute).leader().is_some(), "heartbeats should still arrive");
+        assert!(world.node(mute).watch_limit().is_ok_and(|limit| !limit.has_leader()));
+        Ok(())
+    });
+}

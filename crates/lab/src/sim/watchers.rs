@@ -1,0 +1,166 @@
+//! A watcher of every key on every node, served by the server's own feed, and what it must see.
+//!
+//! The watcher's thread may run between any two steps of its process. It has its own random
+//! numbers and no events on the agenda, so watching changes nothing else about a run.
+
+use fastrand::Rng;
+use prost::Message;
+use tidemark_etcd::grpc::Deframer;
+use tidemark_etcd::pb::{Event, ResponseHeader, WatchCreateRequest, WatchResponse};
+use tidemark_ledger::Effects;
+use tidemark_log::{Index, Reader};
+use tidemark_node::api::watch::{Feed, Watchers};
+use tidemark_replica::{WatchLimit, WatchRefusal};
+
+use super::agenda::TICK;
+use super::history::{History, Record};
+use super::process::Process;
+use super::sight::Sight;
+use super::trace::detail;
+use super::violation::{Checked, crash, require};
+use super::world::World;
+
+/// Small enough that the feed forgets reads, and large enough that it keeps some.
+const FEED_BYTES: usize = 4 << 10;
+
+/// One client's watch on one process. Like a stock client, it resumes at once after an error.
+pub struct Watcher {
+    feed: Feed,
+    /// The limit that the driver published last.
+    limit: Result<WatchLimit, WatchRefusal>,
+    stream: Option<Watchers<()>>,
+    /// The first revision that the client has not had yet.
+    next: Index,
+    rng: Rng,
+}
+
+impl Watcher {
+    /// A client that wants every event that the log still has.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            feed: Feed::new(FEED_BYTES),
+            limit: Err(WatchRefusal::Joining),
+            stream: None,
+            next: Index(1),
+            rng: Rng::with_seed(seed),
+        }
+    }
+
+    /// Takes what the driver publishes at the end of a round.
+    pub fn publish(&mut self, limit: Result<WatchLimit, WatchRefusal>) {
+        self.limit = limit;
+    }
+
+    /// Lets the stream take one turn, and returns what the client receives.
+    fn take_turn(&mut self, log: &Reader) -> Checked<Vec<WatchResponse>> {
+        let Ok(limit) = self.limit else {
+            self.stream = None;
+            return Ok(Vec::new());
+        };
+        let stream = self.stream.get_or_insert_with(|| open_stream(self.next));
+        let (through, mut frames) = (limit.position().index.0, Vec::new());
+        if stream.wanted_index() > through {
+            return Ok(Vec::new());
+        }
+        let read = |from| self.feed.read(log, from, limit, &mut 0);
+        if stream.advance(through, ResponseHeader::default(), read, &mut frames).is_err() {
+            // The log is rotten here. The entry will be trimmed once the scrub has found it.
+            self.stream = None;
+            return Ok(Vec::new());
+        }
+        let (mut deframer, mut responses) = (Deframer::new(usize::MAX), Vec::new());
+        deframer.push(frames.into());
+        while let Some(message) = deframer.pop().map_err(|why| crash(format!("{why:?}")))? {
+            responses.push(WatchResponse::decode(message).map_err(crash)?);
+        }
+        Ok(responses)
+    }
+
+    /// Checks that a response holds exactly the committed events from `next` up to its revision.
+    fn receive(&mut self, machine: usize, response: &WatchResponse, history: &History) -> Checked {
+        let last = Index(response.header.unwrap_or_default().revision.cast_unsigned());
+        require!(last >= self.next, Watch, "n{machine}'s watcher went back to {last}");
+        let mut events = &response.events[..];
+        for index in (self.next.0..=last.0).map(Index) {
+            let count = events.iter().take_while(|event| revision_of(event) == index).count();
+            let shown = events.split_off(..count).expect("counted just now");
+            // In the relaxed tier an index can have been committed twice: as a write, then void.
+            let committed = history.committed_at(index).any(|record| events_of(record) == shown);
+            require!(
+                committed,
+                Watch,
+                "n{machine}'s watcher got {count} events at {index}, which are not the committed ones"
+            );
+        }
+        require!(events.is_empty(), Watch, "n{machine}'s watcher got events out of order");
+        self.next = last + 1;
+        Ok(())
+    }
+}
+
+fn open_stream(from: Index) -> Watchers<()> {
+    let every_key = WatchCreateRequest {
+        key: vec![0].into(),
+        range_end: vec![0].into(),
+        start_revision: from.0.cast_signed(),
+        ..WatchCreateRequest::default()
+    };
+    let mut stream = Watchers::default();
+    let created = stream.create(&every_key, ResponseHeader::default(), |_| Ok(()));
+    assert!(!created.canceled, "{}", created.cancel_reason);
+    stream
+}
+
+fn revision_of(event: &Event) -> Index {
+    Index(event.kv.as_ref().map_or(0, |kv| kv.mod_revision.cast_unsigned()))
+}
+
+fn events_of(record: &Record) -> Vec<Event> {
+    Effects::of(&record.entry).events().flatten().collect()
+}
+
+impl World {
+    /// Perhaps lets the watcher's thread run, and checks what its client receives.
+    pub fn serve_watcher(&mut self, process: &mut Process) -> Checked {
+        let (machine, watcher) = (process.machine, &mut process.watcher);
+        if watcher.rng.bool() {
+            return Ok(());
+        }
+        let log = process.log.reader();
+        for response in watcher.take_turn(&log)? {
+            if response.canceled {
+                let first = Index(response.compact_revision.cast_unsigned());
+                let trimmed = watcher.next < first && first == log.terms().base().index + 1;
+                require!(
+                    trimmed,
+                    Watch,
+                    "n{machine}'s watcher was wrongly told to skip to {first}"
+                );
+                (watcher.stream, watcher.next) = (None, first);
+                self.tally.count(Sight::WatchCompacted);
+            } else {
+                watcher.receive(machine, &response, &self.history)?;
+                detail!("has shown its watcher everything before {}", watcher.next);
+                self.tally.count(Sight::WatchAnswered);
+            }
+        }
+        Ok(())
+    }
+
+    /// In a healed cluster, the watcher on each sound member must come to have the latest write.
+    pub fn await_watchers(&mut self) -> Checked {
+        let last_write = self.history.record(self.history.tip())?.last_write;
+        let deadline = self.now() + 100 * TICK;
+        loop {
+            let mut processes = self.machines.iter().filter_map(|it| it.process.as_deref());
+            let lags = |it: &&Process| it.watcher.next <= last_write && self.is_sound(it);
+            let Some(Process { machine, watcher, .. }) = processes.find(lags) else {
+                return Ok(());
+            };
+            let (next, limit) = (watcher.next, watcher.limit);
+            let in_time = self.now() < deadline;
+            require!(in_time, Liveness, "n{machine}'s watcher is stuck at {next}: {limit:?}");
+            self.run_for(TICK)?;
+        }
+    }
+}
