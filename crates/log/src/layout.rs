@@ -8,8 +8,8 @@ pub(crate) const META: [&str; 2] = ["meta.a", "meta.b"];
 pub(crate) const LIST: [&str; 2] = ["list.a", "list.b"];
 /// A directory with what the latest repair of a damaged tail removed.
 pub(crate) const CUT_OFF: &str = "cut-off";
-/// A directory with the latest log that was set aside.
-pub(crate) const ASIDE: &str = "aside";
+/// A directory with the first log that was set aside. Later ones are `aside.2`, `aside.3` and so on.
+const ASIDE: &str = "aside";
 /// The same, until everything has been moved into it.
 pub(crate) const ASIDE_UNFINISHED: &str = "aside.new";
 /// A copy of the meta record or list before it gets its name.
@@ -31,6 +31,18 @@ pub(crate) fn segment_number(name: &str) -> Option<u64> {
 /// Low enough that counting on from any number found on disk cannot overflow.
 pub(crate) const SEGMENT_NUMBER_MAX: u64 = 1 << 62;
 
+pub(crate) fn aside_name(number: u64) -> String {
+    if number == 1 { ASIDE.to_owned() } else { format!("{ASIDE}.{number}") }
+}
+
+/// The reverse of [`aside_name`].
+pub(crate) fn aside_number(name: &str) -> Option<u64> {
+    match name.strip_prefix(ASIDE)? {
+        "" => Some(1),
+        suffix => suffix.strip_prefix('.')?.parse::<u32>().ok().map(u64::from),
+    }
+}
+
 /// Whether a log has been here, if the directory holds this name.
 pub(crate) fn is_log_file(name: &str) -> bool {
     META.contains(&name)
@@ -41,5 +53,7 @@ pub(crate) fn is_log_file(name: &str) -> bool {
 
 /// Whether an otherwise empty directory may hold this name.
 pub(crate) fn is_harmless(name: &str) -> bool {
-    [ASIDE, ASIDE_UNFINISHED, TEMPORARY, "lost+found"].contains(&name) || name.starts_with('.')
+    [ASIDE_UNFINISHED, TEMPORARY, "lost+found"].contains(&name)
+        || aside_number(name).is_some()
+        || name.starts_with('.')
 }

@@ -66,8 +66,10 @@ impl Log {
         Inspection::take(disk, dir)
     }
 
-    /// Moves everything in the log's directory into `aside` within it, in place of what an earlier
-    /// call put there. The next [`examine`](Self::examine) finds a fresh log that had a predecessor.
+    /// Moves everything in the log's directory into `aside` within it, or into `aside.2`, `aside.3`
+    /// and so on if earlier calls left those. The log never deletes them.
+    ///
+    /// The next [`examine`](Self::examine) finds a fresh log that had a predecessor.
     #[expect(clippy::needless_pass_by_value, reason = "it takes what `examine` does")]
     pub fn set_aside(disk: Arc<dyn Disk>, config: Config) -> Result<()> {
         crate::open::set_aside(&*disk, &config)

@@ -6,6 +6,7 @@
 //! incoming/                   a checkpoint being received
 //! outgoing/<id>/              checkpoints being sent
 //! damaged/                    a database that would not open, until a replacement is under way
+//! aside/, aside.2/, ...       states that the node gave up. Only an operator deletes them
 //! held/                       a second link to each of the live database's large files
 //! spent/                      a few dead files of values, for the log to write over
 //! trash/                      being deleted, slowly
@@ -102,6 +103,28 @@ impl Directory {
         sync(from)?;
         rename(from, &path)?;
         Ok(Generation { number, source, path })
+    }
+
+    /// Moves the live database into a new `aside` directory, which is then a state directory of its
+    /// own. Returns that directory, or `None` if there is no database.
+    pub fn set_aside(&self) -> Result<Option<PathBuf>, StoreError> {
+        let mut generations = self.generations()?;
+        let Some(live) = generations.pop() else { return Ok(None) };
+        // Otherwise the newest of these would become the state.
+        generations.iter().try_for_each(|replaced| self.throw_away(&replaced.path))?;
+
+        let mut aside = self.0.join("aside");
+        let mut number = 1;
+        // An empty one is left by a crash before the rename below.
+        while aside.exists() && !list(&aside)?.is_empty() {
+            number += 1;
+            aside = self.0.join(format!("aside.{number}"));
+        }
+        fs::create_dir_all(&aside).at(&aside)?;
+        sync(&self.0)?;
+        let name = live.path.file_name().expect("a generation is parsed from its name");
+        rename(&live.path, &aside.join(name))?;
+        Ok(Some(aside))
     }
 
     /// Moves `path`, if it is there, to the trash.

@@ -348,6 +348,15 @@ impl Store {
         self.replace(create_empty(&self.directory, &self.config, &self.cache))
     }
 
+    /// Closes the state and moves it, as of its last flush, into a new directory under its own.
+    /// Returns that directory. The next open finds an empty state. A crash leaves the state in the
+    /// one place or the other.
+    pub fn set_aside(self) -> Result<Option<PathBuf>, StoreError> {
+        let directory = self.directory.clone();
+        drop(self);
+        directory.set_aside()
+    }
+
     /// If this fails, a restart may find either database, so the old one is not written again.
     fn replace(&self, committed: Result<Generation, StoreError>) -> Result<(), StoreError> {
         let old = self.database();

@@ -8,7 +8,7 @@ use std::path::Path;
 use tidemark_disk::Disk;
 
 use crate::error::Context;
-use crate::layout::{self, ASIDE, ASIDE_UNFINISHED};
+use crate::layout::{self, ASIDE_UNFINISHED};
 use crate::{Config, Result};
 
 pub(crate) fn set_aside(disk: &dyn Disk, config: &Config) -> Result<()> {
@@ -26,8 +26,10 @@ pub(super) fn finish(disk: &dyn Disk, dir: &Path) -> Result<()> {
     if !names.iter().any(|name| name == ASIDE_UNFINISHED) {
         return Ok(());
     }
-    let (unfinished, aside) = (dir.join(ASIDE_UNFINISHED), dir.join(ASIDE));
-    disk.remove_all(&aside).context("delete", &aside)?;
+    // An earlier log that was set aside may be the only copy of its entries, so it is kept.
+    let earlier = names.iter().filter_map(|name| layout::aside_number(name)).max().unwrap_or(0);
+    let (unfinished, aside) =
+        (dir.join(ASIDE_UNFINISHED), dir.join(layout::aside_name(earlier + 1)));
     for name in names.iter().filter(|name| !layout::is_harmless(name)) {
         disk.rename(&dir.join(name), &unfinished.join(name)).context("move", &dir.join(name))?;
     }

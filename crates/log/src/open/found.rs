@@ -80,7 +80,8 @@ impl Found {
         let names = disk.list(dir).context("list", dir)?;
         let has = |wanted| names.iter().any(|name| name == wanted);
         if has(layout::ASIDE_UNFINISHED) || !names.iter().any(|name| layout::is_log_file(name)) {
-            let had_predecessor = has(layout::ASIDE_UNFINISHED) || has(layout::ASIDE);
+            let had_predecessor = has(layout::ASIDE_UNFINISHED)
+                || names.iter().any(|name| layout::aside_number(name).is_some());
             return match names.iter().find(|name| !layout::is_harmless(name)) {
                 Some(name) if !had_predecessor => {
                     Err(Error::Foreign { dir: dir.clone(), name: name.clone() })

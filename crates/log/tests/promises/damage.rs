@@ -225,7 +225,8 @@ fn examining_and_inspecting_change_nothing() {
 #[test]
 fn a_log_without_its_vote_can_be_inspected_and_set_aside_whatever_crashes() {
     let rig = Rig::killed_at(30);
-    for _ in 0..2 {
+    let asides = ["aside", "aside.2"];
+    for round in 0..2 {
         rig.disk.delete(&rig.path("meta.a")).unwrap();
         rig.disk.overwrite(&rig.path("meta.b"), 0, &[0; 64]).unwrap();
         assert!(matches!(rig.examine(), Err(Error::MetaLost { .. })));
@@ -253,8 +254,10 @@ fn a_log_without_its_vote_can_be_inspected_and_set_aside_whatever_crashes() {
                     }
                 }
                 rig.open();
-                let aside = Log::inspect(rig.seam(), &rig.path("aside")).unwrap();
-                assert_eq!(aside.terms.last().index, Index(30));
+                for name in &asides[..=round] {
+                    let aside = Log::inspect(rig.seam(), &rig.path(name)).unwrap();
+                    assert_eq!(aside.terms.last().index, Index(30));
+                }
             }
         }
         fill(&mut log, 1..=30);
