@@ -14,6 +14,18 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.job }} may have lost acknowledged writes. tidemark status names the revisions."
+      - alert: TidemarkRefusesARecovery
+        expr: max by (job) (tidemark_recovery_disputed) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "A node of {{ $labels.job }} was recovered, and others refuse to join it. Run tidemark status."
+      - alert: TidemarkKeepsDataSetAside
+        expr: tidemark_set_aside_bytes > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} keeps data that it gave up. tidemark status names the directories."
       - alert: TidemarkIsOneFaultFromStopping
         expr: |
           sum by (job) (tidemark_ready) <= floor(count by (job) (up{job=~"tidemark.*"}) / 2) + 1

@@ -29,6 +29,9 @@ pub struct Args {
     /// This directory was moved on purpose, and no later copy of it has run
     #[arg(long)]
     adopt: bool,
+    /// Give up this node's data: it is set aside at the next start, and the node copies its peers'
+    #[arg(long, conflicts_with_all = ["adopt", "accept_loss"])]
+    rejoin: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -37,6 +40,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let recovery = Recovery::open(&dir, &runtime_dir)?;
     if args.adopt {
         println!("Adopted as member {}. Start the node as usual.", recovery.adopt()?);
+        return Ok(());
+    }
+    if args.rejoin {
+        recovery.rejoin()?;
+        println!("Start the node as usual. It will set its data aside, and join as an empty disk.");
         return Ok(());
     }
     let mut progress = Progress::start("reading what would be kept", None);

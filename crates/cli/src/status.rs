@@ -121,8 +121,8 @@ fn remarks(rows: &[Row<'_>]) -> Vec<String> {
     }
     for Row { endpoint, status, error } in rows {
         remarks.extend(error.iter().map(|why| format!("{endpoint}: {why}")));
-        let Some(Status { name, waiting, transfer, .. }) = status else { continue };
-        remarks.extend(waiting.iter().map(|why| format!("{name}: {why}")));
+        let Some(Status { name, waiting, warnings, transfer, .. }) = status else { continue };
+        remarks.extend(waiting.iter().chain(warnings).map(|why| format!("{name}: {why}")));
         remarks.extend(transfer.iter().map(|transfer| {
             let (done, total) = (transfer.bytes_done >> 20, transfer.bytes_total >> 20);
             format!("{name}: has received {done} of {total} MiB of the state")

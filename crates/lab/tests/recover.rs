@@ -1,5 +1,5 @@
-//! `tidemark recover` on a mounted fault disk, killed or power-cut at every file operation. What is
-//! left is then started, and the command is run again.
+//! `tidemark recover` and `restore` on a mounted fault disk, killed or power-cut at every file
+//! operation. What is left is then started, and the command is run again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -15,7 +15,9 @@ use tidemark_ledger::{
     read,
 };
 use tidemark_log::{Entry, Found, Index, Log, Meta, Op, Position, RealDisk, Term, Tier};
+use tidemark_node::config::{Config, Settings};
 use tidemark_node::recover::Recovery;
+use tidemark_node::restore::{refuse_if_unfinished, restore};
 use tidemark_replica::{
     Boot, BootError, Charter, DiskId, Era, Identity, Member, Role, Start, StateFound,
     WINDOW_DEFAULT, boot,
@@ -105,6 +107,18 @@ impl Machine {
     fn store(&self) -> Store {
         let path = self.dir.path().join("data/state");
         Store::open_or_discard(&path, StoreConfig::small(), Arc::new(|_| true)).unwrap().0
+    }
+
+    fn config(&self) -> Config {
+        let settings = Settings {
+            name: Some("n1".into()),
+            data_dir: Some(self.dir.path().join("data")),
+            runtime_dir: Some(self.dir.path().join("run")),
+            initial_cluster: Some("n1=127.0.0.1:1,n2=127.0.0.1:2,n3=127.0.0.1:3".into()),
+            segment_size: Some(bytesize::ByteSize::mib(2)),
+            ..Settings::default()
+        };
+        Config::new(settings).unwrap()
     }
 
     fn recovery(&self) -> Recovery {
@@ -289,4 +303,51 @@ fn an_interrupted_adoption_keeps_the_vote_and_the_doubt_with_the_id_and_can_be_r
     };
     let adopt = || assert_eq!(machine.recovery().adopt().unwrap(), OWN);
     assert_eq!(machine.interrupt_everywhere(adopt, check), ["a copy", "adopted"].into());
+}
+
+#[test]
+fn an_interrupted_restore_leaves_nothing_or_a_refusal_or_everything_and_can_be_run_again() {
+    if !can_mount("a restore on a faulty disk") {
+        return;
+    }
+    let (source, (entries, ledger)) = (tempfile::tempdir().unwrap(), history(LAST.index));
+    let store = Store::open(source.path(), StoreConfig::small(), Arc::new(|_| true)).unwrap();
+    store.apply(&entries).unwrap();
+    store.flush_and_wait().unwrap();
+    let backup = store.checkpoint().unwrap();
+
+    let assert_restored = |machine: &Machine| {
+        refuse_if_unfinished(&machine.dir.path().join("data")).unwrap();
+        let (start, last, store) = machine.boot().expect("it refuses");
+        let Identity { disk, membership, .. } = &start.identity;
+        assert_eq!(keys(&store.view()), keys(&ledger));
+        assert_eq!([store.progress().position, membership.position], [last; 2]);
+        assert!(membership.is_voter(*disk) && last.index > LAST.index + (1 << 31));
+    };
+    let check = |machine: &Machine| {
+        let data = machine.dir.path().join("data");
+        let outcome = if refuse_if_unfinished(&data).is_err() {
+            "refuses"
+        } else if fs::read_dir(&data).is_ok_and(|mut files| files.next().is_some()) {
+            assert_restored(machine);
+            return "as after";
+        } else {
+            "empty"
+        };
+        restore(&backup, &machine.config(), |_| {}).unwrap();
+        assert_restored(machine);
+        outcome
+    };
+    let disk = FaultDisk::new(1);
+    disk.mount_volatile(Path::new("/run")).unwrap();
+    let machine = Machine::with(disk);
+    let command = || _ = restore(&backup, &machine.config(), |_| {}).unwrap();
+    let outcomes = machine.interrupt_everywhere(command, check);
+    assert_eq!(outcomes, ["empty", "refuses", "as after"].into());
+
+    // Once the command has returned, a power cut undoes nothing.
+    let disk = machine.mount.disk().fork();
+    disk.set_forgetting(true);
+    disk.power_loss();
+    assert_restored(&Machine::with(disk));
 }

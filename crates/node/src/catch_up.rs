@@ -53,7 +53,7 @@ impl CatchUp {
             tracing::info!("fetching the state from {name}, as of index {at_least} or later");
             let fetched = async {
                 let (stream, found) = this.greeter.dial(&name, &address, Purpose::Transfer).await?;
-                if found != disk {
+                if found.disk != disk {
                     return Err(TransferError::Declined("it has another disk now".to_owned()));
                 }
                 this.transfer.fetch(stream, disk.0, at_least).await

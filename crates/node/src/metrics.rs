@@ -210,6 +210,12 @@ impl Collector for Status {
                 "1 if the cluster may have lost acknowledged writes.",
                 self.possible_loss.is_some().into(),
             ),
+            (
+                "recovery_disputed",
+                "1 while some nodes refuse to join a recovered node.",
+                self.recovery_disputed.into(),
+            ),
+            ("set_aside_bytes", "Logs and states that were set aside.", self.set_aside_bytes),
             ("term", "The highest flushed term.", self.term),
             ("first_index", "The oldest entry in the log.", self.first_index),
             ("written_index", "The last entry in the page cache.", self.written_index),

@@ -17,19 +17,17 @@ pub(crate) struct Opened {
 }
 
 /// Every step leaves the disk so that a crash, and then this again, gets to the same place.
-pub(crate) fn open(config: &Config, gate: FlushGate, inbox: Inbox) -> Result<Opened, NodeError> {
+pub(crate) fn open(config: &Config, gate: &FlushGate, inbox: Inbox) -> Result<Opened, NodeError> {
+    crate::restore::refuse_if_unfinished(&config.data_dir)?;
     let mut found = examine(&config.for_log())?;
-    let (store, damage) = Store::open_or_discard(&config.state_dir(), config.for_store(), gate)?;
-    if let Some(damage) = damage {
-        tracing::error!("{damage}");
-    }
+    let mut store = open_state(config, gate)?;
     let replica_config = config.for_replica(fastrand::u64(..));
     let start = loop {
         match boot(&replica_config, &found, state_found(&store)?)? {
             Boot::Start(start) => break *start,
-            Boot::DiscardState => store.discard()?,
+            Boot::DiscardState => store = set_state_aside(store, config, gate)?,
             Boot::Wipe => {
-                store.discard()?;
+                store = set_state_aside(store, config, gate)?;
                 drop(found);
                 Log::set_aside(Arc::new(RealDisk), config.for_log())?;
                 found = examine(&config.for_log())?;
@@ -52,6 +50,24 @@ pub(crate) fn open(config: &Config, gate: FlushGate, inbox: Inbox) -> Result<Ope
     let mut replica = Replica::new(replica_config, start, terms);
     replica.handle_applied(progress.position.index, progress.hash);
     Ok(Opened { log, store: Arc::new(store), replica })
+}
+
+fn open_state(config: &Config, gate: &FlushGate) -> Result<Store, NodeError> {
+    let (store, damage) =
+        Store::open_or_discard(&config.state_dir(), config.for_store(), gate.clone())?;
+    if let Some(damage) = damage {
+        tracing::error!("{damage}");
+    }
+    Ok(store)
+}
+
+/// Returns an empty state. The old one may be the only copy of some writes, so it is kept.
+fn set_state_aside(store: Store, config: &Config, gate: &FlushGate) -> Result<Store, NodeError> {
+    if store.progress().position.index.0 == 0 {
+        return Ok(store);
+    }
+    store.set_aside()?;
+    open_state(config, gate)
 }
 
 /// A log with no readable vote is set aside: the node comes back as an empty disk does (rule 7).

@@ -9,6 +9,7 @@ use tidemark_replica::{DiskId, ELECTION_TICKS, Member, Replica, Role as Seat};
 use crate::config::Durability;
 use crate::door::Door;
 use crate::metrics::Metrics;
+use crate::set_aside::SetAside;
 use crate::status::{MemberStatus, PossibleLoss, Role, Status, TransferStatus};
 use crate::transfer::Transfer;
 
@@ -23,6 +24,7 @@ pub(crate) struct Publisher {
     pub store: Arc<Store>,
     pub transfer: Arc<Transfer>,
     pub metrics: Arc<Metrics>,
+    pub set_aside: SetAside,
     pub seen: Seen,
 }
 
@@ -90,6 +92,9 @@ impl Publisher {
             _ => Role::Joining,
         };
         let waiting = replica.waiting().map(|waiting| waiting.to_string());
+        let set_aside = self.set_aside.latest();
+        let dispute = replica.dispute().map(|dispute| dispute.to_string());
+        let warnings = dispute.clone().filter(|_| dispute != waiting).into_iter();
         self.door.publish_disks(membership.members.iter().map(|member| member.disk).collect());
         self.door.publish(Status {
             name: self.name.clone(),
@@ -122,6 +127,9 @@ impl Publisher {
             }),
             possible_loss: (identity.loss)
                 .map(|loss| PossibleLoss { first_index: loss.from.0, last_index: loss.through.0 }),
+            recovery_disputed: dispute.is_some(),
+            set_aside_bytes: set_aside.bytes(),
+            warnings: warnings.chain(set_aside.warning()).collect(),
             ready: waiting.is_none(),
             waiting: waiting.clone(),
         });

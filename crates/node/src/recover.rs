@@ -2,10 +2,10 @@
 //!
 //! Accepting a loss and restoring a backup are one operation. The whole log is applied, the state
 //! jumps to a revision that no earlier history can have reached, and this disk becomes the sole
-//! voter of a new era, with every other seat vacant. The other nodes hear of the era, discard
-//! their data, and are swapped in like empty disks.
+//! voter of a new era, with every other seat vacant. The other nodes hear of the era. Unless their
+//! own history can go on, they set their data aside and are swapped in like empty disks.
 //!
-//! No other copy is left afterwards. So all that will be kept is read first, into a [`Preview`],
+//! No other copy is in use afterwards. So all that will be kept is read first, into a [`Preview`],
 //! and accepting the loss keeps exactly what that says, or fails with the log still whole.
 //!
 //! After a crash in the middle, the node starts as it was, or as recovered, or refuses to. Running
@@ -56,6 +56,7 @@ pub struct Preview {
 impl Recovery {
     /// Looks at the directory of a stopped node. Nothing that it holds is changed.
     pub fn open(data_dir: &Path, runtime_dir: &Path) -> Result<Self, NodeError> {
+        crate::restore::refuse_if_unfinished(data_dir)?;
         let look = Log::inspect(Arc::new(RealDisk), &data_dir.join("log"))?;
         let Some(meta) = look.meta.filter(|meta| !meta.host.is_empty()) else {
             return Err(refused(
@@ -91,6 +92,17 @@ impl Recovery {
         identity.doubt = identity.doubt.max(doubt_of(&found, identity.tier().unwrap_or_default()));
         found.accept(Meta { term, vote, host: identity.encode() }, drop)?.close()?;
         Ok(identity.disk)
+    }
+
+    /// Makes the node set its log and state aside when it next starts, and join its peers as an
+    /// empty disk does.
+    pub fn rejoin(self) -> Result<(), NodeError> {
+        let Self { found, mut identity, .. } = self;
+        identity.renewal = Some(Renewal::Wipe);
+        // What is set aside may be recovered later, and accepting the log repairs it.
+        identity.doubt = identity.doubt.max(doubt_of(&found, identity.tier().unwrap_or_default()));
+        let meta = Meta { host: identity.encode(), ..found.meta.clone() };
+        Ok(found.accept(meta, drop)?.close()?)
     }
 
     /// Reads the whole state, and the log from there on. `on_bytes` hears of each piece read.
@@ -208,7 +220,7 @@ impl Seats {
 
 /// Makes a directory that holds only a state, such as a backup's, the seed of a new cluster with
 /// the configured members. The others start empty. Returns the cluster's first revision.
-pub fn reseed(config: &Config) -> Result<Index, NodeError> {
+pub(crate) fn reseed(config: &Config) -> Result<Index, NodeError> {
     let found = examine(&config.for_log())?;
     let seeding = Identity::decode(&found.meta.host).is_ok_and(|it| it.tier().is_none());
     if !found.fresh && !seeding {
@@ -242,7 +254,8 @@ fn begin_era(
     let (name, disk) = (old.name.clone(), DiskId::random(&mut rng));
     let origin = origin_of(&old, store)?.unwrap_or(held);
     let old_term = found.meta.term.max(origin.term);
-    let era = Era { number: (old_term.0 >> ERA_SHIFT) + 1, origin: Some((origin, disk)) };
+    let (parent, origin) = lineage(&old, origin);
+    let era = Era { number: (old_term.0 >> ERA_SHIFT) + 1, origin: Some((origin, disk)), parent };
     let position =
         Position { term: Term(era.number << ERA_SHIFT), index: unused_index(held.index) };
     let loss =
@@ -270,6 +283,15 @@ fn begin_era(
     log.save(Meta { term: position.term, vote: None, host: identity.encode() })?;
     log.close()?;
     Ok(position.index)
+}
+
+/// The era that a disk's last writes belong to, and the position in it that the disk has reached.
+///
+/// An era that took no writes adds nothing to the one before it. If its high position counted, a
+/// stale disk that is recovered twice would claim to hold writes that it lacks.
+fn lineage(old: &Identity, held: Position) -> (Option<DiskId>, Position) {
+    let era = old.membership.era;
+    if old.era_may_have_taken_writes() { (era.id(), held) } else { (era.parent, era.held()) }
 }
 
 /// What the disk held before an interrupted recovery moved its state on, if one did. Going on from
@@ -341,6 +363,9 @@ impl fmt::Display for Preview {
                 writeln!(f, "- {} was seen to have committed revision {seen}", member.name)?;
             }
         }
-        write!(f, "- every other node discards its data, whatever it holds, and copies this one's")
+        f.write_str(
+            "- every other node sets its data aside and copies this one's, unless the cluster can \
+             go on without a recovery",
+        )
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use tidemark_ledger::{Store, StoreError};
+use tidemark_ledger::{FlushGate, Store, StoreError};
 use tidemark_log::Log;
 use tidemark_replica::{BootError, Replica};
 use tokio::net::TcpListener;
@@ -22,12 +22,13 @@ use crate::driver::Driver;
 use crate::event::{Event, Inbox};
 use crate::gate::Gate;
 use crate::metrics::Metrics;
-use crate::net::{self, Greeter, Links};
+use crate::net::{self, Greeter, Links, Occupants};
 use crate::open::{Opened, open};
 use crate::pace::Pace;
 use crate::publisher::{Publisher, Seen};
 use crate::readers::Readers;
 use crate::scrub::Scrubber;
+use crate::set_aside::SetAside;
 use crate::stopwatch::Stopwatch;
 use crate::tls::{self, PeerTls, TlsError};
 use crate::transfer::{Transfer, TransferConfig};
@@ -130,8 +131,8 @@ impl Disks {
     ) -> Result<(Self, Arc<Store>, Replica), NodeError> {
         let gate = Arc::new(Gate::new(inbox.clone()));
         let flush_gate = gate.clone();
-        let Opened { log, store, replica } =
-            open(config, Arc::new(move |index| flush_gate.pass(index)), inbox.clone())?;
+        let flush_gate: FlushGate = Arc::new(move |index| flush_gate.pass(index));
+        let Opened { log, store, replica } = open(config, &flush_gate, inbox.clone())?;
 
         let reports = inbox.clone();
         let report = move |report| reports.post(Event::State(report));
@@ -192,6 +193,7 @@ impl Node {
         let greeter = Greeter {
             name: replica.identity().name.clone(),
             disk: replica.identity().disk,
+            occupants: Occupants::new(),
             tls,
             patience: (4 * config.election_timeout).max(Duration::from_secs(1)),
         };
@@ -210,6 +212,7 @@ impl Node {
             store: store.clone(),
             transfer,
             metrics: metrics.clone(),
+            set_aside: SetAside::watch(config, background),
             seen: Seen::default(),
         };
         publisher.publish(&replica);

@@ -53,6 +53,12 @@ pub struct Status {
     pub transfer: Option<TransferStatus>,
     /// Acknowledged writes that the cluster may have lost.
     pub possible_loss: Option<PossibleLoss>,
+    /// It refuses to join a recovery, or belongs to one that another node refuses.
+    pub recovery_disputed: bool,
+    /// The size of the logs and states that it has set aside.
+    pub set_aside_bytes: u64,
+    /// In plain words: what needs an operator's attention, but does not keep it from serving.
+    pub warnings: Vec<String>,
     /// A request sent to it now should be served.
     pub ready: bool,
     /// In plain words: what it is waiting for, and what an operator can do.

@@ -30,9 +30,9 @@ pub struct StateFound {
 pub enum Boot {
     /// Accept the log with [`Start::meta`], and make the replica.
     Start(Box<Start>),
-    /// Discard the state, and boot again.
+    /// Set the state aside, and boot again.
     DiscardState,
-    /// Discard the state, then set the log aside, and boot again.
+    /// Set the state aside, then the log, and boot again.
     Wipe,
 }
 
@@ -92,7 +92,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
         Some(Renewal::NewId) | None => {}
     }
     if belongs_elsewhere(&state, &identity.membership) {
-        tracing::error!("the state directory belongs to another cluster; discarding it");
+        tracing::error!("the state directory belongs to another cluster; setting it aside");
         return Ok(Boot::DiscardState);
     }
 

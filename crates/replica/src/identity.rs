@@ -42,7 +42,7 @@ impl fmt::Debug for DiskId {
 pub enum Renewal {
     /// Take a new id and keep the data: it is right, but the disk may have forgotten promises.
     NewId,
-    /// Discard the log and the state as well: they are not this cluster's history.
+    /// Set the log and the state aside as well: they are not this cluster's history.
     Wipe,
     /// Refuse to start: an operator's recovery was interrupted, and has to be run again.
     Recovering,
@@ -110,6 +110,10 @@ pub struct Identity {
     pub loss: Option<Loss>,
     /// Whom the state is being fetched from, so that a restart resumes with the same donor.
     pub donor: Option<Name>,
+    /// The [id](crate::Era::id) of a recovery that ran while this node's cluster was working. This
+    /// node never joins that recovery by itself (rule 9).
+    #[serde(default)]
+    pub outlived: Option<DiskId>,
     /// What the next boot must do.
     pub renewal: Option<Renewal>,
 }
@@ -130,6 +134,7 @@ impl Identity {
             witnessed: BTreeMap::new(),
             loss: None,
             donor: None,
+            outlived: None,
             renewal: None,
         }
     }
@@ -149,6 +154,12 @@ impl Identity {
     /// The highest index that another member has been seen to hold as committed.
     pub fn seen_committed(&self, member: DiskId) -> Option<Index> {
         self.witnessed.get(&member).map(|standing| standing.settled)
+    }
+
+    /// Whether this disk may hold writes of its own era. They follow the membership that establishes
+    /// the era, which this disk may hold without knowing that it is committed.
+    pub fn era_may_have_taken_writes(&self) -> bool {
+        self.membership.is_established() || self.pending.iter().any(Membership::is_established)
     }
 
     /// The cluster's tier, once there is a cluster.

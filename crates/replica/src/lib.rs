@@ -12,6 +12,7 @@
 //! | `election` | Whose votes count (rules 3 and 4) |
 //! | `durability` | What may be acknowledged (rule 5) |
 //! | `report`, `peers` | What members keep telling each other, and what they have heard |
+//! | `succession` | Whether a node gives up its history for a recovered one (rule 9) |
 //! | `audit` | The comparison of running hashes |
 //! | `storage` | The log as raft-rs sees it |
 //! | `message`, `wire` | What goes between members, and its bytes |
@@ -39,6 +40,7 @@ mod peers;
 mod replica;
 mod report;
 mod storage;
+mod succession;
 mod waiting;
 mod wire;
 
@@ -50,5 +52,6 @@ pub use init::InitError;
 pub use membership::{Charter, Era, Member, Membership, Role};
 pub use message::{Message, Pledge};
 pub use replica::{Change, ChangeError, Progress, Replica, Round, WatchLimit, WatchRefusal};
-pub use waiting::Waiting;
+pub use succession::Refusal;
+pub use waiting::{Dispute, Waiting};
 pub use wire::WireError;

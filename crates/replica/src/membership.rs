@@ -23,13 +23,28 @@ pub struct Charter {
 }
 
 /// A stretch of the cluster's history. Accepting a loss, or restoring a backup, starts a new one
-/// from a single disk, and every other disk is then discarded.
+/// from a single disk. Every other disk must set its data aside to join it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Era {
     /// Zero for a cluster as it was founded.
     pub number: u64,
     /// What that disk held, and its id. If two disks start the same era, the fuller one wins.
     pub origin: Option<(Position, DiskId)>,
+    /// The [id](Self::id) of the era that the origin's position belongs to.
+    #[serde(default)]
+    pub parent: Option<DiskId>,
+}
+
+impl Era {
+    /// Tells this era from a rival with the same number. `None` for a cluster as it was founded.
+    pub fn id(&self) -> Option<DiskId> {
+        self.origin.map(|(_, disk)| disk)
+    }
+
+    /// The last entry of the parent era that this era took over.
+    pub fn held(&self) -> Position {
+        self.origin.map(|(held, _)| held).unwrap_or_default()
+    }
 }
 
 /// What a member does.
@@ -137,8 +152,22 @@ impl Membership {
         if self.era == other.era {
             return self.position.index > other.position.index;
         }
-        let rank = |it: &Self| (it.era.number, it.voters_min == 0, it.era.origin);
-        rank(self) > rank(other)
+        self.rank() > other.rank()
+    }
+
+    /// Whether this is of a recovery that asks the nodes of `other` to join it.
+    pub(crate) fn replaces(&self, other: &Self) -> bool {
+        self.charter == other.charter && self.era != other.era && self.supersedes(other)
+    }
+
+    /// Orders the eras of one cluster.
+    pub(crate) fn rank(&self) -> impl Ord + use<> {
+        (self.era.number, self.is_established(), self.era.origin)
+    }
+
+    /// Whether this era may serve. A recovered one may once a majority of its seats has joined it.
+    pub fn is_established(&self) -> bool {
+        self.voters_min == 0
     }
 
     /// The payload of a membership entry.

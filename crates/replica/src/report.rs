@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Position, Term, Tier};
 
+use crate::succession::{Refusal, Stake};
 use crate::{DiskId, Loss, Membership, Name};
 
 /// Names one report of one process. A report that echoes a stamp of ours was made after that
@@ -78,6 +79,10 @@ pub(crate) struct Report {
     pub loss: Option<Loss>,
     /// Only from the leader of `term`.
     pub orders: Option<Orders>,
+    /// What the sender would lose by joining a recovery.
+    pub stake: Stake,
+    /// Why it refuses the recovery that it hears, if it does.
+    pub refusal: Option<Refusal>,
 }
 
 /// What the leader tells one open of one follower's disk.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use tidemark_log::Index;
 
-use crate::Name;
+use crate::{Name, Refusal};
 
 /// What a node is waiting for. Each says what, if anything, an operator can do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,8 +65,57 @@ pub enum Waiting {
         /// How many it needs.
         voters_min: usize,
     },
+    /// It belongs to a recovery that cannot serve until a dispute is resolved.
+    Disputed(Dispute),
     /// It is about to start again under a new id.
     Renewing,
+}
+
+/// A recovery that some nodes refuse to join, as one side or the other sees it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Dispute {
+    /// This node keeps its history.
+    Refusing {
+        /// A node that belongs to the recovery.
+        recovered: Name,
+        /// Why it is refused.
+        why: Refusal,
+    },
+    /// This node belongs to the recovery.
+    Refused {
+        /// A node that keeps its history.
+        by: Name,
+        /// Why it does.
+        why: Refusal,
+        /// The voters of that history that do not answer.
+        silent: Vec<Name>,
+    },
+}
+
+impl fmt::Display for Dispute {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const REJOIN: &str = "run `tidemark recover --rejoin` on its data directory";
+        match self {
+            Self::Refusing { recovered, why } => write!(
+                f,
+                "{recovered} was recovered with --accept-loss, or has joined a node that was, and \
+                 this node refuses to give up its data for that: {why}. To abandon the recovery, \
+                 stop {recovered} and {REJOIN}"
+            ),
+            Self::Refused { by, why, silent } => {
+                write!(f, "{by} refuses to give up its data for this recovery: {why}. ")?;
+                f.write_str("To keep that data, ")?;
+                if !silent.is_empty() {
+                    write!(f, "start {}, ", silent.join(", "))?;
+                }
+                write!(
+                    f,
+                    "stop this node and {REJOIN}. To lose that data, stop all the nodes that \
+                     refuse and run the same command on theirs"
+                )
+            }
+        }
+    }
 }
 
 fn accept_loss(best: &str) -> String {
@@ -151,6 +200,7 @@ impl fmt::Display for Waiting {
                 "the cluster was recovered from one node, and takes writes once {voters_min} \
                  have caught up: start the others with their usual command lines"
             ),
+            Self::Disputed(dispute) => dispute.fmt(f),
             Self::Renewing => {
                 f.write_str("this node is starting again under a new id; no action is needed")
             }

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{assert_says, tidemark};
+use crate::program::{assert_says, command, eventually, run, tidemark};
 use crate::tools::{contents, flip_a_bit};
 
 async fn back_up(cluster: &Cluster, to: &Path) -> Result<String, String> {
@@ -77,4 +77,37 @@ async fn a_damaged_backup_is_not_restored() {
         flip_a_bit(path, bytes.len() as u64 / 2);
     }
     restore(&backup, &new, 0).await.unwrap();
+}
+
+/// A file of the backup is a pipe that nobody writes to, so the restore hangs there and is killed.
+#[tokio::test]
+async fn an_interrupted_restore_serves_nothing_and_carries_on_when_it_is_run_again() {
+    let mut old = Cluster::start(1, "").await;
+    old.write(10, 50_000).await;
+    let backup = old.dir.path().join("backup");
+    back_up(&old, &backup).await.unwrap();
+    let (file, bytes) = contents(&backup).into_iter().max_by_key(|(_, it)| it.len()).unwrap();
+    std::fs::remove_file(&file).unwrap();
+    run(&mut command("mkfifo", file.to_str().unwrap()), "").await.unwrap();
+
+    let mut new = Cluster::plan(3, "127.0.0.1", "");
+    let incoming = new.nodes[0].data_dir.join("state/incoming/LISTING");
+    tokio::select! {
+        ended = restore(&backup, &new, 0) => panic!("the restore did not hang: {ended:?}"),
+        () = eventually("a start", async || incoming.exists().then_some(()).ok_or(())) => {}
+    }
+    new.nodes.iter_mut().for_each(Node::start);
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    for node in &new.nodes[1..] {
+        assert!(!node.status().await.ready, "{} serves an empty ledger", node.name);
+    }
+    assert!(!new.nodes[0].exit().await.success());
+    assert_says(&new.nodes[0].messages(), "run `tidemark restore` again");
+
+    std::fs::remove_file(&file).unwrap();
+    std::fs::write(&file, bytes).unwrap();
+    restore(&backup, &new, 0).await.unwrap();
+    new.start_all().await;
+    new.acknowledged = old.acknowledged;
+    new.assert_nothing_is_lost().await;
 }

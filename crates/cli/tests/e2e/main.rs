@@ -18,6 +18,7 @@ mod members;
 mod observability;
 mod recover;
 mod serving;
+mod stale_recovery;
 mod tls;
 mod tools;
 mod watch;

@@ -54,7 +54,9 @@ impl<T> Clerk<T> {
         let leads = self.replica.is_leader();
         let behind = self.replica.is_far_behind();
         let led = self.replica.leader().is_some() && !leads;
-        let shows_enough = self.replica.is_whole() && self.replica.has_replayed();
+        // A recovery applies entries that never committed, and may yet be abandoned.
+        let established = self.replica.identity().membership.is_established();
+        let shows_enough = self.replica.is_whole() && self.replica.has_replayed() && established;
         if serializable && shows_enough && !(behind && led) {
             self.release(call);
         } else if leads {

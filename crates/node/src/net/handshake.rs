@@ -16,6 +16,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::frame::{self, Frames, invalid};
+use super::occupants::{Occupants, ProcessId};
 use crate::config::Address;
 use crate::formats::Announcement;
 use crate::tls::{PeerTls, Stream};
@@ -40,6 +41,8 @@ pub(crate) enum Purpose {
 pub(crate) struct Hello {
     pub name: Name,
     pub disk: DiskId,
+    #[serde(default)]
+    pub process: ProcessId,
     formats: Announcement,
 }
 
@@ -48,19 +51,20 @@ pub(crate) struct Hello {
 pub(crate) struct Greeter {
     pub name: Name,
     pub disk: DiskId,
+    pub occupants: Occupants,
     pub tls: PeerTls,
     /// How long a peer may be silent when it owes a reply or a TCP acknowledgement.
     pub patience: Duration,
 }
 
 impl Greeter {
-    /// Connects to `name` at `address`, and returns the disk that answers there.
+    /// Connects to `name` at `address`, and returns the hello of whoever answers there.
     pub async fn dial(
         &self,
         name: &Name,
         address: &str,
         purpose: Purpose,
-    ) -> io::Result<(Stream, DiskId)> {
+    ) -> io::Result<(Stream, Hello)> {
         let address: Address = address.parse().map_err(invalid)?;
         self.in_time(async {
             let mut socket = TcpStream::connect((address.host.as_str(), address.port)).await?;
@@ -74,7 +78,7 @@ impl Greeter {
                 let found = hello.name;
                 return Err(invalid(format!("{found} answers there: check --initial-cluster")));
             }
-            Ok((stream, hello.disk))
+            Ok((stream, hello))
         })
         .await
     }
@@ -104,7 +108,9 @@ impl Greeter {
         self.in_time(async {
             let mut stream = self.tls.accept(socket).await?;
             let hello = hear_hello(&mut stream).await?;
-            // Even a peer that we refuse gets our hello, so that it too can say what is wrong.
+            // Before our hello, or a copy would take itself for connected and dial again at once.
+            self.occupants.admit(&hello.name, hello.process)?;
+            // Even a peer whose formats we refuse gets our hello, so that it too can say what is wrong.
             self.say_hello(&mut stream).await?;
             hello.formats.check_compatible().map_err(invalid)?;
             Ok((stream, hello))
@@ -113,8 +119,12 @@ impl Greeter {
     }
 
     async fn say_hello(&self, stream: &mut Stream) -> io::Result<()> {
-        let hello =
-            Hello { name: self.name.clone(), disk: self.disk, formats: Announcement::ours() };
+        let hello = Hello {
+            name: self.name.clone(),
+            disk: self.disk,
+            process: self.occupants.own(),
+            formats: Announcement::ours(),
+        };
         let mut bytes = BytesMut::new();
         frame::put(&mut bytes, |out| {
             serde_json::to_writer(out.writer(), &hello).expect("writing to memory cannot fail");

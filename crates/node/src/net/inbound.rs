@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidemark_replica::Name;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
 use super::frame::{Frames, LETTER_BYTES_MAX, invalid};
+use super::handshake::Hello;
 use super::{Greeter, NetEvent, Purpose};
 use crate::clerk::Letter;
 use crate::event::{Event, Inbox};
@@ -61,15 +61,18 @@ impl Reception {
         }
         let (stream, hello) = self.greeter.greet(socket).await?;
         self.inbox.post(Event::Net(NetEvent::InboundOpened(hello.name.clone())));
-        let ended = self.read_letters(stream, &hello.name).await;
+        let ended = self.read_letters(stream, &hello).await;
         self.inbox.post(Event::Net(NetEvent::InboundClosed(hello.name)));
         ended
     }
 
-    async fn read_letters(&self, mut stream: Stream, name: &Name) -> io::Result<()> {
+    async fn read_letters(&self, mut stream: Stream, hello: &Hello) -> io::Result<()> {
+        let name = &hello.name;
         let mut frames = Frames::new(LETTER_BYTES_MAX);
         loop {
             frames.fill(&mut stream).await?;
+            // A copy may have connected while the real member was down.
+            self.greeter.occupants.admit(name, hello.process)?;
             let mut letters = Vec::new();
             while let Some(body) = frames.take()? {
                 letters.push(Letter::decode(body).map_err(invalid)?);

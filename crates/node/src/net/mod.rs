@@ -9,12 +9,14 @@
 mod frame;
 mod handshake;
 mod inbound;
+mod occupants;
 mod outbound;
 
 use tidemark_replica::Name;
 
 pub(crate) use self::handshake::{Greeter, Purpose};
 pub(crate) use self::inbound::accept;
+pub(crate) use self::occupants::Occupants;
 pub(crate) use self::outbound::Links;
 use crate::clerk::Letter;
 

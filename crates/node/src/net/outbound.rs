@@ -149,13 +149,14 @@ async fn keep_up(
     let (mut pause, mut told) = (REDIAL_MIN, String::new());
     for connection in 0.. {
         let dialled = async {
-            let (control, _) = greeter.dial(&name, &address, Purpose::Control).await?;
+            let (control, hello) = greeter.dial(&name, &address, Purpose::Control).await?;
+            let occupancy = greeter.occupants.note(&name, hello.process);
             let (bulk, _) = greeter.dial(&name, &address, Purpose::Bulk).await?;
-            io::Result::Ok((control, bulk))
+            io::Result::Ok((control, bulk, occupancy))
         };
         let error = match dialled.await {
             Err(error) => error,
-            Ok((control, bulk)) => {
+            Ok((control, bulk, _occupancy)) => {
                 tracing::info!("connected to {name} at {address}");
                 (pause, told) = (REDIAL_MIN, String::new());
                 for lane in &lanes {

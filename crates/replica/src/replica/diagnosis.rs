@@ -1,10 +1,23 @@
 //! Whether this node may answer clients, and if it cannot serve, why not.
 
-use tidemark_log::Position;
+use tidemark_log::{Position, Term};
 
 use super::Replica;
-use crate::election::{Ballot, Outcome, judge};
+use crate::election::{Ballot, Outcome, end_of, judge};
 use crate::{Name, Role, Waiting};
+
+/// How the voters would vote, going by their reports.
+struct PaperElection {
+    /// One ballot for each voter.
+    ballots: Vec<Ballot>,
+    /// The end of the longest log among the voters' own disks.
+    longest: Position,
+    /// The node that answers with the longest log, on whichever disk.
+    best: Name,
+    silent: Vec<Name>,
+    /// The seats that have another disk now.
+    gone: Vec<Name>,
+}
 
 impl Replica {
     /// Whether this node may answer clients at all. A disk that replaces another does not until
@@ -26,6 +39,9 @@ impl Replica {
                 (None, None) => Waiting::Orphaned,
             }));
         }
+        if let Some(dispute) = self.dispute().filter(|_| !self.membership().is_established()) {
+            return Some(Waiting::Disputed(dispute));
+        }
         if !self.has_seat_in(self.membership()) {
             return Some(Waiting::Removed);
         }
@@ -46,8 +62,17 @@ impl Replica {
         (voters_min > 0).then_some(Waiting::Regrowing { voters_min })
     }
 
+    /// Whether an election would fail even if every silent voter returned with a complete log.
+    pub(super) fn no_election_can_be_won(&self) -> bool {
+        let PaperElection { ballots, longest, silent, .. } = self.paper_election();
+        let returned = |ballot| if ballot == Ballot::Missing { Ballot::Sure } else { ballot };
+        let ballots: Vec<Ballot> = ballots.into_iter().map(returned).collect();
+        let longest = if silent.is_empty() { longest } else { end_of(Term(u64::MAX)) };
+        judge(&self.config, longest, &ballots) == Outcome::NotWon
+    }
+
     /// Holds the election on paper, for the longest log, among the voters that answer.
-    fn why_no_leader(&self) -> Waiting {
+    fn paper_election(&self) -> PaperElection {
         let mut best: (Position, Name) = (self.last(), self.config.name.clone());
         let mut longest = Position::default();
         let (mut ballots, mut silent, mut gone) = (Vec::new(), Vec::new(), Vec::new());
@@ -62,7 +87,10 @@ impl Replica {
                 ballots.push(Ballot::Missing);
                 continue;
             };
-            best = best.max((last, voter.name.clone()));
+            // A recovered disk's position is high only because the recovery skipped ahead.
+            if !self.answers_from_another_era(&voter.name) {
+                best = best.max((last, voter.name.clone()));
+            }
             if disk == voter.disk {
                 longest = longest.max(last);
                 ballots.push(Ballot::granted(doubt));
@@ -71,7 +99,17 @@ impl Replica {
                 ballots.push(Ballot::Gone);
             }
         }
-        let (best, majority) = (best.1, self.membership().majority());
+        PaperElection { ballots, longest, best: best.1, silent, gone }
+    }
+
+    fn answers_from_another_era(&self, name: &Name) -> bool {
+        let report = self.peers.occupant(name, self.now);
+        report.is_some_and(|report| report.membership.era != self.membership().era)
+    }
+
+    fn why_no_leader(&self) -> Waiting {
+        let PaperElection { ballots, longest, best, silent, gone } = self.paper_election();
+        let majority = self.membership().majority();
         if judge(&self.config, longest, &ballots) != Outcome::NotWon {
             Waiting::Election
         } else if ballots.len() - gone.len() < majority {

@@ -62,6 +62,7 @@ impl Replica {
         self.gossip.callers.retain(|_, (_, called)| now < *called + MEMORY_TICKS);
         self.gossip.stranger.take_if(|(_, heard)| now >= *heard + MEMORY_TICKS);
         self.create_unasked_if_sabotaged();
+        self.tick_rivals();
         self.vet();
         self.gossip.news = true;
     }
@@ -119,6 +120,8 @@ impl Replica {
             hashes: self.state.audit.to_tell(),
             loss: self.identity.loss,
             orders: echo.and_then(|echo| self.orders_for(echo.disk)),
+            stake: self.stake(),
+            refusal: self.rivals.refusal(),
         };
         self.actions.push(Action::Send(to.clone(), Message(Body::Report(Box::new(report)))));
     }

@@ -10,6 +10,7 @@
 //! | `init` | Creating a cluster, when the operator asks |
 //! | `gossip` | Reports: vetting, witnesses, the leader's orders |
 //! | `seats` | Membership: adopting it, and changing it |
+//! | `rivals` | Hearing of an operator's recovery, and joining or refusing it |
 //! | `state` | Applying, trimming, and fetching a checkpoint |
 //! | `watching` | How far watchers may read the log |
 //! | `diagnosis` | Why the node is waiting |
@@ -24,6 +25,7 @@ mod gossip;
 mod init;
 mod leading;
 mod persist;
+mod rivals;
 mod seats;
 mod state;
 mod voting;
@@ -39,6 +41,7 @@ use self::consensus::Outbox;
 use self::gossip::Gossip;
 use self::leading::Leading;
 use self::persist::Saved;
+use self::rivals::Rivals;
 pub use self::seats::{Change, ChangeError};
 use self::state::State;
 use self::voting::Voting;
@@ -72,6 +75,7 @@ pub struct Replica {
     leading: Option<Leading>,
     peers: Peers,
     gossip: Gossip,
+    rivals: Rivals,
     roll_call: RollCall,
     state: State,
     actions: Vec<Action>,
@@ -125,6 +129,7 @@ impl Replica {
             peers: Peers::default(),
             gossip: Gossip::new(rng.u64(..), &start, last),
             roll_call: RollCall::default(),
+            rivals: Rivals::default(),
             state: State::new(start.state.applied.index),
             actions: Vec::new(),
             identity: start.identity,

@@ -102,7 +102,7 @@ impl Replica {
             return;
         }
         if renewal == Renewal::Wipe {
-            tracing::error!("{why}; discarding the log and state to rejoin");
+            tracing::error!("{why}; setting the log and state aside to rejoin");
         } else {
             tracing::warn!("{why}; rejoining as a learner under a new id");
         }

@@ -209,24 +209,34 @@ impl Replica {
         })
     }
 
-    /// Takes a committed membership of this cluster from a peer or from the state.
+    /// Takes a committed membership of this cluster from a peer or from the state. Whether to join
+    /// a recovery is not decided here, but by [`Self::tick_rivals`].
     pub(super) fn learn_membership(&mut self, membership: &Membership) {
         let known = self.membership();
         if membership.charter.is_none() || self.identity.renewal.is_some() {
             return;
         }
         if known.charter.is_none() {
-            if self.state.applied.0 > 0 {
-                return self.renew(Renewal::Wipe, "the state has lost the log that it belongs to");
+            if membership.is_established() {
+                self.join_first_history(membership);
             }
-        } else if !membership.supersedes(known) {
             return;
-        } else if membership.era != known.era {
-            return self.renew(Renewal::Wipe, "the cluster was recovered from another node's disk");
-        } else if self.storage().holds(membership.position) {
+        }
+        if membership.era != known.era || !membership.supersedes(known) {
+            return;
+        }
+        if self.storage().holds(membership.position) {
             self.raft.raft_log.commit_to(membership.position.index.0);
         } else if self.is_leader() {
             self.step_down();
+        }
+        self.adopt(membership.clone());
+    }
+
+    /// Joins a cluster, as a disk that belongs to none.
+    pub(super) fn join_first_history(&mut self, membership: &Membership) {
+        if self.state.applied.0 > 0 {
+            return self.renew(Renewal::Wipe, "the state has lost the log that it belongs to");
         }
         self.adopt(membership.clone());
     }
@@ -243,7 +253,7 @@ impl Replica {
         }
     }
 
-    fn adopt(&mut self, membership: Membership) {
+    pub(super) fn adopt(&mut self, membership: Membership) {
         let disk = self.identity.disk;
         if self.raft.state != StateRole::Follower
             && !(self.is_leader() && membership.is_voter(disk))

@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 use super::*;
 use crate::clerk::Job;
 use crate::fixture::PATIENCE;
+use crate::net::Occupants;
 use crate::net::frame::{Frames, LETTER_BYTES_MAX};
 use crate::tls::PeerTls;
 
@@ -23,7 +24,13 @@ const LARGE_BYTES: usize = 256 << 10;
 const FLOOD: usize = 64;
 
 fn greeter(name: &str) -> Greeter {
-    Greeter { name: name.into(), disk: DiskId(1), tls: PeerTls::default(), patience: 2 * PATIENCE }
+    Greeter {
+        name: name.into(),
+        disk: DiskId(1),
+        occupants: Occupants::new(),
+        tls: PeerTls::default(),
+        patience: 2 * PATIENCE,
+    }
 }
 
 /// The request of letter `id`, which no other letter has.

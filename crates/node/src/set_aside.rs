@@ -1,0 +1,124 @@
+//! Reports the logs and states that this node has set aside.
+//!
+//! They may hold the only copy of acknowledged writes, so the node never deletes them. They can be
+//! as large as the ledger, so it names them in its log, its status and a metric until an operator
+//! does.
+
+use std::collections::HashSet;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use crate::config::Config;
+
+/// How soon a node notices that an operator has deleted what it set aside.
+const RECOUNT_PERIOD: Duration = Duration::from_secs(30);
+
+/// The latest count of what is set aside. Reading it never waits for the disk.
+pub(crate) struct SetAside(watch::Receiver<Arc<Inventory>>);
+
+/// What was set aside at one moment.
+#[derive(Default)]
+pub(crate) struct Inventory {
+    directories: Vec<PathBuf>,
+    bytes: u64,
+}
+
+impl SetAside {
+    /// Counts now, and again in the background until nothing is left. A node sets data aside only
+    /// while it starts, so nothing is added later.
+    pub fn watch(config: &Config, background: &Handle) -> Self {
+        let parents = [config.log_dir(), config.state_dir()];
+        let inventory = Inventory::take(&parents);
+        if let Some(warning) = inventory.warning() {
+            tracing::warn!("{warning}");
+        }
+        let (sender, receiver) = watch::channel(Arc::new(inventory));
+        background.spawn(async move {
+            while !sender.borrow().directories.is_empty() {
+                tokio::time::sleep(RECOUNT_PERIOD).await;
+                let parents = parents.clone();
+                let count = tokio::task::spawn_blocking(move || Inventory::take(&parents));
+                let Ok(inventory) = count.await else { return };
+                sender.send_replace(Arc::new(inventory));
+            }
+        });
+        Self(receiver)
+    }
+
+    pub fn latest(&self) -> Arc<Inventory> {
+        self.0.borrow().clone()
+    }
+}
+
+impl Inventory {
+    fn take(parents: &[PathBuf]) -> Self {
+        let is_aside =
+            |path: &PathBuf| path.file_stem().is_some_and(|stem| stem == "aside") && path.is_dir();
+        let mut directories: Vec<PathBuf> =
+            parents.iter().flat_map(|parent| children(parent)).filter(is_aside).collect();
+        directories.sort();
+        let mut counted = HashSet::new();
+        let bytes = directories.iter().map(|path| size(path, &mut counted)).sum();
+        Self { directories, bytes }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn warning(&self) -> Option<String> {
+        let names: Vec<_> = self.directories.iter().map(|it| it.display().to_string()).collect();
+        (!names.is_empty()).then(|| {
+            format!(
+                "{} of data that this node gave up is set aside in {}. Delete those directories \
+                 once you are sure that you need nothing from them",
+                ByteSize(self.bytes),
+                names.join(", ")
+            )
+        })
+    }
+}
+
+fn children(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+/// The log and the state share segments through hard links, so each file is counted once.
+fn size(path: &Path, counted: &mut HashSet<(u64, u64)>) -> u64 {
+    match fs::symlink_metadata(path) {
+        Ok(it) if it.is_dir() => children(path).map(|child| size(&child, counted)).sum(),
+        Ok(it) if counted.insert((it.dev(), it.ino())) => it.len(),
+        _ => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_directory_that_was_set_aside_is_named_and_a_shared_file_counts_once() {
+        let dir = tempfile::tempdir().unwrap();
+        let at = |path: &str| dir.path().join(path);
+        let parents = [at("log"), at("state")];
+        assert_eq!(Inventory::take(&parents).warning(), None);
+
+        for directory in ["log/aside", "log/aside.2", "state/aside/db", "state/db"] {
+            fs::create_dir_all(at(directory)).unwrap();
+        }
+        for (file, bytes) in [("log/aside/1", 100), ("log/aside.2/1", 20), ("state/db/1", 7)] {
+            fs::write(at(file), vec![0; bytes]).unwrap();
+        }
+        fs::hard_link(at("log/aside/1"), at("state/aside/db/1")).unwrap();
+        let inventory = Inventory::take(&parents);
+        assert_eq!(inventory.bytes(), 120);
+        assert_eq!(inventory.directories, ["log/aside", "log/aside.2", "state/aside"].map(at));
+    }
+}

@@ -1,0 +1,213 @@
+//! Decides whether a node gives up its history for one that an operator recovered.
+//!
+//! `tidemark recover --accept-loss` starts a new history from one disk. The other nodes must set
+//! their data aside to join it. That is right if the cluster is stuck, and loses acknowledged writes
+//! if it is not: the disk may be a stale copy, or the outage may have ended since. So a recovery
+//! gives no orders. Each node decides for itself, from its own [`Stake`] and those of the nodes of
+//! its history that answer. The first row that matches applies.
+//!
+//! | Condition | Decision |
+//! |---|---|
+//! | The recovered node has no voter's seat in our membership | refuse |
+//! | One of us has a leader, or had one recently | refuse |
+//! | This node holds nothing, and the recovery is established | join |
+//! | One of us has had a leader while this recovery was running | refuse |
+//! | Others of us may not have been heard yet | listen |
+//! | The recovered disk held everything that we hold | join |
+//! | Our silent voters could still complete an election | refuse |
+//! | The recovery is established, or all that it lacks is from the last term that it holds | join |
+//! | Otherwise | refuse |
+//!
+//! A recovery is *established* once a majority of its seats has joined it. It serves nothing before
+//! that. Every committed write is on a majority too, so the recovery cannot be established without
+//! the consent of a node that was given that write, or of an empty disk in its place.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tidemark_log::Position;
+
+use crate::{DiskId, Era, Membership, Role};
+
+/// What one node stands to lose by joining another history. It is part of every report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stake {
+    /// The end of its log.
+    pub last: Position,
+    /// Whether its log may hold writes of its own era. An era takes none before it is established.
+    pub era_took_writes: bool,
+    /// Whether it has a leader that can take writes, or had one recently.
+    pub has_leader: bool,
+    /// The [id](Era::id) of a recovery that it has seen running while it had such a leader.
+    pub outlived: Option<DiskId>,
+}
+
+/// What a node knows of its own history when it hears of a recovery.
+#[derive(Clone, Debug)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
+pub(crate) struct Survey<'a> {
+    pub membership: &'a Membership,
+    /// The stake of this node, and of each other node of its history that answers.
+    pub stakes: Vec<Stake>,
+    /// Whether this node has never been a member and has no data.
+    pub holds_nothing: bool,
+    /// Whether no leader could be elected even if every silent voter returned.
+    pub is_stuck: bool,
+    /// Whether every seat answers.
+    pub all_answer: bool,
+    /// Whether the recovery has been heard for long enough that a working cluster would have been
+    /// heard too, and would have elected a leader.
+    pub has_listened: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Decision {
+    Join,
+    Listen,
+    Refuse(Refusal),
+}
+
+/// Why a node keeps its history although it has heard of a recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The recovered node has no voter's seat in the cluster.
+    NoSeat,
+    /// The cluster has a leader.
+    Working,
+    /// The cluster has had a leader since the recovery.
+    Outlived,
+    /// The cluster holds entries that the recovery lacks, and works again once more nodes return.
+    CanGoOn,
+    /// The cluster is stuck, but another disk is much further along than the recovered one.
+    HoldsMore,
+}
+
+/// Applies the table at the top of this module to a recovery that `speaker` reports.
+pub(crate) fn decide(ours: &Survey<'_>, speaker: &str, recovered: &Membership) -> Decision {
+    if !has_voters_seat(ours.membership, speaker) {
+        return Decision::Refuse(Refusal::NoSeat);
+    }
+    if ours.is_working() {
+        return Decision::Refuse(Refusal::Working);
+    }
+    if ours.holds_nothing && recovered.is_established() {
+        return Decision::Join;
+    }
+    if ours.has_outlived(recovered.era) {
+        return Decision::Refuse(Refusal::Outlived);
+    }
+    if !ours.has_heard_enough() {
+        return Decision::Listen;
+    }
+    if ours.is_covered_by(recovered.era) {
+        return Decision::Join;
+    }
+    if ours.can_go_on() {
+        return Decision::Refuse(Refusal::CanGoOn);
+    }
+    if recovered.is_established() || ours.exceeds_only_within_last_term(recovered.era) {
+        return Decision::Join;
+    }
+    Decision::Refuse(Refusal::HoldsMore)
+}
+
+/// Only a node in the seat of a voter, or of a voter to be, can ask us to give up our history.
+///
+/// A member is removed, and its disk is recovered months later. It still lists us as its peers.
+pub(crate) fn has_voters_seat(ours: &Membership, name: &str) -> bool {
+    ours.members.iter().any(|it| *it.name == *name && (it.role == Role::Voter || it.promote))
+}
+
+impl Survey<'_> {
+    /// A cluster that has a leader needs no recovery.
+    ///
+    /// A is recovered during an outage, B to E return and sell slots, and then A starts. The other
+    /// nodes' stakes count too, since B may have just restarted and not know the leader yet.
+    fn is_working(&self) -> bool {
+        self.stakes.iter().any(|stake| stake.has_leader)
+    }
+
+    /// A recovery that the cluster has worked beside stays refused, also in a later outage.
+    ///
+    /// A forgotten recovered node runs for a week beside the working cluster. Then two disks fail.
+    /// The operator accepted no loss of that week's writes.
+    fn has_outlived(&self, recovered: Era) -> bool {
+        self.stakes.iter().any(|stake| stake.outlived.is_some() && stake.outlived == recovered.id())
+    }
+
+    /// A node that has just started hears the others before it decides.
+    ///
+    /// B lags, restarts, and hears the recovered A a moment before it hears C, D and E at work.
+    fn has_heard_enough(&self) -> bool {
+        self.has_listened || (self.all_answer && !self.can_go_on())
+    }
+
+    /// Whether joining loses nothing that is on any of our disks.
+    fn is_covered_by(&self, recovered: Era) -> bool {
+        self.stakes.iter().all(|stake| self.is_stake_covered(stake, recovered))
+    }
+
+    /// Positions are compared only within the era that the recovered disk came from.
+    ///
+    /// Every recovery raises the term and the index, so by position alone a stale disk that was
+    /// recovered twice would seem to hold everything.
+    fn is_stake_covered(&self, stake: &Stake, recovered: Era) -> bool {
+        let era = self.membership.era;
+        if stake.last == Position::default() {
+            true
+        } else if recovered.parent == era.id() {
+            stake.last <= recovered.held()
+        } else {
+            let have_one_parent = era.parent == recovered.parent;
+            !stake.era_took_writes && have_one_parent && era.held() <= recovered.held()
+        }
+    }
+
+    /// Silence proves nothing: a history that its silent voters could revive is kept.
+    ///
+    /// B, C and D sell slots and are shut down. B starts first, and hears only the recovered A.
+    /// A rival recovery that has taken no writes is never worth waiting for.
+    fn can_go_on(&self) -> bool {
+        !self.is_stuck && self.stakes.iter().any(|stake| stake.era_took_writes)
+    }
+
+    /// The operator accepted the loss of the writes that the recovered disk missed. Entries of a
+    /// later term show that the cluster elected a leader without that disk, perhaps since then.
+    fn exceeds_only_within_last_term(&self, recovered: Era) -> bool {
+        recovered.parent == self.membership.era.id()
+            && self.stakes.iter().all(|stake| stake.last.term <= recovered.held().term)
+    }
+}
+
+/// An empty disk joins a recovery that is not established only once it has listened for the
+/// history that the recovery would replace. If it hears that history, it joins that one instead.
+///
+/// A is a stale recovery and B has joined it, while C, D and E work. C's disk is replaced. If it
+/// joined A, which it happened to hear first, the stale history would have a majority.
+pub(crate) fn empty_disk_may_join(
+    history: &Membership,
+    all_answer: bool,
+    has_listened: bool,
+) -> bool {
+    history.is_established() || all_answer || has_listened
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::NoSeat => "the recovered node is not one of the cluster's voters",
+            Self::Working => "the cluster has a leader and takes writes",
+            Self::Outlived => "the cluster has taken writes since the recovery",
+            Self::CanGoOn => {
+                "the cluster holds entries that the recovery lacks, and can still elect a leader"
+            }
+            Self::HoldsMore => {
+                "the cluster holds entries of a later term than the recovery, so the node with \
+                 the longest log is the one to recover"
+            }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests;
