@@ -105,11 +105,13 @@ pub enum Rule {
     FlushVote,
     /// Watchers read the log only as far as it has written committed entries.
     WatchWrittenOnly,
+    /// A leader proposes no membership before it has committed an entry of its own term.
+    CommitBeforeChange,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 25] = [
         Self::EnterDoubt,
         Self::KeepDoubt,
         Self::Rewind,
@@ -134,5 +136,6 @@ impl Rule {
         Self::Vetting,
         Self::FlushVote,
         Self::WatchWrittenOnly,
+        Self::CommitBeforeChange,
     ];
 }

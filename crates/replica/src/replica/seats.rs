@@ -113,8 +113,9 @@ impl Replica {
     /// does any majority of the new membership meet any majority that can still decide.
     fn may_change_membership(&self) -> bool {
         let committed = self.committed().index;
-        self.leading.as_ref().is_some_and(|leading| committed >= leading.opening)
-            && self.raft.lead_transferee.is_none()
+        self.leading.as_ref().is_some_and(|leading| {
+            committed >= leading.opening || !self.config.keeps(Rule::CommitBeforeChange)
+        }) && self.raft.lead_transferee.is_none()
             && !self.identity.pending.iter().any(|it| self.storage().holds(it.position))
     }
 

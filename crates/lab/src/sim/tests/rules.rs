@@ -16,7 +16,7 @@ use crate::sim::soak::Soak;
 use crate::sim::violation::{Checked, Promise};
 use crate::sim::world::World;
 
-const BY_STORY: [Rule; 8] = [
+const BY_STORY: [Rule; 9] = [
     Rule::Rewind,
     Rule::UnknownMark,
     Rule::MajorityOfMarks,
@@ -24,6 +24,7 @@ const BY_STORY: [Rule; 8] = [
     Rule::FlushFirstEntry,
     Rule::DiscardDiverged,
     Rule::AllNew,
+    Rule::CommitBeforeChange,
     Rule::ListenBeforeInit,
 ];
 

@@ -1,0 +1,83 @@
+//! Two changes of membership in a row must not leave two majorities that share no voter.
+
+use tidemark_log::Tier::Strict;
+use tidemark_node::clerk::{Job, Letter};
+use tidemark_replica::{Change, Pledge, Rule};
+
+use super::story::{A_WHILE, Story, breaks, heals, is_append, pledge};
+use crate::sim::agenda::TICK;
+use crate::sim::calls::Ask;
+use crate::sim::fault::Stop;
+use crate::sim::plan::{Plan, Sabotage};
+use crate::sim::violation::{Checked, Promise};
+use crate::sim::world::World;
+
+/// When the operator asks for the second removal.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SecondRemoval {
+    BeforeTheRestart,
+    AfterTheElection,
+}
+
+/// Five voters shrink to four and then to three, and the leader restarts in between, which makes it
+/// forget its commit index. `late` stores both changes and hears that neither is committed.
+///
+/// If `late` then still counted five voters, it could lead the two that were removed, while the
+/// leader and `loyal` commit writes as two of three.
+fn shrink_twice(world: &mut World, second_removal: SecondRemoval) -> Checked {
+    let [leader, loyal, late, first_out, second_out] = world.cast();
+    // Reports would tell the others of the membership, so only these two exchange them.
+    let is_lost_report = move |from: usize, to: usize, letter: &Letter| {
+        pledge(letter) == Pledge::Nothing
+            && ![(leader, loyal), (loyal, leader)].contains(&(from, to))
+    };
+    let append_only_to = |world: &mut World, follower: usize| {
+        world.censor(move |from, to, letter| {
+            is_lost_report(from, to, letter) || (is_append(letter) && to != follower)
+        });
+    };
+    let remove = |world: &mut World, machine: usize| {
+        let disk = world.node(machine).identity().disk;
+        world.call(leader, Job::Change(Change::Remove(disk)));
+        world.run_for(2 * TICK)
+    };
+
+    world.isolate(&[late, first_out]);
+    remove(world, first_out)?;
+    world.until("the first removal is known", |it| {
+        it.node(second_out).identity().membership.members.len() == 4
+    })?;
+
+    // The leader gets the longest log, so that it is elected again.
+    world.censor(|_, _, letter| is_append(letter));
+    world.ask(leader, Ask::Put);
+    world.run_for(2 * TICK)?;
+    if second_removal == SecondRemoval::BeforeTheRestart {
+        remove(world, second_out)?;
+    }
+    world.restart(&[leader], Stop::Kill, &[])?;
+    world.until("it leads again", |it| it.node(leader).is_leader())?;
+    if second_removal == SecondRemoval::AfterTheElection {
+        remove(world, second_out)?;
+    }
+
+    append_only_to(world, late);
+    world.isolate_only(&[first_out]);
+    world.until("the late one has the whole log", |it| it.last(late) == it.last(leader))?;
+    world.run_for(2 * TICK)?;
+
+    world.isolate_only(&[leader, loyal]);
+    append_only_to(world, loyal);
+    world.ask(leader, Ask::Put);
+    world.run_for(10 * TICK)?;
+    world.censor(is_lost_report);
+    world.run_for(A_WHILE)
+}
+
+#[test]
+fn a_new_leader_changes_no_membership_before_it_has_committed_in_its_term() {
+    let story: Story = |world| shrink_twice(world, SecondRemoval::AfterTheElection);
+    let plan = Plan::plain(Strict, 5);
+    heals(&plan, story);
+    breaks(Promise::Durability, Sabotage::Replica(Rule::CommitBeforeChange), &plan, story);
+}
