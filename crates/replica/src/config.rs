@@ -107,11 +107,13 @@ pub enum Rule {
     WatchWrittenOnly,
     /// A leader proposes no membership before it has committed an entry of its own term.
     CommitBeforeChange,
+    /// A node that holds two memberships takes the earlier one as committed.
+    AdoptPredecessor,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 25] = [
+    pub const ALL: [Self; 26] = [
         Self::EnterDoubt,
         Self::KeepDoubt,
         Self::Rewind,
@@ -137,5 +139,6 @@ impl Rule {
         Self::FlushVote,
         Self::WatchWrittenOnly,
         Self::CommitBeforeChange,
+        Self::AdoptPredecessor,
     ];
 }

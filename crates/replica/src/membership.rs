@@ -3,6 +3,7 @@
 //! - A membership is a whole value, not a change, and it takes effect when it is committed. A
 //!   committed one is a fact, so a node may take it from any peer, or from its state.
 //! - Two successive memberships differ by at most one voter, so their majorities overlap.
+//! - A node's membership is at most one change behind the latest in its log.
 //! - A seat has at most one voter and one member that is not a voter.
 
 use bytes::Bytes;

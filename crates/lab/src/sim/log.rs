@@ -42,6 +42,7 @@ impl World {
                     self.history.note_entry(process.last, entry, self.now())?;
                     process.last = entry.position();
                     if entry.kind == Kind::Membership as u8 {
+                        check_proposer(process, entry.position())?;
                         self.see(machine, Sight::MembershipAppended);
                     }
                 }
@@ -208,4 +209,18 @@ impl World {
         }
         self.machines[machine].rotten = found;
     }
+}
+
+/// A leader that appends a membership of its own must have committed an entry of its term.
+fn check_proposer(process: &Process, membership: Position) -> Checked {
+    let replica = process.clerk.replica();
+    let is_proposer = replica.is_leader() && replica.term() == membership.term;
+    require!(
+        !is_proposer || replica.committed().term == membership.term,
+        Majority,
+        "n{} proposed the membership at {} before it had committed in its term",
+        process.machine,
+        At(membership)
+    );
+    Ok(())
 }

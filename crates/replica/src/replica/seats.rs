@@ -109,14 +109,43 @@ impl Replica {
         Ok(self.propose_membership(next))
     }
 
-    /// One change at a time, and none before the leader has committed in its term: only then
-    /// does any majority of the new membership meet any majority that can still decide.
     fn may_change_membership(&self) -> bool {
-        let committed = self.committed().index;
+        self.has_committed_in_own_term()
+            && self.raft.lead_transferee.is_none()
+            && self.pending_in_log().next().is_none()
+    }
+
+    /// A leader changes the membership only after it has committed an entry of its own term.
+    ///
+    /// Until then its commit index may be behind its own membership, so the append that carries the
+    /// next change would not tell a follower that the last one is committed. That follower could
+    /// fall two changes behind, as [`Self::commit_superseded_memberships`] describes.
+    fn has_committed_in_own_term(&self) -> bool {
         self.leading.as_ref().is_some_and(|leading| {
-            committed >= leading.opening || !self.config.keeps(Rule::CommitBeforeChange)
-        }) && self.raft.lead_transferee.is_none()
-            && !self.identity.pending.iter().any(|it| self.storage().holds(it.position))
+            self.committed().index >= leading.opening
+                || !self.config.keeps(Rule::CommitBeforeChange)
+        })
+    }
+
+    /// Where the log holds memberships that are not known to be committed. A leader proposes no
+    /// other while there is one: only memberships one change apart have majorities that overlap.
+    fn pending_in_log(&self) -> impl Iterator<Item = Position> {
+        let positions = self.identity.pending.iter().map(|pending| pending.position);
+        positions.filter(|position| self.storage().holds(*position))
+    }
+
+    /// A membership that another one follows in the log is committed, whatever the leader's commit
+    /// index says, because no leader proposes a change before it knows that the last is committed.
+    ///
+    /// The voters A to E shrink to A to D, and A then proposes A to C. A restarts, which resets its
+    /// commit index, and is elected again. C stores both changes, and so helps to commit the second.
+    /// If C still counted five voters, D and E could elect it while A and B commit as two of three.
+    fn commit_superseded_memberships(&mut self) {
+        let Some(latest) = self.pending_in_log().max() else { return };
+        let superseded = self.pending_in_log().filter(|position| *position < latest).max();
+        if let Some(position) = superseded.filter(|_| self.config.keeps(Rule::AdoptPredecessor)) {
+            self.raft.raft_log.commit_to(position.index.0);
+        }
     }
 
     fn propose_membership(&mut self, mut next: Membership) -> Membership {
@@ -243,6 +272,7 @@ impl Replica {
     }
 
     pub(super) fn adopt_committed_membership(&mut self) {
+        self.commit_superseded_memberships();
         while let Some(at) = self.identity.pending.iter().position(|pending| {
             pending.position.index.0 <= self.raft.raft_log.committed
                 && self.storage().holds(pending.position)

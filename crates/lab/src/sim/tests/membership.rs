@@ -79,5 +79,13 @@ fn a_new_leader_changes_no_membership_before_it_has_committed_in_its_term() {
     let story: Story = |world| shrink_twice(world, SecondRemoval::AfterTheElection);
     let plan = Plan::plain(Strict, 5);
     heals(&plan, story);
-    breaks(Promise::Durability, Sabotage::Replica(Rule::CommitBeforeChange), &plan, story);
+    breaks(Promise::Majority, Sabotage::Replica(Rule::CommitBeforeChange), &plan, story);
+}
+
+#[test]
+fn a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both() {
+    let story: Story = |world| shrink_twice(world, SecondRemoval::BeforeTheRestart);
+    let plan = Plan::plain(Strict, 5);
+    heals(&plan, story);
+    breaks(Promise::Durability, Sabotage::Replica(Rule::AdoptPredecessor), &plan, story);
 }

@@ -24,7 +24,7 @@ const BY_STORY: [Rule; 9] = [
     Rule::FlushFirstEntry,
     Rule::DiscardDiverged,
     Rule::AllNew,
-    Rule::CommitBeforeChange,
+    Rule::AdoptPredecessor,
     Rule::ListenBeforeInit,
 ];
 
