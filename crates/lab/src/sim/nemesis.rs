@@ -18,7 +18,7 @@ use super::world::World;
 
 type Trouble = fn(&mut Nemesis, &mut World);
 
-const TROUBLES: [Trouble; 19] = [
+const TROUBLES: [Trouble; 20] = [
     Nemesis::crash,
     Nemesis::crash_several,
     Nemesis::crash_several,
@@ -38,6 +38,7 @@ const TROUBLES: [Trouble; 19] = [
     Nemesis::forget_among_the_behind,
     Nemesis::lose_what_a_learner_saw,
     Nemesis::leave_behind,
+    Nemesis::empty_the_founders,
 ];
 
 const MOMENTS: [Sight; 11] = [
@@ -359,6 +360,32 @@ impl Nemesis {
             return world.inflict_after(0, Fault::Add { machine, learner: true });
         }
         self.black_out(world, 0, Set::of(voters));
+    }
+
+    /// The cluster grows if it can. Then every founder starts on an empty disk at once, because
+    /// the disks were replaced or failed to mount. The operator does not run `init` again.
+    fn empty_the_founders(&mut self, world: &mut World) {
+        let (founders, voters) = (world.plan.founders, self.voters(world));
+        if let Some(machine) = (founders..world.machines.len()).find(|it| !voters.contains(it)) {
+            return world.inflict_after(0, Fault::Add { machine, learner: false });
+        }
+        let (down, away, come_back) = (self.span() / 4, self.span(), self.rng.u8(..4) != 0);
+        let can_spare_them = voters.iter().filter(|it| **it >= founders).count() > voters.len() / 2;
+        if world.history.tip().index.0 == 0 || !(come_back || can_spare_them || self.reckless) {
+            return;
+        }
+        let mut restart = |delay, harm| {
+            for machine in 0..founders {
+                let how = pick(&mut self.rng, [Stop::Kill, Stop::PowerLoss, Stop::Clean]);
+                world.inflict_after(delay, Fault::Harm { machine, harm });
+                world.inflict_after(delay, Fault::Stop { machine, how, down: down + 1 });
+            }
+        };
+        restart(0, if come_back { Harm::Unmounted } else { Harm::Emptied });
+        if come_back {
+            restart(down + away, Harm::Remounted);
+        }
+        self.next_at = self.next_at.max(world.now() + 2 * down + away);
     }
 
     /// One machine is away for long enough to need a checkpoint.
