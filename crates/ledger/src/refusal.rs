@@ -44,11 +44,14 @@ pub enum Refusal {
     StateUnreadable,
     #[error("tidemark: the leader changed during the request; not applied. Try again")]
     Stale,
+    /// No majority of the members has room on its disk. Reads and deletes are still served.
+    #[error("etcdserver: mvcc: database space exceeded")]
+    NoSpace,
 }
 
 impl Refusal {
     /// Every refusal, in the order of its wire byte. New ones go at the end.
-    const ALL: [Self; 15] = [
+    const ALL: [Self; 16] = [
         Self::EmptyKey,
         Self::KeyNotFound,
         Self::ValueProvided,
@@ -64,6 +67,7 @@ impl Refusal {
         Self::WriteTooLarge,
         Self::StateUnreadable,
         Self::Stale,
+        Self::NoSpace,
     ];
 
     /// The number of the gRPC status code.
@@ -84,7 +88,7 @@ impl Refusal {
             | Self::Malformed
             | Self::WriteTooLarge => INVALID_ARGUMENT,
             Self::LeaseNotFound => NOT_FOUND,
-            Self::RangeTooLarge => RESOURCE_EXHAUSTED,
+            Self::RangeTooLarge | Self::NoSpace => RESOURCE_EXHAUSTED,
             Self::PastRevision | Self::FutureRevision => OUT_OF_RANGE,
             Self::StateUnreadable | Self::Stale => UNAVAILABLE,
         }

@@ -44,6 +44,15 @@ impl Request {
         }
     }
 
+    /// Whether some branch of it puts a key, and so needs room on the disk.
+    pub fn may_put(&self) -> bool {
+        match self {
+            Self::Range(_) | Self::DeleteRange(_) => false,
+            Self::Put(_) => true,
+            Self::Txn(txn) => has_put(txn),
+        }
+    }
+
     /// Whether the client accepts an answer from this node's state, however old.
     ///
     /// A transaction of compares alone has nowhere to say so, and stays linearizable.
@@ -119,6 +128,14 @@ pub(crate) fn encode_tagged(tag: u8, message: &impl Message, out: &mut impl BufM
 /// The operations of one branch of a transaction.
 pub(crate) fn ops(branch: &[RequestOp]) -> impl Iterator<Item = &Op> {
     branch.iter().filter_map(|op| op.request.as_ref())
+}
+
+fn has_put(txn: &TxnRequest) -> bool {
+    ops(&txn.success).chain(ops(&txn.failure)).any(|op| match op {
+        Op::RequestPut(_) => true,
+        Op::RequestTxn(inner) => has_put(inner),
+        Op::RequestRange(_) | Op::RequestDeleteRange(_) => false,
+    })
 }
 
 /// Whether both branches, at every depth, hold nothing but ranges that `accept` accepts.

@@ -24,6 +24,7 @@ use crate::publisher::Publisher;
 use crate::readers::Readers;
 use crate::run::{Exit, NodeError};
 use crate::stopwatch::Stopwatch;
+use crate::watchdog::Watchdog;
 
 /// Under overload, the most events that one round takes before it sends what they caused.
 const EVENTS_PER_ROUND_MAX: usize = 1024;
@@ -38,6 +39,7 @@ pub(crate) struct Driver {
     pub catch_up: CatchUp,
     pub publisher: Publisher,
     pub stopwatch: Stopwatch,
+    pub watchdog: Watchdog,
     pub metrics: Arc<Metrics>,
     pub applied: watch::Sender<u64>,
     pub watch_limit: watch::Sender<Result<WatchLimit, WatchRefusal>>,
@@ -81,6 +83,7 @@ impl Driver {
             self.handle(event, now)?;
         }
         if ticked {
+            self.check_health(now);
             self.clerk.tick();
             self.links.connect_to(self.clerk.replica().addresses());
             self.publisher.tick(self.clerk.replica());
@@ -104,6 +107,15 @@ impl Driver {
         let succeeded = !replica.is_leader() && replica.leader().is_some();
         drop(self.retiring.take_if(|_| succeeded));
         Continue(())
+    }
+
+    /// Tells the replica whether the disk is doing its work, without touching the disk.
+    fn check_health(&mut self, now: Instant) {
+        let stall = self.watchdog.tick();
+        self.clerk.replica_mut().set_stall(stall);
+        if stall.is_some() {
+            self.readers.return_waiting(&mut self.clerk, now);
+        }
     }
 
     fn handle(&mut self, event: Event, now: Instant) -> Flow {
@@ -198,7 +210,7 @@ impl Driver {
                 self.links.send(&to, letter);
             }
             Task::Answer(caller, answer) => caller.answer(answer),
-            Task::Prefetch(evaluation) => self.readers.prefetch(evaluation, now),
+            Task::Prefetch(evaluation) => self.readers.prefetch(evaluation),
             Task::Read(read) => self.readers.serve(read),
             Task::Replica(action) => self.act(action, now)?,
         }

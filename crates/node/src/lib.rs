@@ -31,6 +31,7 @@ pub mod status;
 mod stopwatch;
 pub mod tls;
 pub mod transfer;
+pub mod watchdog;
 mod worker;
 
 pub use run::{Exit, NodeError, run};

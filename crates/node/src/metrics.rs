@@ -216,6 +216,7 @@ impl Collector for Status {
                 self.recovery_disputed.into(),
             ),
             ("set_aside_bytes", "Logs and states that were set aside.", self.set_aside_bytes),
+            ("state_stalled", "1 while work on the state hangs.", self.state_stalled.into()),
             ("term", "The highest flushed term.", self.term),
             ("first_index", "The oldest entry in the log.", self.first_index),
             ("written_index", "The last entry in the page cache.", self.written_index),

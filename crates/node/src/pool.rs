@@ -11,6 +11,9 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tidemark_replica::Stall;
+
+use crate::watchdog::Watchdog;
 
 /// A job that took longer than this went to the disk, and the next ones probably will.
 const SLOW: Duration = Duration::from_micros(100);
@@ -37,6 +40,8 @@ struct Shared<W: Work> {
     name: &'static str,
     work: W,
     threads_max: usize,
+    watchdog: Watchdog,
+    job_ticks_max: u64,
     state: Mutex<State<W::Job>>,
 }
 
@@ -51,7 +56,14 @@ struct State<J> {
 }
 
 impl<W: Work> Pool<W> {
-    pub fn new(name: &'static str, threads_max: usize, work: W) -> Self {
+    /// A job that runs for `job_ticks_max` is a stall to the `watchdog`.
+    pub fn new(
+        name: &'static str,
+        threads_max: usize,
+        work: W,
+        watchdog: &Watchdog,
+        job_ticks_max: u64,
+    ) -> Self {
         let state = State {
             jobs: VecDeque::new(),
             idle: Vec::new(),
@@ -59,13 +71,27 @@ impl<W: Work> Pool<W> {
             stirred: Instant::now(),
             closed: false,
         };
-        let shared = Arc::new(Shared { name, work, threads_max, state: Mutex::new(state) });
+        let shared = Arc::new(Shared {
+            name,
+            work,
+            threads_max,
+            watchdog: watchdog.clone(),
+            job_ticks_max,
+            state: Mutex::new(state),
+        });
         Self { shared, gathered: Vec::new() }
     }
 
     /// Keeps a job for the next `submit`. The caller bounds how many it has outstanding.
     pub fn gather(&mut self, job: W::Job) {
         self.gathered.push(job);
+    }
+
+    /// Takes back the jobs that were submitted before `time` and that no thread has started.
+    pub fn take_waiting_since(&mut self, time: Instant) -> Vec<W::Job> {
+        let mut state = self.shared.state.lock();
+        let count = state.jobs.partition_point(|(submitted, _)| *submitted < time);
+        state.jobs.drain(..count).map(|(_, job)| job).collect()
     }
 
     /// Hands the gathered jobs to the threads, with one lock and at most one wake-up.
@@ -121,6 +147,7 @@ impl<W: Work> Shared<W> {
 
     fn serve(self: Arc<Self>) {
         let (me, mut outputs, mut oldest) = (thread::current(), Vec::new(), None);
+        let lane = self.watchdog.lane(Stall::Reading, self.job_ticks_max);
         let mut now = Instant::now();
         loop {
             let mut state = self.state.lock();
@@ -145,7 +172,7 @@ impl<W: Work> Shared<W> {
             }
 
             let due = job.is_none_or(|(since, job)| {
-                if let Some(output) = self.work.run(job) {
+                if let Some(output) = lane.watch(|| self.work.run(job)) {
                     outputs.push(output);
                     oldest.get_or_insert(since);
                 }
@@ -192,7 +219,7 @@ mod tests {
         const DOOMED: &str = "TIDEMARK_TEST_DOOMED";
         if std::env::var_os(DOOMED).is_some() {
             setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
-            let mut pool = Pool::new("faulty", 1, Faulty);
+            let mut pool = Pool::new("faulty", 1, Faulty, &Watchdog::default(), 1);
             pool.gather(());
             pool.submit(Instant::now());
             return thread::sleep(crate::fixture::PATIENCE);

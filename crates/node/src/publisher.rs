@@ -130,6 +130,7 @@ impl Publisher {
             recovery_disputed: dispute.is_some(),
             set_aside_bytes: set_aside.bytes(),
             warnings: warnings.chain(set_aside.warning()).collect(),
+            state_stalled: replica.stall().is_some(),
             ready: waiting.is_none(),
             waiting: waiting.clone(),
         });

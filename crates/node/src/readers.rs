@@ -9,20 +9,18 @@ use std::time::{Duration, Instant};
 
 use tidemark_ledger::{Prefetched, Refusal, Store, View, prefetch, read, read_within};
 
-use crate::clerk::{Done, Evaluation, Origin, Read};
+use crate::clerk::{Clerk, Done, Evaluation, Origin, Read};
 use crate::door::Caller;
 use crate::event::{Event, Inbox};
 use crate::pool::{Pool, Work};
+use crate::watchdog::{LONG_WORK_TICKS, SHORT_WORK_TICKS, Watchdog};
 
-/// A write that comes this long after the last finds the pool asleep, and the driver with time.
-const QUIET: Duration = Duration::from_micros(300);
+/// While the state is stalled, a job that has waited this long for a thread is taken back.
+const STALLED_WAIT_MAX: Duration = Duration::from_millis(500);
 /// A range that has to look at more than this is long.
 const SHORT_RANGE_BYTES_MAX: usize = 512 << 10;
 
 pub(crate) struct Readers {
-    /// For the driver's own use.
-    prefetcher: Prefetcher,
-    last_prefetch: Instant,
     /// Narrow, then wide.
     prefetchers: [Pool<Prefetcher>; 2],
     keys: Pool<Server>,
@@ -31,31 +29,33 @@ pub(crate) struct Readers {
 }
 
 impl Readers {
-    pub fn new(threads_max: [usize; 2], store: &Arc<Store>, inbox: &Inbox) -> Self {
+    pub fn new(
+        threads_max: [usize; 2],
+        store: &Arc<Store>,
+        inbox: &Inbox,
+        watchdog: &Watchdog,
+    ) -> Self {
         let prefetcher = || Prefetcher { store: store.clone(), inbox: inbox.clone() };
-        let servers = |name, threads_max, bytes_max| {
+        let servers = |name, threads_max, bytes_max, ticks_max| {
             let server = Server { store: store.clone(), inbox: inbox.clone(), bytes_max };
-            Pool::new(name, threads_max, server)
+            Pool::new(name, threads_max, server, watchdog, ticks_max)
         };
         let [many, few] = threads_max;
         Self {
-            prefetcher: prefetcher(),
-            last_prefetch: Instant::now(),
-            prefetchers: threads_max.map(|threads| Pool::new("prefetch", threads, prefetcher())),
-            keys: servers("read", many, None),
-            short_ranges: servers("read-short", many, Some(SHORT_RANGE_BYTES_MAX)),
-            long_ranges: servers("read-long", few, None),
+            prefetchers: [(many, SHORT_WORK_TICKS), (few, LONG_WORK_TICKS)].map(
+                |(threads, ticks_max)| {
+                    Pool::new("prefetch", threads, prefetcher(), watchdog, ticks_max)
+                },
+            ),
+            keys: servers("read", many, None, SHORT_WORK_TICKS),
+            short_ranges: servers("read-short", many, Some(SHORT_RANGE_BYTES_MAX), LONG_WORK_TICKS),
+            long_ranges: servers("read-long", few, None, LONG_WORK_TICKS),
         }
     }
 
-    /// Waking a thread and being woken by it takes far longer than reading a row from memory, so a
-    /// quiet node does that on the spot.
-    pub fn prefetch(&mut self, evaluation: Evaluation<Caller>, now: Instant) {
-        if now - std::mem::replace(&mut self.last_prefetch, now) >= QUIET
-            && let Some(rows) = self.prefetcher.store.view().prefetch_cached(evaluation.request())
-        {
-            return self.prefetcher.deliver(now, vec![(evaluation, rows)]);
-        }
+    /// Even a row that is in memory is read on another thread. Any read may take RocksDB's mutex,
+    /// which RocksDB sometimes holds across I/O, and the driver must never wait for the disk.
+    pub fn prefetch(&mut self, evaluation: Evaluation<Caller>) {
         self.prefetchers[usize::from(evaluation.request().is_wide())].gather(evaluation);
     }
 
@@ -66,6 +66,19 @@ impl Readers {
     /// Takes a read that came back as [`Event::LongRange`].
     pub fn serve_long(&mut self, read: Read<Caller>) {
         self.long_ranges.gather(read);
+    }
+
+    /// Gives the clerk back the jobs that are queued behind hung reads, to be served elsewhere.
+    pub fn return_waiting(&mut self, clerk: &mut Clerk<Caller>, now: Instant) {
+        let Some(time) = now.checked_sub(STALLED_WAIT_MAX) else { return };
+        for pool in &mut self.prefetchers {
+            pool.take_waiting_since(time)
+                .into_iter()
+                .for_each(|it| clerk.handle_not_prefetched(it));
+        }
+        for pool in [&mut self.keys, &mut self.short_ranges, &mut self.long_ranges] {
+            pool.take_waiting_since(time).into_iter().for_each(|it| clerk.handle_not_read(it));
+        }
     }
 
     /// Starts everything that has been given since the last call.

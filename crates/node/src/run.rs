@@ -32,6 +32,7 @@ use crate::set_aside::SetAside;
 use crate::stopwatch::Stopwatch;
 use crate::tls::{self, PeerTls, TlsError};
 use crate::transfer::{Transfer, TransferConfig};
+use crate::watchdog::Watchdog;
 use crate::worker::Worker;
 
 /// How long a stopping node waits for its disk. After that it leaves as if it had been killed.
@@ -128,6 +129,7 @@ impl Disks {
         config: &Config,
         inbox: &Inbox,
         pace: &Arc<Pace>,
+        watchdog: &Watchdog,
     ) -> Result<(Self, Arc<Store>, Replica), NodeError> {
         let gate = Arc::new(Gate::new(inbox.clone()));
         let flush_gate = gate.clone();
@@ -141,6 +143,7 @@ impl Disks {
             &log.reader(),
             pace.clone(),
             config.for_applier(),
+            watchdog,
             report,
         )?;
         let rot = inbox.clone();
@@ -172,7 +175,8 @@ impl Node {
         let (peers, tls) = listen_for_peers(config)?;
 
         let ((inbox, events), pace) = (Inbox::new(), Arc::new(config.pace()));
-        let (disks, store, replica) = Disks::open(config, &inbox, &pace)?;
+        let watchdog = Watchdog::default();
+        let (disks, store, replica) = Disks::open(config, &inbox, &pace, &watchdog)?;
         let Disks { log, applier, gate, .. } = &disks;
         let metrics = Arc::new(Metrics::new(Arc::downgrade(log)));
         let transfer =
@@ -224,10 +228,11 @@ impl Node {
             applier: applier.clone(),
             gate: gate.clone(),
             links: Links::new(greeter, inbox.clone(), 2 * config.queue_bytes_max(), sender),
-            readers: Readers::new(config.reader_threads(), &store, &inbox),
+            readers: Readers::new(config.reader_threads(), &store, &inbox, &watchdog),
             catch_up: catch_up.clone(),
             publisher,
             stopwatch: Stopwatch::new(metrics.clone(), pace),
+            watchdog,
             metrics: metrics.clone(),
             applied,
             watch_limit,

@@ -59,6 +59,8 @@ pub struct Status {
     pub set_aside_bytes: u64,
     /// In plain words: what needs an operator's attention, but does not keep it from serving.
     pub warnings: Vec<String>,
+    /// Work on its state has stopped making progress. `waiting` says which.
+    pub state_stalled: bool,
     /// A request sent to it now should be served.
     pub ready: bool,
     /// In plain words: what it is waiting for, and what an operator can do.

@@ -109,11 +109,13 @@ pub enum Rule {
     CommitBeforeChange,
     /// A node that holds two memberships takes the earlier one as committed.
     AdoptPredecessor,
+    /// A node whose state has stalled leaves leading and reading to the others.
+    StalledStepsAside,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 26] = [
+    pub const ALL: [Self; 27] = [
         Self::EnterDoubt,
         Self::KeepDoubt,
         Self::Rewind,
@@ -140,5 +142,6 @@ impl Rule {
         Self::WatchWrittenOnly,
         Self::CommitBeforeChange,
         Self::AdoptPredecessor,
+        Self::StalledStepsAside,
     ];
 }

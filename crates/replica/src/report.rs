@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Position, Term, Tier};
 
+use crate::health::Health;
 use crate::succession::{Refusal, Stake};
 use crate::{DiskId, Loss, Membership, Name};
 
@@ -75,6 +76,7 @@ pub(crate) struct Report {
     pub applied: Index,
     /// Whether the sender's log takes up where its state ends.
     pub whole: bool,
+    pub health: Health,
     pub hashes: Vec<(Index, u64)>,
     pub loss: Option<Loss>,
     /// Only from the leader of `term`.

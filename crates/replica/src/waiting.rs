@@ -4,7 +4,7 @@ use std::fmt;
 
 use tidemark_log::Index;
 
-use crate::{Name, Refusal};
+use crate::{Name, Refusal, Stall};
 
 /// What a node is waiting for. Each says what, if anything, an operator can do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,6 +69,10 @@ pub enum Waiting {
     Disputed(Dispute),
     /// It is about to start again under a new id.
     Renewing,
+    /// Work on its disk has stopped making progress.
+    Stalled(Stall),
+    /// Its disk is nearly full, and the others go on without it.
+    DiskFull,
 }
 
 /// A recovery that some nodes refuse to join, as one side or the other sees it.
@@ -201,6 +205,21 @@ impl fmt::Display for Waiting {
                  have caught up: start the others with their usual command lines"
             ),
             Self::Disputed(dispute) => dispute.fmt(f),
+            Self::Stalled(stall) => f.write_str(match stall {
+                Stall::Applying => "the state has stalled: applying entries hangs. Check its disk",
+                Stall::Reading => "the state has stalled: a read of it hangs. Check its disk",
+                Stall::Snapshotting => {
+                    "the state has stalled: its snapshot does not finish. Check its disk"
+                }
+                Stall::Exhausted => {
+                    "this node has run out of disk space or file descriptors. Make room, and it \
+                     resumes by itself"
+                }
+            }),
+            Self::DiskFull => f.write_str(
+                "this node's disk is nearly full, so it takes no new entries while the others \
+                 have room. Make room, and it catches up by itself",
+            ),
             Self::Renewing => {
                 f.write_str("this node is starting again under a new id; no action is needed")
             }

@@ -69,6 +69,11 @@ pub enum Fault {
         machine: usize,
         lasts: Time,
     },
+    /// No I/O under the state returns: applying, snapshots and reads all hang. The log is well.
+    HungStateDisk {
+        machine: usize,
+        lasts: Time,
+    },
     FullDisk {
         machine: usize,
         lasts: Time,
@@ -153,6 +158,10 @@ impl World {
             }
             Fault::HungState { machine, lasts } => {
                 self.machines[machine].applies_from = now + lasts;
+            }
+            Fault::HungStateDisk { machine, lasts } => {
+                self.machines[machine].applies_from = now + lasts;
+                self.machines[machine].state_io_from = now + lasts;
             }
             Fault::FullDisk { machine, lasts } => {
                 let disk = &self.machines[machine].disk;

@@ -7,7 +7,7 @@
 use std::fmt::Write;
 
 use tidemark_log::{Index, Tier};
-use tidemark_replica::{Member, Role, Waiting};
+use tidemark_replica::{Member, Role, Space, Waiting};
 
 use super::agenda::{TICK, Time};
 use super::calls::Ask;
@@ -114,6 +114,7 @@ impl World {
             let it = &mut self.machines[machine];
             (it.slow, it.boot_trap) = ((0, 0), None);
             (it.writes_from, it.flushes_from, it.applies_from) = (0, 0, 0);
+            (it.state_io_from, it.space) = (0, Space::Ample);
             it.disk.set_capacity(None);
             if let Some(process) = &mut it.process {
                 process.applier.will_stray = false;

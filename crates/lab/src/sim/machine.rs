@@ -5,7 +5,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use tidemark_log::FaultDisk;
-use tidemark_replica::{Identity, Name};
+use tidemark_replica::{Identity, Name, Space};
 
 use super::agenda::Time;
 use super::harm::{Backup, Harm, Rollback, Shelved};
@@ -80,6 +80,10 @@ pub struct Machine {
     pub writes_from: Time,
     pub flushes_from: Time,
     pub applies_from: Time,
+    /// Until then, reads and snapshots of the state hang.
+    pub state_io_from: Time,
+    /// What its process is told of the room on its disk.
+    pub space: Space,
     /// Until then, its disk may refuse writes.
     pub failing_until: Time,
     /// How many changes of the disk the next boot survives.
@@ -115,6 +119,8 @@ impl Machine {
             writes_from: 0,
             flushes_from: 0,
             applies_from: 0,
+            state_io_from: 0,
+            space: Space::Ample,
             failing_until: 0,
             boot_trap: None,
             has_runtime: false,

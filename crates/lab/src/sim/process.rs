@@ -10,7 +10,8 @@ use tidemark_log::{Entry, Index, Position, Step, SteppedLog};
 use tidemark_node::clerk::{
     Answer, CALL_TICKS_MAX, Clerk, Done, Evaluation, Letter, Origin, Read, Task,
 };
-use tidemark_replica::{Action, Pledge};
+use tidemark_node::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
+use tidemark_replica::{Action, Pledge, Stall};
 
 use super::agenda::{Latency, TICK, Time};
 use super::calls::CallId;
@@ -43,10 +44,41 @@ pub enum Work {
     State(Chore),
     Prefetch(Evaluation<CallId>),
     Prefetched(Evaluation<CallId>, Prefetched),
+    NotPrefetched(Evaluation<CallId>),
     Read(Read<CallId>),
+    NotRead(Read<CallId>),
     Served(Origin<CallId>, Answer),
     ReadLog(Index, Index),
     LogRead(Index, Vec<Entry>),
+}
+
+/// The server's watchdog, on the threads that the simulator plays.
+struct Lanes {
+    watchdog: Watchdog,
+    applying: Lane,
+    reading: Lane,
+    snapshotting: Lane,
+}
+
+impl Lanes {
+    fn new() -> Self {
+        let watchdog = Watchdog::default();
+        Self {
+            applying: watchdog.lane(Stall::Applying, SHORT_WORK_TICKS),
+            reading: watchdog.lane(Stall::Reading, SHORT_WORK_TICKS),
+            snapshotting: watchdog.lane(Stall::Snapshotting, LONG_WORK_TICKS),
+            watchdog,
+        }
+    }
+
+    fn note(&self, work: &Work, hangs: bool) {
+        match work {
+            Work::State(Chore::Apply) => self.applying.set_busy(hangs),
+            Work::State(Chore::Flushed(_)) => self.snapshotting.set_busy(hangs),
+            Work::Prefetch(_) | Work::Read(_) => self.reading.set_busy(hangs),
+            _ => {}
+        }
+    }
 }
 
 pub struct Process {
@@ -61,6 +93,7 @@ pub struct Process {
     /// The end of the log, with all that was submitted.
     pub last: Position,
     pub log_threads: LogThreads,
+    lanes: Lanes,
     polling: bool,
     links: Set,
     ticks: u64,
@@ -80,6 +113,7 @@ impl Process {
             applier,
             ended: None,
             log_threads: LogThreads::default(),
+            lanes: Lanes::new(),
             polling: false,
             links: Set::NONE,
             ticks: 0,
@@ -99,15 +133,28 @@ impl World {
         self.schedule(machine, delay, work);
     }
 
-    pub fn run(&mut self, machine: usize, work: Work) -> Checked {
+    pub fn run(&mut self, machine: usize, mut work: Work) -> Checked {
         let it = &self.machines[machine];
         let hangs_until = match work {
             Work::Log(Step::Flush) | Work::FlushTimer => it.flushes_from.max(it.writes_from),
             Work::Log(_) => it.writes_from,
             Work::State(Chore::Apply) => it.applies_from,
+            Work::State(Chore::Flushed(_)) | Work::Prefetch(_) | Work::Read(_) => it.state_io_from,
             _ => 0,
         };
-        if self.now() < hangs_until {
+        let hangs = self.now() < hangs_until;
+        if let Some(process) = &mut self.machines[machine].process {
+            process.lanes.note(&work, hangs);
+            if hangs && process.clerk.replica().stall().is_some() {
+                // The server takes back the jobs that wait for a thread.
+                work = match work {
+                    Work::Prefetch(evaluation) => Work::NotPrefetched(evaluation),
+                    Work::Read(read) => Work::NotRead(read),
+                    other => other,
+                };
+            }
+        }
+        if hangs {
             self.schedule(machine, TICK, work);
             return Ok(());
         }
@@ -174,6 +221,8 @@ impl World {
                 self.schedule_with(machine, Latency::QUICK, served);
                 return Ok(());
             }
+            Work::NotPrefetched(evaluation) => process.clerk.handle_not_prefetched(evaluation),
+            Work::NotRead(read) => process.clerk.handle_not_read(read),
             Work::Served(origin, answer) => process.clerk.answer(origin, answer),
             Work::ReadLog(from, through) => self.read_log(process, from, through),
             Work::LogRead(from, entries) => {
@@ -197,6 +246,11 @@ impl World {
         let jitter = self.rng.u64(..TICK / 10);
         self.schedule(machine, TICK - TICK / 20 + jitter, Work::Tick);
         process.ticks += 1;
+        if self.now() >= self.machines[machine].state_io_from {
+            process.lanes.reading.set_busy(false);
+        }
+        process.clerk.replica_mut().set_stall(process.lanes.watchdog.tick());
+        process.clerk.replica_mut().set_space(self.machines[machine].space);
         process.clerk.tick();
         if let Some((id, since)) = process.open_calls.first_key_value() {
             let in_time = process.ticks <= since + ANSWER_TICKS_MAX;

@@ -24,6 +24,7 @@ use tidemark_log::{Entry, Index, Position, Reader};
 
 use self::worker::Worker;
 use crate::pace::Pace;
+use crate::watchdog::Watchdog;
 
 /// The applier's bounds.
 #[derive(Clone, Copy, Debug)]
@@ -122,10 +123,12 @@ impl Applier {
         log: &Reader,
         pace: Arc<Pace>,
         config: ApplyConfig,
+        watchdog: &Watchdog,
         report: impl FnMut(Report) + Send + 'static,
     ) -> io::Result<Self> {
         let mailbox = Arc::new(Mailbox::default());
-        let worker = Worker::new(mailbox.clone(), store, log.clone(), pace, config, report);
+        let worker =
+            Worker::new(mailbox.clone(), store, log.clone(), pace, config, watchdog, report);
         let thread = thread::Builder::new().name("apply".into()).spawn(|| worker.run())?;
         Ok(Self { mailbox, queue_bytes_max: config.queue_bytes_max, thread: Some(thread) })
     }

@@ -6,6 +6,7 @@ use tidemark_log::{Entry, Index, Log};
 use super::{Applier, ApplyConfig, Report};
 use crate::fixture::{Home, PATIENCE, append, assert_applied, eventually, flip, history};
 use crate::pace::{Pace, PaceConfig};
+use crate::watchdog::Watchdog;
 
 struct Node {
     applier: Applier,
@@ -21,7 +22,15 @@ impl Node {
         let (store, log) = (home.store(), home.log());
         let pace = Arc::new(Pace::new(PaceConfig::default()));
         let report = move |news| drop(report.send(news));
-        let applier = Applier::start(store.clone(), &log.reader(), pace, config, report).unwrap();
+        let applier = Applier::start(
+            store.clone(),
+            &log.reader(),
+            pace,
+            config,
+            &Watchdog::default(),
+            report,
+        )
+        .unwrap();
         Self { applier, reports, store, log, home }
     }
 

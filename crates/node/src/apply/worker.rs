@@ -7,9 +7,11 @@ use std::time::{Duration, Instant};
 
 use tidemark_ledger::{Staged, Store, StoreError, StoreStats};
 use tidemark_log::{Entry, Error, Index, Reader};
+use tidemark_replica::Stall;
 
 use super::{ApplyConfig, Command, Mailbox, Report, weight};
 use crate::pace::Pace;
+use crate::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 
 /// One write to RocksDB. Larger ones are no faster, and keep reads waiting for longer.
 const BATCH_BYTES_MAX: usize = 1 << 20;
@@ -37,6 +39,8 @@ pub(super) struct Worker<R> {
     pace: Arc<Pace>,
     config: ApplyConfig,
     report: R,
+    step_lane: Lane,
+    flush_lane: Lane,
     applied: Index,
     /// What was last reported.
     stats: StoreStats,
@@ -56,6 +60,7 @@ impl<R: FnMut(Report)> Worker<R> {
         log: Reader,
         pace: Arc<Pace>,
         config: ApplyConfig,
+        watchdog: &Watchdog,
         report: R,
     ) -> Self {
         let (applied, stats, now) =
@@ -67,6 +72,8 @@ impl<R: FnMut(Report)> Worker<R> {
             pace,
             config,
             report,
+            step_lane: watchdog.lane(Stall::Applying, SHORT_WORK_TICKS),
+            flush_lane: watchdog.lane(Stall::Snapshotting, LONG_WORK_TICKS),
             applied,
             stats,
             unflushed_bytes: 0,
@@ -89,6 +96,8 @@ impl<R: FnMut(Report)> Worker<R> {
     fn step(&mut self) -> bool {
         let work = self.next_work();
         let stop = matches!(work, Work::Command(Command::Stop));
+        // An install takes as long as the state is large, and the node does not serve meanwhile.
+        self.step_lane.set_busy(!matches!(work, Work::Command(Command::Install(_))));
         let result = match work {
             Work::Entries(entries) => self.apply(&entries),
             Work::Read { through } => self.read(through),
@@ -103,6 +112,8 @@ impl<R: FnMut(Report)> Worker<R> {
             let report = if error.is_damage() { Report::Damaged } else { Report::Failed };
             (self.report)(report(error));
         }
+        self.step_lane.set_busy(false);
+        self.flush_lane.set_busy(self.is_flushing() && !self.halted);
         !stop
     }
 
@@ -217,6 +228,7 @@ impl<R: FnMut(Report)> Worker<R> {
                 // RocksDB filled a memtable. Little has been applied since it sealed that one.
                 self.unflushed_bytes = 0;
             }
+            self.flush_lane.set_busy(false);
             (self.report)(Report::Flushed(stats.flushed));
         }
         let relieved = before.pressure > 0.0 && stats.pressure == 0.0;

@@ -150,6 +150,8 @@ pub struct Clerk<T> {
     parked: VecDeque<Call<T>>,
     /// The leader, and whether this node could answer, when they were last tried.
     parked_under: (Option<DiskId>, bool),
+    /// Whether no majority had room for puts at the last tick.
+    refuses_puts: bool,
     writes: Writes<T>,
     reads: Reads<T>,
     forwards: Forwards<T>,
@@ -169,6 +171,7 @@ impl<T> Clerk<T> {
             links: BTreeSet::new(),
             parked: VecDeque::new(),
             parked_under: (None, false),
+            refuses_puts: false,
             writes: Writes::new(limits),
             reads: Reads::default(),
             forwards: Forwards::new(seed),
@@ -244,6 +247,7 @@ impl<T> Clerk<T> {
     pub fn tick(&mut self) {
         self.now += 1;
         self.replica.tick();
+        self.refuses_puts = self.replica.refuses_puts();
         self.tick_writes();
         self.tick_reads();
         self.tick_forwards();

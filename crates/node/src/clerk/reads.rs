@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tidemark_log::{Index, Position};
 use tidemark_replica::{DiskId, ELECTION_TICKS, Name, Round};
 
-use super::{Answer, Call, Clerk, Job, Letter, Origin, Read, Rule, Task};
+use super::{Answer, CALL_TICKS_MAX, Call, Clerk, Job, Letter, Origin, Read, Rule, Task};
 
 /// A follower with more than this to apply first leaves the read to the leader.
 const APPLY_WAIT_ENTRIES_MAX: u64 = 1024;
@@ -72,6 +72,17 @@ impl<T> Clerk<T> {
         } else {
             self.reads.unasked.push(call);
         }
+    }
+
+    /// Takes back a read that was not served, because the state has stalled. The leader is asked
+    /// instead, if that is another node.
+    pub fn handle_not_read(&mut self, read: Read<T>) {
+        if self.reachable_leader().is_none() {
+            let failure = self.unavailable();
+            return self.answer(read.origin, Err(failure));
+        }
+        let deadline = self.now + CALL_TICKS_MAX;
+        self.forward(Call { origin: read.origin, job: Job::Kv(read.request), deadline });
     }
 
     /// Holds the answer to a write that wrote nothing until it is known to be true: its leader

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use tidemark_ledger::{Outcome, Prefetched, ReadTicket, Request, Sequencer};
+use tidemark_ledger::{Outcome, Prefetched, ReadTicket, Refusal, Request, Sequencer};
 use tidemark_log::{Position, Term};
 
 use super::{Call, Clerk, Done, Job, Origin, Rule, Task};
@@ -119,8 +119,21 @@ impl<T> Clerk<T> {
         }
     }
 
+    /// Takes back a write for which nothing was read, because the state has stalled.
+    pub fn handle_not_prefetched(&mut self, evaluation: Evaluation<T>) {
+        self.writes.prefetching -= 1;
+        self.writes.prefetching_bytes -= evaluation.bytes;
+        if let Some(sequencer) = &mut self.writes.sequencer {
+            sequencer.abandon(evaluation.ticket);
+        }
+        self.put_off(evaluation.call);
+    }
+
     pub(super) fn admit(&mut self, call: Call<T>) {
         let Job::Kv(request) = &call.job else { unreachable!("only KV writes are admitted") };
+        if self.refuses_puts && request.may_put() {
+            return self.answer(call.origin, Err(Refusal::NoSpace.into()));
+        }
         let (writes, bytes) = (&mut self.writes, request.encoded_len());
         if writes.queue.len() >= writes.limits.queue_max
             || writes.queue_bytes >= writes.limits.queue_bytes_max

@@ -86,7 +86,8 @@ impl Replica {
     fn handle_raft(&mut self, mut message: eraftpb::Message, doubt: Option<Position>) {
         match message.msg_type {
             MessageType::MsgAppend => {
-                let full = self.durability.unwritten_bytes() > self.config.backlog_bytes_max;
+                let full = self.durability.unwritten_bytes() > self.config.backlog_bytes_max
+                    || self.is_sitting_out();
                 // Only index zero has term zero, and raft-rs gives that term to any it lacks.
                 if (full && !message.entries.is_empty())
                     || (message.log_term == 0 && message.index != 0)

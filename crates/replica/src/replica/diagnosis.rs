@@ -45,6 +45,12 @@ impl Replica {
         if !self.has_seat_in(self.membership()) {
             return Some(Waiting::Removed);
         }
+        if let Some(stall) = self.stall() {
+            return Some(Waiting::Stalled(stall));
+        }
+        if self.is_sitting_out() {
+            return Some(Waiting::DiskFull);
+        }
         if self.leader().is_none() {
             return Some(match self.why_no_leader() {
                 waiting @ Waiting::NoMajority { .. } => stranger().unwrap_or(waiting),

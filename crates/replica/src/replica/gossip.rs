@@ -117,6 +117,7 @@ impl Replica {
             doubt: self.identity.doubt,
             applied: if self.state.damaged { Index(0) } else { self.state.applied },
             whole: self.is_whole(),
+            health: self.health(),
             hashes: self.state.audit.to_tell(),
             loss: self.identity.loss,
             orders: echo.and_then(|echo| self.orders_for(echo.disk)),

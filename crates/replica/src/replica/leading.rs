@@ -61,6 +61,7 @@ impl Replica {
     pub fn has_room(&self) -> bool {
         let Some(leading) = &self.leading else { return false };
         self.raft.lead_transferee.is_none()
+            && !self.is_sitting_out()
             && self.membership().voters_min == 0
             && leading.uncommitted_bytes.max(self.durability.unwritten_bytes())
                 < self.config.backlog_bytes_max
@@ -301,6 +302,11 @@ impl Replica {
             if self.hand_over_to(flushes) {
                 tracing::warn!("giving way: this node's disk has stopped flushing");
             }
+        } else if self.hand_over_to(Self::is_healthier) {
+            match self.stall() {
+                Some(stall) => tracing::warn!(?stall, "giving way: this node's state has stalled"),
+                None => tracing::warn!("giving way: this node's disk is nearly full"),
+            }
         } else if !self.may_evaluate() && self.hand_over_to(Self::is_far_ahead) {
             tracing::info!("giving way to a node whose state is further along");
         }
@@ -313,6 +319,7 @@ impl Replica {
             let report = self.peers.present(voter, self.now)?;
             let matched = self.raft.prs().get(voter.disk.0)?.matched;
             let ready = report.whole
+                && self.can_take_over(report.health)
                 && report.doubt.is_none()
                 && matched + self.config.lag_entries_max >= committed;
             let applying = report.applied.0 + self.config.lag_entries_max >= committed;

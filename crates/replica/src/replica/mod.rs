@@ -13,6 +13,7 @@
 //! | `rivals` | Hearing of an operator's recovery, and joining or refusing it |
 //! | `state` | Applying, trimming, and fetching a checkpoint |
 //! | `watching` | How far watchers may read the log |
+//! | `fitness` | Stepping aside when the state stalls or the disk fills |
 //! | `diagnosis` | Why the node is waiting |
 //!
 //! We drive `raft::Raft` rather than `RawNode`. Its `Ready` holds every message of a follower
@@ -21,6 +22,7 @@
 mod confirm;
 mod consensus;
 mod diagnosis;
+mod fitness;
 mod gossip;
 mod init;
 mod leading;
@@ -48,6 +50,7 @@ use self::voting::Voting;
 pub use self::watching::{WatchLimit, WatchRefusal};
 use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS, REPORT_TICKS};
 use crate::durability::Durability;
+use crate::health::{Space, StallHistory};
 use crate::init::RollCall;
 use crate::message::Body;
 use crate::peers::Peers;
@@ -78,6 +81,8 @@ pub struct Replica {
     rivals: Rivals,
     roll_call: RollCall,
     state: State,
+    stalls: StallHistory,
+    space: Space,
     actions: Vec<Action>,
 }
 
@@ -131,6 +136,8 @@ impl Replica {
             roll_call: RollCall::default(),
             rivals: Rivals::default(),
             state: State::new(start.state.applied.index),
+            stalls: StallHistory::default(),
+            space: Space::Ample,
             actions: Vec::new(),
             identity: start.identity,
             now: 0,

@@ -10,7 +10,7 @@ use super::Replica;
 use super::persist::Unsaved;
 use crate::audit::Audit;
 use crate::config::ELECTION_TICKS;
-use crate::{Action, DiskId, Member, Membership, Name, Renewal, Rule};
+use crate::{Action, DiskId, Member, Membership, Name, Renewal, Rule, Space};
 
 /// Failed fetches in a row after which another donor is tried.
 const FAILURES_MAX: u32 = 3;
@@ -166,7 +166,10 @@ impl Replica {
     pub fn is_far_behind(&self) -> bool {
         let reported = self.leader().and_then(|leader| self.peers.latest(leader));
         let known = reported.map_or(Index(0), |it| it.applied).max(self.committed().index);
-        !self.is_whole() || self.state.applied + self.config.lag_entries_max < known
+        !self.is_whole()
+            || self.stall().is_some()
+            || self.is_sitting_out()
+            || self.state.applied + self.config.lag_entries_max < known
     }
 
     /// Whether that voter answers, and could serve much sooner than this node.
@@ -266,7 +269,8 @@ impl Replica {
             return;
         }
         // The state has everything that rotten entries held, so dropping them is the repair.
-        let retain_bytes = if rotten { 0 } else { self.config.retain_bytes };
+        let retains = !rotten && self.space == Space::Ample;
+        let retain_bytes = if retains { self.config.retain_bytes } else { 0 };
         match self.pinned().filter(|pinned| *pinned < through && !rotten) {
             None => drop(self.submit(Op::Trim { through, retain_bytes })),
             Some(pinned) => {
@@ -308,7 +312,7 @@ impl Replica {
             self.peers.present(voter, self.now).is_some_and(|report| {
                 // One that waits for a checkpoint itself may still have the state that we need.
                 let soon = if report.whole { self.config.lag_entries_max } else { 0 };
-                report.applied + soon >= self.needed().max(Index(1))
+                report.applied + soon >= self.needed().max(Index(1)) && !report.health.stalled
             })
         };
         self.membership().voters().filter(able)

@@ -219,8 +219,11 @@ impl Replica {
         self.voting.patience = ticks << self.voting.failures;
     }
 
-    /// Whether a voter that answers could serve much sooner than this node.
+    /// Whether a voter that answers could serve much sooner than this node, or is in better health.
+    ///
+    /// This only delays a campaign. This node may have the only log that can win, and then it must
+    /// lead for long enough to pass that log on.
     fn another_should_lead(&self) -> bool {
-        self.membership().voters().any(|voter| self.is_far_ahead(voter))
+        self.membership().voters().any(|voter| self.is_far_ahead(voter) || self.is_healthier(voter))
     }
 }

@@ -3,6 +3,7 @@
 mod bugs;
 mod decoders;
 mod failover;
+mod health;
 mod membership;
 mod rules;
 mod seeds;

@@ -16,7 +16,8 @@ use crate::sim::soak::Soak;
 use crate::sim::violation::{Checked, Promise};
 use crate::sim::world::World;
 
-const BY_STORY: [Rule; 9] = [
+const BY_STORY: [Rule; 10] = [
+    Rule::StalledStepsAside,
     Rule::Rewind,
     Rule::UnknownMark,
     Rule::MajorityOfMarks,

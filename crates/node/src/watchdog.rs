@@ -1,0 +1,110 @@
+//! Notices work on the state that has stopped making progress.
+//!
+//! Each thread that touches the state's files marks the start and the end of every operation on a
+//! [`Lane`] of its own. The consensus thread looks at the lanes once a tick, and so learns of a hung
+//! disk without touching it. Time is counted in ticks, so a pause of the whole process is no stall.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use tidemark_replica::{ELECTION_TICKS, Stall};
+
+/// The limit for work that usually takes milliseconds: 0.9 s at the default election timeout.
+pub const SHORT_WORK_TICKS: u64 = 3 * ELECTION_TICKS;
+/// The limit for snapshots and scans, which may take seconds on a healthy disk: 9.6 s by default.
+pub const LONG_WORK_TICKS: u64 = 32 * ELECTION_TICKS;
+
+/// Watches any number of lanes. Its clones watch the same ones.
+#[derive(Clone, Default)]
+pub struct Watchdog {
+    watched: Arc<Mutex<Vec<Watched>>>,
+}
+
+struct Watched {
+    steps: Arc<AtomicU64>,
+    stall: Stall,
+    limit_ticks: u64,
+    steps_at_last_tick: u64,
+    unchanged_ticks: u64,
+}
+
+/// One thread's record of its operations. The count is odd while one is under way.
+pub struct Lane {
+    steps: Arc<AtomicU64>,
+}
+
+impl Watchdog {
+    /// A new lane, on which an operation that lasts for `limit_ticks` is reported as `stall`.
+    pub fn lane(&self, stall: Stall, limit_ticks: u64) -> Lane {
+        let lane = Lane { steps: Arc::default() };
+        self.watched.lock().push(Watched {
+            steps: lane.steps.clone(),
+            stall,
+            limit_ticks,
+            steps_at_last_tick: 0,
+            unchanged_ticks: 0,
+        });
+        lane
+    }
+
+    /// Marks the passing of one tick, and returns the work that is overdue, if any is.
+    pub fn tick(&self) -> Option<Stall> {
+        let mut overdue = None;
+        let mut lanes = self.watched.lock();
+        lanes.retain(|lane| Arc::strong_count(&lane.steps) > 1);
+        for lane in lanes.iter_mut() {
+            let steps = lane.steps.load(Relaxed);
+            let is_same_operation = steps % 2 == 1 && steps == lane.steps_at_last_tick;
+            lane.steps_at_last_tick = steps;
+            lane.unchanged_ticks = if is_same_operation { lane.unchanged_ticks + 1 } else { 0 };
+            if lane.unchanged_ticks >= lane.limit_ticks {
+                overdue = overdue.or(Some(lane.stall));
+            }
+        }
+        overdue
+    }
+}
+
+impl Lane {
+    /// Runs one operation under watch.
+    pub fn watch<T>(&self, operation: impl FnOnce() -> T) -> T {
+        self.set_busy(true);
+        let result = operation();
+        self.set_busy(false);
+        result
+    }
+
+    /// Says whether an operation is under way. Saying the same again changes nothing.
+    pub fn set_busy(&self, busy: bool) {
+        let steps = self.steps.load(Relaxed);
+        if (steps % 2 == 1) != busy {
+            self.steps.store(steps + 1, Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_long_operation_is_a_stall_until_it_ends() {
+        let watchdog = Watchdog::default();
+        let lane = watchdog.lane(Stall::Reading, 2);
+        lane.watch(|| {
+            let seen = [(); 3].map(|()| watchdog.tick());
+            assert_eq!(seen, [None, None, Some(Stall::Reading)]);
+        });
+        assert_eq!(watchdog.tick(), None);
+    }
+
+    #[test]
+    fn neither_a_busy_thread_nor_an_idle_one_is_stalled() {
+        let watchdog = Watchdog::default();
+        let (busy, _idle) = (watchdog.lane(Stall::Applying, 1), watchdog.lane(Stall::Reading, 1));
+        for _ in 0..10 {
+            assert_eq!(busy.watch(|| watchdog.tick()), None);
+        }
+    }
+}
