@@ -125,6 +125,8 @@ impl Call {
 
 #[derive(Default)]
 pub struct Calls {
+    /// Whether a story has left no majority with room on its disks.
+    pub majority_lacks_room: bool,
     pub all: Vec<Call>,
     floor: Index,
 }
@@ -192,7 +194,10 @@ impl Calls {
                         At(*at)
                     );
                 }
-                if let Failure::Refused(refusal) = failure {
+                if *failure == Failure::Refused(Refusal::NoSpace) {
+                    let justified = self.majority_lacks_room && request.may_put();
+                    require!(justified, Liveness, "call {id} was refused for lack of room");
+                } else if let Failure::Refused(refusal) = failure {
                     check_refusal(id, call, request, *refusal, history)?;
                 }
                 call.denied = true;

@@ -86,6 +86,7 @@ fn puts_are_refused_only_while_no_majority_has_room() {
         expect_read(world, first)?;
 
         world.machines[third].space = Space::Low;
+        world.calls.majority_lacks_room = true;
         world.run_for(A_WHILE)?;
         let call = world.ask(first, Ask::Put);
         let answer = world.answer_to(call)?;
@@ -95,6 +96,7 @@ fn puts_are_refused_only_while_no_majority_has_room() {
 
         world.machines[third].space = Space::Tight;
         world.run_for(10 * TICK)?;
+        world.calls.majority_lacks_room = false;
         world.write(third, 3)
     });
 }
