@@ -129,6 +129,7 @@ impl Run {
     /// Removes what an earlier run left, dead mounts included.
     pub fn clear_dir(&self) -> Result<()> {
         for node in ALL {
+            mount::clear_stale(&self.dir.join(node_name(node)).join("state"));
             mount::clear_stale(&self.dir.join(node_name(node)));
         }
         Ok(remove_dir_if_present(&self.dir)?)
@@ -139,6 +140,9 @@ impl Run {
             Needs::Nothing => true,
             Needs::Mounts => self.disks != Disks::Plain,
             Needs::Tidemark => self.terms.system == System::Tidemark,
+            Needs::TidemarkOnMounts => {
+                self.terms.system == System::Tidemark && self.disks != Disks::Plain
+            }
             Needs::Churn => {
                 (self.terms.system, self.terms.sizes) == (System::Tidemark, Sizes::Churn)
             }

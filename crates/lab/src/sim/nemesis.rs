@@ -233,6 +233,7 @@ impl Nemesis {
         let what = pick(&mut self.rng, [DiskFault::Write, DiskFault::Flush]);
         let fault = match self.rng.u8(..6) {
             4 => Fault::HungFlush { machine, lasts },
+            5 if lasts.is_multiple_of(2) => Fault::HungStateDisk { machine, lasts },
             5 => Fault::HungState { machine, lasts },
             0 => Fault::SlowDisk { machine, step: 6 * TICK, lasts },
             1 => Fault::SlowDisk { machine, step: 10_000 * TICK, lasts },

@@ -303,10 +303,9 @@ impl Replica {
                 tracing::warn!("giving way: this node's disk has stopped flushing");
             }
         } else if self.hand_over_to(Self::is_healthier) {
-            match self.stall() {
-                Some(stall) => tracing::warn!(?stall, "giving way: this node's state has stalled"),
-                None => tracing::warn!("giving way: this node's disk is nearly full"),
-            }
+            let why =
+                if self.stall().is_some() { "state has stalled" } else { "disk is nearly full" };
+            tracing::warn!("giving way: this node's {why}");
         } else if !self.may_evaluate() && self.hand_over_to(Self::is_far_ahead) {
             tracing::info!("giving way to a node whose state is further along");
         }

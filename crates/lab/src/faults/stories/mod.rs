@@ -5,6 +5,7 @@
 //! and cuts the power of a relaxed majority only after telling the checker.
 
 mod disks;
+mod hung_state;
 mod moments;
 mod operator;
 mod partitions;
@@ -26,6 +27,8 @@ pub(super) enum Needs {
     Tidemark,
     /// That, and a load under which the state borrows segments and collects garbage all the time.
     Churn,
+    /// Both Tidemark and disks mounted with FUSE.
+    TidemarkOnMounts,
 }
 
 pub(super) struct Story {
@@ -38,7 +41,7 @@ const fn story(name: &'static str, needs: Needs, play: fn(&mut Stage) -> Result<
     Story { name, needs, play }
 }
 
-pub(super) static STORIES: [Story; 39] = [
+pub(super) static STORIES: [Story; 40] = [
     story("kill", Needs::Nothing, processes::kill),
     story("kill-all", Needs::Nothing, processes::kill_all),
     story("pause", Needs::Nothing, processes::pause),
@@ -55,6 +58,7 @@ pub(super) static STORIES: [Story; 39] = [
     story("orderly-reboot", Needs::Nothing, power::orderly_reboot),
     story("bad-disk", Needs::Mounts, disks::bad_disk),
     story("all-disks-bad", Needs::Mounts, disks::all_disks_bad),
+    story("hung-state", Needs::TidemarkOnMounts, hung_state::leader),
     story("torn-write-everywhere", Needs::Tidemark, disks::torn_write_everywhere),
     story("most-states-lost", Needs::Tidemark, disks::most_states_lost),
     story("every-disk-replaced", Needs::Tidemark, disks::every_disk_replaced),

@@ -150,7 +150,7 @@ fn insist(
     Err(stage.convict(Promise::Heals, &format!("{path} had no effect in {SERVICE_LIMIT:?}")))
 }
 
-fn ask(stage: &Stage, node: usize, path: &'static str, request: &impl Message) {
+pub(super) fn ask(stage: &Stage, node: usize, path: &'static str, request: &impl Message) {
     let client = Client::new(&stage.machines.cluster.seats()[node].client);
     let client = client.with_timeout(CALL_TIMEOUT);
     if let Err(error) = runtime().block_on(client.call::<()>(path, request)) {
