@@ -12,6 +12,7 @@ use crate::config::Durability;
 /// One node's view.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
+#[expect(clippy::struct_excessive_bools, reason = "independent facts, which scripts read by name")]
 pub struct Status {
     /// Its `--name`.
     pub name: String,
