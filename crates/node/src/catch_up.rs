@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use tidemark_log::{Index, Reader};
 use tidemark_replica::{DiskId, Name};
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 
 use crate::event::{Event, Inbox};
-use crate::net::{Greeter, Purpose};
+use crate::net::{Greeter, Peer, Purpose};
 use crate::pace::Pace;
+use crate::tls::Stream;
 use crate::transfer::{Transfer, TransferError};
 
 /// One append's worth. Live entries wait behind it, on the sender's thread and on the disk.
@@ -56,7 +56,12 @@ impl CatchUp {
                 if found.disk != disk {
                     return Err(TransferError::Declined("it has another disk now".to_owned()));
                 }
-                this.transfer.fetch(stream, disk.0, at_least).await
+                // Whatever a donor sends after its removal must not become our state.
+                tokio::select! {
+                    biased;
+                    refusal = this.greeter.not_a_member(&name, disk) => Err(refusal.into()),
+                    fetched = this.transfer.fetch(stream, disk.0, at_least) => fetched,
+                }
             };
             match fetched.await {
                 Ok(staged) => this.inbox.post(Event::Fetched(staged)),
@@ -68,25 +73,18 @@ impl CatchUp {
         });
     }
 
-    /// Serves a peer's fetch, if `is_member` knows its disk.
-    pub fn donate(
-        &self,
-        socket: std::net::TcpStream,
-        is_member: impl Fn(DiskId) -> bool + Send + 'static,
-    ) {
-        let this = self.clone();
-        self.runtime.spawn(async move {
-            let served = async move {
-                let (stream, hello) = this.greeter.greet(TcpStream::from_std(socket)?).await?;
-                if !is_member(hello.disk) {
-                    return Err(io::Error::other(format!("{} is not a member", hello.name)).into());
-                }
-                tracing::info!("sending the state to {}", hello.name);
-                this.transfer.serve(stream).await
-            };
-            if let Err(error) = served.await {
+    /// Serves a peer's fetch, for as long as that peer is a member.
+    pub async fn donate(&self, stream: Stream, peer: &Peer) -> io::Result<()> {
+        let serve = async {
+            tracing::info!("sending the state to {}", peer.name);
+            if let Err(error) = self.transfer.serve(stream).await {
                 tracing::warn!("stopped sending the state: {error}");
             }
-        });
+        };
+        tokio::select! {
+            biased;
+            refusal = self.greeter.not_a_member(&peer.name, peer.disk) => Err(refusal),
+            () = serve => Ok(()),
+        }
     }
 }

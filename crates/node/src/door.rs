@@ -63,8 +63,6 @@ pub(crate) struct Door {
     used: Arc<Used>,
     bytes_max: usize,
     status: Mutex<Status>,
-    /// The members' disks, which differ from their ids if an operator added them.
-    disks: Mutex<Vec<DiskId>>,
     /// The cluster id, member id and term of `status`, for every reply to read without a lock.
     header: [AtomicU64; 3],
     files: Files,
@@ -81,8 +79,8 @@ pub(crate) struct Files {
 
 impl Door {
     pub fn new(inbox: Inbox, bytes_max: usize, files: Files) -> Self {
-        let (used, status, disks, header) = Default::default();
-        Self { inbox, used, bytes_max, status, disks, header, files }
+        let (used, status, header) = Default::default();
+        Self { inbox, used, bytes_max, status, header, files }
     }
 
     pub fn publish(&self, status: Status) {
@@ -94,16 +92,8 @@ impl Door {
         *self.status.lock() = status;
     }
 
-    pub fn publish_disks(&self, disks: Vec<DiskId>) {
-        *self.disks.lock() = disks;
-    }
-
     pub fn is_ready(&self) -> bool {
         self.status.lock().ready
-    }
-
-    pub fn is_member(&self, disk: DiskId) -> bool {
-        self.disks.lock().contains(&disk)
     }
 
     async fn call(&self, job: Job, bytes: usize) -> Answer {

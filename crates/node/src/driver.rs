@@ -19,7 +19,7 @@ use crate::door::Caller;
 use crate::event::Event;
 use crate::gate::Gate;
 use crate::metrics::{Metrics, Stage};
-use crate::net::{Links, NetEvent};
+use crate::net::{Links, NetEvent, RosterPublisher};
 use crate::publisher::Publisher;
 use crate::readers::Readers;
 use crate::run::{Exit, NodeError};
@@ -35,6 +35,7 @@ pub(crate) struct Driver {
     pub applier: Arc<Applier>,
     pub gate: Arc<Gate>,
     pub links: Links,
+    pub roster: RosterPublisher,
     pub readers: Readers,
     pub catch_up: CatchUp,
     pub publisher: Publisher,
@@ -93,6 +94,7 @@ impl Driver {
 
         let mut tasks = std::mem::take(&mut self.tasks);
         self.clerk.poll(&mut tasks);
+        self.roster.update(self.clerk.replica());
         for task in tasks.drain(..) {
             self.perform(task, now)?;
         }
@@ -123,8 +125,13 @@ impl Driver {
             Event::Call(caller, job) => self.clerk.handle_call(caller, job),
             Event::Net(NetEvent::Letters(from, letters)) => {
                 for letter in letters {
+                    // The membership may have changed since the letter was read. The connection
+                    // sees that too, and closes.
+                    if self.roster.update(self.clerk.replica()).check_name(&from).is_err() {
+                        break;
+                    }
                     self.stopwatch.received(&letter, now);
-                    self.clerk.handle_letter(&from, letter);
+                    self.clerk.handle_letter(&from.name, letter);
                 }
             }
             Event::Net(NetEvent::Up(name)) => self.clerk.handle_link_up(&name),

@@ -6,6 +6,7 @@ pub mod backend;
 mod catch_up;
 pub mod clerk;
 pub mod config;
+mod connection_pool;
 mod door;
 mod driver;
 mod event;

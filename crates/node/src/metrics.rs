@@ -12,6 +12,8 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, prometheus_text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tidemark_log::Log;
 
@@ -126,6 +128,10 @@ pub struct Metrics {
     pub leader_changes: Counter,
     /// Damaged segments and state files found by a read or by the scrub.
     pub corruptions: Counter,
+    /// When the first certificate in each file expires, by the flag that names the file.
+    pub certificate_expiry: Family<[(&'static str, &'static str); 1], Gauge>,
+    /// 1 while the certificate files have changed and cannot be used.
+    pub certificate_reload_failed: Gauge,
 }
 
 impl Metrics {
@@ -133,7 +139,17 @@ impl Metrics {
     pub fn new(log: Weak<Log>) -> Self {
         let (failures, elections, leader_changes, corruptions) = Default::default();
         let stages = std::array::from_fn(|_| Histogram::new());
-        Self { stages, log, failures, elections, leader_changes, corruptions }
+        let (certificate_expiry, certificate_reload_failed) = Default::default();
+        Self {
+            stages,
+            log,
+            failures,
+            elections,
+            leader_changes,
+            corruptions,
+            certificate_expiry,
+            certificate_reload_failed,
+        }
     }
 
     /// Records the time spent in one stage.
@@ -152,6 +168,18 @@ impl Metrics {
         registry.register("elections", "Elections that this node started", self.elections.clone());
         registry.register("leader_changes", "New leaders seen", self.leader_changes.clone());
         registry.register("corruptions", "Damaged files found", self.corruptions.clone());
+        let help = "When the first certificate in each file expires";
+        registry.register(
+            "certificate_expiry_timestamp_seconds",
+            help,
+            self.certificate_expiry.clone(),
+        );
+        let help = "1 while changed certificate files cannot be used";
+        registry.register(
+            "certificate_reload_failed",
+            help,
+            self.certificate_reload_failed.clone(),
+        );
         registry.register_collector(Box::new(Arc::clone(self)));
         registry.register_collector(Box::new(status));
         let mut text = String::new();
@@ -236,6 +264,19 @@ impl Collector for Status {
             let value: u64 = value;
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
         }
+        // These two are labels because a sample is a float, and cannot hold every 64-bit number.
+        let help = "Always 1. The label is the id of this node's cluster, or 0 if it has none.";
+        let mut family =
+            encoder.encode_descriptor("cluster_info", help, None, MetricType::Gauge)?;
+        family
+            .encode_family(&[("cluster_id", format!("{:x}", self.cluster_id))])?
+            .encode_gauge(&1_u64)?;
+        let help = "1 if writes acknowledged with the revisions in the labels may be lost.";
+        let mut family =
+            encoder.encode_descriptor("possible_loss_info", help, None, MetricType::Gauge)?;
+        let (first, last) = self.possible_loss.map_or((0, 0), |it| (it.first_index, it.last_index));
+        let labels = [("first_revision", first), ("last_revision", last)];
+        family.encode_family(&labels)?.encode_gauge(&u64::from(self.possible_loss.is_some()))?;
         let help = "How far each member is behind, as the leader sees it.";
         let mut family =
             encoder.encode_descriptor("follower_lag_entries", help, None, MetricType::Gauge)?;

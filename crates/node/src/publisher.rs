@@ -95,7 +95,6 @@ impl Publisher {
         let set_aside = self.set_aside.latest();
         let dispute = replica.dispute().map(|dispute| dispute.to_string());
         let warnings = dispute.clone().filter(|_| dispute != waiting).into_iter();
-        self.door.publish_disks(membership.members.iter().map(|member| member.disk).collect());
         self.door.publish(Status {
             name: self.name.clone(),
             member_id: me.map_or(identity.disk, Member::public_id).0,

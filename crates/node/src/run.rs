@@ -22,7 +22,7 @@ use crate::driver::Driver;
 use crate::event::{Event, Inbox};
 use crate::gate::Gate;
 use crate::metrics::Metrics;
-use crate::net::{self, Greeter, Links, Occupants};
+use crate::net::{Greeter, Links, Occupants, PeerListener, RosterPublisher};
 use crate::open::{Opened, open};
 use crate::pace::Pace;
 use crate::publisher::{Publisher, Seen};
@@ -30,7 +30,7 @@ use crate::readers::Readers;
 use crate::scrub::Scrubber;
 use crate::set_aside::SetAside;
 use crate::stopwatch::Stopwatch;
-use crate::tls::{self, PeerTls, TlsError};
+use crate::tls::{self, PeerTls, Reloader, TlsError};
 use crate::transfer::{Transfer, TransferConfig};
 use crate::watchdog::Watchdog;
 use crate::worker::Worker;
@@ -67,7 +67,7 @@ pub enum NodeError {
     System(#[from] io::Error),
 }
 
-/// Runs a node until SIGTERM or SIGINT.
+/// Runs a node until SIGTERM or SIGINT. SIGHUP makes it read its certificates again.
 pub fn run(config: &Config) -> Result<Exit, NodeError> {
     let background =
         Builder::new_current_thread().enable_all().thread_name("background").build()?;
@@ -75,8 +75,11 @@ pub fn run(config: &Config) -> Result<Exit, NodeError> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
 
+    let hangup = signal(SignalKind::hangup())?;
+
     let node = Node::start(config, background.handle())?;
-    let Node { front, inbox, mut ended, disks } = node;
+    let Node { front, peer_listener, reloader, inbox, mut ended, disks } = node;
+    background.spawn(reloader.run(hangup));
     let outcome = background.block_on(async {
         tokio::select! {
             outcome = &mut ended => return outcome,
@@ -91,6 +94,7 @@ pub fn run(config: &Config) -> Result<Exit, NodeError> {
         inbox.post(Event::Stop);
         ended.await
     });
+    drop(peer_listener);
     background.shutdown_background();
 
     // After a failure too: only closing shuts the gate, at which the state's last flush would wait.
@@ -111,6 +115,8 @@ pub fn run(config: &Config) -> Result<Exit, NodeError> {
 
 struct Node {
     front: Front,
+    peer_listener: Worker,
+    reloader: Reloader,
     inbox: Inbox,
     ended: oneshot::Receiver<Result<Exit, NodeError>>,
     disks: Disks,
@@ -194,11 +200,13 @@ impl Node {
             pace: pace.clone(),
         };
         let door = Arc::new(Door::new(inbox.clone(), 4 * config.queue_bytes_max(), files));
+        let roster = RosterPublisher::new(&replica);
         let greeter = Greeter {
             name: replica.identity().name.clone(),
             disk: replica.identity().disk,
             occupants: Occupants::new(),
-            tls,
+            tls: tls.clone(),
+            roster: roster.subscribe(),
             patience: (4 * config.election_timeout).max(Duration::from_secs(1)),
         };
         let catch_up = CatchUp {
@@ -228,6 +236,7 @@ impl Node {
             applier: applier.clone(),
             gate: gate.clone(),
             links: Links::new(greeter, inbox.clone(), 2 * config.queue_bytes_max(), sender),
+            roster,
             readers: Readers::new(config.reader_threads(), &store, &inbox, &watchdog),
             catch_up: catch_up.clone(),
             publisher,
@@ -240,12 +249,14 @@ impl Node {
             retiring: None,
         };
 
-        let accept = accept_peers(peers, catch_up, door.clone());
-        let ended = spawn_driver(driver.run(events, config.tick()), accept)?;
+        let (driver, ended) = spawn_driver(driver.run(events, config.tick()))?;
+        let peer_listener = accept_peers(peers, PeerListener::new(driver, catch_up))?;
 
         wait_to_be_found(config, &door);
-        let front = Front::start(config, Listeners::bind(config)?, door, metrics)?;
-        Ok(Self { front, inbox, ended, disks })
+        let listeners = Listeners::bind(config)?;
+        let reloader = Reloader::new(listeners.tls(), &tls, metrics.clone());
+        let front = Front::start(config, listeners, door, metrics)?;
+        Ok(Self { front, peer_listener, reloader, inbox, ended, disks })
     }
 }
 
@@ -256,19 +267,12 @@ fn listen_for_peers(config: &Config) -> Result<(std::net::TcpListener, PeerTls),
     Ok((listener, tls))
 }
 
-/// Takes peers' connections for ever, and gives the state to the members that ask for it.
-async fn accept_peers(
-    listener: std::net::TcpListener,
-    catch_up: CatchUp,
-    door: Arc<Door>,
-) -> io::Result<()> {
-    let (greeter, inbox) = (catch_up.greeter.clone(), catch_up.inbox.clone());
-    let donate = move |socket| {
-        let door = door.clone();
-        catch_up.donate(socket, move |disk| door.is_member(disk));
-    };
-    net::accept(TcpListener::from_std(listener)?, greeter, inbox, donate).await;
-    Ok(())
+/// Starts the thread that accepts the connections of peers.
+fn accept_peers(socket: std::net::TcpListener, listener: PeerListener) -> io::Result<Worker> {
+    let worker = Worker::start("peer-listener".into())?;
+    let _entered = worker.handle.enter();
+    tokio::spawn(listener.run(TcpListener::from_std(socket)?));
+    Ok(worker)
 }
 
 /// A client's balancer uses a node as soon as it can connect. So it cannot, for the moment that a
@@ -283,16 +287,15 @@ fn wait_to_be_found(config: &Config, door: &Door) {
 /// Starts the driver's thread, whose runtime also serves the sockets to the other members.
 fn spawn_driver(
     drive: impl Future<Output = Result<Exit, NodeError>> + Send + 'static,
-    accept: impl Future<Output = io::Result<()>> + Send + 'static,
-) -> io::Result<oneshot::Receiver<Result<Exit, NodeError>>> {
+) -> io::Result<(Handle, oneshot::Receiver<Result<Exit, NodeError>>)> {
     let runtime = Builder::new_current_thread().enable_all().thread_name("resolve").build()?;
+    let handle = runtime.handle().clone();
     let (end, ended) = oneshot::channel();
     thread::Builder::new().name("driver".into()).spawn(move || {
-        runtime.spawn(accept);
         // As a task, so that a wake-up from a socket on this thread costs no system call.
         let outcome = runtime.block_on(runtime.spawn(drive));
         runtime.shutdown_background();
         drop(outcome.map(|outcome| end.send(outcome)));
     })?;
-    Ok(ended)
+    Ok((handle, ended))
 }

@@ -1,6 +1,6 @@
 //! What a disk knows about itself. It is saved with the term and vote, as `Meta::host`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -102,6 +102,10 @@ pub struct Identity {
     /// Memberships in the log that are not yet known to be committed. With them here, a restart
     /// never has to search the log.
     pub pending: Vec<Membership>,
+    /// The names of the members past and present, and those that were on the command line at any
+    /// change of membership. So a removed member is known for one after a restart.
+    #[serde(default)]
+    pub(crate) known_names: BTreeSet<Name>,
     /// The mark, while in doubt (rule 1).
     pub doubt: Option<Position>,
     /// How far along each other member has been seen (rule 8).
@@ -130,6 +134,7 @@ impl Identity {
             seated: false,
             membership: Membership::default(),
             pending: Vec::new(),
+            known_names: BTreeSet::new(),
             doubt: None,
             witnessed: BTreeMap::new(),
             loss: None,

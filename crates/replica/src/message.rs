@@ -69,6 +69,20 @@ impl Message {
         }
     }
 
+    /// The peer address that the sender gives as its own, if this kind of message has one.
+    pub fn claimed_address(&self) -> Option<&str> {
+        let Body::Report(report) = &self.0 else { return None };
+        Some(&report.peer_address)
+    }
+
+    /// The disk that it says it comes from.
+    pub(crate) fn claimed_disk(&self) -> DiskId {
+        match &self.0 {
+            Body::Report(report) => report.stamp.disk,
+            Body::Addressed { from, .. } => *from,
+        }
+    }
+
     /// The size of the entries that it carries.
     pub fn payload_bytes(&self) -> usize {
         let Body::Addressed { content: Content::Raft(raft, _), .. } = &self.0 else { return 0 };

@@ -4,6 +4,7 @@
 //! that they pass on two busy cores. Faults under load are `tidemark-lab`'s business.
 
 mod cluster;
+mod intruder;
 mod node;
 mod program;
 
@@ -12,6 +13,7 @@ mod bad_input;
 mod catch_up;
 mod differential;
 mod etcdctl;
+mod floods;
 mod identity;
 mod init;
 mod members;
@@ -21,4 +23,5 @@ mod serving;
 mod stale_recovery;
 mod tls;
 mod tools;
+mod trust;
 mod watch;

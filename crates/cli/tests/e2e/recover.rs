@@ -62,6 +62,9 @@ async fn an_accepted_loss_is_announced_and_its_writes_and_revisions_never_return
         let status = node.await_status("the loss", |it| it.possible_loss.is_some()).await;
         let PossibleLoss { first_index, last_index } = status.possible_loss.unwrap();
         assert_eq!([first_index, last_index], [held + 1, resumed - 1].map(i64::cast_unsigned));
+        let labels = format!("first_revision=\"{first_index}\",last_revision=\"{last_index}\"");
+        let (_, metrics) = node.get("/metrics").await.unwrap();
+        assert_says(&metrics, &format!("tidemark_possible_loss_info{{{labels}}} 1\n"));
         let client = node.connect().await;
         for options in [GetOptions::new(), GetOptions::new().with_serializable()] {
             let all = Some(options.with_prefix());

@@ -15,10 +15,10 @@ use crate::program::{assert_says, etcdctl, eventually, tidemark};
 
 /// A folder of certificates. One authority signs for members and clients alike, as it should not:
 /// that is the harder case.
-struct Certificates(TempDir);
+pub struct Certificates(TempDir);
 
 impl Certificates {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let dir = tempfile::tempdir().unwrap();
         let (ca, other) = (authority(dir.path(), "ca"), authority(dir.path(), "other-ca"));
         let issue = |name: &str, by, hosts: &[&str], uses: &[ExtendedKeyUsagePurpose], until| {
@@ -51,7 +51,7 @@ impl Certificates {
         self.flags(["client-ca-file", "cert-file", "key-file"], "member")
     }
 
-    fn as_peer(&self, name: &str) -> String {
+    pub fn as_peer(&self, name: &str) -> String {
         self.flags(["peer-ca-file", "peer-cert-file", "peer-key-file"], name)
     }
 
@@ -64,7 +64,7 @@ impl Certificates {
     }
 }
 
-fn authority(dir: &Path, name: &str) -> CertifiedIssuer<'static, KeyPair> {
+pub fn authority(dir: &Path, name: &str) -> CertifiedIssuer<'static, KeyPair> {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, name);
     params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);

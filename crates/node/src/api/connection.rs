@@ -36,11 +36,13 @@ const AUDIT_INTERVAL: Duration = Duration::from_secs(10);
 const EVICTION_NOTICE: Duration = Duration::from_secs(2);
 
 /// Serves until the client leaves. An error is one that an operator may want to hear of.
+/// `on_calls` is run whenever calls have arrived.
 pub(super) async fn serve<B: Backend>(
     stream: Stream,
     service: Arc<Service<B>>,
     account: Arc<Account>,
     mut stopping: watch::Receiver<bool>,
+    on_calls: impl Fn(),
 ) -> Result<(), &'static str> {
     let streams_max = account.streams_max();
     let handshake = h2::server::Builder::new()
@@ -101,6 +103,7 @@ pub(super) async fn serve<B: Backend>(
             if admitted == 0 {
                 return Poll::Pending;
             }
+            on_calls();
         }
     });
     closed.await;

@@ -72,4 +72,9 @@ impl Listeners {
         let http = listen("--listen-http", &config.listen_http)?;
         Ok(Self { client, http, tls })
     }
+
+    /// The credentials that the client port will use.
+    pub fn tls(&self) -> &ClientTls {
+        &self.tls
+    }
 }

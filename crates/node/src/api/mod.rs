@@ -32,10 +32,10 @@ use rustix::process::{Resource, getrlimit};
 use service::Service;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 
 use crate::backend::Backend;
 use crate::config::Config;
+use crate::connection_pool::ConnectionPool;
 use crate::metrics::Metrics;
 use crate::tls::{ClientTls, warn_if_exposed};
 use crate::worker::Worker;
@@ -82,8 +82,14 @@ impl Front {
             budget: Budget::new(config.memory_limit_bytes as usize / 8),
         };
         workers.push(readers);
+        // A supervisor restarts a node whose probe is late, so no client may share their thread.
+        let probes = Worker::start("probes".to_owned())?;
+        {
+            let _entered = probes.handle.enter();
+            tokio::spawn(probes::serve(TcpListener::from_std(listeners.http)?, service));
+        }
+        workers.push(probes);
         let _entered = workers[0].handle.enter();
-        tokio::spawn(probes::serve(TcpListener::from_std(listeners.http)?, service));
         tokio::spawn(acceptor.admit(TcpListener::from_std(listeners.client)?));
         Ok(Self { stopping, _workers: workers })
     }
@@ -118,13 +124,14 @@ struct Acceptor<B> {
 impl<B: Backend> Acceptor<B> {
     async fn admit(self, listener: TcpListener) {
         let mut stopping = self.service.stopping.subscribe();
-        let places = Arc::new(Semaphore::new(self.connections_max));
+        // A connection can be displaced by a newer one until it makes its first call.
+        let pool = ConnectionPool::new(self.connections_max);
         for worker in self.workers.iter().cycle() {
             let (socket, from) = tokio::select! {
                 accepted = accept(&listener) => accepted,
                 _ = stopping.wait_for(|stopping| *stopping) => return,
             };
-            let Ok(place) = Arc::clone(&places).try_acquire_owned() else {
+            let Some(slot) = pool.admit(from.ip()) else {
                 warn_of(from, "too many connections: raise --memory-limit and the open-file limit");
                 continue;
             };
@@ -133,15 +140,21 @@ impl<B: Backend> Acceptor<B> {
             let (service, tls) = (Arc::clone(&self.service), self.tls.clone());
             let (account, stopping) = (self.budget.open_account(), service.stopping.subscribe());
             worker.spawn(async move {
-                match async { tls.accept(tuned(socket)?).await }.await {
-                    Ok(stream) => connection::serve(stream, service, account, stopping)
-                        .await
-                        .unwrap_or_else(|why| warn_of(from, why)),
-                    // Load balancers connect and hang up all day.
-                    Err(why) if why.kind() == io::ErrorKind::UnexpectedEof => {}
-                    Err(why) => warn_of(from, why),
+                let serve = Box::pin(async {
+                    match async { tls.accept(tuned(socket)?).await }.await {
+                        Ok(stream) => {
+                            connection::serve(stream, service, account, stopping, || slot.pin())
+                                .await
+                                .unwrap_or_else(|why| warn_of(from, why));
+                        }
+                        // Load balancers connect and hang up all day.
+                        Err(why) if why.kind() == io::ErrorKind::UnexpectedEof => {}
+                        Err(why) => warn_of(from, why),
+                    }
+                });
+                if slot.hold(serve).await.is_none() {
+                    warn_of(from, "there are too many connections, and this one has made no call");
                 }
-                drop(place);
             });
         }
     }
@@ -155,7 +168,10 @@ fn tuned(socket: std::net::TcpStream) -> io::Result<TcpStream> {
 }
 
 /// Waits out errors, which mean that descriptors or memory are short for now.
-async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    // Give the connection before this one its turn. Otherwise a full backlog would be accepted in
+    // one go, and displace connections whose requests had arrived but were never read.
+    tokio::task::yield_now().await;
     loop {
         match listener.accept().await {
             Ok(accepted) => return accepted,

@@ -10,20 +10,21 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
 
 use super::service::Service;
 use crate::backend::Backend;
+use crate::connection_pool::ConnectionPool;
 
-const CONNECTIONS_MAX: usize = 128;
+const CONNECTIONS_MAX: usize = 512;
 const BUFFER_BYTES_MAX: usize = 16 << 10;
-/// Each connection serves one request in this time, so that idle ones cannot keep probes out.
+/// Each connection serves one request, and is closed after this time if no newer one displaces it.
 const CONNECTION_TIME_MAX: Duration = Duration::from_secs(5);
 
 pub(super) async fn serve<B: Backend>(listener: TcpListener, service: Arc<Service<B>>) {
-    let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-    while let Ok(place) = Arc::clone(&places).acquire_owned().await {
-        let (socket, _) = super::accept(&listener).await;
+    let pool = ConnectionPool::small(CONNECTIONS_MAX);
+    loop {
+        let (socket, from) = super::accept(&listener).await;
+        let slot = pool.admit(from.ip()).expect("no slot in this pool is pinned");
         let service = Arc::clone(&service);
         tokio::spawn(async move {
             let answer = service_fn(|request| {
@@ -35,8 +36,7 @@ pub(super) async fn serve<B: Backend>(listener: TcpListener, service: Arc<Servic
                 .max_buf_size(BUFFER_BYTES_MAX)
                 .serve_connection(TokioIo::new(socket), answer);
             // Whatever goes wrong here is the other side's loss alone.
-            let _ = tokio::time::timeout(CONNECTION_TIME_MAX, connection).await;
-            drop(place);
+            slot.hold(tokio::time::timeout(CONNECTION_TIME_MAX, connection)).await;
         });
     }
 }

@@ -61,7 +61,13 @@ impl<T> Clerk<T> {
     }
 
     /// Takes the answer to a call, or `None` if it was sent back untouched.
-    pub(super) fn handle_forward_ended(&mut self, id: u64, answer: Option<Answer>) {
+    ///
+    /// Only the node that was asked can answer, or another could acknowledge a write that never
+    /// happened. It need not still be a member: a leader that removes itself has to say so.
+    pub(super) fn handle_forward_ended(&mut self, from: &Name, id: u64, answer: Option<Answer>) {
+        if self.forwards.sent.get(&id).is_none_or(|sent| sent.to != *from) {
+            return;
+        }
         let Some(Sent { to, call, .. }) = self.forwards.sent.remove(&id) else { return };
         match answer {
             Some(answer) => self.answer(call.origin, answer),

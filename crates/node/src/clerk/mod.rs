@@ -210,17 +210,25 @@ impl<T> Clerk<T> {
                 // Sooner than the sender gives up, so that it learns what is certain.
                 let deadline = self.now + CALL_TICKS_MAX - 2 * ELECTION_TICKS;
                 let call = Call { origin, job, deadline };
-                if to == self.replica.identity().disk {
+                if self.takes_calls(from, to) {
                     self.route(call);
                 } else {
                     self.put_off(call);
                 }
             }
-            Letter::Answer { id, answer } => self.handle_forward_ended(id, Some(answer)),
-            Letter::NotLeader { id } => self.handle_forward_ended(id, None),
+            Letter::Answer { id, answer } => self.handle_forward_ended(from, id, Some(answer)),
+            Letter::NotLeader { id } => self.handle_forward_ended(from, id, None),
             Letter::AskIndex { id, to } => self.handle_ask_index(from, id, to),
-            Letter::ReadIndex { id, position } => self.handle_read_index(id, position),
+            Letter::ReadIndex { id, position } => self.handle_read_index(from, id, position),
         }
+    }
+
+    /// A call or a question is taken only from a member, and only if it is meant for this disk.
+    ///
+    /// A forwarded call has passed no check of the client's certificate here. Without this rule, a
+    /// removed member could go on reading and writing the ledger, and could add itself again.
+    fn takes_calls(&self, from: &Name, to: DiskId) -> bool {
+        to == self.replica.identity().disk && self.replica.is_member(from)
     }
 
     /// Letters to this name will now be delivered.

@@ -29,8 +29,8 @@ pub(super) struct Reads<T> {
     unconfirmed: VecDeque<(Round, Unconfirmed<T>)>,
     /// Reads that the next question will be for.
     unasked: Vec<Call<T>>,
-    /// Open questions, with the tick at which each was asked.
-    asked: BTreeMap<u64, (u64, Vec<Call<T>>)>,
+    /// Open questions, with the tick at which each was asked, and of whom.
+    asked: BTreeMap<u64, (u64, Name, Vec<Call<T>>)>,
     /// Reads that wait for an index to be applied, with the tick at which they began to.
     unapplied: VecDeque<(Index, u64, Call<T>)>,
     /// A commit that the leader has told of before its entry arrived.
@@ -98,7 +98,7 @@ impl<T> Clerk<T> {
 
     pub(super) fn handle_ask_index(&mut self, from: &Name, id: u64, to: DiskId) {
         self.follow_term();
-        match self.replica.read_index().filter(|_| to == self.replica.identity().disk) {
+        match self.replica.read_index().filter(|_| self.takes_calls(from, to)) {
             Some((position, round)) => {
                 let question = Unconfirmed::Question(from.clone(), id, position);
                 self.reads.unconfirmed.push_back((round, question));
@@ -109,8 +109,12 @@ impl<T> Clerk<T> {
         }
     }
 
-    pub(super) fn handle_read_index(&mut self, id: u64, position: Option<Position>) {
-        let Some((_, calls)) = self.reads.asked.remove(&id) else { return };
+    /// Only the node that was asked can answer, or another could release a stale read.
+    pub(super) fn handle_read_index(&mut self, from: &Name, id: u64, position: Option<Position>) {
+        if self.reads.asked.get(&id).is_none_or(|(_, asked, _)| asked != from) {
+            return;
+        }
+        let Some((.., calls)) = self.reads.asked.remove(&id) else { return };
         let near = |it: &Position| it.index <= self.replica.applied() + APPLY_WAIT_ENTRIES_MAX;
         let Some(position) = position.filter(near) else {
             return calls.into_iter().for_each(|call| self.forward(call));
@@ -137,7 +141,7 @@ impl<T> Clerk<T> {
             return calls.into_iter().for_each(|call| self.put_off(call));
         };
         let id = self.forwards.next_id();
-        self.reads.asked.insert(id, (self.now, calls));
+        self.reads.asked.insert(id, (self.now, name.clone(), calls));
         self.tasks.push(Task::Send(name, Letter::AskIndex { id, to }));
     }
 
@@ -189,7 +193,7 @@ impl<T> Clerk<T> {
     /// The leader has changed, or its answers may have been lost.
     pub(super) fn give_up_questions(&mut self) {
         let calls =
-            std::mem::take(&mut self.reads.asked).into_values().flat_map(|(_, calls)| calls);
+            std::mem::take(&mut self.reads.asked).into_values().flat_map(|(.., calls)| calls);
         calls.for_each(|call| self.route(call));
     }
 
@@ -203,7 +207,7 @@ impl<T> Clerk<T> {
         while let Some((_, waiter)) = self.reads.unconfirmed.pop_front_if(overdue) {
             self.give_up(waiter);
         }
-        if self.reads.asked.values().any(|(asked, _)| asked + ELECTION_TICKS <= now) {
+        if self.reads.asked.values().any(|(asked, ..)| asked + ELECTION_TICKS <= now) {
             self.give_up_questions();
         }
         for (index, since, call) in std::mem::take(&mut self.reads.unapplied) {

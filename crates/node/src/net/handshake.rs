@@ -17,9 +17,10 @@ use tokio::time::timeout;
 
 use super::frame::{self, Frames, invalid};
 use super::occupants::{Occupants, ProcessId};
+use super::roster::{Peer, SharedRoster};
 use crate::config::Address;
 use crate::formats::Announcement;
-use crate::tls::{PeerTls, Stream};
+use crate::tls::{PeerCertificate, PeerTls, Stream};
 
 /// This does not change with the protocol's version, which the hello carries.
 const MAGIC: [u8; 8] = *b"TIDEMK\x00\x02";
@@ -53,6 +54,7 @@ pub(crate) struct Greeter {
     pub disk: DiskId,
     pub occupants: Occupants,
     pub tls: PeerTls,
+    pub roster: SharedRoster,
     /// How long a peer may be silent when it owes a reply or a TCP acknowledgement.
     pub patience: Duration,
 }
@@ -78,6 +80,7 @@ impl Greeter {
                 let found = hello.name;
                 return Err(invalid(format!("{found} answers there: check --initial-cluster")));
             }
+            self.identify(&stream, &hello)?;
             Ok((stream, hello))
         })
         .await
@@ -104,7 +107,7 @@ impl Greeter {
     }
 
     /// Finishes the handshake of an accepted connection.
-    pub async fn greet(&self, socket: TcpStream) -> io::Result<(Stream, Hello)> {
+    pub async fn greet(&self, socket: TcpStream) -> io::Result<(Stream, Peer)> {
         self.in_time(async {
             let mut stream = self.tls.accept(socket).await?;
             let hello = hear_hello(&mut stream).await?;
@@ -113,9 +116,44 @@ impl Greeter {
             // Even a peer whose formats we refuse gets our hello, so that it too can say what is wrong.
             self.say_hello(&mut stream).await?;
             hello.formats.check_compatible().map_err(invalid)?;
-            Ok((stream, hello))
+            let peer = self.identify(&stream, &hello)?;
+            Ok((stream, peer))
         })
         .await
+    }
+
+    /// Accepts the name in a hello only if the certificate on that connection may use it.
+    fn identify(&self, stream: &Stream, hello: &Hello) -> io::Result<Peer> {
+        let peer =
+            Peer::new(hello.name.clone(), hello.disk, hello.process, PeerCertificate::of(stream));
+        self.roster.borrow().check_name(&peer)?;
+        Ok(peer)
+    }
+
+    /// Completes, with the reason, once a peer may no longer use the name that it gave.
+    pub async fn distrusted(&self, peer: &Peer) -> io::Error {
+        let mut roster = self.roster.clone();
+        let name_is_refused = async {
+            loop {
+                if let Err(refusal) = roster.borrow_and_update().check_name(peer) {
+                    return refusal;
+                }
+                if roster.changed().await.is_err() {
+                    // The driver has stopped.
+                    return io::ErrorKind::BrokenPipe.into();
+                }
+            }
+        };
+        tokio::select! {
+            refusal = name_is_refused => refusal,
+            refusal = self.tls.distrusted(peer.certificate.as_ref()) => refusal,
+        }
+    }
+
+    /// Completes once `name` is not a member with this disk, which may be at once.
+    pub async fn not_a_member(&self, name: &Name, disk: DiskId) -> io::Error {
+        let _ = self.roster.clone().wait_for(|roster| !roster.has_member(name, disk)).await;
+        io::Error::new(io::ErrorKind::PermissionDenied, format!("{name} is not a member"))
     }
 
     async fn say_hello(&self, stream: &mut Stream) -> io::Result<()> {

@@ -11,19 +11,23 @@ mod handshake;
 mod inbound;
 mod occupants;
 mod outbound;
+mod roster;
+
+use std::sync::Arc;
 
 use tidemark_replica::Name;
 
 pub(crate) use self::handshake::{Greeter, Purpose};
-pub(crate) use self::inbound::accept;
+pub(crate) use self::inbound::PeerListener;
 pub(crate) use self::occupants::Occupants;
 pub(crate) use self::outbound::Links;
+pub(crate) use self::roster::{Peer, RosterPublisher};
 use crate::clerk::Letter;
 
 /// What the connections tell the clerk.
 #[derive(Debug)]
 pub(crate) enum NetEvent {
-    Letters(Name, Vec<Letter>),
+    Letters(Arc<Peer>, Vec<Letter>),
     /// Both of our connections to that name are up.
     Up(Name),
     /// They are not any more.

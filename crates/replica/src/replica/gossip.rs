@@ -30,6 +30,8 @@ pub(super) struct Gossip {
     callers: BTreeMap<Name, (String, u64)>,
     /// Why the last peer that was refused was refused, and when.
     pub stranger: Option<(String, u64)>,
+    /// The tick at which the log last said that a node which is not a member is being ignored.
+    pub warned_of_outsider: Option<u64>,
 }
 
 impl Gossip {
@@ -43,7 +45,16 @@ impl Gossip {
             settled: last.index.max(mark),
         };
         let callers = BTreeMap::new();
-        Self { boot, at_start, vetted: false, news: false, target: None, callers, stranger: None }
+        Self {
+            boot,
+            at_start,
+            vetted: false,
+            news: false,
+            target: None,
+            callers,
+            stranger: None,
+            warned_of_outsider: None,
+        }
     }
 
     pub fn callers(&self) -> impl Iterator<Item = (Name, String)> {
@@ -147,6 +158,13 @@ impl Replica {
         }
         let mut reply = self.peers.note_stamp(from, report.stamp);
         let echo = report.echo.filter(|echo| echo.boot == self.gossip.boot);
+        if !self.believes(from) {
+            self.handle_outsider(from, report, echo.map(|echo| echo.tick));
+            if reply {
+                self.send_report(from);
+            }
+            return;
+        }
         if echo.is_some() && self.is_old_copy(report.remembered) {
             let why = format!("this disk is an old copy: {from} remembers it further along");
             return self.renew(Renewal::NewId, &why);

@@ -11,6 +11,7 @@
 //! | `gossip` | Reports: vetting, witnesses, the leader's orders |
 //! | `seats` | Membership: adopting it, and changing it |
 //! | `rivals` | Hearing of an operator's recovery, and joining or refusing it |
+//! | `senders` | Whose messages count |
 //! | `state` | Applying, trimming, and fetching a checkpoint |
 //! | `watching` | How far watchers may read the log |
 //! | `fitness` | Stepping aside when the state stalls or the disk fills |
@@ -29,6 +30,7 @@ mod leading;
 mod persist;
 mod rivals;
 mod seats;
+mod senders;
 mod state;
 mod voting;
 mod watching;
@@ -147,6 +149,10 @@ impl Replica {
         };
         replica.reconfigure_raft(&Membership::default());
         if replica.identity.membership.charter.is_some() {
+            // An earlier release, or a recovery, has recorded none.
+            if replica.identity.known_names.is_empty() {
+                replica.remember_names();
+            }
             replica.take_up_state(start.state.applied, start.state.membership.as_deref());
         }
         replica.tick_gossip();
@@ -174,6 +180,9 @@ impl Replica {
 
     /// Takes a message from the node that calls itself `from`.
     pub fn handle_message(&mut self, from: &Name, message: Message) {
+        if self.is_impersonation(from, message.claimed_disk()) {
+            return;
+        }
         match message.0 {
             Body::Report(report) => self.handle_report(from, report),
             Body::Addressed { from, opens, to, content } if to == self.identity.disk => {

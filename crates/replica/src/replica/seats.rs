@@ -293,6 +293,7 @@ impl Replica {
         }
         let led = self.leader().is_some();
         let previous = std::mem::replace(&mut self.identity.membership, membership);
+        self.remember_names();
         let membership = &self.identity.membership;
         let members: Vec<String> = membership
             .members

@@ -24,11 +24,13 @@ const LARGE_BYTES: usize = 256 << 10;
 const FLOOD: usize = 64;
 
 fn greeter(name: &str) -> Greeter {
+    let (_, roster) = tokio::sync::watch::channel(Arc::default());
     Greeter {
         name: name.into(),
         disk: DiskId(1),
-        occupants: Occupants::new(),
         tls: PeerTls::default(),
+        roster,
+        occupants: Occupants::new(),
         patience: 2 * PATIENCE,
     }
 }

@@ -1,0 +1,316 @@
+//! Whom a node believes: members, each under its own name, and nobody who was removed.
+
+use std::fs;
+use std::path::PathBuf;
+
+use rcgen::{CertificateParams, CertifiedIssuer, KeyPair};
+use rustix::process::Signal;
+use tempfile::TempDir;
+use tidemark_etcd::Tls;
+
+use crate::cluster::Cluster;
+use crate::intruder::{Intruder, Opening};
+use crate::members::add_member;
+use crate::node::Node;
+use crate::program::{assert_says, command, etcdctl, eventually, run, tidemark};
+use crate::tls::authority;
+
+/// A certificate authority, and a folder of what it has signed.
+struct Authority {
+    dir: TempDir,
+    issuer: CertifiedIssuer<'static, KeyPair>,
+}
+
+impl Authority {
+    fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        Self { issuer: authority(dir.path(), "ca"), dir }
+    }
+
+    fn path(&self, file: &str) -> PathBuf {
+        self.dir.path().join(file)
+    }
+
+    /// Writes `NAME.pem` and `NAME.key`. The certificate ends as the year `until` begins.
+    fn issue(&self, name: &str, valid_for: &[&str], until: i32) {
+        let valid_for: Vec<_> = valid_for.iter().map(ToString::to_string).collect();
+        let mut params = CertificateParams::new(valid_for).unwrap();
+        params.not_after = rcgen::date_time_ymd(until, 1, 1);
+        let key = KeyPair::generate().unwrap();
+        let certificate = params.signed_by(&key, &self.issuer).unwrap();
+        fs::write(self.path(&format!("{name}.pem")), certificate.pem()).unwrap();
+        fs::write(self.path(&format!("{name}.key")), key.serialize_pem()).unwrap();
+    }
+
+    fn peer_flags(&self, name: &str) -> String {
+        let dir = self.dir.path().display();
+        format!(
+            " --peer-ca-file {dir}/ca.pem --peer-cert-file {dir}/{name}.pem \
+             --peer-key-file {dir}/{name}.key"
+        )
+    }
+
+    fn dialler(&self, name: &str) -> Tls {
+        let [cert, key] = ["pem", "key"].map(|kind| self.path(&format!("{name}.{kind}")));
+        Tls::from_pem_files(&self.path("ca.pem"), Some((&cert, &key))).unwrap()
+    }
+
+    /// Three members on one host, each with a certificate for that host and for its own name.
+    async fn start_cluster(&self, flags: &str) -> Cluster {
+        let mut cluster = Cluster::plan(3, "127.0.0.1", flags);
+        for node in &mut cluster.nodes {
+            self.issue(&node.name, &["127.0.0.1", &node.name], 2999);
+            node.flags += &self.peer_flags(&node.name);
+        }
+        cluster.start_new("").await;
+        cluster
+    }
+}
+
+/// Whether `key` exists, after a write that is ordered behind all that the leader has received.
+async fn exists(leader: &Node, key: &str) -> bool {
+    eventually("a put", async || etcdctl(&leader.client, "put barrier 1").await).await;
+    !etcdctl(&leader.client, &format!("get {key}")).await.unwrap().is_empty()
+}
+
+async fn await_key(leader: &Node, key: &str) {
+    eventually(key, async || exists(leader, key).await.then_some(()).ok_or("absent")).await;
+}
+
+/// Whether the leader takes a write from a connection with this opening and certificate.
+async fn can_write(leader: &Node, opening: &Opening, tls: Option<&Tls>) -> bool {
+    etcdctl(&leader.client, "del stolen").await.unwrap();
+    if let Ok(mut intruder) = Intruder::connect(leader, opening, tls).await {
+        intruder.forward_put(leader.status().await.member_id, "stolen").await;
+        intruder.hang_up().await;
+    }
+    exists(leader, "stolen").await
+}
+
+async fn remove(cluster: &Cluster, through: usize, member_id: u64) {
+    let remove = format!("member remove {member_id:x}");
+    eventually("a removal", async || etcdctl(&cluster.nodes[through].client, &remove).await).await;
+}
+
+async fn a_removed_member_loses_its_open_connection(cluster: Cluster, ca: Option<&Authority>) {
+    let (leader, removed) = (cluster.leader().await, cluster.follower().await);
+    let (target, name) = (&cluster.nodes[leader], &cluster.nodes[removed].name);
+    let tls = ca.map(|ca| ca.dialler(name));
+    let opening = Opening::steal(&cluster.nodes[removed], tls.as_ref()).await;
+    let leader_id = target.status().await.member_id;
+    let mut intruder = Intruder::connect(target, &opening, tls.as_ref()).await.unwrap();
+    intruder.forward_put(leader_id, "before").await;
+    await_key(target, "before").await;
+
+    remove(&cluster, leader, cluster.nodes[removed].status().await.member_id).await;
+    intruder.forward_put(leader_id, "after").await;
+    intruder.hang_up().await;
+    assert!(!exists(target, "after").await, "it wrote on the connection that it had");
+    assert!(!can_write(target, &opening, tls.as_ref()).await, "it wrote on a new connection");
+    let unknown = Opening::record("nobody").await;
+    assert!(!can_write(target, &unknown, tls.as_ref()).await, "it wrote under an unknown name");
+    let knows = |why: &String| why.contains("not a member");
+    cluster.nodes[removed].await_status("its removal", |it| it.waiting.iter().any(knows)).await;
+}
+
+#[tokio::test]
+async fn a_removed_member_cannot_write_in_plain_text() {
+    a_removed_member_loses_its_open_connection(Cluster::start(3, "").await, None).await;
+}
+
+#[tokio::test]
+async fn a_removed_member_cannot_write_with_its_certificate() {
+    let ca = Authority::new();
+    a_removed_member_loses_its_open_connection(ca.start_cluster("").await, Some(&ca)).await;
+}
+
+#[tokio::test]
+async fn a_certificate_speaks_only_for_its_own_member() {
+    let ca = Authority::new();
+    let cluster = ca.start_cluster("").await;
+    let leader = cluster.leader().await;
+    let [target, victim, other] = [0, 1, 2].map(|offset| &cluster.nodes[(leader + offset) % 3]);
+    let opening = Opening::steal(victim, Some(&ca.dialler(&other.name))).await;
+    ca.issue("elsewhere", &["192.0.2.1"], 2999);
+    ca.issue("host-only", &["127.0.0.1"], 2999);
+    for (certificate, is_accepted) in [
+        ("elsewhere", false),
+        (other.name.as_str(), false),
+        (victim.name.as_str(), true),
+        ("host-only", true),
+    ] {
+        let wrote = can_write(target, &opening, Some(&ca.dialler(certificate))).await;
+        assert_eq!(wrote, is_accepted, "the certificate {certificate}, as {}", victim.name);
+    }
+    target.await_message("its certificate is not valid for").await;
+}
+
+#[tokio::test]
+async fn a_member_cannot_send_raft_messages_as_another_members_disk() {
+    const TERM: u64 = 1000;
+    let cluster = Cluster::start(3, "").await;
+    let [target, sender, other] = [0, 1, 2].map(|number| &cluster.nodes[number]);
+    let opening = Opening::steal(sender, None).await;
+    let heartbeat_from = async |node: &Node, term| {
+        let (from, to) = (node.status().await.member_id, target.status().await.member_id);
+        let mut intruder = Intruder::connect(target, &opening, None).await.unwrap();
+        intruder.send_heartbeat(from, to, term).await;
+        intruder.hang_up().await;
+    };
+    heartbeat_from(other, 2 * TERM).await;
+    heartbeat_from(sender, TERM).await;
+    let status = target.await_status("the sender's term", |it| it.term >= TERM).await;
+    assert!(status.term < 2 * TERM, "it believed a heartbeat in another member's name");
+}
+
+/// A recovery tells every other member to discard its data and follow the recovered disk.
+#[tokio::test]
+async fn a_removed_member_cannot_take_the_cluster_over_by_recovering_its_disk() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(3, 10).await;
+    cluster.assert_nothing_is_lost().await;
+    let removed_id = cluster.nodes[2].status().await.member_id;
+    cluster.nodes[2].stop().await;
+    remove(&cluster, cluster.leader().await, removed_id).await;
+    for node in &cluster.nodes[..2] {
+        node.await_status("the removal", |it| it.members.len() == 2).await;
+    }
+    cluster.write(3, 10).await;
+    // They must not forget whom they removed, though it is still in --initial-cluster.
+    cluster.nodes[..2].iter_mut().for_each(Node::kill);
+    cluster.nodes[..2].iter_mut().for_each(Node::start);
+    cluster.leader().await;
+
+    let dir = cluster.nodes[2].data_dir.display();
+    tidemark(&format!("recover {dir} --runtime-dir {dir}.run --accept-loss")).await.unwrap();
+    cluster.nodes[2].start();
+    for node in &cluster.nodes[..2] {
+        let has_heard = async || {
+            let messages = node.messages();
+            assert!(!messages.contains("recovered from another node's disk"), "it was obeyed");
+            messages.contains("n3 is not a member").then_some(()).ok_or("nothing from n3")
+        };
+        eventually("word from n3", has_heard).await;
+    }
+    cluster.nodes[2].kill();
+    cluster.assert_nothing_is_lost().await;
+}
+
+/// With certificates that name each member: an added one joins and fetches the state, a wiped one
+/// rejoins, and one that was removed while it was down is told so.
+#[tokio::test]
+async fn members_still_come_and_go_under_tls() {
+    let ca = Authority::new();
+    let mut cluster = ca.start_cluster("").await;
+    cluster.write(60, 1 << 20).await;
+    let first = &cluster.nodes[cluster.leader().await];
+    first.await_status("a trimmed log", |it| it.first_index > 1).await;
+
+    add_member(&mut cluster, "").await;
+    ca.issue("n4", &["127.0.0.1", "n4"], 2999);
+    cluster.nodes[3].flags += &ca.peer_flags("n4");
+    cluster.start_all().await;
+    cluster.nodes[3].await_message("fetching the state from").await;
+
+    cluster.nodes[0].kill();
+    cluster.nodes[0].wipe();
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
+
+    let removed_id = cluster.nodes[3].status().await.member_id;
+    cluster.nodes[3].kill();
+    remove(&cluster, cluster.leader().await, removed_id).await;
+    cluster.nodes[3].start();
+    let knows = |why: &String| why.contains("not a member");
+    cluster.nodes[3].await_status("its removal", |it| it.waiting.iter().any(knows)).await;
+}
+
+/// Waits for the metrics to say that the file with this label expires in that year.
+async fn await_expiry(node: &Node, label: &str, year: i32) {
+    let series = format!("tidemark_certificate_expiry_timestamp_seconds{{file=\"{label}\"}}");
+    let line = format!("{series} {}\n", rcgen::date_time_ymd(year, 1, 1).unix_timestamp());
+    eventually(&line, async || {
+        let (_, metrics) = node.get("/metrics").await.map_err(|why| why.to_string())?;
+        if metrics.contains(&line) { Ok(()) } else { Err(metrics) }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_certificate_for_clients_is_replaced_without_a_restart_unless_the_new_one_is_bad() {
+    let (old, new) = (Authority::new(), Authority::new());
+    old.issue("server", &["127.0.0.1"], 2998);
+    new.issue("server", &["127.0.0.1"], 2999);
+    let dir = old.dir.path().display();
+    let flags = format!("--cert-file {dir}/server.pem --key-file {dir}/server.key");
+    let mut cluster = Cluster::plan(1, "127.0.0.1", &flags);
+    cluster.start_new(&format!("--cacert {dir}/ca.pem")).await;
+    let node = &cluster.nodes[0];
+    let is_signed_by = async |ca: &Authority| {
+        let ca = ca.path("ca.pem");
+        tidemark(&format!("status --endpoints {} --cacert {}", node.client, ca.display())).await
+    };
+    node.signal(Signal::HUP);
+    node.await_message("SIGHUP").await;
+    await_expiry(node, "cert-file", 2998).await;
+
+    fs::copy(new.path("server.pem"), old.path("server.pem")).unwrap();
+    node.await_message("keeping the certificates that are in use").await;
+    is_signed_by(&old).await.unwrap();
+    let (_, metrics) = node.get("/metrics").await.unwrap();
+    assert_says(&metrics, "tidemark_certificate_reload_failed 1\n");
+    run(&mut command("promtool", "check metrics"), &metrics).await.unwrap();
+
+    fs::copy(new.path("server.key"), old.path("server.key")).unwrap();
+    await_expiry(node, "cert-file", 2999).await;
+    is_signed_by(&new).await.unwrap();
+    is_signed_by(&old).await.unwrap_err();
+
+    old.issue("server", &["127.0.0.1"], 2001);
+    node.await_message("expired on 2001-01-01").await;
+    is_signed_by(&new).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_members_authority_is_replaced_without_a_restart() {
+    let (old, new) = (Authority::new(), Authority::new());
+    let mut cluster = old.start_cluster("").await;
+    let tls = old.dialler("n2");
+    let opening = Opening::steal(&cluster.nodes[1], Some(&tls)).await;
+    let open_before = Intruder::connect(&cluster.nodes[0], &opening, Some(&tls)).await.unwrap();
+
+    fs::write(old.path("ca.pem"), old.issuer.pem() + &new.issuer.pem()).unwrap();
+    for node in &cluster.nodes {
+        node.await_message("reloaded the certificates").await;
+    }
+    for node in &cluster.nodes {
+        new.issue(&node.name, &["127.0.0.1", &node.name], 2998);
+        for file in ["pem", "key"].map(|kind| format!("{}.{kind}", node.name)) {
+            fs::copy(new.path(&file), old.path(&file)).unwrap();
+        }
+        node.signal(Signal::HUP);
+        await_expiry(node, "peer-cert-file", 2998).await;
+    }
+    fs::write(old.path("ca.pem"), new.issuer.pem()).unwrap();
+    open_before.await_close().await;
+    cluster.write(3, 10).await;
+
+    // A restart makes new connections each way.
+    cluster.nodes[2].kill();
+    cluster.start_all().await;
+    cluster.write(3, 10).await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn a_certificate_that_is_about_to_expire_is_warned_of() {
+    let ca = Authority::new();
+    let mut params = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    let in_a_day = std::time::SystemTime::now() + std::time::Duration::from_hours(24);
+    params.not_after = in_a_day.into();
+    let key = KeyPair::generate().unwrap();
+    fs::write(ca.path("n1.pem"), params.signed_by(&key, &ca.issuer).unwrap().pem()).unwrap();
+    fs::write(ca.path("n1.key"), key.serialize_pem()).unwrap();
+    let cluster = Cluster::start(1, &ca.peer_flags("n1")).await;
+    cluster.nodes[0].await_message("n1.pem expires on").await;
+}

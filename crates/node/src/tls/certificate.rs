@@ -1,0 +1,84 @@
+//! What a certificate says: whom it was issued to, and until when.
+
+use std::time::SystemTime;
+
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::server::ParsedCertificate;
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+use x509_cert::der::oid::db::rfc4519::COMMON_NAME;
+
+use super::Stream;
+
+/// The certificate that a peer showed in a handshake that succeeded.
+#[derive(Debug)]
+pub(crate) struct PeerCertificate {
+    /// The peer's own certificate, and then any intermediate ones.
+    chain: Vec<CertificateDer<'static>>,
+    common_names: Vec<Vec<u8>>,
+    shown_at: SystemTime,
+}
+
+impl PeerCertificate {
+    /// Returns `None` for an empty chain.
+    pub fn new(chain: Vec<CertificateDer<'static>>) -> Option<Self> {
+        let parsed = Certificate::from_der(chain.first()?).ok();
+        let subject = parsed.iter().flat_map(|it| &it.tbs_certificate.subject.0);
+        let common_names = (subject.flat_map(|part| part.0.iter()))
+            .filter(|attribute| attribute.oid == COMMON_NAME)
+            .map(|attribute| attribute.value.value().to_vec())
+            .collect();
+        Some(Self { chain, common_names, shown_at: SystemTime::now() })
+    }
+
+    /// Returns `None` for a connection in plain text.
+    pub fn of(stream: &Stream) -> Option<Self> {
+        let Stream::Right(tls) = stream else { return None };
+        let chain = tls.get_ref().1.peer_certificates().and_then(|it| Self::new(it.to_vec()));
+        Some(chain.expect("TLS between members is mutual"))
+    }
+
+    /// Whether a subject alternative name matches this DNS name or IP address.
+    pub fn is_valid_for(&self, host: &str) -> bool {
+        is_valid_for(&self.chain[0], host)
+    }
+
+    /// Whether a member's name is among its subject alternative names, or is its common name.
+    pub fn carries_name(&self, name: &str) -> bool {
+        self.is_valid_for(name) || self.common_names.iter().any(|it| it == name.as_bytes())
+    }
+
+    pub(super) fn chain(&self) -> &[CertificateDer<'static>] {
+        &self.chain
+    }
+
+    pub(super) fn shown_at(&self) -> SystemTime {
+        self.shown_at
+    }
+}
+
+pub(super) fn is_valid_for(certificate: &CertificateDer<'_>, host: &str) -> bool {
+    match (ParsedCertificate::try_from(certificate), ServerName::try_from(host)) {
+        (Ok(parsed), Ok(host)) => rustls::client::verify_server_name(&parsed, &host).is_ok(),
+        _ => false,
+    }
+}
+
+/// The time during which every certificate in a file is valid.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Validity {
+    pub from: SystemTime,
+    pub until: SystemTime,
+}
+
+impl Validity {
+    /// Leaves out any certificate that cannot be parsed, and returns `None` if none is left.
+    pub fn of(certificates: &[CertificateDer<'_>]) -> Option<Self> {
+        let parsed = certificates.iter().filter_map(|it| Certificate::from_der(it).ok());
+        let each = parsed.map(|it| it.tbs_certificate.validity).map(|validity| Self {
+            from: validity.not_before.to_system_time(),
+            until: validity.not_after.to_system_time(),
+        });
+        each.reduce(|a, b| Self { from: a.from.max(b.from), until: a.until.min(b.until) })
+    }
+}

@@ -1,0 +1,327 @@
+//! TLS for clients, and mutual TLS between members.
+//!
+//! A client's certificate cannot act as a member's. Members have an authority of their own, and
+//! because operators do reuse one authority for both, a member's certificate must also be fit for
+//! a *server*: it must name a host and must not be marked for client use only.
+//!
+//! Which member a certificate may speak for is decided in `net::roster`, from what `certificate`
+//! reads out of it. `reload` replaces the credentials while the node runs.
+
+mod certificate;
+mod reload;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{RootCertStore, ServerConfig};
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio_rustls::{TlsAcceptor, TlsStream};
+use tokio_util::either::Either;
+
+pub(crate) use self::certificate::PeerCertificate;
+use self::certificate::Validity;
+pub(crate) use self::reload::Reloader;
+use self::reload::{FileContents, describe_expiry};
+use crate::config::{Config, TlsFiles};
+
+/// A handshake holds a socket and some memory for a stranger, so it may not take for ever.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A connection in plain text or under TLS. TLS buffers, so flush after writing.
+pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// A certificate or key that cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use {path} for TLS: {reason}")]
+pub struct TlsError {
+    path: PathBuf,
+    reason: String,
+}
+
+fn blame<E: ToString>(path: &Path) -> impl FnOnce(E) -> TlsError {
+    move |reason| TlsError { path: path.to_owned(), reason: reason.to_string() }
+}
+
+/// A certificate, its key and the trusted authorities, as their files were at one moment.
+struct Credentials {
+    files: TlsFiles,
+    contents: FileContents,
+    chain: Vec<CertificateDer<'static>>,
+    validity: Option<Validity>,
+    authorities_validity: Option<Validity>,
+    acceptor: TlsAcceptor,
+    /// Only the credentials for members have this.
+    mutual: Option<Mutual>,
+}
+
+struct Mutual {
+    dialer: tidemark_etcd::Tls,
+    roots: Arc<RootCertStore>,
+    /// The host at which the other members dial this one.
+    own_host: String,
+}
+
+/// The credentials that new connections use.
+type Shared = watch::Sender<Arc<Credentials>>;
+
+impl Credentials {
+    /// `own_host` is given for the credentials that are used between members.
+    fn load(files: &TlsFiles, own_host: Option<String>) -> Result<Self, TlsError> {
+        // Read first, so that a file which changes while it is loaded is loaded again.
+        let contents = FileContents::read(files);
+        let chain = certificates(&files.cert)?;
+        let authorities = files.ca.as_deref().map(certificates).transpose()?.unwrap_or_default();
+        let mut server = server_config(files, chain.clone())?;
+        if own_host.is_none() {
+            server.alpn_protocols = vec![b"h2".to_vec()];
+        }
+        Ok(Self {
+            files: files.clone(),
+            contents,
+            validity: Validity::of(&chain),
+            authorities_validity: Validity::of(&authorities),
+            chain,
+            acceptor: Arc::new(server).into(),
+            mutual: own_host.map(|host| Mutual::load(files, host)).transpose()?,
+        })
+    }
+
+    fn into_shared(self) -> Shared {
+        watch::Sender::new(Arc::new(self))
+    }
+
+    /// Loads the same files again, and refuses a certificate that the other side would refuse.
+    ///
+    /// A renewal goes to every member at about the same time. If they all adopted a bad one, the
+    /// cluster would seem well until its connections broke, and could then never make new ones.
+    fn reload(&self) -> Result<Self, TlsError> {
+        let new = Self::load(&self.files, self.mutual.as_ref().map(|it| it.own_host.clone()))?;
+        let (now, path) = (SystemTime::now(), &self.files.cert);
+        if let Some(Validity { from, until }) = new.validity {
+            if until < now {
+                return Err(blame(path)(format!("it {}", describe_expiry(until))));
+            }
+            if now < from {
+                let from = humantime::format_rfc3339_seconds(from);
+                return Err(blame(path)(format!("it is not valid before {from}")));
+            }
+        }
+        if let Some(mutual) = &new.mutual {
+            mutual.check_own(&new.chain).map_err(blame(path))?;
+        }
+        Ok(new)
+    }
+
+    fn mutual(&self) -> &Mutual {
+        self.mutual.as_ref().expect("these are the credentials for members")
+    }
+}
+
+impl Mutual {
+    fn load(files: &TlsFiles, own_host: String) -> Result<Self, TlsError> {
+        let ca = files.ca.as_ref().expect("checked when the configuration was made");
+        let dialer = tidemark_etcd::Tls::from_pem_files(ca, Some((&files.cert, &files.key)));
+        Ok(Self { dialer: dialer.map_err(blame(&files.cert))?, roots: roots(ca)?, own_host })
+    }
+
+    /// Checks this node's own certificate as a peer with the same authorities would.
+    fn check_own(&self, chain: &[CertificateDer<'_>]) -> Result<(), String> {
+        let now = SystemTime::now();
+        fit_for_a_server(chain, &self.roots, now)?;
+        client_verifier(self.roots.clone())?
+            .verify_client_cert(&chain[0], &chain[1..], unix_time(now))
+            .map_err(|why| why.to_string())?;
+        if !certificate::is_valid_for(&chain[0], &self.own_host) {
+            return Err(format!("it is not valid for this member's host, {}", self.own_host));
+        }
+        Ok(())
+    }
+}
+
+/// The server's side of client connections. The default is plain text.
+#[derive(Clone, Default)]
+pub struct ClientTls(Option<Shared>);
+
+impl ClientTls {
+    /// Reads the files that `config` names, if any.
+    pub fn load(config: &Config) -> Result<Self, TlsError> {
+        let Some(files) = &config.client_tls else { return Ok(Self(None)) };
+        Ok(Self(Some(Credentials::load(files, None)?.into_shared())))
+    }
+
+    /// Whether connections are encrypted.
+    pub fn is_on(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Shakes hands with a client. The error gives the reason for a refusal.
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<Stream> {
+        let Some(shared) = &self.0 else { return Ok(Either::Left(socket)) };
+        let accepting = shared.borrow().acceptor.accept(socket);
+        Ok(Either::Right(Box::new(handshake(accepting).await?.into())))
+    }
+}
+
+/// Both sides of connections between members. The default is plain text.
+#[derive(Clone, Default)]
+pub struct PeerTls(Option<Shared>);
+
+impl PeerTls {
+    /// Reads the files that `config` names, if any.
+    pub fn load(config: &Config) -> Result<Self, TlsError> {
+        let Some(files) = &config.peer_tls else { return Ok(Self(None)) };
+        let own = config.initial_cluster.iter().find(|member| member.name == config.name);
+        let own_host =
+            own.expect("checked when the configuration was made").peer_address.host.clone();
+        Ok(Self(Some(Credentials::load(files, Some(own_host))?.into_shared())))
+    }
+
+    /// Whether connections are encrypted.
+    pub fn is_on(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Shakes hands with the member dialled as `host`, whose certificate must name that host.
+    pub async fn connect(&self, host: &str, socket: TcpStream) -> io::Result<Stream> {
+        let Some(shared) = &self.0 else { return Ok(Either::Left(socket)) };
+        let dialer = shared.borrow().mutual().dialer.clone();
+        Ok(Either::Right(Box::new(handshake(dialer.connect(host, socket)).await?.into())))
+    }
+
+    /// Shakes hands with a member that dialled us. The error gives the reason for a refusal.
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<Stream> {
+        let Some(shared) = &self.0 else { return Ok(Either::Left(socket)) };
+        let credentials = shared.borrow().clone();
+        let stream = handshake(credentials.acceptor.accept(socket)).await?;
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        fit_for_a_server(chain, &credentials.mutual().roots, SystemTime::now()).map_err(|why| {
+            let message = format!("its certificate is a client's, not a member's: {why}");
+            io::Error::new(io::ErrorKind::PermissionDenied, message)
+        })?;
+        Ok(Either::Right(Box::new(stream.into())))
+    }
+
+    /// Completes when the authority that signed this certificate is no longer trusted.
+    ///
+    /// Connections between members last for months. If they stayed open, dropping an authority
+    /// whose key had leaked would not shut out whoever has used it. A certificate that merely
+    /// expires keeps its connection, since closing that would turn a late renewal into an outage.
+    pub(crate) async fn distrusted(&self, certificate: Option<&PeerCertificate>) -> io::Error {
+        let (Some(shared), Some(certificate)) = (&self.0, certificate) else {
+            return std::future::pending().await;
+        };
+        let mut credentials = shared.subscribe();
+        loop {
+            let roots = credentials.borrow_and_update().mutual().roots.clone();
+            if let Err(why) = fit_for_a_server(certificate.chain(), &roots, certificate.shown_at())
+            {
+                let message = format!("its certificate is no longer trusted: {why}");
+                return io::Error::new(io::ErrorKind::PermissionDenied, message);
+            }
+            credentials.changed().await.expect("`shared` is the sender, and is still here");
+        }
+    }
+}
+
+fn unix_time(time: SystemTime) -> UnixTime {
+    UnixTime::since_unix_epoch(time.duration_since(UNIX_EPOCH).unwrap_or_default())
+}
+
+fn fit_for_a_server(
+    chain: &[CertificateDer<'_>],
+    roots: &RootCertStore,
+    at: SystemTime,
+) -> Result<(), String> {
+    let (own, intermediates) = chain.split_first().ok_or("there is none")?;
+    let parsed = ParsedCertificate::try_from(own).map_err(|why| why.to_string())?;
+    let algorithms = provider().signature_verification_algorithms;
+    let now = unix_time(at);
+    verify_server_cert_signed_by_trust_anchor(&parsed, roots, intermediates, now, algorithms.all)
+        .map_err(|why| why.to_string())?;
+    // rustls has no call that lists a certificate's names, but lists them when none matches.
+    let nobody = ServerName::try_from("nobody.invalid").expect("a valid name");
+    match rustls::client::verify_server_name(&parsed, &nobody) {
+        Err(rustls::Error::InvalidCertificate(
+            rustls::CertificateError::NotValidForNameContext { presented, .. },
+        )) if presented
+            .iter()
+            .any(|name| name.starts_with("DnsName") || name.starts_with("Ip")) =>
+        {
+            Ok(())
+        }
+        _ => Err("it names no host".to_owned()),
+    }
+}
+
+/// Warns if `flag` made us listen in plain text where other machines can connect.
+pub fn warn_if_exposed(flag: &str, bound: SocketAddr, tls_is_on: bool) {
+    if !tls_is_on && !bound.ip().is_loopback() {
+        tracing::warn!(
+            "INSECURE: {flag} {bound} is plain text and reachable from other machines. Anyone who \
+             can connect can read and change the ledger. Turn on TLS: see docs/operating.md"
+        );
+    }
+}
+
+async fn handshake<T>(shake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, shake)
+        .await
+        .map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "the TLS handshake timed out"))?
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn client_verifier(roots: Arc<RootCertStore>) -> Result<Arc<dyn ClientCertVerifier>, String> {
+    let builder = WebPkiClientVerifier::builder_with_provider(roots, provider());
+    builder.build().map_err(|why| why.to_string())
+}
+
+fn server_config(
+    files: &TlsFiles,
+    chain: Vec<CertificateDer<'static>>,
+) -> Result<ServerConfig, TlsError> {
+    let verifier = match &files.ca {
+        Some(ca) => client_verifier(roots(ca)?).map_err(blame(ca))?,
+        None => WebPkiClientVerifier::no_client_auth(),
+    };
+    ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()
+        .map_err(blame(&files.cert))?
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(chain, private_key(&files.key)?)
+        .map_err(blame(&files.key))
+}
+
+fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
+    let chain: Vec<_> =
+        CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(blame(path))?;
+    if chain.is_empty() {
+        return Err(blame(path)("it holds no PEM certificate"));
+    }
+    Ok(chain)
+}
+
+fn private_key(path: &Path) -> Result<PrivateKeyDer<'static>, TlsError> {
+    PrivateKeyDer::from_pem_file(path).map_err(blame(path))
+}
+
+fn roots(path: &Path) -> Result<Arc<RootCertStore>, TlsError> {
+    let mut roots = RootCertStore::empty();
+    for certificate in certificates(path)? {
+        roots.add(certificate).map_err(blame(path))?;
+    }
+    Ok(Arc::new(roots))
+}
