@@ -34,14 +34,16 @@ pub struct Endpoints {
 impl Endpoints {
     /// A client for each, in the order given. None is connected yet.
     pub fn clients(&self) -> anyhow::Result<Vec<Client>> {
+        self.addresses.iter().map(|endpoint| self.client(endpoint)).collect()
+    }
+
+    /// A client for any address, with these TLS settings.
+    pub fn client(&self, endpoint: &str) -> anyhow::Result<Client> {
         let identity = self.cert.as_deref().zip(self.key.as_deref());
         let tls = self.cacert.as_ref().map(|ca| Tls::from_pem_files(ca, identity)).transpose()?;
-        let client = |endpoint: &String| {
-            ensure!(tls.is_some() || !endpoint.starts_with("https:"), "{endpoint} needs --cacert");
-            let address: Address = endpoint.parse().map_err(anyhow::Error::msg)?;
-            Ok(Client::with_tls(&address.to_string(), tls.clone()))
-        };
-        self.addresses.iter().map(client).collect()
+        ensure!(tls.is_some() || !endpoint.starts_with("https:"), "{endpoint} needs --cacert");
+        let address: Address = endpoint.parse().map_err(anyhow::Error::msg)?;
+        Ok(Client::with_tls(&address.to_string(), tls))
     }
 }
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::ensure;
 use comfy_table::{CellAlignment, Table, presets};
 use serde::Serialize;
-use tidemark_node::status::{Role, Status};
+use tidemark_etcd::Client;
+use tidemark_node::status::{MemberStatus, Role, Status};
 
 use crate::endpoints::{Endpoints, statuses};
 
@@ -16,7 +17,7 @@ const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 pub struct Args {
     #[command(flatten)]
     endpoints: Endpoints,
-    /// Print one line of JSON: an array with an object for each endpoint
+    /// Print one line of JSON: an array with an object for each endpoint, then for each other member
     #[arg(long)]
     json: bool,
     /// Ask again every second
@@ -24,14 +25,77 @@ pub struct Args {
     watch: bool,
 }
 
-/// One endpoint's answer, or why there is none.
+/// One node's answer, or why there is none.
 #[derive(Serialize)]
-struct Row<'a> {
-    endpoint: &'a str,
+struct Row {
+    endpoint: String,
     #[serde(flatten)]
     status: Option<Status>,
+    /// The member that was expected to answer, if none did.
+    #[serde(rename = "name", skip_serializing_if = "Option::is_none")]
+    silent_member: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
+}
+
+impl Row {
+    fn new(endpoint: &str, answer: Result<Status, String>) -> Self {
+        let error = answer.as_ref().err().cloned();
+        Self { endpoint: endpoint.to_owned(), status: answer.ok(), silent_member: None, error }
+    }
+
+    fn is_for(&self, member: &MemberStatus) -> bool {
+        match &self.status {
+            Some(status) => status.name == member.name,
+            None => self.endpoint == member.client_address,
+        }
+    }
+}
+
+/// Asks the listed endpoints, and then every member that they name and that is not among them.
+async fn survey(endpoints: &Endpoints, listed: &[Client]) -> Vec<Row> {
+    let mut rows = ask(listed).await;
+    let members = members(&rows);
+    let (mut unlisted, mut without_address) = (Vec::new(), Vec::new());
+    for member in members.iter().filter(|member| !rows.iter().any(|row| row.is_for(member))) {
+        if let Ok(client) = endpoints.client(&member.client_address) {
+            unlisted.push(client);
+        } else {
+            let why = format!("the member at peer address {} has yet to join", member.peer_address);
+            let silent_member = Some(member.name.clone());
+            without_address.push(Row { silent_member, ..Row::new("", Err(why)) });
+        }
+    }
+    rows.extend(ask(&unlisted).await);
+    for row in rows.iter_mut().filter(|row| row.status.is_none()) {
+        row.silent_member = members.iter().find(|it| row.is_for(it)).map(|it| it.name.clone());
+    }
+    rows.extend(without_address);
+    rows
+}
+
+async fn ask(clients: &[Client]) -> Vec<Row> {
+    let answers = clients.iter().zip(statuses(clients).await);
+    answers.map(|(client, answer)| Row::new(client.address(), answer)).collect()
+}
+
+fn answers(rows: &[Row]) -> impl Iterator<Item = &Status> {
+    rows.iter().filter_map(|row| row.status.as_ref())
+}
+
+/// The members according to the node that is furthest along. A disk and its replacement share a
+/// seat for a while, and count once.
+fn members(rows: &[Row]) -> Vec<MemberStatus> {
+    let furthest = answers(rows).max_by_key(|it| (it.ready, it.term, it.committed_index));
+    let mut members = furthest.map(|status| status.members.clone()).unwrap_or_default();
+    members.sort_by(|a, b| a.peer_address.cmp(&b.peer_address));
+    members.dedup_by(|a, b| a.peer_address == b.peer_address);
+    members
+}
+
+/// Whether a node leads, or follows a leader that this machine may be unable to reach.
+fn has_leader(rows: &[Row]) -> bool {
+    answers(rows).any(|status| status.leader.is_some())
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
@@ -39,13 +103,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let mut out = std::io::stdout();
     crate::block_on(async {
         loop {
-            let rows: Vec<_> = (clients.iter().zip(statuses(&clients).await))
-                .map(|(client, answer)| Row {
-                    endpoint: client.address(),
-                    error: answer.as_ref().err().cloned(),
-                    status: answer.ok(),
-                })
-                .collect();
+            let rows = survey(&args.endpoints, &clients).await;
             if args.json {
                 writeln!(out, "{}", serde_json::to_string(&rows)?)?;
             } else {
@@ -55,6 +113,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             if !args.watch {
                 let answered = rows.iter().any(|row| row.status.is_some());
                 ensure!(answered, "no node answered: give client addresses in --endpoints");
+                ensure!(has_leader(&rows), "there is no leader, so the cluster takes no writes");
                 return Ok(());
             }
             tokio::time::sleep(Duration::from_secs(1)).await;
@@ -62,15 +121,15 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     })
 }
 
-fn table(rows: &[Row<'_>]) -> String {
+fn table(rows: &[Row]) -> String {
     const WORDS: [&str; 4] = ["ENDPOINT", "NAME", "ROLE", "HEALTH"];
     const NUMBERS: [&str; 8] =
         ["TERM", "FIRST", "WRITTEN", "DURABLE", "COMMITTED", "TIDEMARK", "APPLIED", "SNAPSHOT"];
     let mut table = Table::new();
     table.load_preset(presets::NOTHING).set_header(WORDS.iter().chain(&NUMBERS));
-    for Row { endpoint, status, .. } in rows {
+    for Row { endpoint, status, silent_member, .. } in rows {
         let Some(status) = status else {
-            table.add_row([endpoint, "", "", "silent"]);
+            table.add_row([endpoint, silent_member.as_deref().unwrap_or(""), "", "silent"]);
             continue;
         };
         let health = match (status.doubt, status.ready) {
@@ -101,8 +160,8 @@ fn table(rows: &[Row<'_>]) -> String {
 }
 
 /// What the numbers do not say, in sentences.
-fn remarks(rows: &[Row<'_>]) -> Vec<String> {
-    let answers = || rows.iter().filter_map(|row| row.status.as_ref());
+fn remarks(rows: &[Row]) -> Vec<String> {
+    let answers = || answers(rows);
     let leader = answers().filter(|status| status.role == Role::Leader).max_by_key(|it| it.term);
     let mut remarks = vec![match leader {
         Some(Status { name, cluster_id, tier, members, .. }) => {
@@ -119,8 +178,9 @@ fn remarks(rows: &[Row<'_>]) -> Vec<String> {
         let (first, last) = (loss.first_index, loss.last_index);
         remarks.push(format!("Writes acknowledged with revisions {first} to {last} may be lost."));
     }
-    for Row { endpoint, status, error } in rows {
-        remarks.extend(error.iter().map(|why| format!("{endpoint}: {why}")));
+    for Row { endpoint, status, error, .. } in rows {
+        let separator = if endpoint.is_empty() { "" } else { ": " };
+        remarks.extend(error.iter().map(|why| format!("{endpoint}{separator}{why}")));
         let Some(Status { name, waiting, warnings, transfer, .. }) = status else { continue };
         remarks.extend(waiting.iter().chain(warnings).map(|why| format!("{name}: {why}")));
         remarks.extend(transfer.iter().map(|transfer| {

@@ -70,7 +70,7 @@ async fn five_disks_that_failed_to_mount_wait_and_serve_the_ledger_once_they_are
     let (code, why) = first.get("/readyz").await.unwrap();
     assert_eq!(code, 503);
     assert_says(&why, "tidemark init");
-    let status = tidemark(&format!("status --endpoints {}", first.client)).await.unwrap();
+    let status = tidemark(&format!("status --endpoints {}", first.client)).await.unwrap_err();
     assert_says(&status, "tidemark init");
     first.await_message("tidemark init").await;
 

@@ -91,6 +91,36 @@ async fn the_demonstration_sells_each_slot_once() {
 }
 
 #[tokio::test]
+async fn status_shows_members_that_were_not_listed_and_fails_without_a_leader() {
+    let mut cluster = Cluster::start(3, "").await;
+    let leader = cluster.leader().await;
+    let (asked, dead) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.nodes[dead].kill();
+    let status = format!("status --endpoints {}", cluster.nodes[asked].client);
+    let rows = json(&format!("{status} --json")).await;
+    let row = |node: usize| {
+        let is_its = |row: &&Value| row["name"] == cluster.nodes[node].name;
+        rows.as_array().unwrap().iter().find(is_its).unwrap_or_else(|| panic!("{rows}"))
+    };
+    assert_eq!(&rows[0], row(asked));
+    assert_eq!(row(leader)["role"], "leader");
+    assert_eq!(row(dead)["endpoint"], cluster.nodes[dead].client);
+    assert!(row(dead)["error"].is_string());
+    let table = tidemark(&status).await.unwrap();
+    let is_dead = |line: &str| line.contains(&cluster.nodes[dead].name) && line.contains("silent");
+    assert!(table.lines().any(is_dead), "{table}");
+
+    cluster.nodes[leader].kill();
+    cluster.nodes[asked].await_status("no leader", |it| it.leader.is_none()).await;
+    let table = tidemark(&status).await.unwrap_err();
+    assert_says(&table, "ENDPOINT");
+    assert_says(&table, "there is no leader");
+    let output = tidemark(&format!("{status} --json")).await.unwrap_err();
+    let rows: Value = serde_json::from_str(output.lines().next().unwrap()).unwrap();
+    assert_eq!(rows.as_array().unwrap().len(), 3);
+}
+
+#[tokio::test]
 async fn status_shows_every_node_and_names_the_silent() {
     let mut cluster = Cluster::start(3, "").await;
     let status = format!("status --endpoints {}", cluster.endpoints());
