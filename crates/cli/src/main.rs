@@ -6,6 +6,7 @@ mod endpoints;
 mod init;
 mod inspect;
 mod machine;
+mod private;
 mod progress;
 mod recover;
 mod restore;
@@ -53,7 +54,11 @@ enum Command {
 
 fn main() {
     machine::settle_in();
-    let outcome = match Cli::parse().command {
+    let command = Cli::parse().command;
+    if !matches!(command, Command::Bench(_) | Command::Floor(_) | Command::Sweep(_)) {
+        private::create_private_files();
+    }
+    let outcome = match command {
         Command::Serve(args) => serve::run(*args),
         Command::Init(args) => init::run(&args),
         Command::Dev(args) => dev::run(&args),

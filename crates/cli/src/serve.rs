@@ -35,6 +35,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     crate::machine::watch_memory(config.memory_limit_bytes).context("cannot start a thread")?;
     let logging = start_logging(&config);
+    // Not the data directory itself, which may be a mount point that holds other things.
+    crate::private::close_directory(&config.log_dir());
+    crate::private::close_directory(&config.state_dir());
     let exit = tidemark_node::run(&config);
     drop(logging);
     match exit? {

@@ -1,5 +1,7 @@
 //! Backup from a live cluster, and restore into a new one.
 
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use crate::cluster::Cluster;
@@ -87,7 +89,7 @@ async fn an_interrupted_restore_serves_nothing_and_carries_on_when_it_is_run_aga
     let backup = old.dir.path().join("backup");
     back_up(&old, &backup).await.unwrap();
     let (file, bytes) = contents(&backup).into_iter().max_by_key(|(_, it)| it.len()).unwrap();
-    std::fs::remove_file(&file).unwrap();
+    fs::remove_file(&file).unwrap();
     run(&mut command("mkfifo", file.to_str().unwrap()), "").await.unwrap();
 
     let mut new = Cluster::plan(3, "127.0.0.1", "");
@@ -104,10 +106,44 @@ async fn an_interrupted_restore_serves_nothing_and_carries_on_when_it_is_run_aga
     assert!(!new.nodes[0].exit().await.success());
     assert_says(&new.nodes[0].messages(), "run `tidemark restore` again");
 
-    std::fs::remove_file(&file).unwrap();
-    std::fs::write(&file, bytes).unwrap();
+    fs::remove_file(&file).unwrap();
+    fs::write(&file, bytes).unwrap();
     restore(&backup, &new, 0).await.unwrap();
     new.start_all().await;
     new.acknowledged = old.acknowledged;
     new.assert_nothing_is_lost().await;
+}
+
+#[track_caller]
+fn assert_private(path: &Path) {
+    // A running node deletes files of its own.
+    let Ok(metadata) = fs::metadata(path) else { return };
+    let mode = metadata.permissions().mode() & 0o777;
+    assert_eq!(mode & 0o077, 0, "{} has mode {mode:o}", path.display());
+    for entry in fs::read_dir(path).into_iter().flatten() {
+        assert_private(&entry.unwrap().path());
+    }
+}
+
+#[tokio::test]
+async fn only_the_owner_can_read_data_backups_and_restored_data() {
+    let mut cluster = Cluster::start(1, "").await;
+    cluster.write(10, 1 << 20).await;
+    let backup = cluster.dir.path().join("backup");
+    back_up(&cluster, &backup).await.unwrap();
+    let restored = Cluster::plan(1, "127.0.0.1", "");
+    restore(&backup, &restored, 0).await.unwrap();
+    let data_dir = cluster.nodes[0].data_dir.clone();
+    for dir in [&data_dir, &data_dir.with_extension("run"), &backup, &restored.nodes[0].data_dir] {
+        assert!(dir.exists());
+        assert_private(dir);
+    }
+
+    // An earlier release left its directories open to all.
+    cluster.nodes[0].stop().await;
+    for dir in ["log", "state"] {
+        fs::set_permissions(data_dir.join(dir), fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    cluster.start_all().await;
+    assert_private(&data_dir);
 }
