@@ -11,7 +11,8 @@ tests:
       - { series: 'tidemark_ready{job="tidemark",instance="b"}', values: "1x50 0x10" }
       - { series: 'tidemark_ready{job="tidemark",instance="c"}', values: "1x30 stale" }
       - { series: 'tidemark_is_leader{job="tidemark",instance="a"}', values: "1x50 0x10" }
-      - { series: 'tidemark_possible_loss{job="tidemark",instance="a"}', values: "0x57 1x3" }
+      - series: 'tidemark_possible_loss_info{job="tidemark",instance="a",first_revision="7",last_revision="9"}'
+        values: "_x58 1x3"
     promql_expr_test:
       - { eval_time: 30m, expr: "ALERTS", exp_samples: [] }
       - eval_time: 40m
@@ -25,3 +26,139 @@ tests:
           - { labels: '{alertname="TidemarkHasNoLeader"}', value: 1 }
           - { labels: '{alertname="TidemarkIsOneFaultFromStopping"}', value: 1 }
           - { labels: '{alertname="TidemarkMayHaveLostWrites"}', value: 1 }
+
+  - name: all five nodes die, and the pages stay until they are back
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tidemark",instance="a"}', values: "1x9 0x1500 1x20" }
+      - { series: 'up{job="tidemark",instance="b"}', values: "1x9 0x1500 1x20" }
+      - { series: 'up{job="tidemark",instance="c"}', values: "1x9 0x1500 1x20" }
+      - { series: 'up{job="tidemark",instance="d"}', values: "1x9 0x1500 1x20" }
+      - { series: 'up{job="tidemark",instance="e"}', values: "1x9 0x1500 1x20" }
+      - { series: 'tidemark_ready{job="tidemark",instance="a"}', values: "1x9 stale _x1500 1x20" }
+      - { series: 'tidemark_ready{job="tidemark",instance="b"}', values: "1x9 stale _x1500 1x20" }
+      - { series: 'tidemark_ready{job="tidemark",instance="c"}', values: "1x9 stale _x1500 1x20" }
+      - { series: 'tidemark_ready{job="tidemark",instance="d"}', values: "1x9 stale _x1500 1x20" }
+      - { series: 'tidemark_ready{job="tidemark",instance="e"}', values: "1x9 stale _x1500 1x20" }
+      - { series: 'tidemark_is_leader{job="tidemark",instance="a"}', values: "1x9 stale _x1500 1x20" }
+    promql_expr_test:
+      - eval_time: 9m
+        expr: count by (alertname) (ALERTS{alertstate="firing",severity="page"})
+        exp_samples: []
+      - eval_time: 12m
+        expr: count by (alertname) (ALERTS{alertstate="firing",severity="page"})
+        exp_samples:
+          - { labels: '{alertname="TidemarkHasNoLeader"}', value: 1 }
+      - eval_time: 20m
+        expr: count by (alertname) (ALERTS{alertstate="firing",severity="page"})
+        exp_samples:
+          - { labels: '{alertname="TidemarkHasNoLeader"}', value: 1 }
+          - { labels: '{alertname="TidemarkIsOneFaultFromStopping"}', value: 1 }
+      - eval_time: 25h
+        expr: count by (alertname) (ALERTS{alertstate="firing",severity="page"})
+        exp_samples:
+          - { labels: '{alertname="TidemarkHasNoLeader"}', value: 1 }
+          - { labels: '{alertname="TidemarkIsOneFaultFromStopping"}', value: 1 }
+      - eval_time: 25h20m
+        expr: count by (alertname) (ALERTS{alertstate="firing",severity="page"})
+        exp_samples: []
+
+  - name: the nodes vanish from service discovery, so that nothing is even reported as down
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tidemark",instance="a"}', values: "1x9 stale" }
+      - { series: 'tidemark_ready{job="tidemark",instance="a"}', values: "1x9 stale" }
+      - { series: 'tidemark_is_leader{job="tidemark",instance="a"}', values: "1x9 stale" }
+    promql_expr_test:
+      - eval_time: 9m
+        expr: count by (alertname) (ALERTS{alertstate="firing",severity="page"})
+        exp_samples: []
+      - eval_time: 20m
+        expr: count by (alertname) (ALERTS{alertstate="firing",severity="page"})
+        exp_samples:
+          - { labels: '{alertname="TidemarkHasNoLeader"}', value: 1 }
+          - { labels: '{alertname="TidemarkIsNotScraped"}', value: 1 }
+      - eval_time: 26h
+        expr: count by (alertname) (ALERTS{alertstate="firing",severity="page"})
+        exp_samples:
+          - { labels: '{alertname="TidemarkIsNotScraped"}', value: 1 }
+
+  - name: each loss pages once, also during the page for another and after a long outage
+    interval: 5m
+    input_series:
+      - series: 'tidemark_possible_loss_info{job="tidemark",instance="a",first_revision="0",last_revision="0"}'
+        values: "0x11 stale"
+      - series: 'tidemark_possible_loss_info{job="tidemark",instance="a",first_revision="7",last_revision="9"}'
+        values: "_x12 1x11 stale"
+      - series: 'tidemark_possible_loss_info{job="tidemark",instance="a",first_revision="20",last_revision="29"}'
+        values: "_x24 1x119 stale _x119 1x23 stale"
+      - series: 'tidemark_possible_loss_info{job="tidemark",instance="a",first_revision="40",last_revision="49"}'
+        values: "_x420 1x24"
+    promql_expr_test:
+      - eval_time: 30m
+        expr: count by (last_revision) (ALERTS{alertstate="firing",alertname="TidemarkMayHaveLostWrites"})
+        exp_samples: []
+      - eval_time: 1h10m
+        expr: count by (last_revision) (ALERTS{alertstate="firing",alertname="TidemarkMayHaveLostWrites"})
+        exp_samples:
+          - { labels: '{last_revision="9"}', value: 1 }
+      # The second loss is a new alert, though the first is still firing.
+      - eval_time: 2h10m
+        expr: count by (last_revision) (ALERTS{alertstate="firing",alertname="TidemarkMayHaveLostWrites"})
+        exp_samples:
+          - { labels: '{last_revision="9"}', value: 1 }
+          - { labels: '{last_revision="29"}', value: 1 }
+      - eval_time: 9h
+        expr: count by (last_revision) (ALERTS{alertstate="firing",alertname="TidemarkMayHaveLostWrites"})
+        exp_samples: []
+      # The node is down from hour 12 to hour 22, and comes back with no new loss.
+      - eval_time: 22h10m
+        expr: count by (last_revision) (ALERTS{alertstate="firing",alertname="TidemarkMayHaveLostWrites"})
+        exp_samples: []
+      # It is down from hour 24 to hour 35, and comes back from a recovery.
+      - eval_time: 35h10m
+        expr: count by (last_revision) (ALERTS{alertstate="firing",alertname="TidemarkMayHaveLostWrites"})
+        exp_samples:
+          - { labels: '{last_revision="49"}', value: 1 }
+
+  - name: a blank node is no second cluster, but a node of another cluster is
+    interval: 1m
+    input_series:
+      - series: 'tidemark_cluster_info{job="tidemark",instance="a",cluster_id="aa"}'
+        values: "1x30"
+      - series: 'tidemark_cluster_info{job="tidemark",instance="b",cluster_id="0"}'
+        values: "1x19 stale"
+      - series: 'tidemark_cluster_info{job="tidemark",instance="b",cluster_id="bb"}'
+        values: "_x20 1x10"
+    promql_expr_test:
+      - eval_time: 19m
+        expr: count by (alertname) (ALERTS{alertstate="firing",alertname=~"TidemarkHasTwoClusterIds"})
+        exp_samples: []
+      - eval_time: 25m
+        expr: count by (alertname) (ALERTS{alertstate="firing",alertname=~"TidemarkHasTwoClusterIds"})
+        exp_samples:
+          - { labels: '{alertname="TidemarkHasTwoClusterIds"}', value: 1 }
+
+  - name: a certificate nears its end, is replaced by a worse one and a broken one, and is renewed
+    interval: 1m
+    input_series:
+      - series: 'tidemark_certificate_expiry_timestamp_seconds{job="tidemark",instance="a",file="peer-cert-file"}'
+        values: "1213200x119 86400x59 9000000x20"
+      - { series: 'tidemark_certificate_reload_failed{job="tidemark",instance="a"}', values: "0x149 1x29 0x20" }
+    promql_expr_test:
+      - eval_time: 50m
+        expr: count by (alertname) (ALERTS{alertstate="firing",alertname=~"TidemarkCert.*"})
+        exp_samples: []
+      - eval_time: 90m
+        expr: count by (alertname) (ALERTS{alertstate="firing",alertname=~"TidemarkCert.*"})
+        exp_samples:
+          - { labels: '{alertname="TidemarkCertificateExpiresSoon"}', value: 1 }
+      - eval_time: 170m
+        expr: count by (alertname) (ALERTS{alertstate="firing",alertname=~"TidemarkCert.*"})
+        exp_samples:
+          - { labels: '{alertname="TidemarkCertificateExpiresSoon"}', value: 1 }
+          - { labels: '{alertname="TidemarkCertificateIsAboutToExpire"}', value: 1 }
+          - { labels: '{alertname="TidemarkCertificateWasNotReloaded"}', value: 1 }
+      - eval_time: 190m
+        expr: count by (alertname) (ALERTS{alertstate="firing",alertname=~"TidemarkCert.*"})
+        exp_samples: []

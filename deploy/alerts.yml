@@ -3,17 +3,37 @@
 groups:
   - name: tidemark
     rules:
+      # A node that is down exports nothing, so a rule that pages must not need its metrics. This
+      # one starts from the clusters that were scraped in the last day, and exempts those with a leader.
       - alert: TidemarkHasNoLeader
-        expr: max by (job) (tidemark_is_leader) == 0
+        expr: |
+          count by (job) (last_over_time(up{job=~"tidemark.*"}[1d]))
+          unless max by (job) (tidemark_is_leader) == 1
         for: 30s
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.job }} takes no writes. Run tidemark status."
-      - alert: TidemarkMayHaveLostWrites
-        expr: max by (job) (tidemark_possible_loss and changes(tidemark_possible_loss[6h]) > 0) == 1
+      - alert: TidemarkIsNotScraped
+        expr: absent(up{job=~"tidemark.*"})
+        for: 5m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.job }} may have lost acknowledged writes. tidemark status names the revisions."
+          summary: "Prometheus has no Tidemark target, so no other rule can fire."
+      # Nodes report their latest loss for ever. Each loss is an alert of its own, which fires for
+      # the six hours after Prometheus first sees it.
+      - alert: TidemarkMayHaveLostWrites
+        expr: |
+          max by (job, first_revision, last_revision) (max_over_time(tidemark_possible_loss_info[6h])) == 1
+          unless max by (job, first_revision, last_revision) (last_over_time(tidemark_possible_loss_info[15d] offset 6h))
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.job }} may have lost the writes that it acknowledged with revisions {{ $labels.first_revision }} to {{ $labels.last_revision }}."
+      - alert: TidemarkHasTwoClusterIds
+        expr: count by (job) (count by (job, cluster_id) (tidemark_cluster_info{cluster_id!="0"})) > 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The nodes of {{ $labels.job }} belong to different clusters, so clients may see two ledgers."
       - alert: TidemarkRefusesARecovery
         expr: max by (job) (tidemark_recovery_disputed) == 1
         for: 1m
@@ -28,12 +48,29 @@ groups:
           summary: "{{ $labels.instance }} keeps data that it gave up. tidemark status names the directories."
       - alert: TidemarkIsOneFaultFromStopping
         expr: |
-          sum by (job) (tidemark_ready) <= floor(count by (job) (up{job=~"tidemark.*"}) / 2) + 1
-          and sum by (job) (tidemark_ready) < count by (job) (up{job=~"tidemark.*"})
+          count by (job) (up{job=~"tidemark.*"})
+          unless sum by (job) (tidemark_ready) > floor(count by (job) (up{job=~"tidemark.*"}) / 2) + 1
+          unless sum by (job) (tidemark_ready) == count by (job) (up{job=~"tidemark.*"})
         for: 5m
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.job }} has no member to spare."
+      - alert: TidemarkCertificateIsAboutToExpire
+        expr: tidemark_certificate_expiry_timestamp_seconds - time() < 2 * 86400
+        labels: { severity: page }
+        annotations:
+          summary: "A certificate in --{{ $labels.file }} of {{ $labels.instance }} has under two days left."
+      - alert: TidemarkCertificateExpiresSoon
+        expr: tidemark_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "A certificate in --{{ $labels.file }} of {{ $labels.instance }} has under 14 days left."
+      - alert: TidemarkCertificateWasNotReloaded
+        expr: tidemark_certificate_reload_failed == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its new certificate files, and may not survive a restart. Its log says why."
       - alert: TidemarkNodeIsDown
         expr: up{job=~"tidemark.*"} == 0
         for: 2m

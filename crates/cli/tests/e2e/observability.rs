@@ -7,6 +7,7 @@ use tidemark_node::config::{Config, Settings};
 
 use crate::cluster::Cluster;
 use crate::program::{command, eventually, repository, run};
+use crate::tls::Certificates;
 
 fn value(metrics: &str, series: &str) -> f64 {
     let line = metrics.lines().find(|line| line.starts_with(&format!("tidemark_{series}")));
@@ -15,7 +16,8 @@ fn value(metrics: &str, series: &str) -> f64 {
 
 #[tokio::test]
 async fn metrics_pass_promtool_and_show_the_work_done() {
-    let mut cluster = Cluster::start(3, "").await;
+    let certificates = Certificates::new();
+    let mut cluster = Cluster::start(3, &certificates.as_peer("member")).await;
     cluster.write(30, 300).await;
     cluster.assert_nothing_is_lost().await;
     let leader = &cluster.nodes[cluster.leader().await];
@@ -38,6 +40,8 @@ async fn metrics_pass_promtool_and_show_the_work_done() {
         assert!(value(&metrics, series) > 0.0, "nothing is recorded in {series}");
     }
     assert!(value(&metrics, "refusals_total{cause=\"invalid\"}") > 0.0);
+    let cluster_id = leader.status().await.cluster_id;
+    assert!(value(&metrics, &format!("cluster_info{{cluster_id=\"{cluster_id:x}\"}}")) > 0.0);
     let (_, followers) = cluster.nodes[cluster.follower().await].get("/metrics").await.unwrap();
     for stage in ["forward", "read_index"] {
         assert!(value(&followers, &format!("stage_seconds_count{{stage=\"{stage}\"}}")) > 0.0);
