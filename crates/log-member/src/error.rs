@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use tidemark_log::Copied;
+use tidemark_log::{Copied, Index};
 
 /// The result of most calls.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -30,6 +30,12 @@ pub enum Error {
     /// The log is intact, and holds something that this adapter did not write.
     #[error("cannot decode {what}: was this log written by another adapter, or with other types?")]
     Undecodable { what: String },
+    /// The host's state machine is older than the start of the log, and no snapshot fills the gap.
+    #[error(
+        "the state machine ends at entry {applied}, but the log starts after entry {base}: restore \
+         the state machine, or rejoin with a new id"
+    )]
+    StateBehindLog { applied: Index, base: Index },
     /// The log's own.
     #[error(transparent)]
     Log(#[from] tidemark_log::Error),

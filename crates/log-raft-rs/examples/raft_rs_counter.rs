@@ -2,70 +2,164 @@
 //!
 //!     cargo run --release --example raft_rs_counter -- /tmp/counter new
 //!     cargo run --release --example raft_rs_counter -- /tmp/counter
+//!
+//! Each member keeps its log in a directory that is named after its id. Delete one of them, and the
+//! next run refuses to start. Then replace that member by a new one:
+//!
+//!     cargo run --release --example raft_rs_counter -- /tmp/counter replace 2
 
-use std::error::Error;
+use std::collections::BTreeMap;
 use std::path::Path;
+use std::process::ExitCode;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use tidemark_log_raft_rs::raft::{self, StateRole, eraftpb::ConfState};
-use tidemark_log_raft_rs::{Config, Node, RealDisk, Start};
+use protobuf::Message as _;
+use tidemark_log_raft_rs::raft::eraftpb::{
+    ConfChange, ConfChangeType, ConfState, EntryType, Message, MessageType,
+};
+use tidemark_log_raft_rs::raft::{self, SnapshotStatus, StateRole};
+use tidemark_log_raft_rs::{Config, Node, RealDisk, Settings, Start, slog};
 
-const IDS: [u64; 3] = [1, 2, 3];
+type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
+
+const USAGE: &str = "usage: raft_rs_counter DIR [new | replace ID]";
+const FOUNDERS: [u64; 3] = [1, 2, 3];
 const TICK: Duration = Duration::from_millis(50);
 
-fn main() -> Result<(), Box<dyn Error>> {
-    let mut args = std::env::args().skip(1);
-    let root = args.next().ok_or("usage: raft_rs_counter DIR [new]")?;
-    let start = if args.next().as_deref() == Some("new") { Start::New } else { Start::Restart };
-    println!("the counter is at {}", add_ten(Path::new(&root), start)?);
-    Ok(())
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Command {
+    New,
+    Restart,
+    Replace(u64),
 }
 
-fn add_ten(root: &Path, start: Start) -> Result<u64, Box<dyn Error>> {
-    let (bell, woken) = mpsc::channel();
-    let logger = slog::Logger::root(slog::Discard, slog::o!());
-    let mut members = Vec::new();
-    for id in IDS {
+fn main() -> ExitCode {
+    match run() {
+        Ok(counter) => println!("the counter is at {counter}"),
+        Err(error) => {
+            eprintln!("{error}");
+            return ExitCode::FAILURE;
+        }
+    }
+    ExitCode::SUCCESS
+}
+
+fn run() -> Result<u64> {
+    let args: Vec<String> = std::env::args().skip(1).collect();
+    let (root, command) = match args.iter().map(String::as_str).collect::<Vec<_>>()[..] {
+        [root] => (root, Command::Restart),
+        [root, "new"] => (root, Command::New),
+        [root, "replace", id] => (root, Command::Replace(id.parse().map_err(|_| USAGE)?)),
+        _ => return Err(USAGE.into()),
+    };
+    add_ten(Path::new(root), command)
+}
+
+struct Member {
+    node: Node,
+    counter: u64,
+}
+
+impl Member {
+    fn open(root: &Path, id: u64, start: Start, wake: mpsc::Sender<()>) -> Result<Self> {
         // In production the runtime directory belongs under /run.
         let config = Config::new(root.join(id.to_string()), root.join("run"));
-        let settings = (&raft::Config::new(id), ConfState::from((IDS, [])));
-        let bell = bell.clone();
-        let wake = move || _ = bell.send(());
+        let settings = Settings::new(raft::Config::new(id), ConfState::from((FOUNDERS, [])));
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let wake = move || _ = wake.send(());
         let node = Node::open(Arc::new(RealDisk), config, start, settings, &logger, wake)?;
-        if node.doubt().is_some() {
-            eprintln!("member {id} is in doubt: {:?}", node.store().verdict());
+        if let Some(mark) = node.doubt() {
+            eprintln!("member {id} may have lost entries, and must catch up to {mark}");
         }
-        members.push((node, 0_u64));
+        Ok(Self { node, counter: 0 })
     }
 
-    let (mut goal, mut proposed_in, mut next_tick) = (None, 0, Instant::now());
-    loop {
-        let mut network = Vec::new();
-        for (node, counter) in &mut members {
-            while let Some(output) = node.poll()? {
-                network.extend(output.messages);
-                if let Some(snapshot) = output.snapshot {
-                    *counter = u64::from_le_bytes(snapshot.data[..].try_into()?);
-                }
-                // An entry says what the counter becomes, so that proposing it twice does no harm.
-                for entry in output.committed.iter().filter(|entry| !entry.data.is_empty()) {
-                    *counter = u64::from_le_bytes(entry.data[..].try_into()?).max(*counter);
+    /// Applies what has been committed, and puts the messages to send into `network`.
+    fn poll(&mut self, network: &mut Vec<Message>) -> Result<()> {
+        while let Some(output) = self.node.poll()? {
+            network.extend(output.messages);
+            if let Some(snapshot) = output.snapshot {
+                self.counter = u64::from_le_bytes(snapshot.data[..].try_into()?);
+            }
+            for entry in output.committed.iter().filter(|entry| !entry.data.is_empty()) {
+                if entry.get_entry_type() == EntryType::EntryConfChange {
+                    let mut change = ConfChange::default();
+                    change.merge_from_bytes(&entry.data)?;
+                    self.node.raw_mut().apply_conf_change(&change)?;
+                } else {
+                    // An entry says what the counter becomes, so proposing it twice does no harm.
+                    self.counter = self.counter.max(u64::from_le_bytes(entry.data[..].try_into()?));
                 }
             }
-            let is_current = node.raft.apply_to_current_term();
-            if node.raft.state == StateRole::Leader && is_current && proposed_in < node.raft.term {
-                proposed_in = node.raft.term;
-                for value in *counter + 1..=*goal.get_or_insert(*counter + 10) {
-                    node.raw_mut().propose(Vec::new(), value.to_le_bytes().into())?;
-                }
-                bell.send(())?;
+            if output.wants_snapshot {
+                self.compact()?;
             }
         }
-        if let Some(goal) = goal.filter(|&goal| members.iter().all(|member| member.1 == goal)) {
-            for (node, counter) in &mut members {
-                node.compact(counter.to_le_bytes().to_vec().into(), 1000)?;
+        Ok(())
+    }
+
+    fn compact(&mut self) -> Result<()> {
+        Ok(self.node.compact(self.counter.to_le_bytes().to_vec().into(), 0)?)
+    }
+
+    /// Whether this member leads, and has applied all that it has proposed.
+    fn is_idle_leader(&self) -> bool {
+        let raft = &self.node.raft;
+        raft.state == StateRole::Leader && raft.raft_log.applied == raft.raft_log.last_index()
+    }
+
+    /// The next step from the present membership towards `ids`: first remove, and then add.
+    fn next_change(&self, ids: &[u64]) -> Option<ConfChange> {
+        let voters = self.node.raft.prs().conf().to_conf_state().voters;
+        let lost = voters.iter().find(|id| !ids.contains(id));
+        let new = ids.iter().find(|id| !voters.contains(id));
+        let mut change = ConfChange { node_id: *lost.or(new)?, ..ConfChange::default() };
+        let kind =
+            if lost.is_some() { ConfChangeType::RemoveNode } else { ConfChangeType::AddNode };
+        change.set_change_type(kind);
+        Some(change)
+    }
+}
+
+fn add_ten(root: &Path, command: Command) -> Result<u64> {
+    // This file stands for the operator's list of machines to start.
+    let roster = root.join("members");
+    let listed = std::fs::read_to_string(&roster).unwrap_or_else(|_| "1 2 3".into());
+    let ids = listed.split_whitespace().map(|id| Ok(id.parse()?));
+    let mut ids: Vec<u64> = ids.collect::<Result<_>>()?;
+    let new_id = ids.iter().max().map_or(1, |id| id + 1);
+    if let Command::Replace(lost) = command {
+        *ids.iter_mut().find(|id| **id == lost).ok_or("no member has that id")? = new_id;
+    }
+
+    let (wake, woken) = mpsc::channel();
+    let mut members = BTreeMap::new();
+    for &id in &ids {
+        let is_new = command == Command::New || id == new_id;
+        let start = if is_new { Start::New } else { Start::Restart };
+        members.insert(id, Member::open(root, id, start, wake.clone())?);
+    }
+    std::fs::write(roster, ids.iter().map(u64::to_string).collect::<Vec<_>>().join(" "))?;
+
+    let (mut goal, mut next_tick) = (None, Instant::now());
+    loop {
+        let mut network = Vec::new();
+        for member in members.values_mut() {
+            member.poll(&mut network)?;
+            if !member.is_idle_leader() {
+                continue;
             }
+            let goal = *goal.get_or_insert(member.counter + 10);
+            if let Some(change) = member.next_change(&ids) {
+                member.node.raw_mut().propose_conf_change(Vec::new(), change)?;
+            } else if member.counter < goal {
+                member.node.raw_mut().propose(Vec::new(), goal.to_le_bytes().into())?;
+            }
+            member.poll(&mut network)?;
+        }
+        if let Some(goal) = goal.filter(|&goal| members.values().all(|it| it.counter == goal)) {
+            members.values_mut().try_for_each(Member::compact)?;
             return Ok(goal);
         }
 
@@ -73,20 +167,38 @@ fn add_ten(root: &Path, start: Start) -> Result<u64, Box<dyn Error>> {
             _ = woken.recv_timeout(next_tick.saturating_duration_since(Instant::now()));
         }
         for message in network {
-            members[message.to as usize - 1].0.step(message)?;
+            deliver(&mut members, message)?;
         }
         if Instant::now() >= next_tick {
             next_tick = Instant::now() + TICK;
-            for (node, _) in &mut members {
-                node.tick();
+            for member in members.values_mut() {
+                member.node.tick();
             }
         }
     }
 }
 
+fn deliver(members: &mut BTreeMap<u64, Member>, message: Message) -> Result<()> {
+    let (from, to) = (message.from, message.to);
+    let is_snapshot = message.get_msg_type() == MessageType::MsgSnapshot;
+    if let Some(recipient) = members.get_mut(&to) {
+        recipient.node.step(message)?;
+    }
+    if let Some(sender) = members.get_mut(&from).filter(|_| is_snapshot) {
+        sender.node.raw_mut().report_snapshot(to, SnapshotStatus::Finish);
+    }
+    Ok(())
+}
+
 #[test]
-fn counter_survives_a_restart() {
+fn counter_survives_a_restart_and_the_replacement_of_a_member() {
     let root = tempfile::tempdir().unwrap();
-    assert_eq!(add_ten(root.path(), Start::New).unwrap(), 10);
-    assert_eq!(add_ten(root.path(), Start::Restart).unwrap(), 20);
+    assert_eq!(add_ten(root.path(), Command::New).unwrap(), 10);
+    assert_eq!(add_ten(root.path(), Command::Restart).unwrap(), 20);
+
+    std::fs::remove_dir_all(root.path().join("2")).unwrap();
+    let refusal = add_ten(root.path(), Command::Restart).unwrap_err().to_string();
+    assert!(refusal.contains("holds no log"), "{refusal}");
+    assert_eq!(add_ten(root.path(), Command::Replace(2)).unwrap(), 30);
+    assert_eq!(add_ten(root.path(), Command::Restart).unwrap(), 40);
 }

@@ -5,6 +5,9 @@
 //! holds back the messages that need one, and the host is woken when it is done.
 //! `examples/raft_rs_counter.rs` is a whole host.
 //!
+//! [`Settings`] adapts the node to a state machine that is kept on disk, or that applies entries
+//! later. For raft-rs with prost, turn the default features off and `prost-codec` on.
+//!
 //! # If entries are possibly lost
 //!
 //! raft-rs assumes that they never are: such a follower panics, and its vote can elect a leader
@@ -28,18 +31,24 @@
 //! # Limits
 //!
 //! - Only the strict tier.
-//! - Entries older than the last 16 MiB are read on the caller's thread. If one is damaged,
-//!   raft-rs panics with the log's error.
+//! - Entries older than the last 16 MiB are read on the caller's thread. If one is corrupt,
+//!   [`Node::poll`] returns the log's error, and the member must be replaced.
 //! - A snapshot's data is kept with the vote, so it must be under 1 MiB. For a larger state, let
 //!   it name a file that the host has flushed, and send that file before the message.
+
+// Data is `Bytes` under rust-protobuf and `Vec<u8>` under prost.
+#![allow(clippy::useless_conversion)]
 
 mod entry;
 mod node;
 mod record;
+mod settings;
 mod store;
 
 pub use node::{Node, Output};
 pub use raft;
+pub use settings::Settings;
+pub use slog;
 pub use store::Store;
 pub use tidemark_log::{Config, RealDisk};
 pub use tidemark_log_member::{Error, Result, Start};

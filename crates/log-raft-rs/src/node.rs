@@ -9,11 +9,11 @@ use std::ops::Deref;
 use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
-use raft::eraftpb::{ConfState, Entry, Message, MessageType, Snapshot};
+use raft::eraftpb::{Entry, Message, MessageType, Snapshot};
 use raft::{RawNode, ReadState, StateRole};
 use tidemark_log::{Config, Disk, Index, Position, Term, Ticket};
 
-use crate::{Result, Start, Store};
+use crate::{Result, Settings, Start, Store};
 
 /// One member. It dereferences to its `RawNode`, for reading.
 pub struct Node {
@@ -25,13 +25,19 @@ pub struct Node {
     /// Messages, each waiting for a ticket.
     held: Vec<(Ticket, Message)>,
     /// How far the host has been told to apply.
+    handed_out: u64,
+    /// How far it has applied.
     applied: u64,
+    applies_later: bool,
+    /// A leader's snapshot that waits until the host has applied all that it was handed.
+    deferred_snapshot: Option<Message>,
     /// The state to start from, until the first poll.
     restored: Option<Snapshot>,
 }
 
 /// What the host must do before it calls the node again, in the order of these fields.
 #[derive(Debug, Default)]
+#[non_exhaustive]
 #[must_use = "its entries and messages are not offered again"]
 pub struct Output {
     /// Send these.
@@ -39,43 +45,57 @@ pub struct Output {
     /// Replace the state with this one, which comes from a leader or, at the start, from the disk.
     pub snapshot: Option<Snapshot>,
     /// Apply these, and pass changes of membership to `RawNode::apply_conf_change`. After a
-    /// restart, they begin again behind the latest snapshot.
+    /// restart, they begin again behind the latest snapshot, or behind the host's own state.
     pub committed: Vec<Entry>,
     /// Answer these reads once their indexes are applied.
     pub read_states: Vec<ReadState>,
+    /// Call [`Node::compact`] soon: a follower needs a later snapshot than the stored one.
+    pub wants_snapshot: bool,
 }
 
 impl Node {
     /// Opens a member's log.
     ///
-    /// `founders` is the cluster's first configuration, also for a member that joins later.
-    /// `raft_config.applied` is ignored, and pre-vote is always on. `wake` is called on the log's
-    /// threads when it is time to [`poll`](Self::poll), and must not block.
+    /// `wake` is called on the log's threads when it is time to [`poll`](Self::poll), and must not
+    /// block.
     ///
     /// # Panics
-    /// If `raft_config` or `founders` is invalid.
+    /// If raft-rs rejects the settings.
     pub fn open(
         disk: Arc<dyn Disk>,
         config: Config,
         start: Start,
-        (raft_config, founders): (&raft::Config, ConfState),
+        settings: impl Into<Settings>,
         logger: &slog::Logger,
         wake: impl Fn() + Send + 'static,
     ) -> Result<Self> {
+        let settings = settings.into();
         let (sender, news) = mpsc::channel();
-        let store = Store::open(disk, config, start, founders, move |outcome| {
+        let store = Store::open(disk, config, start, &settings, move |outcome| {
             drop(sender.send(outcome));
             wake();
         })?;
-        let applied = store.record.snapshot_position().index.0;
-        let restored = (applied > 0).then(|| store.record.snapshot.clone());
+        let origin = store.origin.index;
+        let applied = settings.persisted_state.as_ref().map_or(0, |state| state.index);
+        let restored = (applied < origin).then(|| store.record.snapshot.clone());
         // A candidate that a node in doubt refuses cannot win. Without pre-vote it would raise the
         // term again and again, each time putting off the one member that can.
-        let raft_config = raft::Config { applied, pre_vote: true, ..raft_config.clone() };
+        let raft_config = raft::Config { applied: origin, pre_vote: true, ..settings.raft };
         let raw =
             RawNode::new(&raft_config, store, logger).expect("the settings of raft-rs are valid");
         let (durable, persisting, held) = Default::default();
-        Ok(Self { raw, news, durable, persisting, held, applied, restored })
+        Ok(Self {
+            raw,
+            news,
+            durable,
+            persisting,
+            held,
+            handed_out: origin,
+            applied: if settings.applies_later { applied } else { origin },
+            applies_later: settings.applies_later,
+            deferred_snapshot: None,
+            restored,
+        })
     }
 
     /// While entries that this node may have acknowledged are missing: the position that its log
@@ -109,19 +129,25 @@ impl Node {
     /// As `RawNode::step`.
     pub fn step(&mut self, mut message: Message) -> raft::Result<()> {
         let last = self.raft.raft_log.last_index();
-        match message.msg_type {
+        match message.get_msg_type() {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote
                 if position(message.log_term, message.index) < self.store().record.floor =>
             {
+                return Ok(());
+            }
+            // A snapshot replaces the membership at once. A change of membership that the host
+            // applied afterwards, from an older entry, would corrupt it.
+            MessageType::MsgSnapshot if self.applied < self.handed_out => {
+                self.deferred_snapshot = Some(message);
                 return Ok(());
             }
             MessageType::MsgTimeoutNow if !self.may_campaign() => return Ok(()),
             // The leader believes that we have more than we do. Rejecting an append tells it.
             MessageType::MsgHeartbeat if message.commit > last => {
                 let Message { from, to, term, commit: index, .. } = message;
-                let (msg_type, log_term) = (MessageType::MsgAppend, term);
-                let append =
-                    Message { msg_type, from, to, term, index, log_term, ..Message::new() };
+                let mut append =
+                    Message { from, to, term, index, log_term: term, ..Message::default() };
+                append.set_msg_type(MessageType::MsgAppend);
                 self.raw.step(append)?;
                 message.commit = last;
             }
@@ -133,9 +159,18 @@ impl Node {
 
     /// Hands changes to the log, and returns what is ready. Call it after anything else, and when
     /// woken, until it returns `None`. After an error, drop the node.
+    ///
+    /// An old entry that turns out to be corrupt is reported here, as the log's `Damaged` error.
     pub fn poll(&mut self) -> Result<Option<Output>> {
         if let Some(snapshot) = self.restored.take() {
             return Ok(Some(Output { snapshot: Some(snapshot), ..Output::default() }));
+        }
+        self.raw.mut_store().check_reads()?;
+        if self.applied == self.handed_out
+            && let Some(message) = self.deferred_snapshot.take()
+        {
+            // raft-rs refuses only proposals, local messages and responses.
+            self.raw.step(message).expect("a snapshot is never refused");
         }
         for outcome in self.news.try_iter() {
             self.durable = outcome?;
@@ -143,28 +178,53 @@ impl Node {
         while let Some((_, number)) = self.persisting.pop_front_if(|(t, _)| *t <= self.durable) {
             self.raw.on_persist_ready(number);
         }
-        self.raw.advance_apply_to(self.applied.min(self.raft.raft_log.persisted));
+        let applied = self.applied.min(self.raft.raft_log.persisted);
+        self.raw.advance_apply_to(applied.max(self.raft.raft_log.applied));
 
         let output = self.has_ready().then(|| self.handle_ready()).transpose()?;
         let free = self.held.extract_if(.., |(ticket, _)| *ticket <= self.durable);
         let messages: Vec<_> = free.map(|(_, message)| message).collect();
-        let any = output.is_some() || !messages.is_empty();
-        Ok(any.then(|| Output { messages, ..output.unwrap_or_default() }))
+        let wants_snapshot = self.raw.mut_store().take_snapshot_request();
+        let any = output.is_some() || !messages.is_empty() || wants_snapshot;
+        Ok(any.then(|| Output { messages, wants_snapshot, ..output.unwrap_or_default() }))
     }
 
-    /// Records `data` as the state after everything polled so far, and lets the log under it go,
+    /// With [`Settings::apply_later`]: the host has applied the entries, or installed the snapshot,
+    /// up to `index`, and has passed their changes of membership to `RawNode::apply_conf_change`.
+    ///
+    /// # Panics
+    /// If `index` has not been handed out yet.
+    pub fn applied_to(&mut self, index: u64) {
+        assert!(index <= self.handed_out, "entry {index} has not been handed out");
+        self.applied = self.applied.max(index);
+    }
+
+    /// Records `data` as the state after everything applied so far, and lets the log under it go,
     /// but for `entries_kept` that slow followers may still want.
     pub fn compact(&mut self, data: Bytes, entries_kept: u64) -> Result<()> {
-        // A leader's snapshot is about to replace the state, and has replaced the members already.
-        if self.snap().is_some() || self.applied <= self.store().record.snapshot_position().index.0
-        {
+        if !self.may_compact_to(self.applied) {
             return Ok(());
         }
-        let mut snapshot = Snapshot { data, ..Snapshot::new() };
+        let mut snapshot = Snapshot { data: data.into(), ..Snapshot::default() };
         let metadata = snapshot.mut_metadata();
         metadata.index = self.applied;
         metadata.term = self.raft.raft_log.term(self.applied).expect("it is above the snapshot");
         metadata.set_conf_state(self.raft.prs().conf().to_conf_state());
+        self.compact_to(snapshot, entries_kept)
+    }
+
+    /// As [`compact`](Self::compact), for a snapshot that the host took at an earlier entry. Its
+    /// metadata must have that entry's index and term, and the membership at that entry.
+    ///
+    /// # Panics
+    /// If that entry has not been applied, or has another term.
+    pub fn compact_to(&mut self, snapshot: Snapshot, entries_kept: u64) -> Result<()> {
+        let (index, term) = (snapshot.get_metadata().index, snapshot.get_metadata().term);
+        assert!(index <= self.applied, "entry {index} has not been applied");
+        if !self.may_compact_to(index) {
+            return Ok(());
+        }
+        assert!(self.raft.raft_log.match_term(index, term), "entry {index} is not of term {term}");
         self.raw.mut_store().compact(snapshot, entries_kept)
     }
 
@@ -172,6 +232,13 @@ impl Node {
     /// `ready` know nothing of lost entries: use this type's.
     pub fn raw_mut(&mut self) -> &mut RawNode<Store> {
         &mut self.raw
+    }
+
+    fn may_compact_to(&self, index: u64) -> bool {
+        // A leader's snapshot is about to replace the state, and has replaced the members already.
+        self.snap().is_none()
+            && index > self.store().record.snapshot_position().index.0
+            && index + 1 >= self.raft.raft_log.first_index()
     }
 
     fn may_campaign(&self) -> bool {
@@ -182,6 +249,7 @@ impl Node {
 
     fn handle_ready(&mut self) -> Result<Output> {
         let mut ready = self.raw.ready();
+        self.raw.mut_store().check_reads()?;
         let commit = self.raft.raft_log.committed;
         self.raw.mut_store().persist(&ready, commit)?;
         let Store { submitted, voted, .. } = *self.store();
@@ -194,9 +262,13 @@ impl Node {
         let snapshot = Some(ready.snapshot()).filter(|snapshot| !snapshot.is_empty()).cloned();
         let (committed, read_states) = (ready.take_committed_entries(), ready.take_read_states());
         let installed = snapshot.as_ref().map(|snapshot| snapshot.get_metadata().index);
-        self.applied = committed.last().map(|e| e.index).or(installed).unwrap_or(self.applied);
+        self.handed_out =
+            committed.last().map(|e| e.index).or(installed).unwrap_or(self.handed_out);
+        if !self.applies_later {
+            self.applied = self.handed_out;
+        }
         self.raw.advance_append_async(ready);
-        Ok(Output { messages: Vec::new(), snapshot, committed, read_states })
+        Ok(Output { snapshot, committed, read_states, ..Output::default() })
     }
 
     /// raft-rs takes a rejection of what was acknowledged for a stale one, and would never send

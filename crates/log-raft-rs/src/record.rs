@@ -33,7 +33,7 @@ impl Record {
         for field in [commit, self.floor.term.0, self.floor.index.0] {
             host.put_u64_le(field);
         }
-        self.snapshot.write_to_vec(&mut host).expect("a vector takes any message");
+        host.extend(self.snapshot.write_to_bytes().expect("a vector takes any message"));
         let vote = (vote != raft::INVALID_ID).then_some(vote);
         Meta { term: Term(term), vote, host: host.into() }
     }
@@ -42,10 +42,12 @@ impl Record {
         let mut bytes = meta.host.strip_prefix(MAGIC)?;
         let mut field = || bytes.try_get_u64_le().ok();
         let (term, vote) = (meta.term.0, meta.vote.unwrap_or(raft::INVALID_ID));
-        Some(Self {
-            hard_state: HardState { term, vote, commit: field()?, ..Default::default() },
-            floor: Position { term: Term(field()?), index: Index(field()?) },
-            snapshot: Snapshot::parse_from_bytes(bytes).ok()?,
-        })
+        let mut record = Self::default();
+        record.hard_state.term = term;
+        record.hard_state.vote = vote;
+        record.hard_state.commit = field()?;
+        record.floor = Position { term: Term(field()?), index: Index(field()?) };
+        record.snapshot.merge_from_bytes(bytes).ok()?;
+        Some(record)
     }
 }

@@ -4,15 +4,16 @@
 //! vote and snapshot in one save; the reset; the cut; the entries. That save is the commit point of
 //! a snapshot, and the next open makes up for a reset that a crash prevented.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
 
-use raft::eraftpb::{self, ConfState, EntryType, Snapshot};
+use raft::eraftpb::{self, ConfState, EntryType, Snapshot, SnapshotMetadata};
 use raft::{GetEntriesContext, RaftState, Ready, StorageError};
-use tidemark_log::{Config, Disk, Index, Position, Stats, Ticket, Verdict};
+use tidemark_log::{Config, Disk, Index, Position, Stats, Term, Ticket, Verdict};
 use tidemark_log_member::MemberLog;
 
 use crate::record::Record;
-use crate::{Error, Result, Start, entry};
+use crate::{Error, Result, Settings, Start, entry};
 
 /// The storage of a [`Node`](crate::Node), which alone can make and change one.
 #[derive(Debug)]
@@ -24,6 +25,12 @@ pub struct Store {
     pub(crate) submitted: Ticket,
     /// The latest that changed the term or vote.
     pub(crate) voted: Ticket,
+    /// The state from which this run began: the host's own, or the snapshot if that is later.
+    pub(crate) origin: SnapshotMetadata,
+    /// A read that failed. raft-rs would panic on the error, so the node's next poll reports it.
+    read_error: Mutex<Option<Error>>,
+    /// A follower needs a snapshot, and the stored one is too old for it.
+    snapshot_wanted: AtomicBool,
 }
 
 impl Store {
@@ -41,12 +48,12 @@ impl Store {
         disk: Arc<dyn Disk>,
         config: Config,
         start: Start,
-        founders: ConfState,
+        settings: &Settings,
         on_durable: impl FnMut(tidemark_log::Result<Ticket>) + Send + 'static,
     ) -> Result<Self> {
         let found = start.examine(disk, config)?;
         let mut record = Record::default();
-        record.snapshot.mut_metadata().set_conf_state(founders);
+        record.snapshot.mut_metadata().set_conf_state(settings.founders.clone());
         if !found.fresh {
             let undecodable = || Error::Undecodable { what: "the record beside the vote".into() };
             record = Record::decode(&found.meta).ok_or_else(undecodable)?;
@@ -58,14 +65,39 @@ impl Store {
             record.floor = record.floor.max(exact_mark.unwrap_or(whole_term));
         }
 
-        let snapshot = record.snapshot_position();
-        let holds_snapshot = found.terms.term(snapshot.index) == Some(snapshot.term);
-        let last = if holds_snapshot { found.terms.last() } else { snapshot };
-        record.hard_state.commit = record.hard_state.commit.clamp(snapshot.index.0, last.index.0);
+        let snapshot = record.snapshot.get_metadata();
+        let state = settings.persisted_state.as_ref().filter(|state| state.index > snapshot.index);
+        let origin = state.unwrap_or(snapshot).clone();
+        let applied = Position { term: Term(origin.term), index: Index(origin.index) };
+        let base = found.terms.base().index;
+        if applied.index < base {
+            return Err(Error::StateBehindLog { applied: applied.index, base });
+        }
+        // The host may have installed a snapshot whose term a crash kept from reaching the log.
+        if record.hard_state.term < origin.term {
+            record.hard_state.term = origin.term;
+            record.hard_state.vote = raft::INVALID_ID;
+        }
+        // What was applied is committed. A log that lacks it starts again after it.
+        let holds_applied = found.terms.term(applied.index) == Some(applied.term);
+        let last = if holds_applied { found.terms.last() } else { applied };
+        record.hard_state.commit = record.hard_state.commit.clamp(origin.index, last.index.0);
         let verdict = found.verdict.clone();
         let mut log = MemberLog::accept(found, record.encode(), on_durable)?;
-        let submitted = if holds_snapshot { Ticket(0) } else { log.reset(snapshot)? };
-        Ok(Self { log, verdict, record, submitted, voted: Ticket(0) })
+        let submitted = if holds_applied { Ticket(0) } else { log.reset(applied)? };
+        let (voted, read_error, snapshot_wanted) = Default::default();
+        Ok(Self { log, verdict, record, submitted, voted, origin, read_error, snapshot_wanted })
+    }
+
+    /// Fails if a read has failed. What raft-rs has decided since then rests on missing entries,
+    /// such as a campaign that overlooked a change of membership, and must not leave this node.
+    pub(crate) fn check_reads(&mut self) -> Result<()> {
+        let read_error = self.read_error.get_mut().unwrap_or_else(PoisonError::into_inner);
+        read_error.take().map_or(Ok(()), Err)
+    }
+
+    pub(crate) fn take_snapshot_request(&mut self) -> bool {
+        std::mem::take(self.snapshot_wanted.get_mut())
     }
 
     /// Submits what `ready` wants persisted. `commit` is the commit index that goes with it.
@@ -91,10 +123,10 @@ impl Store {
         if let Some(first) = entries.first().filter(|e| e.index <= self.log.view().last().index.0) {
             self.submitted = self.log.cut(Index(first.index))?;
         }
-        for run in entries.chunk_by(|_, next| next.entry_type == EntryType::EntryNormal) {
+        for run in entries.chunk_by(|_, next| next.get_entry_type() == EntryType::EntryNormal) {
             // A change of membership takes effect when it is applied. A node that restarted with two
             // in its log and neither known to be committed would campaign two changes behind.
-            if run[0].entry_type != EntryType::EntryNormal {
+            if run[0].get_entry_type() != EntryType::EntryNormal {
                 self.record.hard_state.commit = commit.min(run[0].index - 1);
                 self.save()?;
             }
@@ -121,7 +153,7 @@ impl Store {
 
 impl raft::Storage for Store {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let conf_state = self.record.snapshot.get_metadata().get_conf_state();
+        let conf_state = self.origin.get_conf_state();
         Ok(RaftState::new(self.record.hard_state.clone(), conf_state.clone()))
     }
 
@@ -130,7 +162,7 @@ impl raft::Storage for Store {
         low: u64,
         high: u64,
         max_size: impl Into<Option<u64>>,
-        _: GetEntriesContext,
+        context: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
         if low < self.first_index()? {
             return Err(StorageError::Compacted.into());
@@ -140,7 +172,20 @@ impl raft::Storage for Store {
             let entries = self.log.view().entries(Index(low), Index(high - 1), bytes_max)?;
             entries.into_iter().map(entry::decode).collect()
         };
-        read().map_err(|error| StorageError::Other(error.into()).into())
+        let error = match read() {
+            Ok(entries) => return Ok(entries),
+            Err(error) => error,
+        };
+        // Sending entries to a follower can be put off, and the next heartbeat tries again.
+        let may_postpone = context.can_async();
+        if !(may_postpone && matches!(&error, Error::Log(cause) if cause.is_shortage())) {
+            self.read_error.lock().unwrap_or_else(PoisonError::into_inner).get_or_insert(error);
+        }
+        if may_postpone {
+            Err(StorageError::LogTemporarilyUnavailable.into())
+        } else {
+            Ok(Vec::new())
+        }
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
@@ -159,10 +204,26 @@ impl raft::Storage for Store {
         Ok(self.log.view().last().index.0)
     }
 
-    fn snapshot(&self, request_index: u64, _to: u64) -> raft::Result<Snapshot> {
-        if self.record.snapshot_position().index.0 < request_index.max(1) {
+    fn snapshot(&self, request_index: u64, to: u64) -> raft::Result<Snapshot> {
+        let needed = request_index.max(self.log.view().base().index.0).max(1);
+        if self.record.snapshot_position().index.0 < needed {
+            self.snapshot_wanted.store(true, Ordering::Relaxed);
             return Err(StorageError::SnapshotTemporarilyUnavailable.into());
         }
-        Ok(self.record.snapshot.clone())
+        let mut snapshot = self.record.snapshot.clone();
+        admit_as_learner(snapshot.mut_metadata().mut_conf_state(), to);
+        Ok(snapshot)
+    }
+}
+
+/// Names `recipient` in a snapshot's membership, if the snapshot is from before it was added.
+///
+/// raft-rs ignores a snapshot that does not name its recipient, so a member that was added after the
+/// last compaction would never catch up. A learner counts in no quorum, so naming it early changes
+/// no election or commit. The entry that really added it follows the snapshot, and gives it its role.
+fn admit_as_learner(members: &mut ConfState, recipient: u64) {
+    let groups = [&members.voters, &members.voters_outgoing, &members.learners];
+    if !groups.iter().any(|group| group.contains(&recipient)) {
+        members.learners.push(recipient);
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, RaftNetworkFactory, v2::RaftNetworkV2};
@@ -10,12 +11,14 @@ use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
-use openraft::{BasicNode, SnapshotPolicy};
+use openraft::{BasicNode, ChangeMembers, SnapshotPolicy};
 use parking_lot::Mutex;
 use tidemark_log::Disk;
 use tidemark_log_openraft::{Config, Doubt, LogStore, Opened, Start};
 
 use crate::machine::{Machine, Types};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 pub type Raft = openraft::Raft<Types, Machine>;
 
@@ -66,6 +69,31 @@ impl Cluster {
         Ok(member.raft.shutdown().await?)
     }
 
+    /// Waits until some member believes that it leads.
+    pub async fn leader(&self) -> Raft {
+        loop {
+            let leader = self.0.lock().values().find(|member| member.raft.is_leader()).cloned();
+            match leader {
+                Some(member) => return member.raft,
+                None => tokio::time::sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    /// Changes the membership, and tries again if leadership moves in the middle.
+    pub async fn change(&self, change: ChangeMembers<u64, BasicNode>) {
+        while self.leader().await.change_membership(change.clone(), false).await.is_err() {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Replaces a member whose disk is lost by one that has been started under a new id.
+    pub async fn replace(&self, lost: u64, new: u64) {
+        self.change(ChangeMembers::RemoveVoters([lost].into())).await;
+        self.change(ChangeMembers::AddNodes([(new, BasicNode::default())].into())).await;
+        self.change(ChangeMembers::AddVoterIds([new].into())).await;
+    }
+
     /// Adds `number` through whichever member leads, and returns the sum. If leadership moves in
     /// the middle, it may be added twice: a real client would send a request id.
     pub async fn add(&self, number: u64) -> u64 {
@@ -76,7 +104,7 @@ impl Cluster {
                     return response.data;
                 }
             }
-            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
 }

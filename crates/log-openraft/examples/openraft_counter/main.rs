@@ -2,6 +2,11 @@
 //!
 //!     cargo run --release --example openraft_counter -- /tmp/counter new
 //!     cargo run --release --example openraft_counter -- /tmp/counter
+//!
+//! Each member keeps its log in a directory that is named after its id. Delete one of them, and the
+//! next run refuses to start. Then replace that member by a new one:
+//!
+//!     cargo run --release --example openraft_counter -- /tmp/counter replace 2
 
 mod host;
 mod machine;
@@ -9,37 +14,73 @@ mod machine;
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::path::Path;
+use std::process::ExitCode;
 use std::sync::Arc;
 
 use openraft::BasicNode;
 use tidemark_log_openraft::{Config, RealDisk, Start};
 
-const IDS: [u64; 3] = [1, 2, 3];
+const USAGE: &str = "usage: openraft_counter DIR [new | replace ID]";
 
-#[tokio::main]
-async fn main() -> Result<(), Box<dyn Error>> {
-    let mut args = std::env::args().skip(1);
-    let root = args.next().ok_or("usage: openraft_counter DIR [new]")?;
-    let start = if args.next().as_deref() == Some("new") { Start::New } else { Start::Restart };
-    println!("the counter is at {}", add_ten(Path::new(&root), start).await?);
-    Ok(())
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Command {
+    New,
+    Restart,
+    Replace(u64),
 }
 
-async fn add_ten(root: &Path, start: Start) -> Result<u64, Box<dyn Error>> {
-    let cluster = host::Cluster::default();
-    for id in IDS {
-        // In production the runtime directory belongs under /run.
-        let config = Config::new(root.join(id.to_string()), root.join("run"));
-        let member = cluster.start(id, (Arc::new(RealDisk), config), start).await?;
-        if start == Start::New && id == 3 {
-            member
-                .raft
-                .initialize(BTreeMap::from(IDS.map(|id| (id, BasicNode::default()))))
-                .await?;
+#[tokio::main]
+async fn main() -> ExitCode {
+    match run().await {
+        Ok(sum) => println!("the counter is at {sum}"),
+        Err(error) => {
+            eprintln!("{error}");
+            return ExitCode::FAILURE;
         }
     }
+    ExitCode::SUCCESS
+}
+
+async fn run() -> Result<u64, Box<dyn Error>> {
+    let args: Vec<String> = std::env::args().skip(1).collect();
+    let (root, command) = match args.iter().map(String::as_str).collect::<Vec<_>>()[..] {
+        [root] => (root, Command::Restart),
+        [root, "new"] => (root, Command::New),
+        [root, "replace", id] => (root, Command::Replace(id.parse().map_err(|_| USAGE)?)),
+        _ => return Err(USAGE.into()),
+    };
+    add_ten(Path::new(root), command).await
+}
+
+async fn add_ten(root: &Path, command: Command) -> Result<u64, Box<dyn Error>> {
+    // This file stands for the operator's list of machines to start.
+    let roster = root.join("members");
+    let listed = std::fs::read_to_string(&roster).unwrap_or_else(|_| "1 2 3".into());
+    let mut ids: Vec<u64> = listed.split_whitespace().map(str::parse).collect::<Result<_, _>>()?;
+    let new_id = ids.iter().max().map_or(1, |id| id + 1);
+    if let Command::Replace(lost) = command {
+        *ids.iter_mut().find(|id| **id == lost).ok_or("no member has that id")? = new_id;
+    }
+
+    let cluster = host::Cluster::default();
+    for &id in &ids {
+        // In production the runtime directory belongs under /run.
+        let config = Config::new(root.join(id.to_string()), root.join("run"));
+        let is_new = command == Command::New || id == new_id;
+        let start = if is_new { Start::New } else { Start::Restart };
+        let member = cluster.start(id, (Arc::new(RealDisk), config), start).await?;
+        if command == Command::New && Some(&id) == ids.last() {
+            let founders: BTreeMap<_, _> =
+                ids.iter().map(|&id| (id, BasicNode::default())).collect();
+            member.raft.initialize(founders).await?;
+        }
+    }
+    if let Command::Replace(lost) = command {
+        cluster.replace(lost, new_id).await;
+        std::fs::write(roster, ids.iter().map(u64::to_string).collect::<Vec<_>>().join(" "))?;
+    }
     let sum = cluster.add(10).await;
-    for id in IDS {
+    for id in ids {
         cluster.stop(id).await?;
     }
     Ok(sum)
@@ -48,6 +89,15 @@ async fn add_ten(root: &Path, start: Start) -> Result<u64, Box<dyn Error>> {
 #[tokio::test]
 async fn counter_survives_a_restart() {
     let root = tempfile::tempdir().unwrap();
-    let first = add_ten(root.path(), Start::New).await.unwrap();
-    assert!(first >= 10 && add_ten(root.path(), Start::Restart).await.unwrap() >= first + 10);
+    let first = add_ten(root.path(), Command::New).await.unwrap();
+    assert!(first >= 10 && add_ten(root.path(), Command::Restart).await.unwrap() >= first + 10);
+}
+
+#[tokio::test]
+async fn counter_survives_the_replacement_of_a_member() {
+    let root = tempfile::tempdir().unwrap();
+    let first = add_ten(root.path(), Command::New).await.unwrap();
+    std::fs::remove_dir_all(root.path().join("2")).unwrap();
+    add_ten(root.path(), Command::Replace(2)).await.unwrap();
+    assert!(add_ten(root.path(), Command::Restart).await.unwrap() >= first + 20);
 }

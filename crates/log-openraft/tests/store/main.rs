@@ -4,6 +4,7 @@ mod crash;
 mod doubt;
 #[path = "../../examples/openraft_counter/host.rs"]
 mod host;
+mod joining;
 #[path = "../../examples/openraft_counter/machine.rs"]
 mod machine;
 

@@ -1,17 +1,20 @@
-//! Three members on fault-injecting disks, and the checks that hold at every step.
+//! Members on fault-injecting disks, and the checks that hold at every step.
 //!
 //! The logs' threads are real, so a seed fixes the faults and not every interleaving.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use protobuf::Message as _;
 use raft::StateRole;
-use raft::eraftpb::{ConfChange, ConfState, Entry, EntryType, Message, MessageType};
+use raft::eraftpb::{
+    ConfChange, ConfChangeType, ConfState, Entry, EntryType, Message, MessageType, Snapshot,
+    SnapshotMetadata,
+};
 use tidemark_log::{Config, FaultDisk, Log, Verdict};
-use tidemark_log_raft_rs::{Node, Start};
+use tidemark_log_raft_rs::{Node, Result, Settings, Start};
 
 pub struct Member {
     pub disk: FaultDisk,
@@ -19,6 +22,26 @@ pub struct Member {
     /// The data of every entry applied, joined.
     pub state: Vec<u8>,
     pub cut_off: bool,
+    /// The last entry in `state`, and the membership at that entry.
+    pub position: SnapshotMetadata,
+    /// What the node has handed out, and the state machine has not yet applied.
+    pub backlog: VecDeque<Work>,
+    /// Whether the state machine is too busy to apply anything.
+    pub paused: bool,
+}
+
+pub enum Work {
+    Install(Snapshot),
+    Apply(Entry),
+}
+
+/// What kind of state machine the members have.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Machine {
+    /// A restart empties it, and it applies entries at once.
+    InMemory,
+    /// It survives restarts, and it can fall behind.
+    PersistentAndLate,
 }
 
 pub struct Cluster {
@@ -27,25 +50,101 @@ pub struct Cluster {
     /// Whatever any member has applied.
     applied: BTreeMap<u64, Entry>,
     pub snapshots_sent: u32,
+    machine: Machine,
+}
+
+pub fn settings(member: usize) -> Settings {
+    Settings::new(raft::Config::new(member as u64 + 1), ConfState::from(([1, 2, 3], [])))
+}
+
+pub fn try_open(disk: &FaultDisk, settings: Settings, start: Start) -> Result<Node> {
+    let config = Config { segment_size: 16 << 10, ..Config::new("/log", "/run") };
+    let logger = slog::Logger::root(slog::Discard, slog::o!());
+    Node::open(Arc::new(disk.clone()), config, start, settings, &logger, || {})
 }
 
 pub fn open(disk: &FaultDisk, member: usize, start: Start) -> Node {
-    let config = Config { segment_size: 16 << 10, ..Config::new("/log", "/run") };
-    let settings = (&raft::Config::new(member as u64 + 1), ConfState::from(([1, 2, 3], [])));
-    let logger = slog::Logger::root(slog::Discard, slog::o!());
-    Node::open(Arc::new(disk.clone()), config, start, settings, &logger, || {}).unwrap()
+    try_open(disk, settings(member), start).unwrap()
+}
+
+impl Member {
+    fn new(disk: FaultDisk, node: Node) -> Self {
+        let mut position = SnapshotMetadata::default();
+        position.set_conf_state(ConfState::from(([1, 2, 3], [])));
+        let (state, backlog) = Default::default();
+        Self { disk, node, state, cut_off: false, position, backlog, paused: false }
+    }
+
+    /// Works through the backlog, and checks each entry against what other members have applied.
+    fn apply(&mut self, applied: &mut BTreeMap<u64, Entry>) {
+        while !self.paused
+            && let Some(work) = self.backlog.pop_front()
+        {
+            match work {
+                Work::Install(snapshot) => {
+                    self.position = snapshot.get_metadata().clone();
+                    self.state = snapshot.data.to_vec();
+                }
+                Work::Apply(entry) => {
+                    assert_eq!(*applied.entry(entry.index).or_insert(entry.clone()), entry);
+                    assert_eq!(entry.index, self.position.index + 1);
+                    self.position.index = entry.index;
+                    self.position.term = entry.term;
+                    if entry.get_entry_type() == EntryType::EntryNormal {
+                        self.state.extend(&entry.data);
+                    } else {
+                        let mut change = ConfChange::default();
+                        change.merge_from_bytes(&entry.data).unwrap();
+                        let members = self.node.raw_mut().apply_conf_change(&change).unwrap();
+                        self.position.set_conf_state(members);
+                    }
+                }
+            }
+            self.node.applied_to(self.position.index);
+        }
+    }
+
+    /// The settings with which this member's node would be opened now.
+    fn settings(&self, machine: Machine) -> Settings {
+        let settings = settings(self.node.raft.id as usize - 1);
+        match machine {
+            Machine::InMemory => settings,
+            Machine::PersistentAndLate => {
+                settings.apply_later().resume_after(self.position.clone())
+            }
+        }
+    }
 }
 
 impl Cluster {
     pub fn new(seed: u64) -> Self {
-        let member = |member| {
-            let disk = FaultDisk::new(seed * 3 + member as u64);
-            disk.mount_volatile(Path::new("/run")).unwrap();
-            let node = open(&disk, member, Start::New);
-            Member { disk, node, state: Vec::new(), cut_off: false }
+        Self::with(seed, Machine::InMemory)
+    }
+
+    pub fn with(seed: u64, machine: Machine) -> Self {
+        let (members, network, applied) = Default::default();
+        let mut cluster = Self { members, network, applied, snapshots_sent: 0, machine };
+        (0..3).for_each(|member| cluster.start_new_member(seed * 3 + member));
+        cluster
+    }
+
+    /// Starts a node with an empty disk and the next id.
+    pub fn start_new_member(&mut self, seed: u64) {
+        let disk = FaultDisk::new(seed);
+        disk.mount_volatile(Path::new("/run")).unwrap();
+        let settings = match self.machine {
+            Machine::InMemory => settings(self.members.len()),
+            Machine::PersistentAndLate => settings(self.members.len()).apply_later(),
         };
-        let (network, applied) = Default::default();
-        Self { members: (0..3).map(member).collect(), network, applied, snapshots_sent: 0 }
+        let node = try_open(&disk, settings, Start::New).unwrap();
+        self.members.push(Member::new(disk, node));
+    }
+
+    pub fn change_members(&mut self, leader: usize, kind: ConfChangeType, member: usize) {
+        let mut change = ConfChange { node_id: member as u64 + 1, ..ConfChange::default() };
+        change.set_change_type(kind);
+        self.node(leader).raw_mut().propose_conf_change(Vec::new(), change).unwrap();
+        self.settle();
     }
 
     pub fn node(&mut self, member: usize) -> &mut Node {
@@ -57,16 +156,22 @@ impl Cluster {
         let disk = self.members[member].disk.fork();
         disk.crash();
         harm(&disk);
-        let (node, cut_off) = (open(&disk, member, start), self.members[member].cut_off);
-        self.members[member] = Member { disk, node, state: Vec::new(), cut_off };
+        let node = try_open(&disk, self.members[member].settings(self.machine), start).unwrap();
+        let old = std::mem::replace(&mut self.members[member], Member::new(disk, node));
+        let new = &mut self.members[member];
+        new.cut_off = old.cut_off;
+        if self.machine == Machine::PersistentAndLate {
+            new.state = old.state;
+            new.position = old.position;
+        }
     }
 
     /// Polls every member, and delivers what was sent. It waits for no disk.
     pub fn turn(&mut self) {
         for message in std::mem::take(&mut self.network) {
             let (from, to) = (message.from as usize - 1, message.to as usize - 1);
-            let is_snapshot = message.msg_type == MessageType::MsgSnapshot;
-            if to < 3 && !self.members[from].cut_off && !self.members[to].cut_off {
+            let is_snapshot = message.get_msg_type() == MessageType::MsgSnapshot;
+            if to < self.members.len() && !self.members[from].cut_off && !self.members[to].cut_off {
                 self.snapshots_sent += u32::from(is_snapshot);
                 // A proposal may be forwarded to a member that knows no leader any more.
                 let stepped = self.node(to).step(message);
@@ -78,21 +183,18 @@ impl Cluster {
                     .report_snapshot(to as u64 + 1, raft::SnapshotStatus::Finish);
             }
         }
-        for Member { disk, node, state, .. } in &mut self.members {
-            while let Some(output) = node.poll().unwrap() {
-                output.messages.iter().for_each(|message| assert_is_backed(disk, message));
-                self.network.extend(output.messages);
-                if let Some(snapshot) = output.snapshot {
-                    *state = snapshot.data.into();
+        for member in &mut self.members {
+            member.apply(&mut self.applied);
+            while let Some(output) = member.node.poll().unwrap() {
+                for message in &output.messages {
+                    assert_is_backed(&member.disk, member.settings(self.machine), message);
                 }
-                for entry in output.committed {
-                    assert_eq!(*self.applied.entry(entry.index).or_insert(entry.clone()), entry);
-                    if entry.entry_type == EntryType::EntryNormal {
-                        state.extend(&entry.data);
-                    } else {
-                        let change = ConfChange::parse_from_bytes(&entry.data).unwrap();
-                        node.raw_mut().apply_conf_change(&change).unwrap();
-                    }
+                self.network.extend(output.messages);
+                member.backlog.extend(output.snapshot.map(Work::Install));
+                member.backlog.extend(output.committed.into_iter().map(Work::Apply));
+                member.apply(&mut self.applied);
+                if output.wants_snapshot {
+                    member.node.compact(Bytes::copy_from_slice(&member.state), 0).unwrap();
                 }
             }
         }
@@ -134,25 +236,25 @@ impl Cluster {
 
     /// Every member has applied all that any member ever has.
     pub fn assert_nothing_is_lost(&self) {
-        let normal = self.applied.values().filter(|e| e.entry_type == EntryType::EntryNormal);
+        let normal = self.applied.values().filter(|e| e.get_entry_type() == EntryType::EntryNormal);
         let history: Vec<u8> = normal.flat_map(|entry| entry.data.clone()).collect();
         assert!(self.members.iter().all(|member| member.state == history));
     }
 }
 
 /// What a vote or an acknowledgement says would survive a power loss at the moment it is sent.
-fn assert_is_backed(disk: &FaultDisk, message: &Message) {
+fn assert_is_backed(disk: &FaultDisk, settings: Settings, message: &Message) {
     use MessageType::{MsgAppendResponse, MsgRequestVote, MsgRequestVoteResponse};
     let kinds = [MsgAppendResponse, MsgRequestVote, MsgRequestVoteResponse];
-    if message.reject || !kinds.contains(&message.msg_type) {
+    if message.reject || !kinds.contains(&message.get_msg_type()) {
         return;
     }
     let disk = disk.fork();
     disk.power_loss();
-    let node = open(&disk, message.from as usize - 1, Start::Restart);
+    let node = try_open(&disk, settings, Start::Restart).unwrap();
     assert!(!matches!(node.store().verdict(), Verdict::PossiblyLost { .. }));
     assert!(node.raft.term >= message.term, "{message:?}");
-    match message.msg_type {
+    match message.get_msg_type() {
         _ if node.raft.term > message.term => {}
         MsgRequestVote => assert_eq!(node.raft.vote, message.from),
         MsgRequestVoteResponse => assert_eq!(node.raft.vote, message.to),

@@ -1,10 +1,12 @@
 //! Members that restart, lose power and lose entries.
 
 mod cluster;
+mod joining;
+mod machines;
 
 use cluster::{Cluster, open, rot_tail};
 use raft::Storage;
-use raft::eraftpb::{ConfChange, ConfChangeType, MessageType};
+use raft::eraftpb::{ConfChangeType, MessageType};
 use tidemark_log::FaultDisk;
 use tidemark_log_raft_rs::Start;
 
@@ -60,7 +62,8 @@ fn snapshot_is_installed_whole_or_not_at_all() {
     for disk in cluster.members[2].disk.take_forks() {
         disk.power_loss();
         let mut node = open(&disk, 2, Start::Restart);
-        let state = node.poll().unwrap().and_then(|output| output.snapshot).map(|s| s.data);
+        let state =
+            node.poll().unwrap().and_then(|output| output.snapshot).map(|s| s.data.to_vec());
         seen.insert((state, node.store().first_index().unwrap(), node.raft.raft_log.last_index()));
     }
     assert_eq!(seen, [(None, 1, 2), (Some("abc".into()), 5, 4)].into());
@@ -70,11 +73,8 @@ fn snapshot_is_installed_whole_or_not_at_all() {
 fn restarted_member_is_never_two_changes_of_membership_behind() {
     let mut cluster = Cluster::new(1);
     cluster.elect(0);
-    for node_id in [4, 5] {
-        let change_type = ConfChangeType::AddLearnerNode;
-        let change = ConfChange { change_type, node_id, ..ConfChange::new() };
-        cluster.node(0).raw_mut().propose_conf_change(Vec::new(), change).unwrap();
-        cluster.settle();
+    for member in [3, 4] {
+        cluster.change_members(0, ConfChangeType::AddLearnerNode, member);
     }
     cluster.members[1].cut_off = true;
     cluster.restart(1, Start::Restart, FaultDisk::power_loss);
@@ -103,7 +103,8 @@ fn member_that_lost_an_entry_elects_no_leader_without_it() {
     // The log has been repaired, so only the adapter's own record remembers.
     cluster.restart(1, Start::Restart, FaultDisk::power_loss);
     let mut hurry = raft::eraftpb::Message { from: 3, to: 2, ..Default::default() };
-    (hurry.msg_type, hurry.term) = (MessageType::MsgTimeoutNow, cluster.node(1).raft.term);
+    hurry.set_msg_type(MessageType::MsgTimeoutNow);
+    hurry.term = cluster.node(1).raft.term;
     cluster.node(1).step(hurry).unwrap();
     assert_eq!(cluster.node(1).raft.state, raft::StateRole::Follower);
     assert_eq!(cluster.wait(), None);

@@ -1,0 +1,47 @@
+//! What a host tells a node about Raft and about its state machine.
+
+use raft::eraftpb::{ConfState, SnapshotMetadata};
+
+/// The settings of a [`Node`](crate::Node).
+///
+/// The defaults suit a state machine that lives in memory, and applies entries as soon as they are
+/// polled. A pair of a `&raft::Config` and a `ConfState` converts to these defaults.
+#[derive(Clone)]
+#[must_use]
+pub struct Settings {
+    pub(crate) raft: raft::Config,
+    pub(crate) founders: ConfState,
+    pub(crate) persisted_state: Option<SnapshotMetadata>,
+    pub(crate) applies_later: bool,
+}
+
+impl Settings {
+    /// `founders` is the cluster's first configuration, also for a member that joins later.
+    /// Pre-vote is always on. In place of `raft.applied`, use [`resume_after`](Self::resume_after).
+    pub fn new(raft: raft::Config, founders: ConfState) -> Self {
+        Self { raft, founders, persisted_state: None, applies_later: false }
+    }
+
+    /// For a state machine on disk: the index and term of the last entry in it, and the membership
+    /// at that entry. The host must store all three atomically with the state.
+    ///
+    /// The node then hands out only later entries. If its latest snapshot is further along, it
+    /// hands that out first.
+    pub fn resume_after(mut self, state: SnapshotMetadata) -> Self {
+        self.persisted_state = Some(state);
+        self
+    }
+
+    /// For a host that applies entries later, perhaps on another thread. It must apply them in
+    /// order, and report its progress to [`Node::applied_to`](crate::Node::applied_to).
+    pub fn apply_later(mut self) -> Self {
+        self.applies_later = true;
+        self
+    }
+}
+
+impl From<(&raft::Config, ConfState)> for Settings {
+    fn from((raft, founders): (&raft::Config, ConfState)) -> Self {
+        Self::new(raft.clone(), founders)
+    }
+}

@@ -1,0 +1,150 @@
+//! State machines that are persistent or apply later, and corruption in old entries.
+
+use std::path::Path;
+
+use raft::eraftpb::ConfChangeType::{AddLearnerNode, RemoveNode};
+use raft::eraftpb::Snapshot;
+use tidemark_log::{Disk, FaultDisk};
+use tidemark_log_raft_rs::{Error, Node, Start};
+
+use crate::cluster::{Cluster, Machine, rot_tail, settings, try_open};
+
+fn cluster_with(data: &[u8]) -> Cluster {
+    let mut cluster = Cluster::with(1, Machine::PersistentAndLate);
+    cluster.elect(0);
+    cluster.write(0, data);
+    cluster
+}
+
+/// The harness checks that each entry directly follows the one before it, also across restarts.
+#[test]
+fn persistent_and_late_machines_apply_each_entry_once_through_faults() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::with(seed, Machine::PersistentAndLate);
+        let mut rng = fastrand::Rng::with_seed(seed);
+        for _ in 0..300 {
+            let member = rng.usize(..3);
+            match rng.u32(..60) {
+                0 => cluster.restart(member, Start::Restart, |_| {}),
+                1 | 2 => cluster.restart(member, Start::Restart, FaultDisk::power_loss),
+                3..6 => cluster.members[member].cut_off = rng.u8(..3) == 0,
+                6..10 => cluster.node(member).campaign().unwrap(),
+                10..14 => cluster.compact(member),
+                14..24 => cluster.settle(),
+                24..30 => cluster.node(member).tick(),
+                30..36 => cluster.members[member].paused = rng.bool(),
+                // Without a leader it is dropped.
+                _ => _ = cluster.node(member).raw_mut().propose(Vec::new(), vec![rng.u8(..); 500]),
+            }
+            cluster.turn();
+        }
+        for member in &mut cluster.members {
+            member.cut_off = false;
+            member.paused = false;
+        }
+        cluster.wait().unwrap();
+        cluster.assert_nothing_is_lost();
+    }
+}
+
+#[test]
+fn snapshot_waits_for_an_older_change_of_membership_to_be_applied() {
+    let mut cluster = cluster_with(b"a");
+    cluster.members[2].paused = true;
+    cluster.change_members(0, AddLearnerNode, 7);
+    cluster.members[2].cut_off = true;
+    cluster.change_members(0, RemoveNode, 7);
+    cluster.write(0, b"b");
+    cluster.compact(0);
+    cluster.members[2].cut_off = false;
+    cluster.node(0).raw_mut().ping();
+    // Turns and not `settle`, because the leader keeps offering the snapshot.
+    while cluster.snapshots_sent == 0 {
+        cluster.node(0).tick();
+        cluster.turn();
+    }
+    cluster.members[2].paused = false;
+    cluster.wait();
+    cluster.assert_nothing_is_lost();
+    assert!(cluster.node(2).raft.prs().conf().learners().is_empty());
+}
+
+#[test]
+fn state_that_is_ahead_of_a_damaged_log_takes_its_place() {
+    let mut cluster = Cluster::with(1, Machine::PersistentAndLate);
+    cluster.elect(0);
+    cluster.members[2].cut_off = true;
+    cluster.write(0, b"sold");
+    cluster.restart(1, Start::Restart, rot_tail);
+    assert_eq!(cluster.node(1).doubt(), None);
+    cluster.settle();
+
+    // Without its state, the log has a gap at its start.
+    let disk = cluster.members[1].disk.fork();
+    disk.crash();
+    let opened = try_open(&disk, settings(1), Start::Restart);
+    assert!(matches!(opened, Err(Error::StateBehindLog { .. })));
+
+    // It has no entry and no snapshot to send, so it has to ask its host for one.
+    cluster.members[0].cut_off = true;
+    cluster.members[2].cut_off = false;
+    assert_eq!(cluster.wait(), Some(1));
+    cluster.assert_nothing_is_lost();
+}
+
+#[test]
+fn log_is_compacted_to_a_snapshot_that_was_taken_earlier() {
+    let mut cluster = cluster_with(b"a");
+    let mut snapshot = Snapshot { data: "a".into(), ..Snapshot::default() };
+    snapshot.set_metadata(cluster.members[0].position.clone());
+    cluster.write(0, b"b");
+    cluster.node(0).compact_to(snapshot, 0).unwrap();
+    assert_eq!(cluster.node(0).raft.raft_log.first_index(), 3);
+    cluster.start_new_member(9);
+    cluster.change_members(0, AddLearnerNode, 3);
+    cluster.wait();
+    cluster.assert_nothing_is_lost();
+}
+
+fn corrupt_oldest_segment(disk: &FaultDisk) {
+    let dir = Path::new("/log");
+    let oldest = disk.list(dir).unwrap().into_iter().find(|name| name.contains(".seg")).unwrap();
+    // The first record starts here.
+    disk.flip_bit(&dir.join(oldest), 12_288).unwrap();
+}
+
+fn assert_reports_damage(node: &mut Node) {
+    let error = loop {
+        match node.poll() {
+            Ok(output) => assert!(output.is_some(), "the corruption went unnoticed"),
+            Err(error) => break error,
+        }
+    };
+    assert!(matches!(error, Error::Log(tidemark_log::Error::Damaged { .. })), "{error}");
+}
+
+#[test]
+fn corrupt_entry_that_must_be_applied_is_an_error() {
+    let mut cluster = Cluster::new(1);
+    cluster.elect(0);
+    (0..12).for_each(|_| cluster.write(0, &[7; 4000]));
+    cluster.restart(1, Start::Restart, corrupt_oldest_segment);
+    cluster.node(0).raw_mut().ping();
+    let messages = cluster.node(0).poll().unwrap().unwrap().messages;
+    cluster.node(1).step(messages.into_iter().find(|it| it.to == 2).unwrap()).unwrap();
+    assert_reports_damage(cluster.node(1));
+}
+
+#[test]
+fn corrupt_entry_that_must_be_sent_is_an_error() {
+    let mut cluster = cluster_with(b"a");
+    (0..12).for_each(|_| cluster.write(0, &[7; 4000]));
+    cluster.restart(0, Start::Restart, corrupt_oldest_segment);
+    cluster.elect(0);
+    let leader = cluster.node(0).raw_mut();
+    let follower = leader.raft.mut_prs().get_mut(3).unwrap();
+    follower.matched = 0;
+    follower.become_probe();
+    leader.raft.send_append(3);
+    assert_reports_damage(cluster.node(0));
+}
