@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_log::{Entry, Found, Index, Log, Meta, Notice, Position, Result, Terms, Ticket};
+use tidemark_log::{
+    Entry, Found, Handle, Index, Log, Meta, Notice, Position, Result, Terms, Ticket,
+};
 
 use crate::View;
 use crate::view::Recent;
@@ -17,19 +19,15 @@ pub struct MemberLog {
 }
 
 impl MemberLog {
-    /// As [`Found::accept`]. `on_durable` hears how far the log is durable, or that it has failed.
-    pub fn accept(
-        found: Found,
-        meta: Meta,
-        mut on_durable: impl FnMut(Result<Ticket>) + Send + 'static,
-    ) -> Result<Self> {
+    /// As [`Found::accept`]. `wake` is called on the log's threads whenever more has become durable,
+    /// or the log has stalled or failed. It must not block.
+    pub fn accept(found: Found, meta: Meta, wake: impl Fn() + Send + 'static) -> Result<Self> {
         let recent = Arc::new(Mutex::new(Recent::new(found.terms.clone())));
         let evicted = recent.clone();
         let log = found.accept(meta, move |notice| match notice {
             Notice::Written { ticket } => evicted.lock().evict(ticket),
-            Notice::Durable { ticket } => on_durable(Ok(ticket)),
-            Notice::Failed(error) => on_durable(Err(error)),
-            Notice::Trimmed { .. } => {}
+            Notice::Durable { .. } | Notice::Stalled { .. } | Notice::Failed(_) => wake(),
+            _ => {}
         })?;
         Ok(Self { view: View { recent, reader: log.reader() }, log })
     }
@@ -37,6 +35,12 @@ impl MemberLog {
     /// The log with everything submitted.
     pub fn view(&self) -> &View {
         &self.view
+    }
+
+    /// For waiting on tickets and for room, and for asking about stalls. Submit only through this
+    /// type's own methods, or the view will be wrong.
+    pub fn handle(&self) -> &Handle {
+        &self.log
     }
 
     /// Adds entries.
@@ -96,7 +100,7 @@ mod tests {
     fn view_shows_every_change_at_once_whether_from_memory_or_disk() {
         let config = Config { segment_size: 4 << 20, ..Config::new("/log", "/run") };
         let found = Start::New.examine(Arc::new(FaultDisk::new(1)), config).unwrap();
-        let mut log = MemberLog::accept(found, Meta::default(), drop).unwrap();
+        let mut log = MemberLog::accept(found, Meta::default(), || {}).unwrap();
         let (mut rng, mut model) = (fastrand::Rng::with_seed(1), Vec::<Entry>::new());
         let mut from_disk = 0;
         for step in 1..=1500 {

@@ -34,12 +34,13 @@
 //! - openraft reads every unapplied entry before it starts, which the log's quick open cannot hide.
 
 mod doubt;
+mod health;
 mod reader;
 mod record;
 mod store;
-mod waiters;
 
 pub use doubt::Doubt;
+pub use health::Health;
 pub use reader::LogReader;
 pub use store::{LogStore, Opened};
 pub use tidemark_log::{Config, RealDisk};

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use openraft::entry::RaftEntry;
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
-use openraft::type_config::TypeConfigExt;
 use openraft::type_config::alias::{LogIdOf, VoteOf};
 use openraft::vote::RaftVote;
 use openraft::{OptionalSend, RaftLogReader, RaftTypeConfig};
@@ -19,8 +18,7 @@ use tokio::sync::watch;
 
 use crate::reader::decode;
 use crate::record::{Record, place};
-use crate::waiters::Waiters;
-use crate::{Doubt, Error, LogReader, Result, Start};
+use crate::{Doubt, Error, Health, LogReader, Result, Start};
 
 /// What [`LogStore::open`] found.
 #[must_use]
@@ -37,7 +35,6 @@ pub struct LogStore<C: RaftTypeConfig> {
     verdict: Verdict,
     record: Record<C>,
     reader: LogReader<C>,
-    waiters: Arc<Waiters<C>>,
     doubt_over: watch::Sender<bool>,
 }
 
@@ -54,13 +51,12 @@ impl<C: RaftTypeConfig> LogStore<C> {
         }
         record.floor.take_if(|_| start == Start::AcceptLoss);
 
-        let (verdict, waiters) = (found.verdict.clone(), Arc::new(Waiters::new()));
-        let (meta, completed) = (record.encode().map_err(|_| undecodable())?, waiters.clone());
-        let log = MemberLog::accept(found, meta, move |outcome| completed.complete(&outcome))?;
+        let verdict = found.verdict.clone();
+        let log = MemberLog::accept(found, record.encode().map_err(|_| undecodable())?, || {})?;
         let vote = Arc::new(Mutex::new(record.vote.clone()));
         let reader = LogReader { view: log.view().clone(), vote };
         let (doubt_over, over) = watch::channel(false);
-        let mut store = Self { log, verdict, record, reader, waiters, doubt_over };
+        let mut store = Self { log, verdict, record, reader, doubt_over };
         store.drop_purged()?;
 
         if store.record.floor.is_some() {
@@ -85,6 +81,11 @@ impl<C: RaftTypeConfig> LogStore<C> {
         self.log.stats()
     }
 
+    /// A view of the log's health that stays usable after the store is given to `Raft::new`.
+    pub fn health(&self) -> Health {
+        Health(self.log.handle().clone())
+    }
+
     /// Ends the doubt once the log is submitted that far. It need not be durable yet: the next save
     /// of a vote, which also records the end, will be behind it.
     fn note_reached(&mut self, id: &LogIdOf<C>) {
@@ -105,9 +106,8 @@ impl<C: RaftTypeConfig> LogStore<C> {
         &mut self,
         submit: impl FnOnce(&mut MemberLog) -> tidemark_log::Result<Ticket>,
     ) -> io::Result<()> {
-        let (sender, done) = C::oneshot();
-        self.waiters.add(IOFlushed::signal(sender), || submit(&mut self.log))?;
-        done.await.map_err(|_| io::Error::other("the log closed without an answer"))?
+        let ticket = submit(&mut self.log).map_err(io::Error::other)?;
+        self.log.handle().durable(ticket).await.map_err(io::Error::other)
     }
 }
 
@@ -158,7 +158,12 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
         {
             self.log.reset(place(first.index.0 - 2)).map_err(io::Error::other)?;
         }
-        self.waiters.add(callback, || self.log.append(encoded))?;
+        self.log.handle().room().await.map_err(io::Error::other)?;
+        let ticket = self.log.append(encoded).map_err(io::Error::other)?;
+        let complete = move |outcome: tidemark_log::Result<()>| {
+            callback.io_completed(outcome.map_err(io::Error::other));
+        };
+        self.log.handle().on_durable(ticket, complete);
         last_id.inspect(|id| self.note_reached(id));
         Ok(())
     }

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Deref;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType, Snapshot};
@@ -18,7 +18,6 @@ use crate::{Result, Settings, Start, Store};
 /// One member. It dereferences to its `RawNode`, for reading.
 pub struct Node {
     raw: RawNode<Store>,
-    news: mpsc::Receiver<tidemark_log::Result<Ticket>>,
     durable: Ticket,
     /// The number of each `Ready` that is not yet durable, with its last ticket.
     persisting: VecDeque<(Ticket, u64)>,
@@ -70,11 +69,7 @@ impl Node {
         wake: impl Fn() + Send + 'static,
     ) -> Result<Self> {
         let settings = settings.into();
-        let (sender, news) = mpsc::channel();
-        let store = Store::open(disk, config, start, &settings, move |outcome| {
-            drop(sender.send(outcome));
-            wake();
-        })?;
+        let store = Store::open(disk, config, start, &settings, wake)?;
         let origin = store.origin.index;
         let applied = settings.persisted_state.as_ref().map_or(0, |state| state.index);
         let restored = (applied < origin).then(|| store.record.snapshot.clone());
@@ -86,7 +81,6 @@ impl Node {
         let (durable, persisting, held) = Default::default();
         Ok(Self {
             raw,
-            news,
             durable,
             persisting,
             held,
@@ -172,16 +166,15 @@ impl Node {
             // raft-rs refuses only proposals, local messages and responses.
             self.raw.step(message).expect("a snapshot is never refused");
         }
-        for outcome in self.news.try_iter() {
-            self.durable = outcome?;
-        }
+        self.durable = self.store().durable_ticket()?;
         while let Some((_, number)) = self.persisting.pop_front_if(|(t, _)| *t <= self.durable) {
             self.raw.on_persist_ready(number);
         }
         let applied = self.applied.min(self.raft.raft_log.persisted);
         self.raw.advance_apply_to(applied.max(self.raft.raft_log.applied));
 
-        let output = self.has_ready().then(|| self.handle_ready()).transpose()?;
+        let may_persist = !self.store().is_backlogged();
+        let output = (may_persist && self.has_ready()).then(|| self.handle_ready()).transpose()?;
         let free = self.held.extract_if(.., |(ticket, _)| *ticket <= self.durable);
         let messages: Vec<_> = free.map(|(_, message)| message).collect();
         let wants_snapshot = self.raw.mut_store().take_snapshot_request();

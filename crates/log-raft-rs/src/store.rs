@@ -44,12 +44,29 @@ impl Store {
         self.log.stats()
     }
 
+    /// Whether the disk has stalled: see `Config::stall_threshold`. The host is woken when a stall
+    /// begins. A leader should then transfer its leadership.
+    pub fn is_stalled(&self) -> bool {
+        self.log.handle().is_stalled()
+    }
+
+    /// Whether the disk is `Config::queue_bytes_max` behind. The node then hands out nothing new
+    /// until the disk has caught up, and the host should stop proposing.
+    pub fn is_backlogged(&self) -> bool {
+        let log = self.log.handle();
+        log.queued_bytes() >= log.config().queue_bytes_max
+    }
+
+    pub(crate) fn durable_ticket(&self) -> Result<Ticket> {
+        Ok(self.log.handle().durable_ticket()?)
+    }
+
     pub(crate) fn open(
         disk: Arc<dyn Disk>,
         config: Config,
         start: Start,
         settings: &Settings,
-        on_durable: impl FnMut(tidemark_log::Result<Ticket>) + Send + 'static,
+        wake: impl Fn() + Send + 'static,
     ) -> Result<Self> {
         let found = start.examine(disk, config)?;
         let mut record = Record::default();
@@ -83,7 +100,7 @@ impl Store {
         let last = if holds_applied { found.terms.last() } else { applied };
         record.hard_state.commit = record.hard_state.commit.clamp(origin.index, last.index.0);
         let verdict = found.verdict.clone();
-        let mut log = MemberLog::accept(found, record.encode(), on_durable)?;
+        let mut log = MemberLog::accept(found, record.encode(), wake)?;
         let submitted = if holds_applied { Ticket(0) } else { log.reset(applied)? };
         let (voted, read_error, snapshot_wanted) = Default::default();
         Ok(Self { log, verdict, record, submitted, voted, origin, read_error, snapshot_wanted })
@@ -130,6 +147,8 @@ impl Store {
                 self.record.hard_state.commit = commit.min(run[0].index - 1);
                 self.save()?;
             }
+            // A poll begins only when there is room, so only a later run can have to wait here.
+            self.log.handle().room().wait()?;
             self.submitted = self.log.append(run.iter().map(entry::encode).collect())?;
         }
         Ok(())

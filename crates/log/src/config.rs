@@ -60,6 +60,9 @@ pub struct Config {
     /// How long a write waits for room on a full disk before the log stops with [`Error::Full`].
     /// The log goes on trimming meanwhile. Default: 10 s.
     pub full_disk_wait: Duration,
+    /// How long operations may wait without any becoming durable, before the log gives a
+    /// [`Notice::Stalled`](crate::Notice::Stalled). Default: 1 s.
+    pub stall_threshold: Duration,
     /// Where the host leaves files that it is done with, such as segments that it was
     /// [lent](crate::Reader::lend). The log takes one in place of making a new file. Default: none.
     pub spent_dir: Option<PathBuf>,
@@ -82,6 +85,7 @@ impl Config {
             recycled_segments_max: 8,
             cached_segments_max: 2,
             full_disk_wait: Duration::from_secs(10),
+            stall_threshold: Duration::from_secs(1),
             spent_dir: None,
         }
     }

@@ -75,6 +75,12 @@ pub enum Error {
     /// One of the log's threads, or the host's callback on it, panicked. The log stops.
     #[error("the log's {thread} thread panicked: restart, and report this")]
     Panicked { thread: &'static str },
+    /// The [`Log`](crate::Log) behind a handle has been closed or dropped.
+    #[error("the log has been closed")]
+    Closed,
+    /// A callback on one of the log's threads tried to wait for that log.
+    #[error("a callback of the log cannot wait for the log: hand the work to another thread")]
+    WouldDeadlock,
     /// The log failed earlier, and takes nothing more.
     #[error("the log has stopped: {0}")]
     Stopped(Box<Error>),

@@ -1,13 +1,15 @@
-//! The log on its three threads, which sleep when there is nothing to do.
+//! The log on its four threads, which sleep when there is nothing to do.
 //!
 //! In the strict tier the writer's thread flushes too, which saves a hand-off on every batch: what
 //! arrives during one flush is the next batch. The flusher's thread takes over when writes must go
 //! on beside a flush, which is in the relaxed tier and under a backlog.
 
+use std::cell::Cell;
+use std::ops::Deref;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -17,10 +19,9 @@ use crate::bell::Bell;
 use crate::engine::{Engine, Pace, Writer};
 use crate::error::Context;
 use crate::mutex::Mutex;
-use crate::{
-    Config, Entry, Error, Found, Index, Inspection, Meta, Op, Position, Reader, Result, Stats,
-    Ticket, Tier,
-};
+use crate::progress::{Progress, Stage};
+use crate::stall::StallDetector;
+use crate::{Config, Error, Found, Handle, Inspection, Notice, Op, Result, Ticket, Tier};
 
 /// How long the mark waits for a flush to ride on. It is to be durable within 10 ms.
 const MARK_DELAY: Duration = Duration::from_millis(5);
@@ -30,26 +31,38 @@ const BACKLOG_BYTES: u64 = 256 << 10;
 /// How soon background work is tried again after a shortage of space or file descriptors.
 const POSTPONED_WORK_PAUSE: Duration = Duration::from_millis(100);
 
-/// An open log. See the [crate's documentation](crate) for an example.
+thread_local! {
+    /// The log that this thread works for, if it is one of a log's own. It is only ever compared.
+    static SERVED_LOG: Cell<*const Shared> = const { Cell::new(std::ptr::null()) };
+}
+
+/// An open log. It dereferences to a [`Handle`], which has the methods for submitting and waiting.
+/// See the [crate's documentation](crate) for an example.
 ///
-/// Dropping it closes it, and waits for that.
+/// Dropping it closes it, and waits for that. If it is dropped in one of its own callbacks, it
+/// closes in the background.
 #[derive(Debug)]
 pub struct Log {
-    shared: Arc<Shared>,
+    handle: Handle,
     threads: Vec<JoinHandle<()>>,
-    _lock: Box<dyn Lock>,
+    lease: Option<Arc<Lease>>,
 }
 
 #[derive(Debug)]
-struct Shared {
-    engine: Engine,
+pub(crate) struct Shared {
+    pub engine: Engine,
+    pub progress: Arc<Progress>,
     closing: AtomicBool,
+    /// The highest ticket that has been given out.
+    submitted: AtomicU64,
+    watchdog_is_idle: AtomicBool,
     flusher_has_work: AtomicBool,
     /// When the mark gets a flush of its own. It changes only under the flusher's lock.
     mark_at: Mutex<Option<Instant>>,
     writer_bell: Bell,
     flusher_bell: Bell,
     keeper_bell: Bell,
+    watchdog_bell: Bell,
 }
 
 impl Log {
@@ -75,88 +88,54 @@ impl Log {
         crate::open::set_aside(&*disk, &config)
     }
 
-    /// Queues an operation, or refuses it and changes nothing. It never waits for the disk.
-    pub fn submit(&self, op: Op) -> Result<Ticket> {
-        let ticket = self.shared.engine.submit(op)?;
-        self.shared.writer_bell.ring();
-        Ok(ticket)
-    }
-
-    /// Submits [`Op::Append`].
-    pub fn append(&self, entries: Vec<Entry>) -> Result<Ticket> {
-        self.submit(Op::Append(entries))
-    }
-
-    /// Submits [`Op::Cut`].
-    pub fn cut(&self, from: Index) -> Result<Ticket> {
-        self.submit(Op::Cut { from })
-    }
-
-    /// Submits [`Op::Reset`].
-    pub fn reset(&self, base: Position) -> Result<Ticket> {
-        self.submit(Op::Reset(base))
-    }
-
-    /// Submits [`Op::Trim`].
-    pub fn trim(&self, through: Index, retain_bytes: u64) -> Result<Ticket> {
-        self.submit(Op::Trim { through, retain_bytes })
-    }
-
-    /// Submits [`Op::Save`].
-    pub fn save(&self, meta: Meta) -> Result<Ticket> {
-        self.submit(Op::Save(meta))
-    }
-
-    /// Submits [`Op::Flush`].
-    pub fn flush(&self) -> Result<Ticket> {
-        self.submit(Op::Flush)
-    }
-
-    /// A reader for any thread. It does not keep the log open.
-    pub fn reader(&self) -> Reader {
-        self.shared.engine.reader.clone()
-    }
-
-    /// The settings that it was opened with.
-    pub fn config(&self) -> &Config {
-        &self.shared.engine.config
-    }
-
-    /// Bytes that are submitted and not yet written. It is cheap enough to ask before every append.
-    pub fn queued_bytes(&self) -> u64 {
-        self.shared.engine.queued_bytes()
-    }
-
-    /// Tells the log whether its disk is nearly full. While it is, the log deletes trimmed segments
-    /// at once instead of keeping them for reuse, and does not fill new ones with zeroes.
-    pub fn set_short_of_space(&self, short: bool) {
-        self.shared.engine.shortage.set_host_needs_space(short);
-        self.shared.keeper_bell.ring();
-    }
-
-    /// Figures for metrics.
-    pub fn stats(&self) -> Stats {
-        self.shared.engine.stats()
+    /// A handle that can be cloned and sent to other threads. It does not keep the log open.
+    pub fn handle(&self) -> Handle {
+        self.handle.clone()
     }
 
     /// Makes everything submitted durable, and records that the log was closed cleanly.
+    ///
+    /// In one of the log's own callbacks it cannot wait for that. It then only begins to close, and
+    /// returns [`Error::WouldDeadlock`].
     pub fn close(mut self) -> Result<()> {
         self.stop();
+        if self.shared.is_own_thread() {
+            return Err(Error::WouldDeadlock);
+        }
         self.shared.engine.check_running()
     }
 
-    pub(crate) fn start(engine: Engine, mut writer: Writer, lock: Box<dyn Lock>) -> Result<Self> {
+    pub(crate) fn start(
+        engine: Engine,
+        mut writer: Writer,
+        lock: Box<dyn Lock>,
+        mut on_notice: impl FnMut(Notice) + Send + 'static,
+    ) -> Result<Self> {
+        let progress = Arc::new(Progress::default());
+        let observer = progress.clone();
+        engine.set_listener(Box::new(move |notice| {
+            if observer.observe(&notice) {
+                on_notice(notice);
+            }
+        }));
         engine.shortage.set_writer_may_wait(true);
         let shared = Arc::new(Shared {
             engine,
+            progress,
             closing: AtomicBool::new(false),
+            submitted: AtomicU64::new(0),
+            watchdog_is_idle: AtomicBool::new(false),
             flusher_has_work: AtomicBool::new(false),
             mark_at: Mutex::new(None),
             writer_bell: Bell::default(),
             flusher_bell: Bell::default(),
             keeper_bell: Bell::default(),
+            watchdog_bell: Bell::default(),
         });
-        let mut log = Self { shared, threads: Vec::new(), _lock: lock };
+        let lease = Arc::new(Lease { lock: Some(lock), shared: shared.clone() });
+        let handle = Handle { shared };
+        let mut log = Self { handle, threads: Vec::new(), lease: Some(lease) };
+        log.spawn("log-watchdog", Shared::run_watchdog)?;
         log.spawn("log-keeper", Shared::run_keeper)?;
         log.spawn("log-flusher", Shared::run_flusher)?;
         log.spawn("log-writer", move |shared| shared.run_writer(&mut writer))?;
@@ -168,9 +147,11 @@ impl Log {
         name: &'static str,
         run: impl FnOnce(&Shared) -> Result<()> + Send + 'static,
     ) -> Result<()> {
-        let shared = self.shared.clone();
+        let lease = self.lease.clone().expect("the log has not been stopped");
         let spawned = thread::Builder::new().name(name.into()).spawn(move || {
-            let outcome = catch_unwind(AssertUnwindSafe(|| run(&shared)));
+            let shared = &*lease.shared;
+            SERVED_LOG.set(shared);
+            let outcome = catch_unwind(AssertUnwindSafe(|| run(shared)));
             if let Err(error) = outcome.unwrap_or(Err(Error::Panicked { thread: name })) {
                 shared.engine.fail(error);
                 shared.ring_all();
@@ -184,10 +165,22 @@ impl Log {
         self.shared.closing.store(true, Ordering::SeqCst);
         self.shared.engine.shortage.set_writer_may_wait(false);
         self.shared.ring_all();
-        for thread in self.threads.drain(..) {
-            // A panic has been reported as a failure already.
-            let _ = thread.join();
+        // A thread cannot wait for itself, and the others may be waiting for its callback to end.
+        if !self.shared.is_own_thread() {
+            for thread in self.threads.drain(..) {
+                // A panic has been reported as a failure already.
+                let _ = thread.join();
+            }
         }
+        self.lease = None;
+    }
+}
+
+impl Deref for Log {
+    type Target = Handle;
+
+    fn deref(&self) -> &Handle {
+        &self.handle
     }
 }
 
@@ -197,9 +190,80 @@ impl Drop for Log {
     }
 }
 
+/// Held by the [`Log`] and by each of its threads. The directory stays locked until the last of them
+/// has gone, so that no new open can race with a thread that is still writing.
+#[derive(Debug)]
+struct Lease {
+    lock: Option<Box<dyn Lock>>,
+    shared: Arc<Shared>,
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        // A waiter who hears that the log has closed may open it again at once.
+        self.lock = None;
+        self.shared.progress.end(&Error::Closed);
+        // The host's callback may own a handle, which would keep both alive for ever.
+        self.shared.engine.set_listener(Box::new(drop));
+    }
+}
+
 impl Shared {
+    pub fn submit(&self, op: Op) -> Result<Ticket> {
+        if self.is_closing()? {
+            return Err(Error::Closed);
+        }
+        let ticket = self.engine.submit(op)?;
+        self.writer_bell.ring();
+        self.submitted.fetch_max(ticket.0, Ordering::SeqCst);
+        if self.watchdog_is_idle.swap(false, Ordering::SeqCst) {
+            self.watchdog_bell.ring();
+        }
+        Ok(ticket)
+    }
+
+    pub fn set_short_of_space(&self, short: bool) {
+        self.engine.shortage.set_host_needs_space(short);
+        self.keeper_bell.ring();
+    }
+
+    pub fn is_own_thread(&self) -> bool {
+        std::ptr::eq(SERVED_LOG.get(), self)
+    }
+
+    /// Watches for stalls. It does no I/O, so it runs when the other threads hang.
+    fn run_watchdog(&self) -> Result<()> {
+        let config = &self.engine.config;
+        let batching = match config.tier {
+            Tier::Strict => Duration::ZERO,
+            Tier::Relaxed => config.unflushed_time_max / 2,
+        };
+        let mut detector = StallDetector::new(config.stall_threshold.saturating_add(batching));
+        let mut seen_before = Ticket(0);
+        while !self.is_closing()? {
+            // This is set before the look at `submitted`, so that no submission goes unnoticed.
+            self.watchdog_is_idle.store(true, Ordering::SeqCst);
+            let submitted = Ticket(self.submitted.load(Ordering::SeqCst));
+            let durable = self.progress.reached(Stage::Durable);
+            if let Some(stall) = detector.check(submitted, durable, Instant::now()) {
+                self.engine.notify(stall);
+            }
+            // It sleeps for good only after a whole interval without work, so that a busy log does
+            // not pay for waking it.
+            if submitted == seen_before && submitted <= durable {
+                self.watchdog_bell.wait(None);
+            } else {
+                self.watchdog_is_idle.store(false, Ordering::SeqCst);
+                self.watchdog_bell.wait(Some(Instant::now() + detector.interval()));
+            }
+            seen_before = submitted;
+        }
+        Ok(())
+    }
+
     fn ring_all(&self) {
-        for bell in [&self.writer_bell, &self.flusher_bell, &self.keeper_bell] {
+        for bell in [&self.writer_bell, &self.flusher_bell, &self.keeper_bell, &self.watchdog_bell]
+        {
             bell.ring();
         }
     }

@@ -60,6 +60,7 @@ pub struct Ticket(pub u64);
 
 /// News from the log.
 #[derive(Clone, Debug)]
+#[non_exhaustive]
 pub enum Notice {
     /// These operations survive the process, and readers see them.
     Written {
@@ -76,6 +77,17 @@ pub enum Notice {
     Trimmed {
         /// The new base.
         base: Position,
+    },
+    /// Operations have waited for [`stall_threshold`](crate::Config::stall_threshold), and none has
+    /// become durable. An fsync or a write hangs, or waits for space. A leader should step down.
+    ///
+    /// It is given once for each stall, and the next `Durable` ends the stall. A stepped log has no
+    /// clock, and never gives it.
+    Stalled {
+        /// The oldest operation that is not durable.
+        ticket: Ticket,
+        /// For at least this long, nothing has become durable.
+        waited: std::time::Duration,
     },
     /// A write or flush failed, and the log has stopped for good. No notice follows.
     Failed(Error),

@@ -44,7 +44,7 @@ impl SteppedLog {
         Self { engine, writer, notices, keeper_is_idle: false, _lock: lock }
     }
 
-    /// See [`Log::submit`](crate::Log::submit).
+    /// See [`Handle::submit`](crate::Handle::submit).
     pub fn submit(&self, op: Op) -> Result<Ticket> {
         self.engine.submit(op)
     }
@@ -97,7 +97,7 @@ impl SteppedLog {
         notices
     }
 
-    /// See [`Log::reader`](crate::Log::reader).
+    /// See [`Handle::reader`](crate::Handle::reader).
     pub fn reader(&self) -> Reader {
         self.engine.reader.clone()
     }
@@ -107,18 +107,18 @@ impl SteppedLog {
         &self.engine.config
     }
 
-    /// See [`Log::queued_bytes`](crate::Log::queued_bytes).
+    /// See [`Handle::queued_bytes`](crate::Handle::queued_bytes).
     pub fn queued_bytes(&self) -> u64 {
         self.engine.queued_bytes()
     }
 
-    /// See [`Log::set_short_of_space`](crate::Log::set_short_of_space).
+    /// See [`Handle::set_short_of_space`](crate::Handle::set_short_of_space).
     pub fn set_short_of_space(&mut self, short: bool) {
         self.engine.shortage.set_host_needs_space(short);
         self.keeper_is_idle = false;
     }
 
-    /// See [`Log::stats`](crate::Log::stats).
+    /// See [`Handle::stats`](crate::Handle::stats).
     pub fn stats(&self) -> Stats {
         self.engine.stats()
     }

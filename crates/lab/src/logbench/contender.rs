@@ -205,7 +205,7 @@ impl Running {
 
     /// How many flushes there have been, those of the mark alone included.
     pub fn flushes(&self) -> u64 {
-        match self.log().map(Log::stats) {
+        match self.log().map(|log| log.stats()) {
             Some(stats) => stats.flush_entries.count + stats.mark_flushes,
             None => self.progress.steps.lock().len() as u64,
         }

@@ -38,7 +38,7 @@ fn for_a_time(
 
 /// Stops a contender. If it is Tidemark, what it holds from `from` on is compared first.
 fn finish(running: Running, traffic: &Traffic, from: u64) -> Result<()> {
-    let (reader, last) = (running.log().map(tidemark_log::Log::reader), running.last);
+    let (reader, last) = (running.log().map(|log| log.reader()), running.last);
     running.stop()?;
     let Some(reader) = reader else { return Ok(()) };
     let mut next = from.max(reader.terms().base().index.0 + 1);

@@ -123,6 +123,7 @@ impl World {
                     process.ended = Some(self.stop_after_failure(machine, error)?);
                     return Ok(());
                 }
+                other => unreachable!("a stepped log gave {other:?}"),
             }
             process.log_threads.notices.push_back(notice);
             self.schedule_with(machine, Latency::QUICK, Work::Notice);

@@ -1,10 +1,10 @@
 //! Random histories, with a kill and a power loss at every change to the disk.
 
-use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::storage::{IOFlushed, RaftLogStorage, RaftLogStorageExt};
 use openraft::type_config::alias::{LogIdOf, VoteOf};
 use openraft::{RaftLogReader, Vote};
 use tidemark_disk::Fault;
-use tidemark_log_openraft::{LogStore, Start};
+use tidemark_log_openraft::{LogStore, Opened, Start};
 
 use crate::machine::Types;
 use crate::{Entry, entry, new_disk, open_sound};
@@ -101,4 +101,17 @@ async fn failed_flush_fails_the_append_and_all_after_it() {
     store.blocking_append([entry(1, 1)]).await.unwrap_err();
     disk.set_failing(Fault::Flush, false);
     store.save_vote(&Vote::new(2, 1)).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn append_waits_for_room_in_the_queue_instead_of_failing() {
+    let mut config = crate::config();
+    config.queue_bytes_max = 1;
+    let opened = LogStore::<Types>::open(std::sync::Arc::new(new_disk(1)), config, Start::New);
+    let Ok(Opened::Sound(mut store)) = opened else { panic!("a new store is sound") };
+    for index in 0..200 {
+        store.append([entry(1, index)], IOFlushed::noop()).await.unwrap();
+    }
+    store.blocking_append([entry(1, 200)]).await.unwrap();
+    assert_eq!(State::of(&mut store).await.entries.len(), 201);
 }

@@ -4,11 +4,13 @@ mod cluster;
 mod joining;
 mod machines;
 
+use std::sync::Arc;
+
 use cluster::{Cluster, open, rot_tail};
 use raft::Storage;
 use raft::eraftpb::{ConfChangeType, MessageType};
 use tidemark_log::FaultDisk;
-use tidemark_log_raft_rs::Start;
+use tidemark_log_raft_rs::{Node, Start};
 
 #[test]
 fn nothing_applied_is_lost_to_kills_power_cuts_and_partitions() {
@@ -163,5 +165,24 @@ fn failed_flush_stops_the_node_and_acknowledges_nothing() {
     cluster.node(1).step(append).unwrap();
     while let Ok(output) = cluster.node(1).poll() {
         assert_eq!(output.unwrap_or_default().messages, []);
+    }
+}
+
+#[test]
+fn node_waits_for_a_full_queue_instead_of_failing() {
+    let mut config = tidemark_log::Config::new("/log", "/run");
+    config.queue_bytes_max = 1;
+    let settings = (&raft::Config::new(1), raft::eraftpb::ConfState::from(([1], [])));
+    let (disk, logger) = (FaultDisk::new(1), slog::Logger::root(slog::Discard, slog::o!()));
+    let mut node =
+        Node::open(Arc::new(disk), config, Start::New, settings, &logger, || {}).unwrap();
+    node.campaign().unwrap();
+    for _ in 0..200 {
+        node.raw_mut().propose(Vec::new(), vec![7; 100]).unwrap();
+        _ = node.poll().unwrap();
+    }
+    while node.raft.raft_log.applied < 201 {
+        _ = node.poll().unwrap();
+        std::thread::yield_now();
     }
 }

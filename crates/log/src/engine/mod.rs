@@ -138,7 +138,14 @@ impl Engine {
         work().inspect_err(|error| self.fail(error.clone()))
     }
 
-    fn notify(&self, notice: Notice) {
+    /// Replaces the receiver of notices.
+    pub fn set_listener(&self, listener: Listener) {
+        let old = std::mem::replace(&mut *self.listener.lock(), listener);
+        // It may own anything, so it is dropped outside the lock.
+        drop(old);
+    }
+
+    pub fn notify(&self, notice: Notice) {
         let mut listener = self.listener.lock();
         if self.failure.get().is_none() {
             listener(notice);

@@ -189,8 +189,13 @@ impl Found {
     /// `on_notice` is called on the log's threads, one call at a time. It may submit and read, but
     /// the log waits while it runs.
     pub fn accept(self, meta: Meta, on_notice: impl FnMut(Notice) + Send + 'static) -> Result<Log> {
-        let (engine, writer, lock) = self.site.repair(meta, Box::new(on_notice))?;
-        Log::start(engine, writer, lock)
+        let (engine, writer, lock) = self.site.repair(meta, Box::new(drop))?;
+        Log::start(engine, writer, lock, on_notice)
+    }
+
+    /// As [`accept`](Self::accept), for a host that waits for its tickets and needs no notices.
+    pub fn open(self, meta: Meta) -> Result<Log> {
+        self.accept(meta, drop)
     }
 
     /// As [`accept`](Self::accept), for a log that starts no threads.

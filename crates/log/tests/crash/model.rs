@@ -134,7 +134,7 @@ impl Model {
                 self.durable = ticket;
             }
             Notice::Trimmed { base } => self.trimmed = (base.index, self.written),
-            Notice::Failed(_) => {}
+            _ => {}
         }
         Ok(())
     }

@@ -39,8 +39,8 @@ fn victim(root: &Path) {
         notices.iter().find(|notice| match *notice {
             Notice::Written { ticket } => relaxed && ticket >= wanted,
             Notice::Durable { ticket } => ticket >= wanted,
-            Notice::Trimmed { .. } => false,
             Notice::Failed(ref error) => panic!("{error}"),
+            _ => false,
         });
         println!("acknowledged {last} {term} .");
     }

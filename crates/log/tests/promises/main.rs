@@ -11,6 +11,7 @@ mod rig;
 mod segments;
 mod shortages;
 mod threads;
+mod waiting;
 
 #[test]
 fn no_bytes_on_disk_cause_a_panic_or_a_wrong_entry() {

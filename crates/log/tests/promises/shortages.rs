@@ -121,7 +121,7 @@ fn an_append_waits_for_room_and_a_later_trim_provides_it() {
     rig.disk.set_capacity(Some(rig.disk.used_bytes()));
     let (log, notices) = start(&rig);
     let ticket = log.append(entries(601..=700)).unwrap();
-    assert!(notices.recv_timeout(Duration::from_millis(100)).is_err());
+    assert!(log.written(ticket).wait_timeout(Duration::from_millis(100)).is_none());
     log.submit(trim(550)).unwrap();
     wait_for(&notices, ticket);
     assert_holds(&log.reader(), 551..=700);
@@ -138,7 +138,8 @@ fn a_trim_never_overtakes_a_save() {
     // This record may name the snapshot that makes the trim safe.
     log.save(vote(10)).unwrap();
     log.submit(trim(550)).unwrap();
-    assert!(matches!(notices.recv().unwrap(), Notice::Failed(Error::Full { .. })));
+    let first = notices.iter().find(|notice| !matches!(notice, Notice::Stalled { .. }));
+    assert!(matches!(first, Some(Notice::Failed(Error::Full { .. }))));
     assert_holds(&log.reader(), 1..=600);
 }
 

@@ -62,7 +62,7 @@ impl Replica {
             Notice::Trimmed { base } if self.storage().holds(base) => {
                 self.raft.mut_store().trim(base.index);
             }
-            Notice::Trimmed { .. } | Notice::Failed(_) => return,
+            _ => return,
         }
         if let Some(held) = self.storage().position(self.durability.acknowledgeable()) {
             self.raft.on_persist_entries(held.index.0, held.term.0);

@@ -1,0 +1,115 @@
+//! What can be asked of a running log, from any thread.
+
+use std::sync::Arc;
+
+use crate::log::Shared;
+use crate::progress::Stage;
+use crate::wait::Goal;
+use crate::{Config, Entry, Index, Meta, Op, Position, Reader, Result, Stats, Ticket, Wait};
+
+/// Submits to a running [`Log`](crate::Log), and waits for it. Clones are cheap.
+///
+/// Operations take effect in the order in which they are submitted, so threads that append must
+/// agree on an order themselves. Once the `Log` is dropped, submitting fails with
+/// [`Error::Closed`](crate::Error::Closed).
+#[derive(Clone, Debug)]
+pub struct Handle {
+    pub(crate) shared: Arc<Shared>,
+}
+
+impl Handle {
+    /// Queues an operation, or refuses it and changes nothing. It never waits for the disk.
+    pub fn submit(&self, op: Op) -> Result<Ticket> {
+        self.shared.submit(op)
+    }
+
+    /// Submits [`Op::Append`].
+    pub fn append(&self, entries: Vec<Entry>) -> Result<Ticket> {
+        self.submit(Op::Append(entries))
+    }
+
+    /// Submits [`Op::Cut`].
+    pub fn cut(&self, from: Index) -> Result<Ticket> {
+        self.submit(Op::Cut { from })
+    }
+
+    /// Submits [`Op::Reset`].
+    pub fn reset(&self, base: Position) -> Result<Ticket> {
+        self.submit(Op::Reset(base))
+    }
+
+    /// Submits [`Op::Trim`].
+    pub fn trim(&self, through: Index, retain_bytes: u64) -> Result<Ticket> {
+        self.submit(Op::Trim { through, retain_bytes })
+    }
+
+    /// Submits [`Op::Save`].
+    pub fn save(&self, meta: Meta) -> Result<Ticket> {
+        self.submit(Op::Save(meta))
+    }
+
+    /// Submits [`Op::Flush`].
+    pub fn flush(&self) -> Result<Ticket> {
+        self.submit(Op::Flush)
+    }
+
+    /// A reader for any thread. It does not keep the log open.
+    pub fn reader(&self) -> Reader {
+        self.shared.engine.reader.clone()
+    }
+
+    /// The settings that it was opened with.
+    pub fn config(&self) -> &Config {
+        &self.shared.engine.config
+    }
+
+    /// Bytes that are submitted and not yet written. It is cheap enough to ask before every append.
+    pub fn queued_bytes(&self) -> u64 {
+        self.shared.engine.queued_bytes()
+    }
+
+    /// Tells the log whether its disk is nearly full. While it is, the log deletes trimmed segments
+    /// at once instead of keeping them for reuse, and does not fill new ones with zeroes.
+    pub fn set_short_of_space(&self, short: bool) {
+        self.shared.set_short_of_space(short);
+    }
+
+    /// Figures for metrics.
+    pub fn stats(&self) -> Stats {
+        self.shared.engine.stats()
+    }
+
+    /// Waits until this operation and all before it survive a power loss.
+    pub fn durable(&self, ticket: Ticket) -> Wait {
+        Wait::new(self.shared.clone(), Goal::Ticket(Stage::Durable, ticket))
+    }
+
+    /// Waits until this operation and all before it survive the process, and readers see them.
+    pub fn written(&self, ticket: Ticket) -> Wait {
+        Wait::new(self.shared.clone(), Goal::Ticket(Stage::Written, ticket))
+    }
+
+    /// Waits until the queue has room. The next append is then not refused as
+    /// [`Busy`](crate::Error::Busy), whatever its size.
+    pub fn room(&self) -> Wait {
+        Wait::new(self.shared.clone(), Goal::Room)
+    }
+
+    /// As [`durable`](Self::durable), for a host that wants a callback. If the outcome is known
+    /// already, `callback` runs at once. Otherwise it runs on the log's threads, and must not block.
+    pub fn on_durable(&self, ticket: Ticket, callback: impl FnOnce(Result<()>) + Send + 'static) {
+        self.shared.progress.add_waiter(Stage::Durable, ticket, Box::new(callback));
+    }
+
+    /// The highest ticket that is durable, for a host that polls. It fails if the log has stopped.
+    pub fn durable_ticket(&self) -> Result<Ticket> {
+        self.shared.progress.check_open()?;
+        Ok(self.shared.progress.reached(Stage::Durable))
+    }
+
+    /// Whether a [`Notice::Stalled`](crate::Notice::Stalled) was given, and nothing has become
+    /// durable since.
+    pub fn is_stalled(&self) -> bool {
+        self.shared.progress.is_stalled()
+    }
+}
