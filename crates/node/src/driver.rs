@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidemark_log::{Log, Notice, Op, Tier};
-use tidemark_replica::{Action, WatchLimit, WatchRefusal};
+use tidemark_replica::{Action, Stall, WatchLimit, WatchRefusal};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
@@ -23,6 +23,7 @@ use crate::net::{Links, NetEvent, RosterPublisher};
 use crate::publisher::Publisher;
 use crate::readers::Readers;
 use crate::run::{Exit, NodeError};
+use crate::space::SpaceMonitor;
 use crate::stopwatch::Stopwatch;
 use crate::watchdog::Watchdog;
 
@@ -41,6 +42,7 @@ pub(crate) struct Driver {
     pub publisher: Publisher,
     pub stopwatch: Stopwatch,
     pub watchdog: Watchdog,
+    pub space: Arc<SpaceMonitor>,
     pub metrics: Arc<Metrics>,
     pub applied: watch::Sender<u64>,
     pub watch_limit: watch::Sender<Result<WatchLimit, WatchRefusal>>,
@@ -113,11 +115,25 @@ impl Driver {
 
     /// Tells the replica whether the disk is doing its work, without touching the disk.
     fn check_health(&mut self, now: Instant) {
-        let stall = self.watchdog.tick();
+        let stall = self.space.is_exhausted().then_some(Stall::Exhausted).or(self.watchdog.tick());
+        self.clerk.replica_mut().set_space(self.space.latest().space);
         self.clerk.replica_mut().set_stall(stall);
         if stall.is_some() {
             self.readers.return_waiting(&mut self.clerk, now);
         }
+    }
+
+    /// Ends the node, unless the log or the state only lacks disk space or file descriptors. Then
+    /// the node goes on as if that part hung, which is safe because it acknowledges nothing more.
+    fn handle_failure(&self, error: NodeError) -> Flow {
+        if !error.is_shortage() {
+            return Break(Err(error));
+        }
+        if !self.space.is_exhausted() {
+            tracing::error!("{error}. This node will resume by itself once there is room");
+            self.space.note_exhausted();
+        }
+        Continue(())
     }
 
     fn handle(&mut self, event: Event, now: Instant) -> Flow {
@@ -138,7 +154,7 @@ impl Driver {
             Event::Net(NetEvent::Down(name)) => self.clerk.handle_link_down(&name),
             Event::Net(NetEvent::InboundOpened(name)) => self.links.hurry(&name),
             Event::Net(NetEvent::InboundClosed(name)) => self.clerk.handle_letters_lost(&name),
-            Event::Log(Notice::Failed(error)) => return Break(Err(error.into())),
+            Event::Log(Notice::Failed(error)) => self.handle_failure(error.into())?,
             Event::Log(notice) => {
                 if let (Notice::Durable { ticket }, Tier::Strict)
                 | (Notice::Written { ticket }, Tier::Relaxed) = (&notice, self.log.config().tier)
@@ -173,6 +189,10 @@ impl Driver {
             Event::HandOver(done) => {
                 self.retiring = self.clerk.replica_mut().hand_over(None).then_some(done);
             }
+            Event::RoomFound => {
+                tracing::warn!("there is room again; reopening the log and the state");
+                return Break(Ok(Exit::Restart));
+            }
             Event::Stop => return Break(Ok(Exit::Stopped)),
         }
         Continue(())
@@ -205,7 +225,7 @@ impl Driver {
                 self.metrics.corruptions.inc();
                 replica.handle_state_damaged();
             }
-            Report::Failed(error) => return Break(Err(error.into())),
+            Report::Failed(error) => self.handle_failure(error.into())?,
         }
         Continue(())
     }
@@ -234,7 +254,7 @@ impl Driver {
                 };
                 let ticket = match self.log.submit(op) {
                     Ok(ticket) => ticket,
-                    Err(error) => return Break(Err(error.into())),
+                    Err(error) => return self.handle_failure(error.into()),
                 };
                 if last.is_some() {
                     self.stopwatch.appending(

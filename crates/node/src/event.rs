@@ -34,6 +34,8 @@ pub(crate) enum Event {
     FetchFailed,
     /// The state is waiting for the log to be durable.
     FlushWanted,
+    /// The node was exhausted, and now has the space and the file descriptors to start again.
+    RoomFound,
     /// Stop leading, and say when another does.
     HandOver(oneshot::Sender<()>),
     Stop,

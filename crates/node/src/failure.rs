@@ -73,6 +73,7 @@ impl Failure {
             Self::Overloaded => Cause::Overloaded,
             Self::Unavailable(_) | Self::NoLeader => Cause::Unavailable,
             Self::Refused(refusal) if refusal.is_transient() => Cause::Unavailable,
+            Self::Refused(Refusal::NoSpace) => Cause::NoSpace,
             Self::OutcomeUnknown(_) => Cause::OutcomeUnknown,
             Self::Abandoned => Cause::Abandoned,
             _ => Cause::Invalid,

@@ -28,6 +28,7 @@ mod run;
 pub mod scrub;
 mod set_aside;
 mod sizing;
+mod space;
 pub mod status;
 mod stopwatch;
 pub mod tls;

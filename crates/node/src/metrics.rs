@@ -62,6 +62,8 @@ label! {
         Overloaded = "overloaded",
         /// No leader, or this node is not ready.
         Unavailable = "unavailable",
+        /// A put for which no majority had room.
+        NoSpace = "no_space",
         /// A write that may or may not have happened.
         OutcomeUnknown = "outcome_unknown",
         /// The client gave up before its request had been read.
@@ -244,6 +246,10 @@ impl Collector for Status {
                 self.recovery_disputed.into(),
             ),
             ("set_aside_bytes", "Logs and states that were set aside.", self.set_aside_bytes),
+            ("disk_free_bytes", "The free space on the node's disk.", self.disk_free_bytes),
+            ("disk_reserve_bytes", "The free space that raises NOSPACE.", self.disk_reserve_bytes),
+            ("nospace_alarm", "1 while this node is below its reserve.", self.nospace_alarm.into()),
+            ("puts_refused", "1 while no majority has room for puts.", self.puts_refused.into()),
             ("state_stalled", "1 while work on the state hangs.", self.state_stalled.into()),
             ("term", "The highest flushed term.", self.term),
             ("first_index", "The oldest entry in the log.", self.first_index),

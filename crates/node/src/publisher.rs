@@ -10,6 +10,7 @@ use crate::config::Durability;
 use crate::door::Door;
 use crate::metrics::Metrics;
 use crate::set_aside::SetAside;
+use crate::space::SpaceMonitor;
 use crate::status::{MemberStatus, PossibleLoss, Role, Status, TransferStatus};
 use crate::transfer::Transfer;
 
@@ -25,6 +26,7 @@ pub(crate) struct Publisher {
     pub transfer: Arc<Transfer>,
     pub metrics: Arc<Metrics>,
     pub set_aside: SetAside,
+    pub space: Arc<SpaceMonitor>,
     pub seen: Seen,
 }
 
@@ -46,6 +48,7 @@ impl MemberStatus {
             client_address: member.client_address.clone(),
             learner: member.role != Seat::Voter,
             lag_entries,
+            nospace_alarm: false,
         }
     }
 }
@@ -91,6 +94,7 @@ impl Publisher {
             Some(_) if replica.may_answer() => Role::Learner,
             _ => Role::Joining,
         };
+        let disk = self.space.latest();
         let waiting = replica.waiting().map(|waiting| waiting.to_string());
         let set_aside = self.set_aside.latest();
         let dispute = replica.dispute().map(|dispute| dispute.to_string());
@@ -115,7 +119,10 @@ impl Publisher {
             members: membership
                 .members
                 .iter()
-                .map(|it| MemberStatus::of(it, replica.lag(it)))
+                .map(|it| MemberStatus {
+                    nospace_alarm: replica.space_of(it).is_some_and(|it| !it.has_room_for_puts()),
+                    ..MemberStatus::of(it, replica.lag(it))
+                })
                 .collect(),
             doubt: identity.doubt.is_some(),
             transfer: self.transfer.progress().fetching.map(|fetching| TransferStatus {
@@ -129,6 +136,10 @@ impl Publisher {
             recovery_disputed: dispute.is_some(),
             set_aside_bytes: set_aside.bytes(),
             warnings: warnings.chain(set_aside.warning()).collect(),
+            disk_free_bytes: disk.free_bytes,
+            disk_reserve_bytes: disk.reserve_bytes,
+            nospace_alarm: !disk.space.has_room_for_puts(),
+            puts_refused: replica.refuses_puts(),
             state_stalled: replica.stall().is_some(),
             ready: waiting.is_none(),
             waiting: waiting.clone(),

@@ -29,6 +29,7 @@ use crate::publisher::{Publisher, Seen};
 use crate::readers::Readers;
 use crate::scrub::Scrubber;
 use crate::set_aside::SetAside;
+use crate::space::{Ballast, SpaceMonitor};
 use crate::stopwatch::Stopwatch;
 use crate::tls::{self, PeerTls, Reloader, TlsError};
 use crate::transfer::{Transfer, TransferConfig};
@@ -37,6 +38,9 @@ use crate::worker::Worker;
 
 /// How long a stopping node waits for its disk. After that it leaves as if it had been killed.
 const CLOSE_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// How soon a start that failed for lack of room is tried again, once there is no ballast left.
+const START_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Why a node ended without an error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +71,18 @@ pub enum NodeError {
     System(#[from] io::Error),
 }
 
+impl NodeError {
+    /// Whether the cause is a lack of disk space or of file descriptors, either of which may pass.
+    pub(crate) fn is_shortage(&self) -> bool {
+        match self {
+            Self::Log(tidemark_log::Error::Stopped(cause)) => cause.is_shortage(),
+            Self::Log(error) => error.is_shortage(),
+            Self::State(error) => error.is_shortage(),
+            _ => false,
+        }
+    }
+}
+
 /// Runs a node until SIGTERM or SIGINT. SIGHUP makes it read its certificates again.
 pub fn run(config: &Config) -> Result<Exit, NodeError> {
     let background =
@@ -77,7 +93,26 @@ pub fn run(config: &Config) -> Result<Exit, NodeError> {
 
     let hangup = signal(SignalKind::hangup())?;
 
-    let node = Node::start(config, background.handle())?;
+    let node = loop {
+        let error = match Node::start(config, background.handle()) {
+            Err(error) if error.is_shortage() => error,
+            started => break started?,
+        };
+        if Ballast::in_dir(&config.data_dir).release_half() {
+            continue;
+        }
+        tracing::error!("{error}. This node will start once there is room");
+        let is_told_to_stop = background.block_on(async {
+            tokio::select! {
+                () = tokio::time::sleep(START_RETRY_PAUSE) => false,
+                _ = terminate.recv() => true,
+                _ = interrupt.recv() => true,
+            }
+        });
+        if is_told_to_stop {
+            return Ok(Exit::Stopped);
+        }
+    };
     let Node { front, peer_listener, reloader, inbox, mut ended, disks } = node;
     background.spawn(reloader.run(hangup));
     let outcome = background.block_on(async {
@@ -104,6 +139,8 @@ pub fn run(config: &Config) -> Result<Exit, NodeError> {
     thread::spawn(move || closed.send(disks.close(flush_state)));
     let closed = is_closed.recv_timeout(CLOSE_TIME_MAX);
     match (outcome?, closed) {
+        // The next start recovers from this as from a crash.
+        (exit, Ok(Err(error))) if error.is_shortage() => Ok(exit),
         (exit, Ok(closed)) => closed.map(|()| exit),
         // A slow disk is no reason to stay down.
         (Exit::Restart, Err(_)) => Ok(Exit::Restart),
@@ -184,6 +221,7 @@ impl Node {
         let watchdog = Watchdog::default();
         let (disks, store, replica) = Disks::open(config, &inbox, &pace, &watchdog)?;
         let Disks { log, applier, gate, .. } = &disks;
+        let space = SpaceMonitor::start(config, log, &store, inbox.clone())?;
         let metrics = Arc::new(Metrics::new(Arc::downgrade(log)));
         let transfer =
             Arc::new(Transfer::new(store.clone(), pace.clone(), TransferConfig::default()));
@@ -225,6 +263,7 @@ impl Node {
             transfer,
             metrics: metrics.clone(),
             set_aside: SetAside::watch(config, background),
+            space: space.clone(),
             seen: Seen::default(),
         };
         publisher.publish(&replica);
@@ -242,6 +281,7 @@ impl Node {
             publisher,
             stopwatch: Stopwatch::new(metrics.clone(), pace),
             watchdog,
+            space,
             metrics: metrics.clone(),
             applied,
             watch_limit,

@@ -4,6 +4,8 @@
 //! queue and each connection's 1/32, and 1/64 each for the log's recent entries, its backlog, the
 //! overlay and the applier's queue. Several of those hold the same bytes.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use tidemark_ledger::{Store, StoreConfig};
@@ -58,9 +60,18 @@ impl Config {
             segment_size: self.segment_bytes,
             // The state keeps most segments of a busy log, so zeroes would double what is written.
             prepare_bytes_per_second: 32 * MIB as u64,
-            spent_dir: Some(Store::spent_dir(&self.state_dir())),
+            spent_dir: self
+                .state_shares_the_log_disk()
+                .then(|| Store::spent_dir(&self.state_dir())),
             ..tidemark_log::Config::new(self.log_dir(), &self.runtime_dir)
         }
+    }
+
+    /// If it does not, the log has no use for the state's spent files. It must not even look for
+    /// them, or a hung disk under the state would hang the log as well.
+    fn state_shares_the_log_disk(&self) -> bool {
+        let device = |dir: PathBuf| dir.ancestors().find_map(|it| Some(it.metadata().ok()?.dev()));
+        device(self.state_dir()) == device(self.log_dir())
     }
 
     pub(crate) fn for_store(&self) -> StoreConfig {

@@ -60,6 +60,14 @@ pub struct Status {
     pub set_aside_bytes: u64,
     /// In plain words: what needs an operator's attention, but does not keep it from serving.
     pub warnings: Vec<String>,
+    /// The free space on its disk, not counting its ballast.
+    pub disk_free_bytes: u64,
+    /// With less free space than this, it raises the `NOSPACE` alarm.
+    pub disk_reserve_bytes: u64,
+    /// It has raised the `NOSPACE` alarm.
+    pub nospace_alarm: bool,
+    /// No majority has room, so puts are refused. Reads and deletes are served.
+    pub puts_refused: bool,
     /// Work on its state has stopped making progress. `waiting` says which.
     pub state_stalled: bool,
     /// A request sent to it now should be served.
@@ -120,6 +128,8 @@ pub struct MemberStatus {
     pub learner: bool,
     /// How many entries it is behind. Only the leader knows.
     pub lag_entries: Option<u64>,
+    /// It answers, and has raised the `NOSPACE` alarm.
+    pub nospace_alarm: bool,
 }
 
 /// How far a state transfer has come.

@@ -14,6 +14,7 @@ mod catch_up;
 mod differential;
 mod etcdctl;
 mod floods;
+mod full_disk;
 mod identity;
 mod init;
 mod members;

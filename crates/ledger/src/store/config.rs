@@ -101,6 +101,15 @@ impl StoreConfig {
         self.garbage_bytes_min + live_bytes.min(16 * GIB).max(live_bytes / 3)
     }
 
+    fn table_file_bytes(&self) -> u64 {
+        self.memtable_bytes().max(8 * MIB) as u64
+    }
+
+    /// The most that one compaction of tables of this size writes. RocksDB takes up to 25 files.
+    pub(super) fn compaction_room_bytes(&self, table_bytes: u64) -> u64 {
+        table_bytes.min(25 * self.table_file_bytes())
+    }
+
     /// The cache takes what the others leave, less a fifth for open files and compactions.
     pub(super) fn cache(&self) -> Cache {
         let others = self.memtable_bytes() * usize::from(MEMTABLES_MAX) + self.held_bytes_max();
@@ -172,8 +181,7 @@ impl StoreConfig {
         options.set_memtable_whole_key_filtering(true);
         options.set_memtable_prefix_bloom_ratio(0.02);
 
-        let file_bytes = memtable.max(8 * MIB) as u64;
-        options.set_target_file_size_base(file_bytes);
+        options.set_target_file_size_base(self.table_file_bytes());
         options.set_level_zero_file_num_compaction_trigger(int(LEVEL_0_FILES_MERGED));
         options.set_max_bytes_for_level_base(LEVEL_0_FILES_MERGED / 2 * memtable as u64);
         options.set_level_compaction_dynamic_level_bytes(true);

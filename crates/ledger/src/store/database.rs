@@ -66,6 +66,9 @@ pub(super) struct Signals {
     /// Set after each flush.
     pub flushed: AtomicBool,
     pub compacted_bytes: AtomicU64,
+    /// The horizon at which tombstones were last compacted to make room.
+    pub compacted_through: AtomicU64,
+    compactions_paused: AtomicBool,
     /// When the latest flush began, and how long the last one to finish took.
     pub flush_times: Mutex<(Option<Instant>, Duration)>,
     /// The first failure. The database takes no writes after it.
@@ -107,6 +110,14 @@ impl Database {
         options.set_allow_write_stall(true);
         self.check()?;
         self.db.flush_opt(&options).at(&self.path).map_err(|error| self.fail(error))
+    }
+
+    /// Stops RocksDB from starting compactions by itself, or lets it again.
+    pub fn pause_compactions(&self, paused: bool) {
+        if self.signals.compactions_paused.swap(paused, Ordering::Relaxed) != paused {
+            // The option takes effect even if there is no room for the file that records it.
+            let _ = self.db.set_options(&[("disable_auto_compactions", &paused.to_string())]);
+        }
     }
 
     pub fn check(&self) -> Result<(), StoreError> {
@@ -205,10 +216,15 @@ impl EventListener for Listener {
         self.signals.compacted_bytes.fetch_add(info.total_output_bytes(), Ordering::Relaxed);
     }
 
-    fn on_background_error(&self, _: DBBackgroundErrorReason, status: MutableStatus) {
-        if let Err(error) = status.result() {
-            self.signals.fault.get_or_init(|| StoreError::rocks(&self.path, error));
+    fn on_background_error(&self, reason: DBBackgroundErrorReason, status: MutableStatus) {
+        let Err(error) = status.result() else { return };
+        let error = StoreError::rocks(&self.path, error);
+        if matches!(reason, DBBackgroundErrorReason::KCompaction) && error.is_shortage() {
+            // No manifest names its output, which RocksDB deletes before it tries again.
+            tracing::warn!(%error, "a compaction failed, and will be tried again");
+            return status.reset();
         }
+        self.signals.fault.get_or_init(|| error);
     }
 
     /// After a failed flush nobody knows what is on the disk, so it is never retried.

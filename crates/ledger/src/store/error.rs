@@ -18,7 +18,7 @@ pub enum StoreError {
     )]
     Damaged { path: PathBuf, detail: String },
     /// The disk is full. What was flushed is intact.
-    #[error("there is no room for the state in {path} ({detail}); free some space and restart")]
+    #[error("there is no room for the state in {path} ({detail}); free some space")]
     Full { path: PathBuf, detail: String },
     /// The disk or the system refused. Discarding the state would not help.
     #[error("the state in {path} cannot be read or written ({detail}); check the disk and restart")]
@@ -35,6 +35,15 @@ impl StoreError {
     /// Whether a fresh copy of the state is the cure.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Damaged { .. })
+    }
+
+    /// Whether the cause is a lack of disk space or of file descriptors, either of which may pass.
+    pub fn is_shortage(&self) -> bool {
+        match self {
+            Self::Full { .. } => true,
+            Self::Io { detail, .. } => detail.contains("Too many open files"),
+            _ => false,
+        }
     }
 
     pub(super) fn damaged(path: &Path, detail: impl Display) -> Self {

@@ -22,6 +22,7 @@ use super::StoreError;
 use super::database::Database;
 use super::directory::{Directory, list};
 use super::error::At;
+use super::room::Room;
 
 /// How often to look whether the last view of a replaced database is gone.
 const RETIRED_POLL: Duration = Duration::from_millis(20);
@@ -54,10 +55,10 @@ pub(super) struct Janitor {
 }
 
 impl Janitor {
-    pub fn start(directory: Directory) -> Result<Self, StoreError> {
+    pub fn start(directory: Directory, room: Arc<Room>) -> Result<Self, StoreError> {
         let (chores, inbox) = mpsc::channel();
         let root = directory.0.clone();
-        let worker = Worker { directory, inbox, retired: Vec::new() };
+        let worker = Worker { directory, room, inbox, retired: Vec::new() };
         let thread = thread::Builder::new().name("state-janitor".into()).spawn(|| worker.run());
         Ok(Self { chores, thread: Some(thread.at(&root)?) })
     }
@@ -93,6 +94,7 @@ impl Drop for Janitor {
 
 struct Worker {
     directory: Directory,
+    room: Arc<Room>,
     inbox: Receiver<Chore>,
     retired: Vec<Arc<Database>>,
 }
@@ -110,6 +112,9 @@ impl Worker {
             };
             let Ok(()) = self.wait(timeout) else { return };
             self.close_retired();
+            if self.room.is_short() {
+                self.delete_spent();
+            }
             // Whatever arrives during a sweep is found by the next; the last one removes nothing.
             let Ok(removed) = self.sweep(&self.directory.trash(), BYTES_PER_SEC_MIN) else {
                 return;
@@ -136,6 +141,13 @@ impl Worker {
             if let Err(error) = self.directory.throw_away(&path) {
                 tracing::warn!(%error, "a replaced state stays on disk until the next start");
             }
+        }
+    }
+
+    /// The log may take one of these at any moment, so they are unlinked and never shortened.
+    fn delete_spent(&self) {
+        for path in list(&self.directory.spent()).unwrap_or_default() {
+            let _ = fs::remove_file(path);
         }
     }
 
@@ -174,7 +186,8 @@ impl Worker {
                 continue;
             }
             // With another name it is somebody's still, the log's or a checkpoint's, and must not change.
-            if metadata.is_file() && metadata.nlink() == 1 && !self.spend(&path, metadata.len()) {
+            let is_ours = metadata.is_file() && metadata.nlink() == 1;
+            if is_ours && !self.room.is_short() && !self.spend(&path, metadata.len()) {
                 self.shave(&path, metadata.len(), bytes_per_sec)?;
             }
             removed |= fs::remove_file(&path).is_ok();

@@ -21,6 +21,7 @@ mod layout;
 mod listing;
 mod manifest;
 mod mend;
+mod room;
 mod scrub;
 mod values;
 mod view;
@@ -48,6 +49,7 @@ pub use self::incoming::{Incoming, IncomingFile, Staged};
 use self::janitor::Janitor;
 use self::layout::Batch;
 pub use self::listing::Listing;
+use self::room::Room;
 pub use self::scrub::{Scrub, verify_state};
 use self::values::{Held, Setting};
 pub use self::view::StoreView;
@@ -75,6 +77,10 @@ pub struct StoreStats {
     pub held_bytes: u64,
     /// Values that were replaced since the last flush, and stay on disk until the next.
     pub replaced_bytes: u64,
+    /// The free space that a flush would need now.
+    pub flush_room_bytes: u64,
+    /// The free space that the largest compaction would need.
+    pub compaction_room_bytes: u64,
     /// Whether RocksDB will soon flush by itself, at a moment that may cost more.
     pub memtable_filling: bool,
 }
@@ -86,6 +92,7 @@ pub struct Store {
     /// These come first, to let go of the database before it is closed.
     shelver: Errand,
     collector: Errand,
+    compactor: Errand,
     view: RwLock<StoreView>,
     stats: Mutex<StoreStats>,
     /// Held by whoever changes the state or replaces it.
@@ -103,7 +110,9 @@ pub struct Store {
 
 impl Drop for Store {
     fn drop(&mut self) {
-        self.database().values.close();
+        let database = self.database();
+        database.values.close();
+        database.db.disable_manual_compaction();
     }
 }
 
@@ -119,18 +128,21 @@ impl Store {
             directory: directory.clone(),
             janitor: OnceLock::new(),
             log: OnceLock::new(),
+            room: Arc::new(Room::default()),
         });
         let view = open_generation(live, &setting, &cache, &gate)?;
         generations.iter().try_for_each(|replaced| directory.throw_away(&replaced.path))?;
 
         let shelver = Errand::start("state-shelver", |it| it.values.shelve()).at(path)?;
         let collector = Errand::start("state-collector", values::collect).at(path)?;
-        let janitor = Arc::new(Janitor::start(directory.clone())?);
+        let compactor = Errand::start("state-compactor", room::compact_tombstones).at(path)?;
+        let janitor = Arc::new(Janitor::start(directory.clone(), setting.room.clone())?);
         setting.janitor.get_or_init(|| Arc::downgrade(&janitor));
         janitor.hold(view.database());
         let store = Self {
             shelver,
             collector,
+            compactor,
             stats: Mutex::new(StoreStats { flushed: view.applied(), ..StoreStats::default() }),
             view: RwLock::new(view),
             writer: Mutex::default(),
@@ -311,6 +323,7 @@ impl Store {
             compacted_bytes: database.signals.compacted_bytes.load(Ordering::Relaxed),
             held_bytes,
             replaced_bytes,
+            flush_room_bytes: held_bytes + backlog.memtable_bytes,
             memtable_filling: active_bytes > self.config.memtable_bytes() as u64 / 2,
             ..self.stats()
         };
@@ -318,7 +331,9 @@ impl Store {
         let before = self.stats();
         let changed = (before.flushed, before.compacted_bytes) != (flushed, stats.compacted_bytes);
         if changed || before.disk_bytes == 0 {
-            stats.disk_bytes = number("rocksdb.live-sst-files-size") + database.values.disk_bytes();
+            let table_bytes = number("rocksdb.live-sst-files-size");
+            stats.disk_bytes = table_bytes + database.values.disk_bytes();
+            stats.compaction_room_bytes = self.config.compaction_room_bytes(table_bytes);
         }
         if changed {
             self.janitor.hold(&database);

@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use tidemark_etcd::pb;
+use tidemark_etcd::pb::alarm_request::AlarmAction;
 use tidemark_ledger::{Request, Response};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
@@ -74,6 +75,9 @@ impl<B: Backend> Service<B> {
 
     pub(super) fn status(&self) -> pb::StatusResponse {
         let status = self.backend.status();
+        // These are etcd's words, which scripts look for.
+        let alarms = alarmed(&status).map(|id| format!("memberID:{id} alarm:NOSPACE "));
+        let errors = status.waiting.iter().cloned().chain(alarms).collect();
         pb::StatusResponse {
             header: Some(header(&status)),
             version: API_VERSION.to_owned(),
@@ -84,7 +88,7 @@ impl<B: Backend> Service<B> {
             raft_term: status.term,
             raft_applied_index: status.applied_index,
             is_learner: matches!(status.role, Role::Learner | Role::Joining),
-            errors: status.waiting.into_iter().collect(),
+            errors,
         }
     }
 
@@ -103,12 +107,21 @@ impl<B: Backend> Service<B> {
         }
     }
 
-    /// Tidemark raises no alarms: a node with a full or damaged disk steps aside by itself.
+    /// Lists the members whose disks are nearly full. An alarm ends by itself once there is room,
+    /// and not before, so a request to disarm succeeds and disarms nothing.
     pub(super) fn alarm(&self, request: pb::AlarmRequest) -> Result<pb::AlarmResponse, Failure> {
-        if request.action() == pb::alarm_request::AlarmAction::Activate {
-            return Err(Failure::NotServed("alarms cannot be raised".to_owned()));
-        }
-        Ok(pb::AlarmResponse { header: Some(self.header()), alarms: Vec::new() })
+        let status = self.backend.status();
+        let alarm = |member_id| pb::AlarmMember { member_id, alarm: pb::AlarmType::Nospace.into() };
+        let alarms = match request.action() {
+            AlarmAction::Get if request.alarm() != pb::AlarmType::Corrupt => {
+                alarmed(&status).map(alarm).collect()
+            }
+            AlarmAction::Get | AlarmAction::Deactivate => Vec::new(),
+            AlarmAction::Activate => {
+                return Err(Failure::NotServed("alarms cannot be raised".to_owned()));
+            }
+        };
+        Ok(pb::AlarmResponse { header: Some(header(&status)), alarms })
     }
 
     pub(super) async fn move_leader(
@@ -195,6 +208,11 @@ impl<B: Backend> Service<B> {
             is_learner: member.learner,
         }
     }
+}
+
+/// The ids of the members that have raised the `NOSPACE` alarm.
+fn alarmed(status: &Status) -> impl Iterator<Item = u64> {
+    status.members.iter().filter(|member| member.nospace_alarm).map(|member| member.id)
 }
 
 /// The header of a reply that shows this node's applied state.

@@ -23,6 +23,8 @@ const POLL_IDLE: Duration = Duration::from_millis(250);
 /// When to look again for an entry that is not written yet, and for one that is gone.
 const RETRY_UNWRITTEN: Duration = Duration::from_millis(1);
 const RETRY_BLOCKED: Duration = Duration::from_secs(1);
+/// On a disk that is short of room, flushes come this often: only a flush lets space be freed.
+const SHORT_FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 const PRESSURE_STEP: f32 = 0.02;
 
 enum Work {
@@ -47,6 +49,7 @@ pub(super) struct Worker<R> {
     unflushed_bytes: usize,
     /// The index that the last flush which we started will reach.
     flushing: Index,
+    flush_began: Instant,
     poll_at: Instant,
     read_at: Instant,
     /// The store has failed, and that has been reported.
@@ -78,6 +81,7 @@ impl<R: FnMut(Report)> Worker<R> {
             stats,
             unflushed_bytes: 0,
             flushing: Index(0),
+            flush_began: now,
             poll_at: now,
             read_at: now,
             halted: false,
@@ -206,6 +210,14 @@ impl<R: FnMut(Report)> Worker<R> {
     /// A flush copies the values that are in no sealed segment yet, so it waits a little for a
     /// moment when those are few.
     fn is_flush_due(&self) -> bool {
+        if self.store.is_short_of_room() {
+            if !self.store.has_room_for(self.stats.flush_room_bytes) {
+                return false;
+            }
+            if self.flush_began.elapsed() >= SHORT_FLUSH_INTERVAL {
+                return true;
+            }
+        }
         let (stats, limit) = (&self.stats, self.config.flush_after_bytes as u64);
         let bytes = stats.replaced_bytes.max(self.unflushed_bytes as u64);
         let is_cheap = stats.held_bytes <= limit / 32;
@@ -215,6 +227,7 @@ impl<R: FnMut(Report)> Worker<R> {
     fn flush(&mut self) -> Result<(), StoreError> {
         if self.applied > self.flushing.max(self.stats.flushed.index) {
             self.store.flush()?;
+            self.flush_began = Instant::now();
             (self.flushing, self.unflushed_bytes) = (self.applied, 0);
             self.poll_at = self.poll_at.min(Instant::now() + POLL_BUSY);
         }

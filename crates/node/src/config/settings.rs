@@ -53,6 +53,10 @@ pub struct Settings {
     /// How much log is kept behind the snapshot, for followers and watchers [default: 4GiB]
     #[arg(long, env = "TIDEMARK_LOG_RETAIN", value_name = "SIZE")]
     pub log_retain: Option<ByteSize>,
+    /// The free disk space below which puts are refused; room for a compaction is added to it
+    /// [default: 12 segments, or 1/8 of the disk if that is less]
+    #[arg(long, env = "TIDEMARK_DISK_RESERVE", value_name = "SIZE")]
+    pub disk_reserve: Option<ByteSize>,
     /// The memory to share among caches and queues; a small one means few threads [default: 2GiB]
     #[arg(long, env = "TIDEMARK_MEMORY_LIMIT", value_name = "SIZE")]
     pub memory_limit: Option<ByteSize>,
@@ -111,7 +115,7 @@ impl Settings {
             config name data_dir runtime_dir listen_client listen_peer listen_http advertise_client
             initial_cluster join durability segment_size log_retain memory_limit election_timeout
             background_rate scrub_rate cert_file key_file client_ca_file peer_cert_file
-            peer_key_file peer_ca_file log_format log_level
+            peer_key_file peer_ca_file log_format log_level disk_reserve
         ))
     }
 

@@ -30,6 +30,9 @@ impl Transfer {
             wanted[number / 8] |= 1 << (number % 8);
             done_bytes = done_bytes.saturating_sub(listing.files[number].size);
         }
+        if !self.store.has_room_for(total_bytes - done_bytes) {
+            return Err(TransferError::NoRoom { bytes: total_bytes - done_bytes });
+        }
         tracing::info!(donor, index = index.0, done_bytes, total_bytes, "receiving a peer's state");
         self.progress.lock().fetching = Some(Fetching { donor, index, done_bytes, total_bytes });
         wire.send(Kind::Want, &wanted).await?;

@@ -70,6 +70,12 @@ pub enum TransferError {
     /// The peer does not follow the protocol.
     #[error("the peer sent {0}")]
     Protocol(&'static str),
+    /// The rest of the checkpoint would fill this node's disk.
+    #[error("this node's disk has no room for the {bytes} bytes still to come: make room")]
+    NoRoom {
+        /// What has yet to arrive.
+        bytes: u64,
+    },
     /// This end's disk failed, or what was read or received does not match its checksum.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -125,7 +131,8 @@ impl Transfer {
     pub async fn expire(&self) {
         let expiry = self.config.expiry;
         loop {
-            let fetch_is_stale = self.last_fetch.lock().elapsed() > expiry;
+            let patience = if self.store.is_short_of_room() { expiry / 10 } else { expiry };
+            let fetch_is_stale = self.last_fetch.lock().elapsed() > patience;
             let expired = self.on_disk(move |store| {
                 store.expire_checkpoints(expiry, RECEIVERS_MAX)?;
                 if fetch_is_stale && store.unfinished_transfer().is_some() {

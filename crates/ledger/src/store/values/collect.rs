@@ -62,11 +62,16 @@ pub(in crate::store) fn collect(database: &Database) -> Result<(), StoreError> {
     loop {
         let (horizon, mut gone, mut buried) = (values.horizon(), Vec::new(), Vec::new());
         let (mut jobs, mut hurry) = (0, false);
-        while jobs < JOBS_PER_SAVE_MAX && !values.closed.load(Relaxed) && database.check().is_ok() {
+        // A shelf's space comes back only after a save, and the next job may need it.
+        let is_short = values.setting.room.is_short();
+        let jobs_max = if is_short { 1 } else { JOBS_PER_SAVE_MAX };
+        while jobs < jobs_max && !values.closed.load(Relaxed) && database.check().is_ok() {
             let shelves = values.shelves();
             let settled = &shelves[..shelves.partition_point(|it| it.entries().1 <= horizon)];
             let records: Vec<_> = settled.iter().map(|shelf| shelf.record()).collect();
-            let Some(job) = choose(&records, &put_off, &values.setting.config) else { break };
+            let Some(job) = choose(&records, &put_off, &values.setting.config, is_short) else {
+                break;
+            };
             let run = &shelves[job.run.clone()];
             if let Some(deaths) = rewrite(database, run, &job, horizon)? {
                 gone.extend_from_slice(run);
@@ -89,11 +94,21 @@ pub(in crate::store) fn collect(database: &Database) -> Result<(), StoreError> {
 }
 
 /// The emptiest shelf, if it is nearly empty or there is too much garbage; or else small neighbours.
-fn choose(records: &[Record], put_off: &HashSet<u64>, config: &StoreConfig) -> Option<Job> {
+/// On a disk that is short of room, any garbage is too much, and merging is not worth its space.
+fn choose(
+    records: &[Record],
+    put_off: &HashSet<u64>,
+    config: &StoreConfig,
+    is_short_of_room: bool,
+) -> Option<Job> {
     let live: u64 = records.iter().map(Record::live_bytes).sum();
     let garbage = records.iter().map(|it| it.value_bytes).sum::<u64>() - live;
     let allowed = config.garbage_bytes_max(live);
-    let (share_max, hurry) = (if garbage > allowed { 0.8 } else { 0.125 }, garbage > 2 * allowed);
+    let (share_max, hurry) = if is_short_of_room {
+        (0.9, true)
+    } else {
+        (if garbage > allowed { 0.8 } else { 0.125 }, garbage > 2 * allowed)
+    };
 
     let share = |record: &Record| record.live_bytes() as f64 / record.value_bytes as f64;
     let open = records.iter().enumerate().filter(|(_, it)| !put_off.contains(&it.number));
@@ -102,6 +117,9 @@ fn choose(records: &[Record], put_off: &HashSet<u64>, config: &StoreConfig) -> O
     {
         let kept_bytes_max = (emptiest.value_bytes as f64 * (share_max + 0.05)) as u64;
         return Some(Job { run: at..at + 1, kept_bytes_max, hurry });
+    }
+    if is_short_of_room {
+        return None;
     }
     let bytes_max = config.shelf_bytes_max();
     (0..records.len()).find_map(|start| {
@@ -135,6 +153,10 @@ fn rewrite(
     if kept_bytes > job.kept_bytes_max {
         let dead_bytes = run[0].record().value_bytes - kept_bytes + dying_bytes;
         run[0].dead_bytes.store(dead_bytes, Relaxed);
+        return Ok(None);
+    }
+
+    if kept_bytes > 0 && values.setting.room.is_short() && !values.setting.room.fits(kept_bytes) {
         return Ok(None);
     }
 

@@ -34,6 +34,7 @@ pub(super) use self::list::{LIST, List};
 use self::shelf::Shelf;
 use super::directory::{self, Directory};
 use super::janitor::Janitor;
+use super::room::Room;
 use super::{StoreConfig, StoreError};
 use crate::ValueId;
 
@@ -43,6 +44,7 @@ pub(super) struct Setting {
     pub directory: Directory,
     pub janitor: OnceLock<Weak<Janitor>>,
     pub log: OnceLock<Reader>,
+    pub room: Arc<Room>,
 }
 
 /// A value to read, and where to put it.
@@ -232,6 +234,10 @@ impl Values {
     /// Makes work in the background end soon.
     pub fn close(&self) {
         self.closed.store(true, Relaxed);
+    }
+
+    pub fn setting(&self) -> &Setting {
+        &self.setting
     }
 
     fn shelves(&self) -> Arc<[Arc<Shelf>]> {

@@ -1,0 +1,220 @@
+//! Watches the free space on the node's disk, so that a full disk is an ordinary state.
+//!
+//! There are three lines of defence.
+//! 1. The *reserve* ([`budget`]). Near it, the log and the state give back what they can. Below
+//!    it, the node raises the `NOSPACE` alarm, and puts are refused if no majority has room.
+//! 2. The *ballast* ([`ballast`]), for when another program takes the reserve. It is released
+//!    piece by piece, so that elections, deletes and snapshots can still be written.
+//! 3. If the log or the state fails all the same, for lack of space or of file descriptors, the node
+//!    is *exhausted*. It treats that part as hung, and restarts in place once it can write again.
+//!
+//! The measuring has a thread of its own, because even `statvfs` can hang.
+
+mod ballast;
+mod budget;
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidemark_ledger::Store;
+use tidemark_log::Log;
+use tidemark_replica::Space;
+
+pub(crate) use self::ballast::Ballast;
+use self::budget::Budget;
+use crate::config::Config;
+use crate::event::{Event, Inbox};
+
+/// The disk is measured again before writes at this rate could reach the reserve, within limits.
+const FILL_BYTES_PER_SEC: f64 = 2e9;
+const PAUSE_MIN: Duration = Duration::from_millis(20);
+const PAUSE_MAX: Duration = Duration::from_millis(200);
+/// How often the state is asked to give space back.
+const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
+/// What a node needs free to open its log and its state, and to go on writing small entries.
+const WORKING_BYTES: u64 = 1 << 20;
+/// An exhausted node restarts no sooner than this after its last start.
+const UPTIME_MIN: Duration = Duration::from_secs(2);
+
+/// One measurement of the disk.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Reading {
+    pub space: Space,
+    pub free_bytes: u64,
+    pub reserve_bytes: u64,
+}
+
+/// The handle on the measuring thread, which ends when this is dropped. No method waits for the disk.
+#[derive(Default)]
+pub(crate) struct SpaceMonitor {
+    latest: Mutex<Reading>,
+    is_exhausted: AtomicBool,
+}
+
+impl SpaceMonitor {
+    /// Measures once, and then starts the thread.
+    pub fn start(
+        config: &Config,
+        log: &Arc<Log>,
+        store: &Arc<Store>,
+        inbox: Inbox,
+    ) -> io::Result<Arc<Self>> {
+        let monitor = Arc::new(Self::default());
+        let mut worker = Worker {
+            config: config.clone(),
+            ballast: Ballast::in_dir(&config.data_dir),
+            log: Arc::downgrade(log),
+            store: Arc::downgrade(store),
+            inbox,
+            started: Instant::now(),
+            reclaim_at: Instant::now(),
+        };
+        worker.measure(&monitor);
+        let handle = Arc::downgrade(&monitor);
+        thread::Builder::new().name("disk-space".into()).spawn(move || {
+            while let Some(pause) = handle.upgrade().map(|monitor| worker.step(&monitor)) {
+                thread::sleep(pause);
+            }
+        })?;
+        Ok(monitor)
+    }
+
+    pub fn latest(&self) -> Reading {
+        *self.latest.lock()
+    }
+
+    /// Notes that the log or the state has stopped for lack of space or of file descriptors.
+    /// [`Event::RoomFound`] follows once a restart would succeed.
+    pub fn note_exhausted(&self) {
+        self.is_exhausted.store(true, Relaxed);
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.is_exhausted.load(Relaxed)
+    }
+}
+
+struct Worker {
+    config: Config,
+    ballast: Ballast,
+    log: Weak<Log>,
+    store: Weak<Store>,
+    inbox: Inbox,
+    started: Instant,
+    reclaim_at: Instant,
+}
+
+impl Worker {
+    /// Returns how long to pause.
+    fn step(&mut self, monitor: &SpaceMonitor) -> Duration {
+        self.measure(monitor);
+        let reading = monitor.latest();
+        if monitor.is_exhausted() {
+            self.seek_room_to_restart(reading);
+        }
+        if Instant::now() >= self.reclaim_at {
+            self.reclaim_at = Instant::now() + RECLAIM_INTERVAL;
+            if let Some(Err(error)) = self.store.upgrade().map(|store| store.manage_room()) {
+                tracing::debug!(%error, "cannot give space back yet");
+            }
+        }
+        if reading.space == Space::Critical {
+            return PAUSE_MAX / 2;
+        }
+        let headroom = reading.free_bytes.saturating_sub(reading.reserve_bytes);
+        Duration::from_secs_f64(headroom as f64 / FILL_BYTES_PER_SEC).clamp(PAUSE_MIN, PAUSE_MAX)
+    }
+
+    fn measure(&mut self, monitor: &SpaceMonitor) {
+        let Some((free_bytes, disk_bytes)) = self.fullest_disk() else { return };
+        let Some(store) = self.store.upgrade() else { return };
+        let (config, stats) = (&self.config, store.stats());
+        let budget = Budget::new(config.disk_reserve_bytes, config.segment_bytes, disk_bytes)
+            .with_compaction(stats.compaction_room_bytes);
+
+        let missing_bytes = self.ballast.missing_bytes(budget.ballast_bytes());
+        let before = monitor.latest().space;
+        let space = budget.judge(free_bytes.saturating_sub(missing_bytes), before);
+        if space < Space::Critical && missing_bytes > 0 {
+            self.ballast.fill(budget.ballast_bytes());
+        }
+        // Space comes back only after a snapshot, so there must be room for one. The last eighth
+        // of the ballast is for a restart.
+        if space == Space::Critical
+            && free_bytes < WORKING_BYTES + stats.flush_room_bytes
+            && self.ballast.bytes() > budget.ballast_bytes() / 8
+        {
+            self.ballast.release_half();
+        }
+
+        let is_short = space != Space::Ample;
+        store.set_room(free_bytes, is_short);
+        let reading = Reading { space, free_bytes, reserve_bytes: budget.reserve_bytes() };
+        *monitor.latest.lock() = reading;
+        if space != before {
+            self.log.upgrade().inspect(|log| log.set_short_of_space(is_short));
+            announce(reading, before);
+        }
+    }
+
+    /// The free and the total bytes of whichever of the node's file systems has the least free.
+    fn fullest_disk(&self) -> Option<(u64, u64)> {
+        let measure = |dir: PathBuf| {
+            let disk = rustix::fs::statvfs(&dir).ok().filter(|disk| disk.f_blocks > 0)?;
+            Some((disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize))
+        };
+        [self.config.log_dir(), self.config.state_dir()].into_iter().filter_map(measure).min()
+    }
+
+    /// `statvfs` knows nothing of quotas or of file descriptors, so this also tries a write.
+    fn seek_room_to_restart(&self, reading: Reading) {
+        let tried = if reading.free_bytes < WORKING_BYTES {
+            Err(io::ErrorKind::StorageFull.into())
+        } else {
+            try_write(&self.config.data_dir).and_then(|()| try_write(&self.config.state_dir()))
+        };
+        match tried.map_err(|error| error.kind()) {
+            Ok(()) if self.started.elapsed() >= UPTIME_MIN => self.inbox.post(Event::RoomFound),
+            Err(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
+                self.ballast.release_half();
+            }
+            _ => {}
+        }
+    }
+}
+
+fn try_write(dir: &Path) -> io::Result<()> {
+    let path = dir.join("probe");
+    let mut bytes = vec![0; WORKING_BYTES as usize];
+    // Zeroes would take no room on a file system that compresses.
+    fastrand::fill(&mut bytes);
+    let written = File::create(&path).and_then(|mut file| {
+        file.write_all(&bytes)?;
+        file.sync_data()
+    });
+    let _ = fs::remove_file(&path);
+    written
+}
+
+fn announce(Reading { space, free_bytes, reserve_bytes }: Reading, before: Space) {
+    match (before.has_room_for_puts(), space.has_room_for_puts()) {
+        (true, false) => tracing::error!(
+            free_bytes,
+            reserve_bytes,
+            "NOSPACE alarm: the disk is nearly full. Delete keys or make room"
+        ),
+        (false, true) => tracing::info!(free_bytes, "the NOSPACE alarm is over"),
+        (true, true) if space == Space::Tight => tracing::warn!(
+            free_bytes,
+            reserve_bytes,
+            "the disk is near its reserve; dropping retained log and collecting garbage"
+        ),
+        _ => {}
+    }
+}
