@@ -162,3 +162,32 @@ tests:
       - eval_time: 190m
         expr: count by (alertname) (ALERTS{alertstate="firing",alertname=~"TidemarkCert.*"})
         exp_samples: []
+
+  - name: a disk fills up, then a majority of them, and then one state hangs
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_disk_free_bytes{job="tidemark",instance="a"}', values: "1000x60 1000-10x95 50x30" }
+      - { series: 'tidemark_disk_reserve_bytes{job="tidemark",instance="a"}', values: "100x190" }
+      - { series: 'tidemark_nospace_alarm{job="tidemark",instance="a"}', values: "0x151 1x38" }
+      - { series: 'tidemark_puts_refused{job="tidemark",instance="a"}', values: "0x160 1x29" }
+      - { series: 'tidemark_state_stalled{job="tidemark",instance="a"}', values: "0x170 1x19" }
+    promql_expr_test:
+      - eval_time: 55m
+        expr: &disk_alerts count by (alertname) (ALERTS{alertstate="firing",alertname=~".*(Disk|Puts|Stalled).*"})
+        exp_samples: []
+      - eval_time: 120m
+        expr: *disk_alerts
+        exp_samples:
+          - { labels: '{alertname="TidemarkDiskIsFillingUp"}', value: 1 }
+      - eval_time: 155m
+        expr: *disk_alerts
+        exp_samples:
+          - { labels: '{alertname="TidemarkDiskIsFillingUp"}', value: 1 }
+          - { labels: '{alertname="TidemarkDiskIsFull"}', value: 1 }
+      - eval_time: 175m
+        expr: *disk_alerts
+        exp_samples:
+          - { labels: '{alertname="TidemarkDiskIsFillingUp"}', value: 1 }
+          - { labels: '{alertname="TidemarkDiskIsFull"}', value: 1 }
+          - { labels: '{alertname="TidemarkRefusesPuts"}', value: 1 }
+          - { labels: '{alertname="TidemarkStateHasStalled"}', value: 1 }

@@ -118,3 +118,31 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.job }} is turning requests away."
+  - name: tidemark-disks
+    rules:
+      - alert: TidemarkRefusesPuts
+        expr: max by (job) (tidemark_puts_refused) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No majority of {{ $labels.job }} has disk space. Delete keys or make room."
+      - alert: TidemarkDiskIsFull
+        expr: tidemark_nospace_alarm == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is below its disk reserve. It resumes once there is room."
+      - alert: TidemarkDiskIsFillingUp
+        expr: |
+          tidemark_disk_free_bytes < 3 * tidemark_disk_reserve_bytes
+          or predict_linear(tidemark_disk_free_bytes[6h], 24 * 3600) < tidemark_disk_reserve_bytes
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is near its disk reserve, or will reach it within a day."
+      - alert: TidemarkStateHasStalled
+        expr: tidemark_state_stalled == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Work on the state of {{ $labels.instance }} hangs. See its /readyz, and check its disk."

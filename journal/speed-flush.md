@@ -30,6 +30,8 @@ was not built: it could only put more in flight, or save a system call in a mill
 
 ## A quiet node reads on the driver
 
+This was later removed, because such a read [can block](stepping-aside.md).
+
 At 100 writes/s every thread is asleep, and each hand-off costs some 60 µs. Two of them were for the prefetch, which
 itself takes a few. Now a write that comes 300 µs or more after the last is prefetched on the driver, from memory only
 (`8811775`). Anything else goes to the pool as before, so the driver still never waits for the disk.

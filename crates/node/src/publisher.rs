@@ -135,7 +135,7 @@ impl Publisher {
                 .map(|loss| PossibleLoss { first_index: loss.from.0, last_index: loss.through.0 }),
             recovery_disputed: dispute.is_some(),
             set_aside_bytes: set_aside.bytes(),
-            warnings: warnings.chain(set_aside.warning()).collect(),
+            warnings: warnings.chain(set_aside.warning()).chain(disk.warning()).collect(),
             disk_free_bytes: disk.free_bytes,
             disk_reserve_bytes: disk.reserve_bytes,
             nospace_alarm: !disk.space.has_room_for_puts(),

@@ -50,6 +50,22 @@ pub(crate) struct Reading {
     pub reserve_bytes: u64,
 }
 
+impl Reading {
+    /// What the operator should know, if the disk is nearly full.
+    pub fn warning(self) -> Option<String> {
+        let (free, reserve) = (self.free_bytes >> 20, self.reserve_bytes >> 20);
+        let consequence = match self.space {
+            Space::Ample => return None,
+            Space::Tight => "it keeps no log for lagging followers or watchers",
+            Space::Low | Space::Critical => "it has raised the NOSPACE alarm",
+        };
+        Some(format!(
+            "its disk has {free} MiB free and its reserve is {reserve} MiB, so {consequence}. \
+             Delete keys or make room"
+        ))
+    }
+}
+
 /// The handle on the measuring thread, which ends when this is dropped. No method waits for the disk.
 #[derive(Default)]
 pub(crate) struct SpaceMonitor {
