@@ -151,6 +151,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                 }
                 Outcome::Read { .. } => assert_eq!(version, None),
                 Outcome::Refused { refusal, .. } => return Err(refusal.into()),
+                Outcome::ReplyTooLarge { .. } => unreachable!("no limit was set"),
             }
         }
         sequencing.push(started.elapsed());

@@ -13,14 +13,26 @@ use tidemark_etcd::pb::{
 use tidemark_log::Index;
 
 use crate::layer::{Latest, Layer, Layered};
+use crate::meter::Metered;
 use crate::range::{self, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES, Room};
 use crate::request::ops;
-use crate::{Effect, Keys, Meta, Refusal, Request, Response, Span, View, compare, revision};
+use crate::{
+    Cost, Effect, Keys, Meta, Meter, Refusal, Request, Response, Span, View, compare, revision,
+};
 
 /// Answers a validated, read-only request. The header's revision names the state shown.
 pub fn read(view: &impl View, request: &Request) -> Result<Response, Refusal> {
+    read_within(view, request, &Meter::new(Cost::UNLIMITED))
+}
+
+/// Like [`read`], but ends as soon as `meter` refuses.
+pub fn read_within(
+    view: &impl View,
+    request: &Request,
+    meter: &Meter<'_>,
+) -> Result<Response, Refusal> {
     assert!(request.is_read_only(), "only the leader's sequencer may evaluate a write");
-    evaluate(view, view.applied().index, request).map(|(response, _)| response)
+    evaluate(view, view.applied().index, request, meter).map(|(response, _)| response)
 }
 
 /// Evaluates `request` against `keys`, the state at `at`. Its effects belong to the next index.
@@ -28,9 +40,10 @@ pub(crate) fn evaluate(
     keys: &impl Keys,
     at: Index,
     request: &Request,
+    meter: &Meter<'_>,
 ) -> Result<(Response, Vec<Effect>), Refusal> {
     let mut evaluation = Evaluation {
-        before: keys,
+        before: Metered { keys, meter },
         at,
         effects: Vec::new(),
         own: Layer::default(),
@@ -48,7 +61,7 @@ pub(crate) fn evaluate(
 
 struct Evaluation<'a, K> {
     /// The keys before this request.
-    before: &'a K,
+    before: Metered<'a, &'a K>,
     at: Index,
     effects: Vec<Effect>,
     /// The first `own_effects` effects, by key. Most requests never read after they write, so it
@@ -70,19 +83,20 @@ impl<K: Keys> Evaluation<'_, K> {
     }
 
     /// The keys as the operations so far have left them.
-    fn now(&mut self) -> (Layered<'_, K>, &mut Room) {
+    fn now(&mut self) -> (Metered<'_, Layered<'_, K>>, &mut Room) {
         let index = self.next_index();
         for effect in &self.effects[self.own_effects..] {
             self.own.insert(effect.key.clone(), Latest { index, content: effect.content.clone() });
         }
         self.own_effects = self.effects.len();
-        (Layered { above: &self.own, below: self.before }, &mut self.room)
+        let keys = Layered { above: &self.own, below: self.before.keys };
+        (Metered { keys, meter: self.before.meter }, &mut self.room)
     }
 
     fn range(&mut self, request: &RangeRequest) -> Result<RangeResponse, Refusal> {
         self.check_revision(request)?;
         let response = if request.revision > 0 {
-            range::answer(self.before, request, &mut self.room)?
+            range::answer(&self.before, request, &mut self.room)?
         } else {
             let (keys, room) = self.now();
             range::answer(&keys, request, room)?
@@ -163,13 +177,13 @@ impl<K: Keys> Evaluation<'_, K> {
     fn plan(&self, txn: &TxnRequest, plan: &mut Plan) -> Result<bool, Refusal> {
         let mut succeeded = true;
         for compare in &txn.compare {
-            succeeded = succeeded && compare::holds(self.before, compare)?;
+            succeeded = succeeded && compare::holds(&self.before, compare)?;
         }
         for op in ops(taken(txn, succeeded)) {
             match op {
                 Op::RequestPut(put) => {
                     let needs_key = put.ignore_value || put.ignore_lease;
-                    if needs_key && meta(self.before, &put.key)?.is_none() {
+                    if needs_key && meta(&self.before, &put.key)?.is_none() {
                         plan.bad_put.get_or_insert(Refusal::KeyNotFound);
                     } else if put.lease != 0 {
                         plan.bad_put.get_or_insert(Refusal::LeaseNotFound);
@@ -196,6 +210,7 @@ impl<K: Keys> Evaluation<'_, K> {
         nested: &mut std::vec::IntoIter<bool>,
     ) -> Result<TxnResponse, Refusal> {
         let branch = taken(txn, succeeded);
+        self.before.meter.charge(1, 0)?;
         let mut responses = Vec::with_capacity(branch.len());
         for op in ops(branch) {
             let response = match op {

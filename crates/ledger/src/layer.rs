@@ -9,7 +9,10 @@ use std::collections::HashMap;
 use bytes::Bytes;
 use tidemark_log::Index;
 
-use crate::{Keys, Meta, Refusal, Row, Span, Visitor};
+use crate::{Cost, Keys, Meta, Meter, Refusal, Row, Span, Visitor};
+
+/// Checking whether this many keys are in a span costs about as much as visiting one row.
+const CHECKS_PER_ROW: usize = 32;
 
 /// The latest change to one key.
 #[derive(Clone, Debug)]
@@ -33,16 +36,27 @@ pub(crate) struct Layered<'a, K> {
 
 impl<K: Keys> Keys for Layered<'_, K> {
     fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        self.scan_charging_skips(span, &Meter::new(Cost::UNLIMITED), visit)
+    }
+
+    fn scan_charging_skips(
+        &self,
+        span: Span<'_>,
+        meter: &Meter<'_>,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), Refusal> {
         if let Span::Key(key) = span {
             return match self.above.get(key) {
                 Some(latest) => show(key, latest, visit),
                 None => self.below.scan(span, visit),
             };
         }
+        meter.charge(self.above.len() / CHECKS_PER_ROW, 0)?;
         let mut above: Vec<_> = self.above.iter().filter(|(key, _)| span.contains(key)).collect();
+        meter.charge(above.len(), 0)?;
         above.sort_unstable_by_key(|&(key, _)| key);
         let mut above = above.into_iter().peekable();
-        self.below.scan(span, &mut |row| {
+        self.below.scan_charging_skips(span, meter, &mut |row| {
             while let Some((key, latest)) = above.next_if(|(key, _)| key[..] <= *row.key) {
                 show(key, latest, visit)?;
                 if key == row.key {

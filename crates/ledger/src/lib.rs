@@ -7,19 +7,25 @@
 //! 3. [`Sequencer::evaluate`] gives its [`Response`] and its [`Effects`], the payload of an entry.
 //! 4. Once that is committed, every node applies it, reading nothing.
 //!
+//! All work is charged to a [`Meter`]. A write that costs more than the sequencer has time for is
+//! evaluated on another thread instead, as a [`Draft`].
+//!
 //! A request that cannot write needs only [`read`] and a view, on any node. A write's revision is
 //! its log index. Apart from that, the answers are those of etcd 3.4.
 
 mod compare;
+mod conflicts;
+mod draft;
 mod effects;
 mod evaluate;
+mod key_set;
 pub mod kind;
 mod layer;
 mod memory;
+mod meter;
 mod prefetch;
 mod progress;
 mod range;
-mod ration;
 mod refusal;
 mod request;
 mod response;
@@ -32,17 +38,18 @@ mod tests;
 mod validate;
 mod view;
 
+pub use draft::{Draft, DraftReply};
 pub use effects::{Effect, Effects, UnreadableEffects, revision};
-pub use evaluate::read;
+pub use evaluate::{read, read_within};
 pub use memory::MemoryState;
-pub use prefetch::{Prefetched, prefetch};
+pub use meter::{Cancellation, Cost, Meter};
+pub use prefetch::{Prefetched, prefetch, prefetch_within};
 pub use progress::{HASH_INTERVAL, Membership, Progress};
 pub use range::RESPONSE_BYTES_MAX;
-pub use ration::read_within;
 pub use refusal::Refusal;
 pub use request::Request;
-pub use response::Response;
-pub use sequencer::{Outcome, ReadTicket, Sequencer};
+pub use response::{EncodedResponse, Response};
+pub use sequencer::{DraftTicket, Outcome, ReadTicket, Sequencer};
 pub use span::Span;
 pub use store::{
     CheckedFile, Checkpoint, FileInfo, FlushGate, Incoming, IncomingFile, Listing, PIECE_BYTES,

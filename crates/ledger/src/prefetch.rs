@@ -10,11 +10,12 @@ use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
 use tidemark_log::Index;
 
+use crate::meter::Metered;
 use crate::range::{self, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES, Room};
 use crate::request::ops;
-use crate::{Keys, Meta, Refusal, Request, Row, Span, View, Visitor};
+use crate::{Cost, Keys, Meta, Meter, Refusal, Request, Row, Span, View, Visitor};
 
-/// Bounds the keys that one write may touch, and so the time for which it holds the sequencer.
+/// Bounds the keys that one write may touch, and so the memory that its draft takes.
 const KEY_BYTES_MAX: usize = RESPONSE_BYTES_MAX / 2;
 /// Values beyond this are left out. That refuses only a request that turns out to need one.
 const VALUE_BYTES_MAX: usize = RESPONSE_BYTES_MAX / 2;
@@ -28,6 +29,11 @@ pub struct Prefetched {
 }
 
 impl Prefetched {
+    /// Why the rows could not be read, if they could not.
+    pub fn refusal(&self) -> Option<Refusal> {
+        self.rows.as_ref().err().copied()
+    }
+
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
         let bytes = |row: &Fetched| {
@@ -41,20 +47,35 @@ impl Prefetched {
 ///
 /// A failure travels inside the result, and comes out of the sequencer as a refusal.
 pub fn prefetch(view: &impl View, request: &Request) -> Prefetched {
-    let mut needs = Needs(Vec::new());
-    match request {
-        Request::Range(range) => needs.range(range),
-        Request::Put(put) => needs.put(put),
-        Request::DeleteRange(delete) => needs.delete(delete),
-        Request::Txn(txn) => needs.txn(txn),
-    }
-    Prefetched { at: view.applied().index, rows: needs.fetch(view) }
+    prefetch_within(view, request, &Meter::new(Cost::UNLIMITED))
+}
+
+/// Like [`prefetch`], but ends as soon as `meter` refuses.
+pub fn prefetch_within(view: &impl View, request: &Request, meter: &Meter<'_>) -> Prefetched {
+    let rows = Needs::of(request).fetch(&Metered { keys: view, meter });
+    Prefetched { at: view.applied().index, rows }
+}
+
+/// Every span that `request` may read or write, in either branch.
+pub(crate) fn spans(request: &Request) -> impl Iterator<Item = Span<'_>> {
+    Needs::of(request).0.into_iter().map(|(span, _)| span)
 }
 
 /// The spans that a request names, and whether it may look at their values.
 struct Needs<'a>(Vec<(Span<'a>, bool)>);
 
 impl<'a> Needs<'a> {
+    fn of(request: &'a Request) -> Self {
+        let mut needs = Self(Vec::new());
+        match request {
+            Request::Range(range) => needs.range(range),
+            Request::Put(put) => needs.put(put),
+            Request::DeleteRange(delete) => needs.delete(delete),
+            Request::Txn(txn) => needs.txn(txn),
+        }
+        needs
+    }
+
     fn add(&mut self, key: &'a [u8], range_end: &'a [u8], values: bool) {
         // A claim names its slot two or three times in a row, and reads it once. Only single
         // keys are merged: each use of a range is work for the sequencer, and must count.
@@ -92,7 +113,7 @@ impl<'a> Needs<'a> {
         }
     }
 
-    fn fetch(self, view: &impl View) -> Result<Rows, Refusal> {
+    fn fetch(self, view: &impl Keys) -> Result<Rows, Refusal> {
         let mut rows = Vec::new();
         let (mut key_room, mut value_room) = (Room(KEY_BYTES_MAX), Room(VALUE_BYTES_MAX));
         for (span, values) in self.0 {

@@ -47,11 +47,22 @@ pub enum Refusal {
     /// No majority of the members has room on its disk. Reads and deletes are still served.
     #[error("etcdserver: mvcc: database space exceeded")]
     NoSpace,
+    /// The request's [`Meter`](crate::Meter) ran out. The node tries again with a larger one.
+    #[error("tidemark: the request costs more than was set aside for it; not applied. Try again")]
+    TooCostly,
+    #[error("tidemark: the call was cancelled, or its deadline passed; not applied")]
+    Cancelled,
+    /// A [`Draft`](crate::Draft) was out of date by the time that it was finished.
+    #[error(
+        "tidemark: other writes kept changing the many keys that this one names; not applied. \
+         Try again, or split it into smaller writes"
+    )]
+    Contended,
 }
 
 impl Refusal {
     /// Every refusal, in the order of its wire byte. New ones go at the end.
-    const ALL: [Self; 16] = [
+    const ALL: [Self; 19] = [
         Self::EmptyKey,
         Self::KeyNotFound,
         Self::ValueProvided,
@@ -68,6 +79,9 @@ impl Refusal {
         Self::StateUnreadable,
         Self::Stale,
         Self::NoSpace,
+        Self::TooCostly,
+        Self::Cancelled,
+        Self::Contended,
     ];
 
     /// The number of the gRPC status code.
@@ -88,15 +102,23 @@ impl Refusal {
             | Self::Malformed
             | Self::WriteTooLarge => INVALID_ARGUMENT,
             Self::LeaseNotFound => NOT_FOUND,
-            Self::RangeTooLarge | Self::NoSpace => RESOURCE_EXHAUSTED,
+            Self::RangeTooLarge | Self::NoSpace | Self::TooCostly => RESOURCE_EXHAUSTED,
             Self::PastRevision | Self::FutureRevision => OUT_OF_RANGE,
-            Self::StateUnreadable | Self::Stale => UNAVAILABLE,
+            Self::StateUnreadable | Self::Stale | Self::Cancelled | Self::Contended => UNAVAILABLE,
         }
     }
 
-    /// Whether the fault is the node's, so that the same request may succeed later or elsewhere.
+    /// Whether it says nothing about the keys, so that the same request may succeed later or
+    /// elsewhere.
     pub fn is_transient(self) -> bool {
-        matches!(self, Self::StateUnreadable | Self::Stale)
+        matches!(
+            self,
+            Self::StateUnreadable
+                | Self::Stale
+                | Self::TooCostly
+                | Self::Cancelled
+                | Self::Contended
+        )
     }
 
     /// The refusal as it travels between nodes.

@@ -27,6 +27,13 @@ pub enum Request {
 impl Request {
     /// Makes every check that needs no state. Call it where a request enters the cluster.
     pub fn validate(&self) -> Result<(), Refusal> {
+        self.validate_parts()?;
+        if let Self::Txn(txn) = self { validate::no_duplicate_keys(txn) } else { Ok(()) }
+    }
+
+    /// Makes the checks that evaluation relies on, in one pass. That is enough for a request
+    /// which another member has validated.
+    pub fn validate_parts(&self) -> Result<(), Refusal> {
         match self {
             Self::Range(range) => validate::range(range),
             Self::Put(put) => validate::put(put),

@@ -2,10 +2,12 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
+use prost::encoding::{decode_varint, message};
 use tidemark_etcd::pb::{
     DeleteRangeResponse, PutResponse, RangeResponse, ResponseHeader, TxnResponse,
 };
 
+use crate::Request;
 use crate::request::{TAG_DELETE_RANGE, TAG_PUT, TAG_RANGE, TAG_TXN, encode_tagged};
 
 /// The answer to the [`Request`](crate::Request) variant of the same name.
@@ -31,7 +33,8 @@ impl Response {
     }
 
     /// Says in the outer header who is answering.
-    pub fn stamp(&mut self, cluster_id: u64, member_id: u64, raft_term: u64) {
+    #[cfg(test)]
+    pub(crate) fn stamp(&mut self, cluster_id: u64, member_id: u64, raft_term: u64) {
         let revision = self.revision();
         let header = match self {
             Self::Range(range) => &mut range.header,
@@ -72,5 +75,59 @@ impl Response {
             TAG_TXN => Message::decode(bytes).map(Self::Txn).ok(),
             _ => None,
         }
+    }
+}
+
+/// A response as bytes, which every node but the one that evaluated it passes on without reading.
+///
+/// So a node spends no time on a response that is not its own, and one that only the client can
+/// decode harms nobody else.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EncodedResponse {
+    /// The revision in the outer header.
+    pub revision: i64,
+    /// The fields of etcd's message that follow the header, in any number of pieces.
+    pub body: Vec<Bytes>,
+}
+
+/// The number of the header's field, in each of the four messages.
+const HEADER_FIELD: u32 = 1;
+
+impl EncodedResponse {
+    /// Encodes a response, which takes time in proportion to its size.
+    pub fn new(response: &Response) -> Self {
+        let mut bytes = Vec::with_capacity(response.encoded_len());
+        response.encode(&mut bytes);
+        let mut body = Bytes::from(bytes);
+        // Our tag comes first. Then come the header's key, its length and the header itself.
+        body.advance(1);
+        assert_eq!(u32::from(body.get_u8() >> 3), HEADER_FIELD, "every response has a header");
+        let header_len = decode_varint(&mut body).expect("it was just encoded");
+        body.advance(header_len as usize);
+        Self { revision: response.revision(), body: vec![body] }
+    }
+
+    /// The size of the body.
+    pub fn body_len(&self) -> usize {
+        self.body.iter().map(Bytes::len).sum()
+    }
+
+    /// Appends the field that goes before the body to make etcd's message.
+    pub fn encode_header(header: &ResponseHeader, out: &mut impl BufMut) {
+        message::encode(HEADER_FIELD, header, out);
+    }
+
+    /// Reads it as a client would that had sent `request`.
+    pub fn decode(&self, request: &Request) -> Option<Response> {
+        let mut bytes = vec![match request {
+            Request::Range(_) => TAG_RANGE,
+            Request::Put(_) => TAG_PUT,
+            Request::DeleteRange(_) => TAG_DELETE_RANGE,
+            Request::Txn(_) => TAG_TXN,
+        }];
+        let header = ResponseHeader { revision: self.revision, ..ResponseHeader::default() };
+        Self::encode_header(&header, &mut bytes);
+        bytes.extend(self.body.iter().flatten());
+        Response::decode(bytes.into())
     }
 }

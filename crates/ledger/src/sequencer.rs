@@ -10,6 +10,10 @@
 //! pruned no further than the oldest ticket. Without that rule a slot is sold twice: B reads
 //! "free"; A's claim is sequenced, applied and pruned; B is judged on what it read.
 //!
+//! The sequencer runs on the consensus thread, so it spends at most [`Cost::SEQUENCER_MAX`] on a
+//! request. A write that needs more is evaluated elsewhere as a [`Draft`], which pins nothing, and
+//! is then [adopted](Sequencer::adopt).
+//!
 //! The caller's duties:
 //! - Make a new sequencer for each term, once the term's first entry is applied. Entries of
 //!   earlier leaders are in no overlay.
@@ -24,13 +28,39 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use tidemark_log::Index;
 
+use crate::conflicts::Conflicts;
 use crate::evaluate::evaluate;
+use crate::key_set::SortedKeys;
 use crate::layer::{Latest, Layer, Layered};
+use crate::prefetch::spans;
 use crate::sabotage::Rule;
-use crate::{Effect, Effects, Prefetched, Refusal, Request, Response};
+use crate::{
+    Cost, Draft, DraftReply, Effect, Effects, Meter, Prefetched, Refusal, Request, Response,
+};
 
 /// What the overlay spends on an effect besides its bytes.
 const EFFECT_OVERHEAD_BYTES: usize = 2 * size_of::<(Bytes, Latest)>();
+
+/// An entry that changes more keys than this is a bulk entry: there is no time to put them in the
+/// overlay. Tests use a few keys only.
+const OVERLAID_KEYS_MAX: usize = if cfg!(test) { 3 } else { 512 };
+
+/// The right to have one draft adopted. Hand it back to [`Sequencer::adopt`] or
+/// [`Sequencer::abandon_draft`].
+#[derive(Debug)]
+#[must_use]
+pub struct DraftTicket {
+    sequencer: u64,
+    number: u64,
+    after: Index,
+}
+
+impl DraftTicket {
+    /// The entry that the draft's view must show, at least.
+    pub fn after(&self) -> Index {
+        self.after
+    }
+}
 
 /// The right to have one request evaluated. Until it is handed back, to [`Sequencer::evaluate`]
 /// or [`Sequencer::abandon`], the overlay only grows.
@@ -43,18 +73,18 @@ pub struct ReadTicket {
 
 /// What became of a request.
 #[derive(Debug)]
-pub enum Outcome {
+pub enum Outcome<R = Response> {
     /// It changes something, and takes the next index.
     Write {
         /// The payload of its [`kind::EFFECTS`](crate::kind::EFFECTS) entry.
         effects: Bytes,
         /// The answer, once the entry is committed.
-        response: Response,
+        response: R,
     },
     /// It changes nothing, like a claim on a slot that is taken.
     Read {
         /// The answer, once `saw` is committed and leadership is confirmed.
-        response: Response,
+        response: R,
         /// The last entry that the answer reflects, and its revision.
         saw: Index,
     },
@@ -64,6 +94,11 @@ pub enum Outcome {
         refusal: Refusal,
         /// The last entry that the refusal reflects.
         saw: Index,
+    },
+    /// Its answer would be larger than the caller has room for. Nothing was written.
+    ReplyTooLarge {
+        /// The size of the answer.
+        bytes: usize,
     },
 }
 
@@ -89,6 +124,11 @@ pub struct Sequencer {
     bytes: usize,
     /// How many tickets are outstanding for each applied index, oldest first.
     tickets: VecDeque<(Index, usize)>,
+    /// The keys of the bulk entries that a view may lack, oldest first.
+    bulk: VecDeque<(Index, SortedKeys)>,
+    /// The outstanding drafts, by the numbers of their tickets.
+    drafts: Vec<(u64, Conflicts)>,
+    drafts_begun: u64,
     without: Option<Rule>,
 }
 
@@ -106,6 +146,9 @@ impl Sequencer {
             pending: VecDeque::new(),
             bytes: 0,
             tickets: VecDeque::new(),
+            bulk: VecDeque::new(),
+            drafts: Vec::new(),
+            drafts_begun: 0,
             without: None,
         }
     }
@@ -135,25 +178,174 @@ impl Sequencer {
         prefetched: Prefetched,
         next_index: Index,
     ) -> Outcome {
+        self.evaluate_within(ticket, request, prefetched, next_index, usize::MAX)
+    }
+
+    /// Like [`Self::evaluate`], for a caller that has room for `reply_bytes_max` of answer.
+    pub fn evaluate_within(
+        &mut self,
+        ticket: ReadTicket,
+        request: &Request,
+        prefetched: Prefetched,
+        next_index: Index,
+        reply_bytes_max: usize,
+    ) -> Outcome {
         assert!(next_index > self.last_write, "an index is given to one write only");
         let saw = Index(next_index.0 - 1);
         let own = ticket.sequencer == self.id || self.lacks(Rule::TicketDiesWithTerm);
         // A view outside these bounds means that the state was replaced, or that it has applied
         // the entries of a later leader.
         let usable = own && (ticket.applied..=saw).contains(&prefetched.at);
+        let usable = usable && !self.touches_bulk_entry(request);
         let rows = if usable { prefetched.rows } else { Err(Refusal::Stale) };
 
         let outcome = rows.and_then(|rows| {
             let empty = Layer::default();
             let above = if self.lacks(Rule::OverlayIsConsulted) { &empty } else { &self.overlay };
-            let (response, effects) = evaluate(&Layered { above, below: &rows }, saw, request)?;
-            if effects.is_empty() {
-                return Ok(Outcome::Read { response, saw });
+            let meter = Meter::new(Cost::SEQUENCER_MAX);
+            let keys = Layered { above, below: &rows };
+            let (response, effects) = evaluate(&keys, saw, request, &meter)?;
+            let bytes = response.encoded_len();
+            if bytes > reply_bytes_max {
+                return Ok(Outcome::ReplyTooLarge { bytes });
             }
-            Ok(Outcome::Write { effects: self.push(next_index, &effects)?, response })
+            self.conclude(response, &effects, next_index)
         });
         self.abandon(ticket);
         outcome.unwrap_or_else(|refusal| Outcome::Refused { refusal, saw })
+    }
+
+    /// A request is not judged while a bulk entry that changes its keys is outstanding.
+    ///
+    /// Those changes are not in the overlay. The view may lack them, and an older put in the
+    /// overlay may hide them. Either way a compare would find a key that the entry has deleted.
+    fn touches_bulk_entry(&self, request: &Request) -> bool {
+        self.bulk.iter().any(|(_, keys)| spans(request).any(|span| keys.overlaps(span)))
+    }
+
+    /// Admits a request that is too costly for [`Self::evaluate`].
+    pub fn begin_draft(&mut self, request: &Request) -> DraftTicket {
+        self.drafts_begun += 1;
+        self.drafts.push((self.drafts_begun, Conflicts::new(request, self.last_write)));
+        DraftTicket { sequencer: self.id, number: self.drafts_begun, after: self.last_write }
+    }
+
+    /// Makes `draft` the entry at `next_index`, if nothing that it rests on has changed.
+    ///
+    /// Otherwise the request is evaluated again here if that is cheap, as it is when the cost was
+    /// in tombstones or in large values, and is refused as [`Refusal::Contended`] if not. What is
+    /// left in `draft` afterwards is only good for dropping.
+    #[expect(clippy::needless_pass_by_value, reason = "a ticket is handed back once")]
+    pub fn adopt(
+        &mut self,
+        ticket: DraftTicket,
+        request: &Request,
+        draft: &mut Draft,
+        next_index: Index,
+        reply_bytes_max: usize,
+    ) -> Outcome<DraftReply> {
+        assert!(next_index > self.last_write, "an index is given to one write only");
+        let saw = Index(next_index.0 - 1);
+        let usable = (ticket.after..=saw).contains(&draft.at);
+        let outcome = match self.end_draft(&ticket).filter(|_| usable) {
+            None => Err(Refusal::Stale),
+            Some(conflicts) if conflicts.none_since(draft.at) && draft.may_follow(saw) => {
+                self.adopt_unchanged(draft, next_index, reply_bytes_max)
+            }
+            Some(conflicts) => {
+                self.evaluate_again(request, draft, &conflicts, next_index, reply_bytes_max)
+            }
+        };
+        outcome.unwrap_or_else(|refusal| Outcome::Refused { refusal, saw })
+    }
+
+    /// Takes back the ticket of a draft that will not be adopted.
+    #[expect(clippy::needless_pass_by_value, reason = "a ticket is handed back once")]
+    pub fn abandon_draft(&mut self, ticket: DraftTicket) {
+        self.end_draft(&ticket);
+    }
+
+    /// How many bulk entries have yet to be applied.
+    pub fn bulk_entries(&self) -> usize {
+        self.bulk.len()
+    }
+
+    fn end_draft(&mut self, ticket: &DraftTicket) -> Option<Conflicts> {
+        let own = ticket.sequencer == self.id;
+        let at = self.drafts.iter().position(|(number, _)| own && *number == ticket.number)?;
+        Some(self.drafts.swap_remove(at).1)
+    }
+
+    fn adopt_unchanged(
+        &mut self,
+        draft: &mut Draft,
+        index: Index,
+        reply_bytes_max: usize,
+    ) -> Result<Outcome<DraftReply>, Refusal> {
+        let saw = Index(index.0 - 1);
+        let (effects, reply) = draft.outcome.as_mut().map_err(|refusal| *refusal)?;
+        if reply.encoded_len() > reply_bytes_max {
+            return Ok(Outcome::ReplyTooLarge { bytes: reply.encoded_len() });
+        }
+        let payload = effects.encode(index);
+        if payload.len() > self.entry_bytes_max {
+            return Err(Refusal::WriteTooLarge);
+        }
+        let (effects, mut response) = std::mem::replace(&mut draft.outcome, Err(Refusal::Stale))?;
+        response.adopted_after = saw;
+        match effects.keys.len() {
+            0 => return Ok(Outcome::Read { response, saw }),
+            1..=OVERLAID_KEYS_MAX => self.lay_over(index, &payload),
+            _ => {
+                for (_, conflicts) in &mut self.drafts {
+                    conflicts.record_bulk(index, &effects.keys);
+                }
+                self.bulk.push_back((index, effects.keys));
+                self.last_write = index;
+            }
+        }
+        Ok(Outcome::Write { effects: payload, response })
+    }
+
+    fn evaluate_again(
+        &mut self,
+        request: &Request,
+        draft: &Draft,
+        conflicts: &Conflicts,
+        index: Index,
+        reply_bytes_max: usize,
+    ) -> Result<Outcome<DraftReply>, Refusal> {
+        let saw = Index(index.0 - 1);
+        let (Some(rows), Some(changes)) = (&draft.rows, conflicts.changes_since(draft.at)) else {
+            // A request that names too much is not helped by another attempt.
+            return Err(match draft.outcome {
+                Err(Refusal::RangeTooLarge) => Refusal::RangeTooLarge,
+                _ => Refusal::Contended,
+            });
+        };
+        let keys = Layered { above: changes, below: rows };
+        let (response, effects) =
+            match evaluate(&keys, saw, request, &Meter::new(Cost::SEQUENCER_MAX)) {
+                Err(Refusal::TooCostly) => Err(Refusal::Contended),
+                outcome => outcome,
+            }?;
+        let reply = DraftReply::new(response, saw);
+        if reply.encoded_len() > reply_bytes_max {
+            return Ok(Outcome::ReplyTooLarge { bytes: reply.encoded_len() });
+        }
+        self.conclude(reply, &effects, index)
+    }
+
+    fn conclude<R>(
+        &mut self,
+        response: R,
+        effects: &[Effect],
+        index: Index,
+    ) -> Result<Outcome<R>, Refusal> {
+        if effects.is_empty() {
+            return Ok(Outcome::Read { response, saw: Index(index.0 - 1) });
+        }
+        Ok(Outcome::Write { effects: self.push(index, effects)?, response })
     }
 
     /// Takes back the ticket of a request that will not be evaluated.
@@ -191,17 +383,24 @@ impl Sequencer {
             effect.encode(&mut payload);
         }
         let payload = Bytes::from(payload);
+        self.lay_over(index, &payload);
+        Ok(payload)
+    }
 
+    fn lay_over(&mut self, index: Index, payload: &Bytes) {
+        let mut bytes = payload.len();
         for effect in own_effects(index, payload.clone()) {
+            bytes += EFFECT_OVERHEAD_BYTES;
+            for (_, conflicts) in &mut self.drafts {
+                conflicts.record(index, payload, &effect);
+            }
             // A map keeps its old key, which would keep an old entry's whole payload alive.
             self.overlay.remove(&effect.key);
             self.overlay.insert(effect.key, Latest { index, content: effect.content });
         }
-        let bytes = len + effects.len() * EFFECT_OVERHEAD_BYTES;
         self.pending.push_back(Pending { index, effects: payload.clone(), bytes });
         self.bytes += bytes;
         self.last_write = index;
-        Ok(payload)
     }
 
     fn lacks(&self, rule: Rule) -> bool {
@@ -212,6 +411,7 @@ impl Sequencer {
         let prunes_all = self.lacks(Rule::PruningSparesLaterWrites);
         let oldest = self.tickets.front().filter(|_| !self.lacks(Rule::OutstandingReadsPinOverlay));
         let through = oldest.map_or(self.applied, |&(applied, _)| applied);
+        while self.bulk.pop_front_if(|(index, _)| *index <= through).is_some() {}
         while let Some(entry) = self.pending.pop_front_if(|entry| entry.index <= through) {
             self.bytes -= entry.bytes;
             for effect in own_effects(entry.index, entry.effects) {

@@ -7,8 +7,9 @@ use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest};
 
-use crate::Refusal;
+use crate::key_set::KeyRanges;
 use crate::request::ops;
+use crate::{Refusal, Span};
 
 /// etcd's default `--max-txn-ops`.
 const TXN_OPS_MAX: usize = 128;
@@ -36,7 +37,10 @@ pub(crate) fn put(put: &PutRequest) -> Result<(), Refusal> {
 }
 
 pub(crate) fn txn(txn: &TxnRequest) -> Result<(), Refusal> {
-    operations(txn, TXN_OPS_MAX)?;
+    operations(txn, TXN_OPS_MAX)
+}
+
+pub(crate) fn no_duplicate_keys(txn: &TxnRequest) -> Result<(), Refusal> {
     for branch in [&txn.success, &txn.failure] {
         // The usual claim has one operation a branch, which has nothing to collide with.
         if branch.len() > 1 || ops(branch).any(|op| matches!(op, Op::RequestTxn(_))) {
@@ -74,6 +78,8 @@ fn operations(txn: &TxnRequest, allowance: usize) -> Result<(), Refusal> {
 struct Writes<'a> {
     puts: BTreeSet<&'a [u8]>,
     deletes: Vec<&'a DeleteRangeRequest>,
+    /// The keys that `deletes` cover.
+    deleted: KeyRanges,
 }
 
 impl<'a> Writes<'a> {
@@ -81,7 +87,7 @@ impl<'a> Writes<'a> {
         let mut writes = Self::default();
         for op in ops(branch) {
             if let Op::RequestDeleteRange(delete) = op {
-                writes.deletes.push(delete);
+                writes.delete(delete);
             }
         }
         for op in ops(branch) {
@@ -89,7 +95,9 @@ impl<'a> Writes<'a> {
                 let (success, failure) = (Self::of(&inner.success)?, Self::of(&inner.failure)?);
                 // Only one of the two branches runs, so they may put the same key.
                 success.puts.union(&failure.puts).try_for_each(|key| writes.put(key))?;
-                writes.deletes.extend(success.deletes.into_iter().chain(failure.deletes));
+                for delete in success.deletes.into_iter().chain(failure.deletes) {
+                    writes.delete(delete);
+                }
             }
         }
         for op in ops(branch) {
@@ -100,11 +108,16 @@ impl<'a> Writes<'a> {
         Ok(writes)
     }
 
+    fn delete(&mut self, delete: &'a DeleteRangeRequest) {
+        self.deletes.push(delete);
+        match Span::new(&delete.key, &delete.range_end) {
+            Span::From(_) => {}
+            span => self.deleted.insert(span),
+        }
+    }
+
     fn put(&mut self, key: &'a [u8]) -> Result<(), Refusal> {
-        let deleted = self.deletes.iter().any(|delete| match &*delete.range_end {
-            [] => delete.key == key,
-            end => &*delete.key <= key && key < end,
-        });
-        if !deleted && self.puts.insert(key) { Ok(()) } else { Err(Refusal::DuplicateKey) }
+        let is_new = !self.deleted.contains(key) && self.puts.insert(key);
+        if is_new { Ok(()) } else { Err(Refusal::DuplicateKey) }
     }
 }

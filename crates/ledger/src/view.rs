@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidemark_etcd::pb::KeyValue;
 use tidemark_log::{Index, Position};
 
-use crate::{Refusal, Span};
+use crate::{Meter, Refusal, Span};
 
 /// Names a value for good, by the effect that put it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,12 +70,46 @@ pub trait Keys {
     /// Shows `visit` every key of `span`, in ascending order.
     fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal>;
 
+    /// Like [`Self::scan`], and charges `meter` for the work that `visit` does not see, such as
+    /// stepping over tombstones.
+    fn scan_charging_skips(
+        &self,
+        span: Span<'_>,
+        _meter: &Meter<'_>,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), Refusal> {
+        self.scan(span, visit)
+    }
+
     /// The value of a key that a scan has shown with `meta`.
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal>;
 
     /// The values of several such keys, in the same order. That may take fewer reads.
     fn values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
         rows.iter().map(|&(key, meta)| self.value(key, meta)).collect()
+    }
+}
+
+impl<K: Keys> Keys for &K {
+    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        K::scan(self, span, visit)
+    }
+
+    fn scan_charging_skips(
+        &self,
+        span: Span<'_>,
+        meter: &Meter<'_>,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), Refusal> {
+        K::scan_charging_skips(self, span, meter, visit)
+    }
+
+    fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
+        K::value(self, key, meta)
+    }
+
+    fn values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
+        K::values(self, rows)
     }
 }
 

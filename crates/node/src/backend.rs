@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use tidemark_ledger::{Request, Response, Store};
+use tidemark_etcd::pb::ResponseHeader;
+use tidemark_ledger::{Cancellation, Request, Store};
 use tidemark_log::Reader;
 use tidemark_replica::{WatchLimit, WatchRefusal};
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, watch};
 
+use crate::clerk::{Allowance, Done};
 use crate::config::Address;
 use crate::failure::Failure;
 use crate::pace::Pace;
@@ -17,8 +19,15 @@ use crate::status::{MemberStatus, Status};
 /// The futures run on the front's threads, so they must not block, and are dropped when a client
 /// goes away. Each ends in bounded time: timeouts and admission control are the backend's.
 pub trait Backend: Send + Sync + 'static {
-    /// Serves a request that has passed [`Request::validate`], and stamps the reply's header.
-    fn kv(&self, request: Request) -> impl Future<Output = Result<Response, Failure>> + Send;
+    /// Makes one attempt at a request that has passed [`Request::validate`].
+    fn kv(
+        &self,
+        request: Arc<Request>,
+        permit: Permit,
+    ) -> impl Future<Output = Result<Done, Failure>> + Send;
+
+    /// The header of a reply from this node that shows `revision`.
+    fn header(&self, revision: i64) -> ResponseHeader;
 
     /// Changes the cluster, and returns its members once the change has taken effect.
     fn admin(
@@ -43,6 +52,19 @@ pub trait Backend: Send + Sync + 'static {
 
     /// The budget that backups, and watchers of old entries, share with other background work.
     fn pace(&self) -> &Pace;
+}
+
+/// The terms on which one attempt at a call is made. The default is for the node's own small reads.
+#[derive(Debug, Default)]
+pub struct Permit {
+    /// What the attempt may use.
+    pub allowance: Allowance,
+    /// Set once nobody waits for the call.
+    pub cancellation: Cancellation,
+    /// The call's part of its connection's share. The backend holds it until the work has ended.
+    pub turn: Option<Arc<OwnedSemaphorePermit>>,
+    /// How much of that share the connection's other calls hold. A small call is one unit.
+    pub other_units: usize,
 }
 
 /// A change to the cluster itself.

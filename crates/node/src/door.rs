@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use tidemark_ledger::{Request, Response, Store};
+use tidemark_etcd::pb::ResponseHeader;
+use tidemark_ledger::{Request, Store};
 use tidemark_log::Reader;
 use tidemark_replica::{Change, DiskId, WatchLimit, WatchRefusal};
 use tokio::sync::{oneshot, watch};
 
-use crate::backend::{Admin, Backend};
+use crate::backend::{Admin, Backend, Permit};
 use crate::clerk::{Answer, Done, Job};
 use crate::event::{Event, Inbox};
 use crate::failure::Failure;
@@ -30,6 +31,7 @@ pub(crate) const WRITES_MAX: usize = 3072;
 pub(crate) struct Caller {
     answer: oneshot::Sender<Answer>,
     _room: Room,
+    pub permit: Permit,
 }
 
 impl Caller {
@@ -96,35 +98,40 @@ impl Door {
         self.status.lock().ready
     }
 
-    async fn call(&self, job: Job, bytes: usize) -> Answer {
+    async fn call(&self, job: Job, bytes: usize, permit: Permit) -> Answer {
         let is_read = job.is_read();
         let (bytes, writes) = (bytes + CALL_OVERHEAD_BYTES, usize::from(!is_read));
         let room = Room { used: self.used.clone(), bytes, writes };
         let used_bytes = self.used.bytes.fetch_add(bytes, Relaxed);
         let used_writes = self.used.writes.fetch_add(writes, Relaxed);
-        if used_bytes > self.bytes_max || (!is_read && used_writes >= WRITES_MAX) {
+        // A connection's own calls count twice. So the more it has open, the sooner it is refused,
+        // and the last of the room goes to those that have few.
+        let own = permit.other_units;
+        if used_bytes + own * CALL_OVERHEAD_BYTES > self.bytes_max
+            || (!is_read && used_writes + own >= WRITES_MAX)
+        {
             return Err(Failure::Overloaded);
         }
         let (answer, answered) = oneshot::channel();
         let failure = if is_read { Failure::Unavailable } else { Failure::OutcomeUnknown };
-        self.inbox.post(Event::Call(Caller { answer, _room: room }, job));
+        self.inbox.post(Event::Call(Caller { answer, _room: room, permit }, job));
         answered.await.unwrap_or_else(|_| Err(failure("this node is stopping".to_owned())))
     }
 }
 
-fn mismatch() -> Failure {
+pub(crate) fn mismatch() -> Failure {
     Failure::OutcomeUnknown("the leader's answer was for another kind of request".to_owned())
 }
 
 impl Backend for Door {
-    async fn kv(&self, request: Request) -> Result<Response, Failure> {
+    async fn kv(&self, request: Arc<Request>, permit: Permit) -> Answer {
         let bytes = request.encoded_len();
-        let Done::Kv(mut response) = self.call(Job::Kv(Arc::new(request)), bytes).await? else {
-            return Err(mismatch());
-        };
-        let [cluster_id, member_id, term] = self.header.each_ref().map(|field| field.load(Relaxed));
-        response.stamp(cluster_id, member_id, term);
-        Ok(response)
+        self.call(Job::Kv(request), bytes, permit).await
+    }
+
+    fn header(&self, revision: i64) -> ResponseHeader {
+        let [cluster_id, member_id, raft_term] = self.header.each_ref().map(|it| it.load(Relaxed));
+        ResponseHeader { cluster_id, member_id, revision, raft_term }
     }
 
     async fn admin(&self, admin: Admin) -> Result<Vec<MemberStatus>, Failure> {
@@ -137,7 +144,9 @@ impl Backend for Door {
             Admin::Remove(id) => Job::Change(Change::Remove(DiskId(id))),
             Admin::MoveLeader(id) => Job::MoveLeader(DiskId(id)),
         };
-        let Done::Members(membership) = self.call(job, 0).await? else { return Err(mismatch()) };
+        let Done::Members(membership) = self.call(job, 0, Permit::default()).await? else {
+            return Err(mismatch());
+        };
         Ok(membership.members.iter().map(|member| MemberStatus::of(member, None)).collect())
     }
 

@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
 use crate::apply::{Applier, Report};
+use crate::backend::Permit;
 use crate::catch_up::CatchUp;
 use crate::clerk::{Clerk, Task};
 use crate::door::Caller;
@@ -138,7 +139,11 @@ impl Driver {
 
     fn handle(&mut self, event: Event, now: Instant) -> Flow {
         match event {
-            Event::Call(caller, job) => self.clerk.handle_call(caller, job),
+            Event::Call(caller, job) => {
+                let Permit { allowance, cancellation, .. } = &caller.permit;
+                let (allowance, cancellation) = (*allowance, cancellation.clone());
+                self.clerk.handle_call_with(caller, job, allowance, cancellation);
+            }
             Event::Net(NetEvent::Letters(from, letters)) => {
                 for letter in letters {
                     // The membership may have changed since the letter was read. The connection
@@ -171,7 +176,7 @@ impl Driver {
                 }
             }
             Event::Served(origin, answer) => self.clerk.answer(origin, answer),
-            Event::LongRange(read) => self.readers.serve_long(read),
+            Event::Drafted(drafting, draft) => self.clerk.handle_drafted(drafting, draft),
             Event::LogRead(from, entries) => {
                 self.clerk.replica_mut().handle_log_read(from, entries);
             }
@@ -239,6 +244,9 @@ impl Driver {
             Task::Answer(caller, answer) => caller.answer(answer),
             Task::Prefetch(evaluation) => self.readers.prefetch(evaluation),
             Task::Read(read) => self.readers.serve(read),
+            Task::Draft(drafting) => self.readers.draft(drafting),
+            Task::Encode(origin, reply, reserved) => self.readers.encode(origin, reply, reserved),
+            Task::Discard(draft) => self.readers.discard(draft),
             Task::Replica(action) => self.act(action, now)?,
         }
         Continue(())

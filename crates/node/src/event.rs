@@ -5,12 +5,12 @@
 
 use std::time::Instant;
 
-use tidemark_ledger::{Prefetched, Staged};
+use tidemark_ledger::{Draft, Prefetched, Staged};
 use tidemark_log::{Entry, Index, Notice};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::apply::Report;
-use crate::clerk::{Answer, Evaluation, Job, Origin, Read};
+use crate::clerk::{Answer, Drafting, Evaluation, Job, Origin};
 use crate::door::Caller;
 use crate::net::NetEvent;
 
@@ -21,10 +21,10 @@ pub(crate) enum Event {
     State(Report),
     /// Writes that are ready to be judged, and when the first of them was handed out.
     Prefetched(Instant, Vec<(Evaluation<Caller>, Prefetched)>),
-    /// A read that a peer asked for has been served.
+    /// The answer to a peer's call is ready to be sent.
     Served(Origin<Caller>, Answer),
-    /// A range has turned out to be too long for the threads that serve short ones.
-    LongRange(Read<Caller>),
+    /// A costly write has been evaluated.
+    Drafted(Drafting<Caller>, Box<Draft>),
     /// Old entries from that index, for a follower.
     LogRead(Index, Vec<Entry>),
     /// The log is unreadable up to that index.

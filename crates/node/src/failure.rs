@@ -21,6 +21,10 @@ pub enum Failure {
     /// Turned away at the door, because a queue is full.
     #[error("tidemark: too many requests; not applied. Try again after a pause")]
     Overloaded,
+    /// The reply would have this many bytes, which is more than was reserved for it. The client's
+    /// node reserves that much and tries again, so a client sees this only if the reply keeps growing.
+    #[error("tidemark: the reply outgrew the memory reserved for it; not applied. Try again")]
+    ReplyTooLarge(usize),
     /// The request never reached a log, for the reason given: there is no leader, say. This is
     /// also the failure of a read that timed out.
     #[error("tidemark: {0}; not applied. Try again, or try another member")]
@@ -41,7 +45,7 @@ pub enum Failure {
     /// The request cannot be decoded, or asks for the impossible.
     #[error("tidemark: {0}; not applied")]
     Invalid(String),
-    /// The client cancelled the call before it had been read, so nobody hears this.
+    /// The client cancelled the call, so nobody hears this.
     #[error("tidemark: the call was cancelled; not applied")]
     Abandoned,
     /// The request is over the limit of 1.5 MiB.
@@ -57,7 +61,7 @@ impl Failure {
     pub fn code(&self) -> Code {
         match self {
             Self::Refused(refusal) => Code::from_number(refusal.grpc_code().into()),
-            Self::Overloaded => Code::ResourceExhausted,
+            Self::Overloaded | Self::ReplyTooLarge(_) => Code::ResourceExhausted,
             Self::Unavailable(_) | Self::NoLeader => Code::Unavailable,
             Self::OutcomeUnknown(_) => Code::Unknown,
             Self::Rejected(_) => Code::FailedPrecondition,
@@ -70,7 +74,7 @@ impl Failure {
     /// How it is counted in the metrics.
     pub fn cause(&self) -> Cause {
         match self {
-            Self::Overloaded => Cause::Overloaded,
+            Self::Overloaded | Self::ReplyTooLarge(_) => Cause::Overloaded,
             Self::Unavailable(_) | Self::NoLeader => Cause::Unavailable,
             Self::Refused(refusal) if refusal.is_transient() => Cause::Unavailable,
             Self::Refused(Refusal::NoSpace) => Cause::NoSpace,

@@ -269,14 +269,17 @@ impl Node {
         publisher.publish(&replica);
 
         let sender = (config.threads(2) > 1).then(|| Worker::start("sender".into())).transpose()?;
+        let clerk = Clerk::new(replica, config.for_clerk(), fastrand::u64(..), None);
+        let readers =
+            Readers::new(config.reader_threads(), &store, &inbox, &watchdog, &clerk.reply_memory());
         let driver = Driver {
-            clerk: Clerk::new(replica, config.for_clerk(), fastrand::u64(..), None),
+            clerk,
             log: log.clone(),
             applier: applier.clone(),
             gate: gate.clone(),
             links: Links::new(greeter, inbox.clone(), 2 * config.queue_bytes_max(), sender),
             roster,
-            readers: Readers::new(config.reader_threads(), &store, &inbox, &watchdog),
+            readers,
             catch_up: catch_up.clone(),
             publisher,
             stopwatch: Stopwatch::new(metrics.clone(), pace),

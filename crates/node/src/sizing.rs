@@ -13,7 +13,7 @@ use tidemark_log::Tier;
 use tidemark_replica::{ELECTION_TICKS, WINDOW_DEFAULT};
 
 use crate::apply::ApplyConfig;
-use crate::clerk::Limits;
+use crate::clerk::{Limits, PART_BYTES_MAX, SMALL_REPLY_BYTES_MAX};
 use crate::config::{Config, Durability};
 use crate::door;
 use crate::pace::{Pace, PaceConfig};
@@ -52,6 +52,18 @@ impl Config {
     pub(crate) fn reader_threads(&self) -> [usize; 2] {
         let one_for_each = |bytes: usize| (self.memory_limit_bytes as usize / bytes).max(1);
         [one_for_each(16 * MIB).min(32), one_for_each(512 * MIB).min(8)]
+    }
+
+    /// The size of reply that a write may have without a reservation. If every open write had one,
+    /// they would take an eighth of the limit.
+    pub(crate) fn unreserved_reply_bytes(&self) -> usize {
+        let bytes = self.memory_limit_bytes as usize / 8 / door::WRITES_MAX;
+        bytes.clamp(SMALL_REPLY_BYTES_MAX, PART_BYTES_MAX)
+    }
+
+    /// The deadline of a call that names none: a minute, at the default election timeout.
+    pub(crate) fn call_timeout(&self) -> Duration {
+        200 * self.election_timeout
     }
 
     pub(crate) fn for_log(&self) -> tidemark_log::Config {
@@ -112,6 +124,9 @@ impl Config {
             unapplied_max: 8192,
             overlay_bytes_max: self.queue_bytes_max(),
             entry_bytes_max: ENTRY_BYTES_MAX,
+            drafts_max: self.reader_threads()[1],
+            // Both kinds together fill half of a link's queue, so replies never overflow one.
+            reply_bytes_max: self.queue_bytes_max() / 2,
         }
     }
 

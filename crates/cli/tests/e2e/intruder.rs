@@ -7,7 +7,7 @@ use bytes::BytesMut;
 use tidemark_etcd::Tls;
 use tidemark_etcd::pb::PutRequest;
 use tidemark_ledger::Request;
-use tidemark_node::clerk::{Job, Letter};
+use tidemark_node::clerk::{Allowance, Job, Letter};
 use tidemark_replica::DiskId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -87,7 +87,8 @@ impl Intruder {
         let put = PutRequest { key: key.into(), value: "intruder".into(), ..PutRequest::default() };
         let job = Job::Kv(Arc::new(Request::Put(put)));
         let mut body = BytesMut::new();
-        Letter::Forward { id: 1, to: DiskId(leader_id), job }.encode(&mut body);
+        Letter::Forward { id: 1, to: DiskId(leader_id), job, allowance: Allowance::default() }
+            .encode(&mut body);
         self.send(&body).await;
     }
 

@@ -190,6 +190,8 @@ impl Plan {
             unapplied_max,
             overlay_bytes_max: 1 << 20,
             entry_bytes_max: 4000,
+            drafts_max: 2,
+            reply_bytes_max: 1 << 20,
         }
     }
 

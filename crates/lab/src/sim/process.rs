@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_ledger::{Prefetched, Refusal, View, prefetch, read};
+use tidemark_ledger::{Draft, Prefetched, Refusal, View, read};
 use tidemark_log::{Entry, Index, Position, Step, SteppedLog};
 use tidemark_node::clerk::{
-    Answer, CALL_TICKS_MAX, Clerk, Done, Evaluation, Letter, Origin, Read, Task,
+    Answer, CALL_TICKS_MAX, Clerk, Done, Drafting, Evaluation, Letter, Origin, Read, Task,
 };
 use tidemark_node::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 use tidemark_replica::{Action, Pledge, Stall};
@@ -45,6 +45,8 @@ pub enum Work {
     Prefetch(Evaluation<CallId>),
     Prefetched(Evaluation<CallId>, Prefetched),
     NotPrefetched(Evaluation<CallId>),
+    Draft(Drafting<CallId>),
+    Drafted(Drafting<CallId>, Box<Draft>),
     Read(Read<CallId>),
     NotRead(Read<CallId>),
     Served(Origin<CallId>, Answer),
@@ -206,13 +208,19 @@ impl World {
                 }
             }
             Work::Prefetch(evaluation) => {
-                let prefetched = prefetch(&process.applier, evaluation.request());
+                let prefetched = evaluation.prefetch(&process.applier);
                 let work = Work::Prefetched(evaluation, prefetched);
                 self.schedule_with(machine, self.weather.read, work);
                 return Ok(());
             }
             Work::Prefetched(evaluation, rows) => process.clerk.handle_prefetched(evaluation, rows),
-            Work::Read(Read { origin, request, at_least }) => {
+            Work::Draft(drafting) => {
+                let draft = Box::new(drafting.run(&process.applier));
+                self.schedule_with(machine, self.weather.read, Work::Drafted(drafting, draft));
+                return Ok(());
+            }
+            Work::Drafted(drafting, draft) => process.clerk.handle_drafted(drafting, draft),
+            Work::Read(Read { origin, request, at_least, .. }) => {
                 let view = &process.applier;
                 let current = view.applied().index >= at_least;
                 let response =
@@ -320,6 +328,12 @@ impl World {
             }
             Task::Prefetch(it) => self.schedule_with(machine, weather.read, Work::Prefetch(it)),
             Task::Read(it) => self.schedule_with(machine, weather.read, Work::Read(it)),
+            Task::Draft(it) => self.schedule_with(machine, weather.read, Work::Draft(it)),
+            Task::Encode(origin, reply, _) => {
+                let served = Work::Served(origin, Ok(Done::Kv(reply.finish())));
+                self.schedule_with(machine, Latency::QUICK, served);
+            }
+            Task::Discard(_) => {}
             Task::Replica(Action::Log(op)) => self.submit(process, op)?,
             Task::Replica(Action::Apply { through, entries }) => {
                 // The server drops the entries when its queue is full, and reads them back.

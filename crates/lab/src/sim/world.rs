@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use fastrand::Rng;
-use tidemark_node::clerk::{Answer, Job, Letter};
+use tidemark_node::clerk::{Answer, Done, Job, Letter};
 use tidemark_replica::{Identity, Membership, Replica, Role};
 
 use super::agenda::{Agenda, TICK, Time};
@@ -257,8 +257,14 @@ impl World {
         id: CallId,
         answer: Answer,
     ) -> Checked {
+        let answer = match (answer, &self.calls.all[id].job) {
+            (Ok(Done::Encoded(reply, _)), Job::Kv(request)) => {
+                Ok(Done::Kv(reply.decode(request).expect("a client can read the reply")))
+            }
+            (answer, _) => answer,
+        };
         match &answer {
-            Ok(tidemark_node::clerk::Done::Kv(it)) => {
+            Ok(Done::Kv(it)) => {
                 detail!("answers call {id} at {}", it.revision());
             }
             Ok(_) => detail!("answers call {id}"),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rust_rocksdb::{DBPinnableSlice, ReadOptions, ReadTier, Snapshot};
+use rust_rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions, ReadTier, Snapshot};
 use tidemark_log::Position;
 
 use super::StoreError;
@@ -12,9 +12,14 @@ use super::error::At;
 use super::layout::{self, ROW, prefixed};
 use super::values::Wanted;
 use crate::{
-    Keys, Membership, Meta, Prefetched, Progress, Refusal, Request, Row, Span, View, Visitor,
-    prefetch,
+    Cost, Keys, Membership, Meta, Meter, Prefetched, Progress, Refusal, Request, Row, Span, View,
+    Visitor, prefetch_within,
 };
+
+/// A scan may step over this many tombstones and old versions between two rows without charge.
+const FREE_SKIPS_MAX: usize = 64;
+/// Stepping over this many of them costs about as much as visiting one row.
+const SKIPS_PER_ROW: usize = 4;
 
 self_cell::self_cell!(
     struct Pinned {
@@ -59,10 +64,12 @@ impl StoreView {
         Self(Arc::new(Inner { options, cached_options, pinned, progress }))
     }
 
-    /// What [`prefetch`] would give, if that takes only single rows that are in memory. It never
-    /// waits for the disk.
+    /// What [`prefetch`](crate::prefetch) would give, if that takes only a few single rows that are
+    /// in memory. It never waits for the disk.
     pub fn prefetch_cached(&self, request: &Request) -> Option<Prefetched> {
-        Some(prefetch(&Cached(self), request)).filter(|prefetched| prefetched.rows.is_ok())
+        let meter = Meter::new(Cost { rows: 32, bytes: 64 << 10 });
+        Some(prefetch_within(&Cached(self), request, &meter))
+            .filter(|prefetched| prefetched.rows.is_ok())
     }
 
     /// The last entry applied and the running hash.
@@ -105,6 +112,18 @@ impl From<StoreError> for Refusal {
 
 impl Keys for StoreView {
     fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        self.scan_charging_skips(span, &Meter::new(Cost::UNLIMITED), visit)
+    }
+
+    /// RocksDB steps over any number of tombstones in one call. It can be told to give up after
+    /// some, but does not say where it was. So a long run is tried again from its start with a
+    /// higher limit each time, and the meter is charged before each attempt.
+    fn scan_charging_skips(
+        &self,
+        span: Span<'_>,
+        meter: &Meter<'_>,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), Refusal> {
         let end = match span {
             Span::Key(key) => {
                 let Some(bytes) = self.get(&prefixed(ROW, key))? else { return Ok(()) };
@@ -113,17 +132,34 @@ impl Keys for StoreView {
             Span::Between(_, end) => prefixed(ROW, end),
             Span::From(_) => vec![ROW + 1],
         };
-        let mut options = ReadOptions::default();
-        options.set_iterate_upper_bound(end);
-        let mut rows = self.0.pinned.borrow_dependent().raw_iterator_opt(options);
-        rows.seek(prefixed(ROW, span.start()));
-        while let Some((key, bytes)) = rows.item() {
-            visit(self.row(&key[1..], bytes)?)?;
-            rows.next();
+        let mut unvisited = prefixed(ROW, span.start());
+        let mut skips_max = FREE_SKIPS_MAX;
+        'attempts: loop {
+            let mut options = ReadOptions::default();
+            options.set_iterate_upper_bound(end.clone());
+            options.set_max_skippable_internal_keys(skips_max as u64);
+            let mut rows = self.0.pinned.borrow_dependent().raw_iterator_opt(options);
+            rows.seek(&unvisited);
+            while let Some((key, bytes)) = rows.item() {
+                visit(self.row(&key[1..], bytes)?)?;
+                unvisited.clear();
+                unvisited.extend_from_slice(key);
+                unvisited.push(0);
+                // The higher limit was paid for one run only.
+                if skips_max > FREE_SKIPS_MAX {
+                    skips_max = FREE_SKIPS_MAX;
+                    continue 'attempts;
+                }
+                rows.next();
+            }
+            // A damaged block ends the iteration just as the last key does.
+            let (database, status) = (self.database(), rows.status());
+            if !status.as_ref().is_err_and(|error| error.kind() == ErrorKind::Incomplete) {
+                return Ok(status.at(&database.path).map_err(|error| database.fail_read(error))?);
+            }
+            skips_max = skips_max.saturating_mul(4);
+            meter.charge(skips_max / SKIPS_PER_ROW, 0)?;
         }
-        // A damaged block ends the iteration just as the last key does.
-        let database = self.database();
-        Ok(rows.status().at(&database.path).map_err(|error| database.fail_read(error))?)
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {

@@ -12,7 +12,8 @@ use tidemark_log::Entry;
 use super::requests::Requests;
 use super::{Serial, contents, everything, open, put};
 use crate::{
-    Effects, RESPONSE_BYTES_MAX, Refusal, Request, Response, View, read, read_within, revision,
+    Cost, Effects, Meter, RESPONSE_BYTES_MAX, Refusal, Request, Response, View, read, read_within,
+    revision,
 };
 
 fn txn(success: impl IntoIterator<Item = Op>) -> TxnRequest {
@@ -41,10 +42,36 @@ fn a_rationed_read_gives_the_whole_answer_or_none() {
     ];
     for (range, too_little) in needs {
         let (request, view) = (Request::Range(range), store.view());
-        assert!(read_within(&view, &request, too_little).is_none(), "{request:?}");
+        let within =
+            |bytes| read_within(&view, &request, &Meter::new(Cost { bytes, ..Cost::UNLIMITED }));
+        assert!(within(too_little) == Err(Refusal::TooCostly), "{request:?}");
         let enough = 4 * too_little.max(100_000);
-        assert!(read_within(&view, &request, enough) == Some(read(&model.state, &request)));
+        assert!(within(enough) == read(&model.state, &request));
     }
+}
+
+#[test]
+fn tombstones_are_charged_and_hide_no_key() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    let store = open(dir.path());
+    let key = |number: u32| Bytes::from(format!("{number:05}"));
+    for number in 0..9000 {
+        model.run(&put(key(number), "")).unwrap();
+    }
+    for (from, to) in [(0, 70), (71, 72), (73, 400), (401, 8000), (8002, 9000)] {
+        let delete = DeleteRangeRequest { key: key(from), range_end: key(to), prev_kv: false };
+        model.run(&Request::DeleteRange(delete)).unwrap();
+    }
+    // An open view keeps compaction from removing the tombstones.
+    store.apply(&model.log[..9000]).unwrap();
+    let _before = store.view();
+    store.apply(&model.log[9000..]).unwrap();
+
+    assert_eq!(contents(&store.view()).unwrap().len(), 5);
+    model.assert_prefix(&store);
+    let meter = Meter::new(Cost { rows: 1000, ..Cost::UNLIMITED });
+    let all = Request::Range(everything());
+    assert_eq!(read_within(&store.view(), &all, &meter), Err(Refusal::TooCostly));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod damage;
+mod drafts;
 mod etcd;
 mod limits;
 mod overlay;
@@ -17,8 +18,8 @@ use tidemark_etcd::pb::{KeyValue, PutRequest, RangeRequest};
 use tidemark_log::{Entry, Index, Term};
 
 use crate::{
-    MemoryState, Outcome, Refusal, Request, Response, Sequencer, Store, StoreConfig, View, kind,
-    prefetch, read,
+    Cancellation, Draft, MemoryState, Outcome, Refusal, Request, Response, Sequencer, Store,
+    StoreConfig, View, kind, prefetch, read,
 };
 
 const ENTRY_BYTES_MAX: usize = 2 << 20;
@@ -54,7 +55,24 @@ impl Serial {
                 Ok(response)
             }
             Outcome::Read { response, .. } => Ok(response),
+            Outcome::Refused { refusal: Refusal::TooCostly, .. } => self.run_as_draft(request),
             Outcome::Refused { refusal, .. } => Err(refusal),
+            Outcome::ReplyTooLarge { .. } => unreachable!("no limit was set"),
+        }
+    }
+
+    fn run_as_draft(&mut self, request: &Request) -> Result<Response, Refusal> {
+        let mut sequencer = Sequencer::new(self.state.applied().index, ENTRY_BYTES_MAX);
+        let ticket = sequencer.begin_draft(request);
+        let mut draft = Draft::new(&self.state, request, ENTRY_BYTES_MAX, &Cancellation::default());
+        match sequencer.adopt(ticket, request, &mut draft, self.next_index(), usize::MAX) {
+            Outcome::Write { effects, response } => {
+                self.append(kind::EFFECTS, effects);
+                Ok(response.finish())
+            }
+            Outcome::Read { response, .. } => Ok(response.finish()),
+            Outcome::Refused { refusal, .. } => Err(refusal),
+            Outcome::ReplyTooLarge { .. } => unreachable!("no limit was set"),
         }
     }
 

@@ -51,6 +51,7 @@ impl Leader {
         let (before, index) = (self.model.state.applied().index, self.model.next_index());
         match self.sequencer.evaluate(next.ticket, &next.request, prefetched, index) {
             Outcome::Refused { refusal: Refusal::Stale, .. } => next.term < self.term,
+            Outcome::ReplyTooLarge { .. } => false,
             Outcome::Refused { refusal, saw } => {
                 saw == before && self.model.run(&next.request) == Err(refusal)
             }

@@ -5,17 +5,20 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use h2::server::SendResponse;
 use h2::{RecvStream, SendStream};
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderValue};
 use prost::Message;
 use tidemark_etcd::grpc::{self, Deframer};
+use tidemark_etcd::pb::ResponseHeader;
 use tidemark_etcd::{Code, Status};
+use tidemark_ledger::EncodedResponse;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::budget::{Account, Charge};
+use crate::clerk::PART_BYTES_MAX;
 use crate::failure::Failure;
 use crate::metrics::Metrics;
 
@@ -81,13 +84,37 @@ impl<'a> Call<'a> {
         }
     }
 
-    /// Answers a call that changed nothing, unless there is no memory for the answer.
-    pub(super) fn answer_read(mut self, reply: &impl Message) {
-        let bytes = reply.encoded_len();
-        match if bytes > SMALL_REPLY_BYTES { self.charge.grow(bytes) } else { Ok(()) } {
-            Ok(()) => self.send(reply),
-            Err(why) => self.fail(&why),
+    /// Waits until the client has cancelled the call.
+    pub(super) async fn cancelled(&mut self) {
+        let _ = poll_fn(|cx| self.respond.poll_reset(cx)).await;
+    }
+
+    /// Answers a call of the `KV` service. A read is refused if there is no memory for its answer.
+    /// A write can no longer be, so room for a large answer was reserved before it was sent.
+    pub(super) fn answer_kv(
+        mut self,
+        header: &ResponseHeader,
+        reply: EncodedResponse,
+        is_write: bool,
+    ) {
+        let bytes = reply.body_len();
+        if is_write {
+            self.charge.overdraw(bytes);
+        } else if bytes > SMALL_REPLY_BYTES
+            && let Err(why) = self.charge.grow(bytes)
+        {
+            return self.fail(&why);
         }
+        let Ok(mut stream) = self.respond.send_response(head(), false) else { return };
+        let (mut frames, rest) = frame(header, reply);
+        // The charge goes with the last piece, since one buffer may be behind them all.
+        for next in rest {
+            let frames = std::mem::replace(&mut frames, next);
+            let charge = self.account.overdraw(0);
+            let _ = stream.send_data(Outgoing { frames, _charge: charge, _room: None }, false);
+        }
+        let _ = stream.send_data(Outgoing { frames, _charge: self.charge, _room: None }, false);
+        let _ = stream.send_trailers(trailers(&Status::OK));
     }
 
     /// Answers a call that may have changed something, and so can no longer be refused.
@@ -197,6 +224,25 @@ impl Replies {
         let status = outcome.as_ref().map_or_else(status, |()| Status::OK);
         let _ = self.stream.send_trailers(trailers(&status));
     }
+}
+
+/// A reply as one gRPC message: its first piece, and the rest. Only a small body is copied.
+fn frame(header: &ResponseHeader, mut reply: EncodedResponse) -> (Bytes, Vec<Bytes>) {
+    const PREFIX_BYTES: usize = 5;
+    const HEADER_BYTES_MAX: usize = 46;
+    let body_len = reply.body_len();
+    let copied = if body_len <= PART_BYTES_MAX { body_len } else { 0 };
+    let mut first = Vec::with_capacity(PREFIX_BYTES + HEADER_BYTES_MAX + copied);
+    first.put_bytes(0, PREFIX_BYTES);
+    EncodedResponse::encode_header(header, &mut first);
+    let message_len = (first.len() - PREFIX_BYTES + body_len) as u32;
+    first[1..PREFIX_BYTES].copy_from_slice(&message_len.to_be_bytes());
+    if copied == body_len {
+        for piece in reply.body.drain(..) {
+            first.extend_from_slice(&piece);
+        }
+    }
+    (first.into(), reply.body)
 }
 
 /// Sends a status with no headers before it, the only form that gRPC's retry policies act on.

@@ -19,6 +19,7 @@ use super::budget::{Account, Charge};
 use super::call::Call;
 use super::route::{Method, route};
 use super::service::Service;
+use super::session::Session;
 use super::socket::Socket;
 use crate::backend::Backend;
 use crate::tls::Stream;
@@ -59,6 +60,7 @@ pub(super) async fn serve<B: Backend>(
         _ => return Ok(()),
     };
 
+    let session = Session::new(Arc::clone(&account));
     let mut calls = FuturesUnordered::new();
     let mut audits = interval(AUDIT_INTERVAL);
     audits.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -94,7 +96,7 @@ pub(super) async fn serve<B: Backend>(
                 admitted += 1;
                 // Or a batch of replies would use up the turn that tokio gives this task, and
                 // leave none for writing them.
-                calls.push(unconstrained(route(&service, Method::of(&head), call)));
+                calls.push(unconstrained(route(&service, &session, Method::of(&head), call)));
             }
             if !tables.grow_to(account.charges() + refused) {
                 evicted = true;

@@ -3,7 +3,7 @@
 //! It runs on threads of its own and reaches the node only through [`Backend`], so nothing that a
 //! client sends, or fails to read, can hold up consensus.
 //!
-//! A request goes through `socket`, `connection`, `call`, `route`, `decode` and `service`, and its
+//! A request goes through `socket`, `connection`, `call`, `route`, `decode`, `service` and `session`, and its
 //! memory is counted in `budget`. `watch` serves the change feed, `backup` a checkpoint and
 //! `probes` the HTTP port. [`own`] names the methods that etcd does not have.
 
@@ -17,6 +17,7 @@ pub mod own;
 mod probes;
 mod route;
 mod service;
+mod session;
 mod socket;
 pub mod watch;
 

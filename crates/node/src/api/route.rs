@@ -1,21 +1,25 @@
 //! From a call's path to the method that answers it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use http::request::Parts;
 use prost::Message;
 use tidemark_etcd::method;
-use tidemark_ledger::{Request, Response};
+use tidemark_ledger::Request;
 
 use super::call::Call;
 use super::service::{Service, not_served};
+use super::session::{Progress, Session, parse_timeout};
 use super::{decode, own};
 use crate::backend::Backend;
 use crate::failure::Failure;
 
+type Decode = fn(bytes::Bytes) -> Result<Request, Failure>;
+
 /// All that we keep of a request's headers.
 pub(super) enum Method {
-    Kv(fn(bytes::Bytes) -> Result<Request, Failure>),
+    Kv { decode: Decode, timeout: Option<Duration> },
     Other(Other),
 }
 
@@ -36,12 +40,16 @@ pub(super) enum Other {
 
 impl Method {
     pub(super) fn of(head: &Parts) -> Self {
+        let kv = |decode: Decode| Self::Kv {
+            decode,
+            timeout: head.headers.get("grpc-timeout").and_then(parse_timeout),
+        };
         Self::Other(match head.uri.path() {
-            method::PUT => return Self::Kv(|bytes| decode::flat(bytes).map(Request::Put)),
-            method::TXN => return Self::Kv(|bytes| decode::txn(bytes).map(Request::Txn)),
-            method::RANGE => return Self::Kv(|bytes| decode::flat(bytes).map(Request::Range)),
+            method::PUT => return kv(|bytes| decode::flat(bytes).map(Request::Put)),
+            method::TXN => return kv(|bytes| decode::txn(bytes).map(Request::Txn)),
+            method::RANGE => return kv(|bytes| decode::flat(bytes).map(Request::Range)),
             method::DELETE_RANGE => {
-                return Self::Kv(|bytes| decode::flat(bytes).map(Request::DeleteRange));
+                return kv(|bytes| decode::flat(bytes).map(Request::DeleteRange));
             }
             method::WATCH => Other::Watch {
                 needs_leader: head.headers.get("hasleader").is_some_and(|value| value == "true"),
@@ -63,11 +71,12 @@ impl Method {
 
 pub(super) async fn route<B: Backend>(
     service: &Arc<Service<B>>,
+    session: &Session,
     method: Method,
     mut call: Call<'_>,
 ) {
-    let decode = match method {
-        Method::Kv(decode) => decode,
+    let (decode, timeout) = match method {
+        Method::Kv { decode, timeout } => (decode, timeout.unwrap_or(service.call_timeout)),
         // Boxed, so that the future of every put is not as large as the largest of these.
         Method::Other(other) => return Box::pin(route_other(service, other, call)).await,
     };
@@ -75,13 +84,16 @@ pub(super) async fn route<B: Backend>(
         Ok(request) => request,
         Err(why) => return call.fail(&why),
     };
-    let read_only = request.is_read_only();
-    match service.kv(request).await {
-        Ok(Response::Range(reply)) => call.answer_read(&reply),
-        Ok(Response::Txn(reply)) if read_only => call.answer_read(&reply),
-        Ok(Response::Txn(reply)) => call.answer_write(&reply),
-        Ok(Response::Put(reply)) => call.answer_write(&reply),
-        Ok(Response::DeleteRange(reply)) => call.answer_write(&reply),
+    let is_write = !request.is_read_only();
+    let progress = Progress::default();
+    let outcome = tokio::select! {
+        biased;
+        () = call.cancelled() => Err(Failure::Abandoned),
+        outcome = service.kv(session, request, &progress) => outcome,
+        () = tokio::time::sleep(timeout) => Err(progress.timed_out(is_write)),
+    };
+    match outcome {
+        Ok(reply) => call.answer_kv(&service.backend.header(reply.revision), reply, is_write),
         Err(why) => call.fail(&why),
     }
 }

@@ -1,19 +1,22 @@
 //! What each unary method means, apart from how it travels.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidemark_etcd::pb;
 use tidemark_etcd::pb::alarm_request::AlarmAction;
-use tidemark_ledger::{Request, Response};
+use tidemark_ledger::{EncodedResponse, Request};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
 use super::own;
+use super::session::{Progress, Session};
 use super::watch::{Feed, Relay};
-use crate::backend::{Admin, Backend};
+use crate::backend::{Admin, Backend, Permit};
+use crate::clerk::Done;
 use crate::config::Config;
+use crate::door::mismatch;
 use crate::failure::Failure;
 use crate::metrics::{Metrics, Stage};
 use crate::status::{MemberStatus, Role, Status};
@@ -32,6 +35,9 @@ pub(super) struct Service<B> {
     pub(super) readers: Handle,
     /// Each connection and stream holds a receiver until it ends.
     pub(super) stopping: watch::Sender<bool>,
+    /// The deadline of a call that names none.
+    pub(super) call_timeout: Duration,
+    unreserved_reply_bytes: usize,
     client_scheme: &'static str,
     peer_scheme: &'static str,
 }
@@ -52,25 +58,34 @@ impl<B: Backend> Service<B> {
             backups: Arc::new(Semaphore::new(1)),
             readers,
             stopping: watch::Sender::new(false),
+            call_timeout: config.call_timeout(),
+            unreserved_reply_bytes: config.unreserved_reply_bytes(),
             client_scheme: scheme(config.client_tls.is_some()),
             peer_scheme: scheme(config.peer_tls.is_some()),
         }
     }
 
-    pub(super) async fn kv(&self, request: Request) -> Result<Response, Failure> {
+    pub(super) async fn kv(
+        &self,
+        session: &Session,
+        request: Request,
+        progress: &Progress,
+    ) -> Result<EncodedResponse, Failure> {
         request.validate()?;
         let stage = if request.is_read_only() { Stage::Read } else { Stage::Write };
         let started = Instant::now();
-        let response = self.backend.kv(request).await?;
+        let (request, reply_bytes) = (Arc::new(request), self.unreserved_reply_bytes);
+        let done = session.serve(&*self.backend, request, reply_bytes, progress).await?;
         self.metrics.stage(stage, started.elapsed());
-        Ok(response)
+        encoded(done)
     }
 
     /// A revision that covers every write acknowledged so far. Any linearizable read gives one.
     pub(super) async fn latest_revision(&self) -> Result<u64, Failure> {
         let key = Bytes::from_static(b"\0");
         let read = pb::RangeRequest { key, count_only: true, ..Default::default() };
-        Ok(self.backend.kv(Request::Range(read)).await?.revision().cast_unsigned())
+        let done = self.backend.kv(Arc::new(Request::Range(read)), Permit::default()).await?;
+        Ok(encoded(done)?.revision.cast_unsigned())
     }
 
     pub(super) fn status(&self) -> pb::StatusResponse {
@@ -213,6 +228,14 @@ impl<B: Backend> Service<B> {
 /// The ids of the members that have raised the `NOSPACE` alarm.
 fn alarmed(status: &Status) -> impl Iterator<Item = u64> {
     status.members.iter().filter(|member| member.nospace_alarm).map(|member| member.id)
+}
+
+fn encoded(done: Done) -> Result<EncodedResponse, Failure> {
+    match done {
+        Done::Kv(response) => Ok(EncodedResponse::new(&response)),
+        Done::Encoded(reply, _) => Ok(reply),
+        Done::Drafted(..) | Done::Members(_) => Err(mismatch()),
+    }
 }
 
 /// The header of a reply that shows this node's applied state.

@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use tidemark_replica::{DiskId, ELECTION_TICKS, Name};
 
-use super::{Answer, Call, Clerk, Letter, Origin, Task};
+use super::{Answer, Call, Clerk, Done, Letter, Origin, Task};
 use crate::failure::Failure;
 
 pub(super) struct Sent<T> {
@@ -15,6 +16,8 @@ pub(super) struct Sent<T> {
     /// The last tick at which that node was still the leader.
     led_at: u64,
     call: Call<T>,
+    /// The parts of a large reply that have arrived.
+    parts: Vec<Bytes>,
 }
 
 pub(super) struct Forwards<T> {
@@ -54,10 +57,24 @@ impl<T> Clerk<T> {
         let (Origin::Client(_), Some((name, to))) = (&call.origin, self.reachable_leader()) else {
             return self.put_off(call);
         };
-        let (id, job) = (self.forwards.next_id(), call.job.clone());
-        self.tasks.push(Task::Send(name.clone(), Letter::Forward { id, to, job }));
+        let (id, job, allowance) = (self.forwards.next_id(), call.job.clone(), call.allowance);
+        self.tasks.push(Task::Send(name.clone(), Letter::Forward { id, to, job, allowance }));
         self.forwards.heard_at.entry(name.clone()).or_insert(self.now);
-        self.forwards.sent.insert(id, Sent { to: name, led_at: self.now, call });
+        self.forwards.sent.insert(id, Sent { to: name, led_at: self.now, call, parts: Vec::new() });
+    }
+
+    /// Takes a part of a large reply, and asks for the next. Only one is ever on its way, so a lost
+    /// part stops the reply and cannot leave a gap in it.
+    pub(super) fn handle_part(&mut self, from: &Name, id: u64, bytes: Bytes) {
+        let letter = match self.forwards.sent.get_mut(&id).filter(|sent| sent.to == *from) {
+            Some(sent) => {
+                sent.parts.push(bytes);
+                sent.call.deadline = sent.call.deadline.max(self.now + ELECTION_TICKS);
+                Letter::NextPart { id }
+            }
+            None => Letter::Cancel { id },
+        };
+        self.tasks.push(Task::Send(from.clone(), letter));
     }
 
     /// Takes the answer to a call, or `None` if it was sent back untouched.
@@ -68,8 +85,13 @@ impl<T> Clerk<T> {
         if self.forwards.sent.get(&id).is_none_or(|sent| sent.to != *from) {
             return;
         }
-        let Some(Sent { to, call, .. }) = self.forwards.sent.remove(&id) else { return };
+        let Some(Sent { to, call, mut parts, .. }) = self.forwards.sent.remove(&id) else { return };
         match answer {
+            Some(Ok(Done::Encoded(mut reply, reservation))) if !parts.is_empty() => {
+                parts.append(&mut reply.body);
+                reply.body = parts;
+                self.answer(call.origin, Ok(Done::Encoded(reply, reservation)));
+            }
             Some(answer) => self.answer(call.origin, answer),
             None if self.replica.leader().is_some_and(|it| it.name != to) => self.route(call),
             None => self.put_off(call),
@@ -78,7 +100,10 @@ impl<T> Clerk<T> {
 
     pub(super) fn give_up_forwards(&mut self, why: &str, lost: impl Fn(&Sent<T>) -> bool) {
         let lost: Vec<_> = self.forwards.sent.extract_if(.., |_, sent| lost(sent)).collect();
-        for (_, Sent { call, .. }) in lost {
+        for (id, Sent { to, call, .. }) in lost {
+            if call.allowance.costly {
+                self.tasks.push(Task::Send(to, Letter::Cancel { id }));
+            }
             if call.job.is_read() {
                 self.route(call);
             } else {
@@ -109,6 +134,10 @@ impl<T> Clerk<T> {
                 sent.led_at = now;
             }
         }
+        // An ordinary call is waited for, so that cancelling is no way round a connection's share.
+        self.give_up_forwards("the call was cancelled", |sent| {
+            sent.call.allowance.costly && sent.call.cancellation.is_cancelled()
+        });
         self.give_up_forwards("the leader did not answer in time", |sent| {
             let patience = if sent.call.job.is_read() { 1 } else { ELECTION_TICKS };
             sent.call.deadline <= now || sent.led_at + patience <= now

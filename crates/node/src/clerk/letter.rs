@@ -1,21 +1,19 @@
 //! What clerks send each other, and its bytes.
 //!
 //! A postcard header, followed by the replica's message, the request or the response if there is
-//! one, each in its own encoding.
+//! one, each in its own encoding. A call or an answer that cannot be understood fails that call
+//! alone: dropping the link for it would let any client depose the leader.
 
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
-use tidemark_ledger::{Refusal, Request, Response};
+use tidemark_ledger::{EncodedResponse, Refusal, Request};
 use tidemark_log::Position;
 use tidemark_replica::{Change, DiskId, Membership, Message, WireError};
 
-use super::{Answer, Done, Job};
+use super::{Allowance, Answer, Done, Job, Reservation};
 use crate::failure::Failure;
-
-/// An answer larger than this travels with the entries, so that it cannot delay a heartbeat.
-const CONTROL_BYTES_MAX: usize = 128 << 10;
 
 /// A message between nodes. An `id` is the sender's number for a call or a question, and `to` the
 /// disk that it takes for the leader.
@@ -25,8 +23,16 @@ pub enum Letter {
     /// From replica to replica.
     Replica(Message),
     /// A client's call, for the leader.
-    Forward { id: u64, to: DiskId, job: Job },
-    /// Its answer.
+    Forward { id: u64, to: DiskId, job: Job, allowance: Allowance },
+    /// Such a call, which arrived in a form that this node cannot read.
+    Unreadable { id: u64 },
+    /// Nobody waits for the call any more.
+    Cancel { id: u64 },
+    /// A part of a large reply. The last part is an `Answer`.
+    Part { id: u64, bytes: Bytes },
+    /// Asks for the next part.
+    NextPart { id: u64 },
+    /// A call's answer.
     Answer { id: u64, answer: Answer },
     /// It was not taken up, and may be sent again.
     NotLeader { id: u64 },
@@ -39,15 +45,18 @@ pub enum Letter {
 #[derive(Serialize, Deserialize)]
 enum Header {
     Replica,
-    Request { id: u64, to: DiskId },
+    Request { id: u64, to: DiskId, allowance: Allowance },
     Change { id: u64, to: DiskId, change: Change },
     MoveLeader { id: u64, to: DiskId, successor: DiskId },
-    Response { id: u64 },
+    Response { id: u64, revision: i64 },
     Members { id: u64, members: Membership },
     Failed { id: u64, why: Why },
     NotLeader { id: u64 },
     AskIndex { id: u64, to: DiskId },
     ReadIndex { id: u64, position: Option<Position> },
+    Cancel { id: u64 },
+    Part { id: u64 },
+    NextPart { id: u64 },
 }
 
 /// The failures that a leader gives.
@@ -59,6 +68,7 @@ enum Why {
     OutcomeUnknown(String),
     Rejected(String),
     NoSuchMember,
+    ReplyTooLarge(u32),
 }
 
 impl Letter {
@@ -66,10 +76,7 @@ impl Letter {
     pub fn is_bulk(&self) -> bool {
         match self {
             Self::Replica(message) => message.is_bulk(),
-            Self::Forward { .. } | Self::AskIndex { .. } => true,
-            Self::Answer { answer: Ok(Done::Kv(response)), .. } => {
-                response.encoded_len() > CONTROL_BYTES_MAX
-            }
+            Self::Forward { .. } | Self::Cancel { .. } | Self::AskIndex { .. } => true,
             _ => false,
         }
     }
@@ -81,6 +88,8 @@ impl Letter {
                 Self::Replica(message) => message.payload_bytes(),
                 Self::Forward { job: Job::Kv(request), .. } => request.encoded_len(),
                 Self::Answer { answer: Ok(Done::Kv(response)), .. } => response.encoded_len(),
+                Self::Answer { answer: Ok(Done::Encoded(reply, _)), .. } => reply.body_len(),
+                Self::Part { bytes, .. } => bytes.len(),
                 _ => 0,
             }
     }
@@ -91,7 +100,13 @@ impl Letter {
         match self {
             Self::Replica(message) => message.encode(out),
             Self::Forward { job: Job::Kv(request), .. } => request.encode(out),
-            Self::Answer { answer: Ok(Done::Kv(response)), .. } => response.encode(out),
+            Self::Answer { answer: Ok(Done::Kv(response)), .. } => {
+                out.extend_from_slice(&EncodedResponse::new(response).body[0]);
+            }
+            Self::Answer { answer: Ok(Done::Encoded(reply, _)), .. } => {
+                reply.body.iter().for_each(|piece| out.extend_from_slice(piece));
+            }
+            Self::Part { bytes, .. } => out.extend_from_slice(bytes),
             _ => {}
         }
     }
@@ -99,17 +114,27 @@ impl Letter {
     fn header(&self) -> Header {
         match *self {
             Self::Replica(_) => Header::Replica,
-            Self::Forward { id, to, ref job } => match job {
-                Job::Kv(_) => Header::Request { id, to },
+            Self::Forward { id, to, ref job, allowance } => match job {
+                Job::Kv(_) => Header::Request { id, to, allowance },
                 Job::Change(change) => Header::Change { id, to, change: change.clone() },
                 Job::MoveLeader(successor) => Header::MoveLeader { id, to, successor: *successor },
                 Job::Init(_) => unreachable!("a request to init is never forwarded"),
             },
             Self::Answer { id, ref answer } => match answer {
-                Ok(Done::Kv(_)) => Header::Response { id },
+                Ok(Done::Kv(response)) => Header::Response { id, revision: response.revision() },
+                Ok(Done::Encoded(reply, _)) => Header::Response { id, revision: reply.revision },
+                Ok(Done::Drafted(..)) => {
+                    unreachable!("the clerk has a draft's reply encoded first")
+                }
                 Ok(Done::Members(members)) => Header::Members { id, members: members.clone() },
                 Err(failure) => Header::Failed { id, why: Why::of(failure) },
             },
+            Self::Unreadable { id } => {
+                Header::Request { id, to: DiskId(0), allowance: Allowance::default() }
+            }
+            Self::Cancel { id } => Header::Cancel { id },
+            Self::Part { id, .. } => Header::Part { id },
+            Self::NextPart { id } => Header::NextPart { id },
             Self::NotLeader { id } => Header::NotLeader { id },
             Self::AskIndex { id, to } => Header::AskIndex { id, to },
             Self::ReadIndex { id, position } => Header::ReadIndex { id, position },
@@ -123,23 +148,31 @@ impl Letter {
         bytes.advance(bytes.len() - rest.len());
         Ok(match header {
             Header::Replica => Self::Replica(Message::decode(bytes)?),
-            Header::Request { id, to } => {
-                let request = Request::decode(bytes).ok().filter(|it| it.validate().is_ok());
-                let job = Job::Kv(Arc::new(request.ok_or(WireError("bad request"))?));
-                Self::Forward { id, to, job }
+            Header::Request { id, to, allowance } => match Request::decode(bytes) {
+                Ok(request) if request.validate_parts().is_ok() => {
+                    Self::Forward { id, to, job: Job::Kv(Arc::new(request)), allowance }
+                }
+                _ => Self::Unreadable { id },
+            },
+            Header::Change { id, to, change } => {
+                Self::Forward { id, to, job: Job::Change(change), allowance: Allowance::default() }
             }
-            Header::Change { id, to, change } => Self::Forward { id, to, job: Job::Change(change) },
             Header::MoveLeader { id, to, successor } => {
-                Self::Forward { id, to, job: Job::MoveLeader(successor) }
+                let job = Job::MoveLeader(successor);
+                Self::Forward { id, to, job, allowance: Allowance::default() }
             }
-            Header::Response { id } => {
-                let response = Response::decode(bytes).ok_or(WireError("bad response"))?;
-                Self::Answer { id, answer: Ok(Done::Kv(response)) }
+            Header::Response { id, revision } => {
+                let reply = EncodedResponse { revision, body: vec![bytes] };
+                Self::Answer { id, answer: Ok(Done::Encoded(reply, Reservation::default())) }
             }
+            Header::Cancel { id } => Self::Cancel { id },
+            // A copy, or the part would keep the link's whole receive buffer alive.
+            Header::Part { id } => Self::Part { id, bytes: Bytes::copy_from_slice(&bytes) },
+            Header::NextPart { id } => Self::NextPart { id },
             Header::Members { id, members } => {
                 Self::Answer { id, answer: Ok(Done::Members(members)) }
             }
-            Header::Failed { id, why } => Self::Answer { id, answer: Err(why.failure()?) },
+            Header::Failed { id, why } => Self::Answer { id, answer: Err(why.failure()) },
             Header::NotLeader { id } => Self::NotLeader { id },
             Header::AskIndex { id, to } => Self::AskIndex { id, to },
             Header::ReadIndex { id, position } => Self::ReadIndex { id, position },
@@ -156,18 +189,27 @@ impl Why {
             Failure::OutcomeUnknown(why) => Self::OutcomeUnknown(why.clone()),
             Failure::Rejected(why) => Self::Rejected(why.clone()),
             Failure::NoSuchMember => Self::NoSuchMember,
+            Failure::ReplyTooLarge(bytes) => Self::ReplyTooLarge(*bytes as u32),
             other => Self::Rejected(other.to_string()),
         }
     }
 
-    fn failure(self) -> Result<Failure, WireError> {
-        Ok(match self {
-            Self::Refused(byte) => Refusal::from_byte(byte).ok_or(WireError("bad refusal"))?.into(),
+    fn failure(self) -> Failure {
+        match self {
+            Self::Refused(byte) => Refusal::from_byte(byte).map_or_else(
+                || {
+                    Failure::Rejected(format!(
+                        "the leader refused it for reason {byte}, which this version does not know"
+                    ))
+                },
+                Failure::Refused,
+            ),
+            Self::ReplyTooLarge(bytes) => Failure::ReplyTooLarge(bytes as usize),
             Self::Overloaded => Failure::Overloaded,
             Self::Unavailable(why) => Failure::Unavailable(why),
             Self::OutcomeUnknown(why) => Failure::OutcomeUnknown(why),
             Self::Rejected(why) => Failure::Rejected(why),
             Self::NoSuchMember => Failure::NoSuchMember,
-        })
+        }
     }
 }

@@ -4,6 +4,8 @@
 //! | File | Its part of `Clerk` |
 //! |---|---|
 //! | `writes` | On the leader: admission, evaluation, and the wait for a commit |
+//! | `drafts` | On the leader: writes that are too costly for this thread |
+//! | `replies` | The memory of large replies, and their way to a follower |
 //! | `reads` | ReadIndex on the leader and on a follower, and the wait for the state |
 //! | `forward` | On a follower: calls passed to the leader |
 //! | `admin` | Creating the cluster, and changes of membership and of leader |
@@ -13,23 +15,32 @@
 //! if it certainly has not been written; the host must never repeat a letter.
 
 mod admin;
+mod drafts;
 mod forward;
 mod letter;
 mod reads;
+mod replies;
 mod writes;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use tidemark_ledger::{Request, Response, sabotage};
+use serde::{Deserialize, Serialize};
+use tidemark_ledger::{
+    Cancellation, Draft, DraftReply, EncodedResponse, Refusal, Request, Response, sabotage,
+};
 use tidemark_log::Index;
 use tidemark_replica::{
     Action, Change, DiskId, ELECTION_TICKS, Membership, Name, Replica, Waiting,
 };
 
+pub use self::drafts::Drafting;
+use self::drafts::Drafts;
 use self::forward::Forwards;
 pub use self::letter::Letter;
 use self::reads::Reads;
+use self::replies::UnsentReplies;
+pub use self::replies::{PART_BYTES_MAX, ReplyMemory, Reservation, SMALL_REPLY_BYTES_MAX};
 use self::writes::Writes;
 pub use self::writes::{Evaluation, Limits};
 use crate::failure::Failure;
@@ -56,11 +67,30 @@ impl Job {
     }
 }
 
+/// What one attempt at a call may use. An attempt that needs more fails without having written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allowance {
+    /// It may work for as long as its caller waits, on the few threads that are kept for that.
+    pub costly: bool,
+    /// The size of the reply that the client's node has room for.
+    pub reply_bytes: usize,
+}
+
+impl Default for Allowance {
+    fn default() -> Self {
+        Self { costly: false, reply_bytes: PART_BYTES_MAX }
+    }
+}
+
 /// What a job yields.
 #[derive(Clone, Debug)]
 pub enum Done {
     /// For [`Job::Kv`].
     Kv(Response),
+    /// The same, if it is large or has come from another node.
+    Encoded(EncodedResponse, Reservation),
+    /// The same, while a draft waits for its commit. It leaves the clerk only as [`Task::Encode`].
+    Drafted(Box<DraftReply>, Reservation),
     /// For the others: the members afterwards.
     Members(Membership),
 }
@@ -86,6 +116,10 @@ pub struct Read<T> {
     pub request: Arc<Request>,
     /// The state had applied this when the read was released, and must not be behind it.
     pub at_least: Index,
+    /// What it may use.
+    pub allowance: Allowance,
+    /// Set once nobody waits for it.
+    pub cancellation: Cancellation,
 }
 
 /// One thing for the host to do, in order.
@@ -101,6 +135,12 @@ pub enum Task<T> {
     Prefetch(Evaluation<T>),
     /// Run the read, then answer the client or call [`Clerk::answer`].
     Read(Read<T>),
+    /// Run it on a view taken after now, then call [`Clerk::handle_drafted`].
+    Draft(Drafting<T>),
+    /// Finish and encode a draft's reply, then answer the client or call [`Clerk::answer`].
+    Encode(Origin<T>, Box<DraftReply>, Reservation),
+    /// Drop this on another thread. It may consist of very many allocations.
+    Discard(Box<Draft>),
 }
 
 /// The rules that keep a slot from being sold twice, each of which the simulator can break.
@@ -137,6 +177,8 @@ struct Call<T> {
     job: Job,
     /// The tick at which it fails.
     deadline: u64,
+    allowance: Allowance,
+    cancellation: Cancellation,
 }
 
 /// A replica, and the calls that are on their way through it.
@@ -153,6 +195,11 @@ pub struct Clerk<T> {
     /// Whether no majority had room for puts at the last tick.
     refuses_puts: bool,
     writes: Writes<T>,
+    drafts: Drafts<T>,
+    replies: ReplyMemory,
+    unsent: UnsentReplies,
+    /// The costly calls that other nodes have passed to this one, with their deadlines.
+    cancellable: BTreeMap<(Name, u64), (Cancellation, u64)>,
     reads: Reads<T>,
     forwards: Forwards<T>,
     /// Calls that wait for leadership to reach that member.
@@ -173,6 +220,10 @@ impl<T> Clerk<T> {
             parked_under: (None, false),
             refuses_puts: false,
             writes: Writes::new(limits),
+            drafts: Drafts::new(limits),
+            replies: ReplyMemory::new(limits.reply_bytes_max),
+            unsent: UnsentReplies::default(),
+            cancellable: BTreeMap::new(),
             reads: Reads::default(),
             forwards: Forwards::new(seed),
             moves: Vec::new(),
@@ -193,11 +244,27 @@ impl<T> Clerk<T> {
 
     /// Takes a client's call. The host bounds how many it has open.
     pub fn handle_call(&mut self, client: T, job: Job) {
+        self.handle_call_with(client, job, Allowance::default(), Cancellation::default());
+    }
+
+    /// Like [`Self::handle_call`], with a chosen allowance and a way to cancel the call.
+    pub fn handle_call_with(
+        &mut self,
+        client: T,
+        job: Job,
+        allowance: Allowance,
+        cancellation: Cancellation,
+    ) {
         if let Job::Init(cluster_id) = job {
             return self.init(cluster_id, client);
         }
         let deadline = self.now + CALL_TICKS_MAX;
-        self.route(Call { origin: Origin::Client(client), job, deadline });
+        self.route(Call { origin: Origin::Client(client), job, deadline, allowance, cancellation });
+    }
+
+    /// The memory that the threads which serve other nodes' reads must reserve replies in.
+    pub fn reply_memory(&self) -> ReplyMemory {
+        self.replies.clone()
     }
 
     /// Takes a letter from the node that calls itself `from`.
@@ -205,11 +272,15 @@ impl<T> Clerk<T> {
         self.forwards.note_letter(from, self.now);
         match letter {
             Letter::Replica(message) => self.replica.handle_message(from, message),
-            Letter::Forward { id, to, job } => {
+            Letter::Forward { id, to, job, allowance } => {
                 let origin = Origin::Peer(from.clone(), id);
                 // Sooner than the sender gives up, so that it learns what is certain.
                 let deadline = self.now + CALL_TICKS_MAX - 2 * ELECTION_TICKS;
-                let call = Call { origin, job, deadline };
+                let cancellation = Cancellation::default();
+                if allowance.costly && self.takes_calls(from, to) {
+                    self.cancellable.insert((from.clone(), id), (cancellation.clone(), deadline));
+                }
+                let call = Call { origin, job, deadline, allowance, cancellation };
                 if self.takes_calls(from, to) {
                     self.route(call);
                 } else {
@@ -217,6 +288,20 @@ impl<T> Clerk<T> {
                 }
             }
             Letter::Answer { id, answer } => self.handle_forward_ended(from, id, Some(answer)),
+            Letter::Unreadable { id } => {
+                self.answer(Origin::Peer(from.clone(), id), Err(Refusal::Malformed.into()));
+            }
+            Letter::Part { id, bytes } => self.handle_part(from, id, bytes),
+            Letter::NextPart { id } => {
+                let next = self.unsent.next((from, id), self.now + CALL_TICKS_MAX);
+                self.tasks.extend(next.map(|letter| Task::Send(from.clone(), letter)));
+            }
+            Letter::Cancel { id } => {
+                self.unsent.cancel(from, id);
+                if let Some((cancellation, _)) = self.cancellable.remove(&(from.clone(), id)) {
+                    cancellation.cancel();
+                }
+            }
             Letter::NotLeader { id } => self.handle_forward_ended(from, id, None),
             Letter::AskIndex { id, to } => self.handle_ask_index(from, id, to),
             Letter::ReadIndex { id, position } => self.handle_read_index(from, id, position),
@@ -247,6 +332,7 @@ impl<T> Clerk<T> {
     /// Letters to or from this name may have been lost.
     pub fn handle_letters_lost(&mut self, name: &Name) {
         self.replica.handle_link_lost(name);
+        self.unsent.cancel_all_to(name);
         self.give_up_forwards("the connection to the leader broke", |sent| sent.to == *name);
         self.give_up_questions();
     }
@@ -256,6 +342,7 @@ impl<T> Clerk<T> {
         self.now += 1;
         self.replica.tick();
         self.refuses_puts = self.replica.refuses_puts();
+        self.end_abandoned_work();
         self.tick_writes();
         self.tick_reads();
         self.tick_forwards();
@@ -283,10 +370,26 @@ impl<T> Clerk<T> {
 
     /// Gives the one answer to a call.
     pub fn answer(&mut self, origin: Origin<T>, answer: Answer) {
-        self.tasks.push(match origin {
-            Origin::Client(client) => Task::Answer(client, answer),
-            Origin::Peer(name, id) => Task::Send(name, Letter::Answer { id, answer }),
+        self.tasks.push(match (origin, answer) {
+            (origin, Ok(Done::Drafted(reply, reserved))) => Task::Encode(origin, reply, reserved),
+            (Origin::Client(client), answer) => Task::Answer(client, answer),
+            (Origin::Peer(name, id), Ok(Done::Encoded(reply, reserved))) => {
+                let expires = self.now + CALL_TICKS_MAX;
+                let letter = self.unsent.begin((&name, id), reply, reserved, expires);
+                Task::Send(name, letter)
+            }
+            (Origin::Peer(name, id), answer) => Task::Send(name, Letter::Answer { id, answer }),
         });
+    }
+
+    /// Work for another node ends at its deadline, even if that node can no longer say so.
+    fn end_abandoned_work(&mut self) {
+        let now = self.now;
+        for (_, (cancellation, _)) in self.cancellable.extract_if(.., |_, (_, at)| *at <= now) {
+            cancellation.cancel();
+        }
+        self.unsent.drop_expired(now);
+        self.reroute_costly(|call| call.deadline <= now || call.cancellation.is_cancelled());
     }
 
     fn poll_replica(&mut self) {
@@ -303,6 +406,9 @@ impl<T> Clerk<T> {
         if self.now >= call.deadline {
             let failure = self.unavailable();
             return self.answer(call.origin, Err(failure));
+        }
+        if call.cancellation.is_cancelled() {
+            return self.answer(call.origin, Err(Refusal::Cancelled.into()));
         }
         if !self.replica.may_answer() {
             return match (&call.origin, self.replica.waiting()) {

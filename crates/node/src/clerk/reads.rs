@@ -82,7 +82,8 @@ impl<T> Clerk<T> {
             return self.answer(read.origin, Err(failure));
         }
         let deadline = self.now + CALL_TICKS_MAX;
-        self.forward(Call { origin: read.origin, job: Job::Kv(read.request), deadline });
+        let Read { origin, request, allowance, cancellation, .. } = read;
+        self.forward(Call { origin, job: Job::Kv(request), deadline, allowance, cancellation });
     }
 
     /// Holds the answer to a write that wrote nothing until it is known to be true: its leader
@@ -171,7 +172,8 @@ impl<T> Clerk<T> {
     fn release(&mut self, call: Call<T>) {
         let Job::Kv(request) = call.job else { unreachable!("only KV requests are read") };
         let at_least = self.replica.applied();
-        self.tasks.push(Task::Read(Read { origin: call.origin, request, at_least }));
+        let Call { origin, allowance, cancellation, .. } = call;
+        self.tasks.push(Task::Read(Read { origin, request, at_least, allowance, cancellation }));
     }
 
     /// The term is over, and its rounds with it.

@@ -6,11 +6,17 @@
 
 use std::collections::VecDeque;
 
-use tidemark_ledger::{Outcome, Prefetched, ReadTicket, Refusal, Request, Sequencer};
+use tidemark_ledger::{
+    Cost, Meter, Prefetched, ReadTicket, Refusal, Request, Sequencer, View, prefetch_within,
+};
 use tidemark_log::{Position, Term};
 
-use super::{Call, Clerk, Done, Job, Origin, Rule, Task};
+use super::{Call, Clerk, Done, Job, Origin, PART_BYTES_MAX, Rule, SMALL_REPLY_BYTES_MAX, Task};
 use crate::failure::Failure;
+
+/// What the prefetch of an ordinary write may cost. It pins the overlay and holds a place in the
+/// window meanwhile, so a write that needs more is drafted instead.
+const PREFETCH_COST_MAX: Cost = Cost { rows: 768, bytes: 512 << 10 };
 
 /// The bounds on a leader's work in hand.
 #[derive(Clone, Copy, Debug)]
@@ -27,6 +33,10 @@ pub struct Limits {
     pub overlay_bytes_max: usize,
     /// The effects of one write.
     pub entry_bytes_max: usize,
+    /// Costly writes that are being evaluated at once.
+    pub drafts_max: usize,
+    /// Replies of one part that have not yet left, and apart from those the larger ones.
+    pub reply_bytes_max: usize,
 }
 
 /// A write on its way through a prefetch.
@@ -38,6 +48,12 @@ pub struct Evaluation<T> {
 }
 
 impl<T> Evaluation<T> {
+    /// Reads what the write could need, unless that costs too much or the call is cancelled.
+    pub fn prefetch(&self, view: &impl View) -> Prefetched {
+        let meter = Meter::new(PREFETCH_COST_MAX).until(&self.call.cancellation);
+        prefetch_within(view, self.request(), &meter)
+    }
+
     /// The request to prefetch for.
     pub fn request(&self) -> &Request {
         match &self.call.job {
@@ -61,7 +77,7 @@ pub(super) struct Writes<T> {
     window: usize,
     /// The term that this node leads.
     term: Option<Term>,
-    sequencer: Option<Sequencer>,
+    pub sequencer: Option<Sequencer>,
     queue: VecDeque<(Call<T>, usize)>,
     queue_bytes: usize,
     prefetching: usize,
@@ -107,16 +123,14 @@ impl<T> Clerk<T> {
             sequencer.abandon(ticket);
             return self.route(call);
         }
-        match sequencer.evaluate(ticket, request, prefetched, self.replica.next_index()) {
-            Outcome::Write { effects, response } => {
-                let position = self.replica.propose(effects);
-                self.await_commit(position, call, Done::Kv(response));
-            }
-            Outcome::Read { response, saw } => self.await_truth(saw, call, Ok(Done::Kv(response))),
-            // It says nothing about the state, and another attempt may do better.
-            Outcome::Refused { refusal, .. } if refusal.is_transient() => self.put_off(call),
-            Outcome::Refused { refusal, saw } => self.await_truth(saw, call, Err(refusal.into())),
-        }
+        let has_room = self.replies.has_room_for(PART_BYTES_MAX);
+        let room = if has_room { PART_BYTES_MAX } else { SMALL_REPLY_BYTES_MAX };
+        let (index, room) = (self.replica.next_index(), room.min(call.allowance.reply_bytes));
+        let outcome = sequencer.evaluate_within(ticket, request, prefetched, index, room);
+        self.conclude(call, outcome, |response, memory| {
+            let is_small = response.encoded_len() <= SMALL_REPLY_BYTES_MAX;
+            if is_small { Done::Kv(response) } else { memory.encode(&response) }
+        });
     }
 
     /// Takes back a write for which nothing was read, because the state has stalled.
@@ -135,6 +149,9 @@ impl<T> Clerk<T> {
             return self.answer(call.origin, Err(Refusal::NoSpace.into()));
         }
         let (writes, bytes) = (&mut self.writes, request.encoded_len());
+        if call.allowance.costly {
+            return self.admit_costly(call, bytes);
+        }
         if writes.queue.len() >= writes.limits.queue_max
             || writes.queue_bytes >= writes.limits.queue_bytes_max
         {
@@ -159,6 +176,7 @@ impl<T> Clerk<T> {
             self.writes.sequencer = None;
         }
         self.give_up_confirmations();
+        self.reroute_costly(|_| true);
         self.writes.queue_bytes = 0;
         for (call, _) in std::mem::take(&mut self.writes.queue) {
             self.route(call);
@@ -196,6 +214,7 @@ impl<T> Clerk<T> {
             let evaluation = Evaluation { call, ticket: sequencer.begin(), bytes };
             self.tasks.push(Task::Prefetch(evaluation));
         }
+        self.start_drafts();
     }
 
     fn answer_committed(&mut self) {

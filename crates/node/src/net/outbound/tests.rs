@@ -97,7 +97,15 @@ impl Pair {
         for _ in 0..count {
             let id = self.sent.len() as u64;
             let job = Job::Kv(Arc::new(put(id, bytes)));
-            self.links.send(&"peer".into(), Letter::Forward { id, to: DiskId(1), job });
+            self.links.send(
+                &"peer".into(),
+                Letter::Forward {
+                    id,
+                    to: DiskId(1),
+                    job,
+                    allowance: crate::clerk::Allowance::default(),
+                },
+            );
             self.sent.push(bytes);
         }
     }

@@ -1,0 +1,75 @@
+//! What other writes have done to the keys of a draft while it was being made.
+//!
+//! A draft may take seconds. If it pinned the sequencer's overlay as a prefetch does, the overlay
+//! would fill and every write would wait. So the sequencer keeps, for each draft, only the changes
+//! to the keys that it names, and only up to a bound.
+
+use bytes::Bytes;
+use tidemark_log::Index;
+
+use crate::key_set::{KeyRanges, SortedKeys};
+use crate::layer::{Latest, Layer};
+use crate::prefetch::spans;
+use crate::{Effect, Request};
+
+const KEYS_MAX: usize = 1024;
+const BYTES_MAX: usize = 4 << 20;
+
+#[derive(Debug)]
+pub(crate) struct Conflicts {
+    named: KeyRanges,
+    /// The last entry that changed a named key, or may have.
+    last: Index,
+    /// The latest change to each named key, of the entries after `forgotten_through`.
+    changes: Layer,
+    /// The size of the entries that `changes` keeps alive.
+    bytes: usize,
+    forgotten_through: Index,
+}
+
+impl Conflicts {
+    /// Starts to record the entries that follow `after`.
+    pub fn new(request: &Request, after: Index) -> Self {
+        let mut named = KeyRanges::default();
+        spans(request).for_each(|span| named.insert(span));
+        Self { named, last: after, changes: Layer::default(), bytes: 0, forgotten_through: after }
+    }
+
+    /// Notes one effect of the entry at `index`, whose whole payload is `entry`.
+    pub fn record(&mut self, index: Index, entry: &Bytes, effect: &Effect) {
+        if !self.named.contains(&effect.key) {
+            return;
+        }
+        if std::mem::replace(&mut self.last, index) != index {
+            self.bytes += entry.len();
+        }
+        self.changes.insert(effect.key.clone(), Latest { index, content: effect.content.clone() });
+        if self.changes.len() > KEYS_MAX || self.bytes > BYTES_MAX {
+            self.forget_through(index);
+        }
+    }
+
+    /// Notes an entry that changes too many keys to go through them.
+    pub fn record_bulk(&mut self, index: Index, keys: &SortedKeys) {
+        if self.named.spans().any(|span| keys.overlaps(span)) {
+            self.last = index;
+            self.forget_through(index);
+        }
+    }
+
+    /// Whether the named keys are still as a view at `at` shows them.
+    pub fn none_since(&self, at: Index) -> bool {
+        self.last <= at
+    }
+
+    /// A layer that brings a view at `at` up to date, unless too much has changed.
+    pub fn changes_since(&self, at: Index) -> Option<&Layer> {
+        (self.forgotten_through <= at).then_some(&self.changes)
+    }
+
+    fn forget_through(&mut self, index: Index) {
+        self.changes.clear();
+        self.bytes = 0;
+        self.forgotten_through = index;
+    }
+}

@@ -1,0 +1,241 @@
+//! Evaluates a costly write away from the sequencer.
+//!
+//! A *draft* is the outcome that a write would have if it came right after the entry that a view
+//! shows. A worker thread makes it, at whatever cost. The sequencer
+//! [adopts](crate::Sequencer::adopt) it at a later index, if no write in between has changed a key
+//! that the request names. Only the revisions are then different, and they are corrected here.
+//! This is optimistic concurrency control: other writes never wait for a draft.
+
+use bytes::Bytes;
+use tidemark_etcd::pb::request_op::Request as Op;
+use tidemark_etcd::pb::response_op::Response as OpResponse;
+use tidemark_etcd::pb::{KeyValue, RequestOp, ResponseHeader, TxnRequest, TxnResponse};
+use tidemark_log::Index;
+
+use crate::evaluate::evaluate;
+use crate::key_set::SortedKeys;
+use crate::prefetch::Rows;
+use crate::request::ops;
+use crate::{
+    Cancellation, Cost, Effect, Meter, Refusal, Request, Response, View, prefetch_within, revision,
+};
+
+/// A write's outcome against one view. It can be large, so drop it on a thread that has time.
+#[derive(Debug)]
+pub struct Draft {
+    /// The index of the view.
+    pub(crate) at: Index,
+    /// The lowest revision from `at` on that the request compares revisions with.
+    named_revision: Option<i64>,
+    pub(crate) outcome: Result<(DraftEffects, DraftReply), Refusal>,
+    /// What the request read, if the sequencer has the time to evaluate it again.
+    pub(crate) rows: Option<Rows>,
+}
+
+impl Draft {
+    /// Evaluates `request` against `view`, which must be taken once the
+    /// [ticket](crate::DraftTicket::after) allows it.
+    pub fn new(
+        view: &impl View,
+        request: &Request,
+        entry_bytes_max: usize,
+        cancellation: &Cancellation,
+    ) -> Self {
+        let at = view.applied().index;
+        let meter = || Meter::new(Cost::UNLIMITED).until(cancellation);
+        let named_revision = match request {
+            Request::Txn(txn) => lowest_named_revision(txn, revision(at)),
+            Request::Range(range) => {
+                let request = Some(Op::RequestRange(range.clone()));
+                let txn = TxnRequest { success: vec![RequestOp { request }], ..Default::default() };
+                lowest_named_revision(&txn, revision(at))
+            }
+            Request::Put(_) | Request::DeleteRange(_) => None,
+        };
+        let rows = match prefetch_within(view, request, &meter()).rows {
+            Ok(rows) => rows,
+            Err(refusal) => return Self { at, named_revision, outcome: Err(refusal), rows: None },
+        };
+        let meter = meter();
+        let outcome = evaluate(&rows, at, request, &meter).and_then(|(response, effects)| {
+            Ok((DraftEffects::new(effects, at, entry_bytes_max)?, DraftReply::new(response, at)))
+        });
+        let rows = meter.used().is_within(Cost::SEQUENCER_MAX).then_some(rows);
+        Self { at, named_revision, outcome, rows }
+    }
+
+    /// A draft must not move past a revision that its request names.
+    ///
+    /// A transaction puts a key and then asks for the keys changed since revision 12. Drafted as
+    /// entry 10 it does not find its own key, but as entry 15 it must.
+    pub(crate) fn may_follow(&self, saw: Index) -> bool {
+        saw == self.at || self.named_revision.is_none_or(|named| revision(saw) + 1 < named)
+    }
+}
+
+fn lowest_named_revision(txn: &TxnRequest, from: i64) -> Option<i64> {
+    let lowest = |op: &Op| match op {
+        Op::RequestRange(range) => [
+            range.revision,
+            range.min_mod_revision,
+            range.max_mod_revision,
+            range.min_create_revision,
+            range.max_create_revision,
+        ]
+        .into_iter()
+        .filter(|&named| named != 0 && named >= from)
+        .min(),
+        Op::RequestTxn(inner) => lowest_named_revision(inner, from),
+        Op::RequestPut(_) | Op::RequestDeleteRange(_) => None,
+    };
+    ops(&txn.success).chain(ops(&txn.failure)).filter_map(lowest).min()
+}
+
+/// A draft's effects, encoded as far as that is possible without knowing their index.
+#[derive(Debug, Default)]
+pub(crate) struct DraftEffects {
+    /// The index that the draft took for its own.
+    drafted_as: Index,
+    pieces: Vec<Piece>,
+    pub keys: SortedKeys,
+}
+
+#[derive(Debug)]
+enum Piece {
+    /// Deletions of keys that earlier entries put.
+    Encoded(Vec<u8>),
+    /// An effect that may name its own index. A request has at most two for each of its puts.
+    Open(Effect),
+}
+
+impl DraftEffects {
+    fn new(effects: Vec<Effect>, at: Index, entry_bytes_max: usize) -> Result<Self, Refusal> {
+        if effects.iter().map(Effect::encoded_len).sum::<usize>() > entry_bytes_max {
+            return Err(Refusal::WriteTooLarge);
+        }
+        let keys = SortedKeys::new(effects.iter().map(|effect| &effect.key[..]));
+        let drafted_as = at + 1;
+        let mut pieces = Vec::new();
+        for effect in effects {
+            let replaces_own = effect.replaced.is_some_and(|(id, _)| id.index == drafted_as);
+            if effect.content.is_some() || replaces_own {
+                pieces.push(Piece::Open(effect));
+            } else if let Some(Piece::Encoded(bytes)) = pieces.last_mut() {
+                effect.encode(bytes);
+            } else {
+                let mut bytes = Vec::new();
+                effect.encode(&mut bytes);
+                pieces.push(Piece::Encoded(bytes));
+            }
+        }
+        Ok(Self { drafted_as, pieces, keys })
+    }
+
+    /// The payload of the entry at `index`.
+    pub fn encode(&mut self, index: Index) -> Bytes {
+        let mut len = 0;
+        for piece in &mut self.pieces {
+            len += match piece {
+                Piece::Encoded(bytes) => bytes.len(),
+                Piece::Open(effect) => {
+                    if let Some((meta, _)) = &mut effect.content
+                        && meta.create_revision == revision(self.drafted_as)
+                    {
+                        meta.create_revision = revision(index);
+                    }
+                    if let Some((id, _)) = &mut effect.replaced
+                        && id.index == self.drafted_as
+                    {
+                        id.index = index;
+                    }
+                    effect.encoded_len()
+                }
+            };
+        }
+        self.drafted_as = index;
+        let mut payload = Vec::with_capacity(len);
+        for piece in &self.pieces {
+            match piece {
+                Piece::Encoded(bytes) => payload.extend_from_slice(bytes),
+                Piece::Open(effect) => effect.encode(&mut payload),
+            }
+        }
+        payload.into()
+    }
+}
+
+/// A draft's response, whose revisions have yet to be corrected.
+#[derive(Clone, Debug)]
+pub struct DraftReply {
+    response: Response,
+    encoded_len: usize,
+    /// The entry that the response was evaluated after.
+    drafted_after: Index,
+    /// The entry that the request came after in the end.
+    pub(crate) adopted_after: Index,
+}
+
+impl DraftReply {
+    pub(crate) fn new(response: Response, at: Index) -> Self {
+        Self { encoded_len: response.encoded_len(), response, drafted_after: at, adopted_after: at }
+    }
+
+    /// Its size, give or take the width of the corrected revisions.
+    pub fn encoded_len(&self) -> usize {
+        self.encoded_len
+    }
+
+    /// The response that the sequencer would have given. This visits every key in it.
+    pub fn finish(mut self) -> Response {
+        let shift = Shift { from: revision(self.drafted_after), to: revision(self.adopted_after) };
+        match &mut self.response {
+            Response::Range(it) => shift.apply(it.header.as_mut(), &mut it.kvs),
+            Response::Put(it) => shift.apply(it.header.as_mut(), it.prev_kv.as_mut_slice()),
+            Response::DeleteRange(it) => shift.apply(it.header.as_mut(), &mut it.prev_kvs),
+            Response::Txn(it) => {
+                shift.apply(it.header.as_mut(), &mut []);
+                shift.apply_within(it);
+            }
+        }
+        self.response
+    }
+}
+
+/// Moves a response from after one revision to after another.
+#[derive(Clone, Copy)]
+struct Shift {
+    from: i64,
+    to: i64,
+}
+
+impl Shift {
+    fn apply(self, header: Option<&mut ResponseHeader>, kvs: &mut [KeyValue]) {
+        if let Some(header) = header {
+            header.revision += self.to - self.from;
+        }
+        for kv in kvs {
+            for revision in [&mut kv.create_revision, &mut kv.mod_revision] {
+                // Only the request's own puts are newer than its view.
+                if *revision > self.from {
+                    *revision = self.to + 1;
+                }
+            }
+        }
+    }
+
+    /// A nested transaction's own header is empty, and stays so.
+    fn apply_within(self, txn: &mut TxnResponse) {
+        for response in txn.responses.iter_mut().filter_map(|op| op.response.as_mut()) {
+            match response {
+                OpResponse::ResponseRange(it) => self.apply(it.header.as_mut(), &mut it.kvs),
+                OpResponse::ResponsePut(it) => {
+                    self.apply(it.header.as_mut(), it.prev_kv.as_mut_slice());
+                }
+                OpResponse::ResponseDeleteRange(it) => {
+                    self.apply(it.header.as_mut(), &mut it.prev_kvs);
+                }
+                OpResponse::ResponseTxn(it) => self.apply_within(it),
+            }
+        }
+    }
+}
