@@ -5,6 +5,7 @@
 //! - [`floor`] measures what the hardware allows: a bare quorum of flushes and an empty call.
 //! - [`sweep`] starts clusters and draws latency against load.
 
+pub mod attack;
 pub mod bench;
 pub mod chart;
 mod child;

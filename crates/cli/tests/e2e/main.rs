@@ -11,6 +11,7 @@ mod program;
 mod backup;
 mod bad_input;
 mod catch_up;
+mod costly;
 mod differential;
 mod etcdctl;
 mod floods;

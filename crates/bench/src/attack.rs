@@ -1,0 +1,113 @@
+//! Legal requests that cost a server far more than they cost their sender, and the data that they
+//! need. Tests check that a cluster survives each, and a scenario measures the main job beside it.
+
+use bytes::Bytes;
+use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
+use tidemark_etcd::pb::request_op::Request as Op;
+use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest};
+use tidemark_etcd::{CallError, Client};
+
+/// How many large values [`put_large_values`] writes.
+pub const LARGE_VALUES: usize = 15;
+/// The size of each.
+pub const LARGE_VALUE_BYTES: usize = 1_000_000;
+
+const LARGE: (&str, &str) = ("attack/large/", "attack/large0");
+const MANY: (&str, &str) = ("attack/many/", "attack/many0");
+const OPS_IN_A_LIST: usize = 100;
+
+/// Writes values that differ only in their last byte, so that comparing two reads all of both.
+pub async fn put_large_values(client: &Client) -> Result<(), CallError> {
+    for number in 0..LARGE_VALUES {
+        let mut value = vec![7; LARGE_VALUE_BYTES];
+        value[LARGE_VALUE_BYTES - 1] = (number * 7 % LARGE_VALUES) as u8;
+        client.txn(&txn([put(format!("{}{number:02}", LARGE.0), value)])).await?;
+    }
+    Ok(())
+}
+
+/// Writes this many keys with empty values. The count is rounded down to a hundred.
+pub async fn put_many_keys(client: &Client, count: usize) -> Result<(), CallError> {
+    for first in (0..count / OPS_IN_A_LIST).map(|list| list * OPS_IN_A_LIST) {
+        let puts = (first..first + OPS_IN_A_LIST).map(|number| put(many_key(number), ""));
+        client.txn(&txn(puts)).await?;
+    }
+    Ok(())
+}
+
+/// Deletes what [`put_many_keys`] wrote, which leaves as many tombstones. Returns how many.
+pub async fn delete_many_keys(client: &Client, count: usize) -> Result<usize, CallError> {
+    const KEYS_IN_A_DELETE: usize = 20_000;
+    let mut deleted = 0;
+    for first in (0..count).step_by(KEYS_IN_A_DELETE) {
+        let (key, range_end) = (many_key(first), many_key(first + KEYS_IN_A_DELETE));
+        let delete = DeleteRangeRequest { key, range_end, prev_kv: false };
+        deleted += client.delete_range(&delete).await?.deleted as usize;
+    }
+    Ok(deleted)
+}
+
+/// A write that sorts the large values this many times, and returns next to nothing.
+pub fn sort_large_values(times: usize) -> TxnRequest {
+    let (sort_order, sort_target) = (SortOrder::Ascend.into(), SortTarget::Value.into());
+    let sort = RangeRequest { limit: 1, keys_only: true, sort_order, sort_target, ..range(LARGE) };
+    writing(repeated(&Op::RequestRange(sort), times))
+}
+
+/// A small write that returns all the large values.
+pub fn return_large_values() -> TxnRequest {
+    writing(txn([Op::RequestRange(range(LARGE))]))
+}
+
+/// A write that deletes the whole range of the many keys, this many times over.
+pub fn delete_all_keys(times: usize) -> TxnRequest {
+    let delete =
+        DeleteRangeRequest { key: MANY.0.into(), range_end: MANY.1.into(), prev_kv: false };
+    repeated(&Op::RequestDeleteRange(delete), times)
+}
+
+/// A read that counts the many keys this many times.
+pub fn count_all_keys(times: usize) -> TxnRequest {
+    repeated(&Op::RequestRange(RangeRequest { count_only: true, ..range(MANY) }), times)
+}
+
+/// A write that is as deeply nested as a request may be. Its reply is deeper than most protobuf
+/// libraries accept.
+pub fn deeply_nested() -> TxnRequest {
+    (1..50).fold(txn([put("attack/nested", "")]), |inner, _| txn([Op::RequestTxn(inner)]))
+}
+
+/// A plain write of this many bytes.
+pub fn plain_put(bytes: usize) -> TxnRequest {
+    txn([put("attack/plain", vec![7; bytes])])
+}
+
+fn many_key(number: usize) -> Bytes {
+    format!("{}{number:020}", MANY.0).into()
+}
+
+fn range((key, range_end): (&'static str, &'static str)) -> RangeRequest {
+    RangeRequest { key: key.into(), range_end: range_end.into(), ..RangeRequest::default() }
+}
+
+fn put(key: impl Into<Bytes>, value: impl Into<Bytes>) -> Op {
+    Op::RequestPut(PutRequest { key: key.into(), value: value.into(), ..PutRequest::default() })
+}
+
+fn txn(ops: impl IntoIterator<Item = Op>) -> TxnRequest {
+    let success = ops.into_iter().map(|op| RequestOp { request: Some(op) }).collect();
+    TxnRequest { success, ..TxnRequest::default() }
+}
+
+/// Nests as far as etcd's limit on a list requires. That allows 2,700 operations.
+fn repeated(op: &Op, times: usize) -> TxnRequest {
+    if times <= OPS_IN_A_LIST {
+        return txn(vec![op.clone(); times]);
+    }
+    txn(vec![Op::RequestTxn(repeated(op, OPS_IN_A_LIST)); times / OPS_IN_A_LIST])
+}
+
+fn writing(mut txn: TxnRequest) -> TxnRequest {
+    txn.success.push(RequestOp { request: Some(put("attack/written", "")) });
+    txn
+}

@@ -1,0 +1,197 @@
+//! A request that costs much harms only its sender, and ends when its sender has gone.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use rustix::process::Signal;
+use tidemark_bench::attack::{self, LARGE_VALUE_BYTES, LARGE_VALUES};
+use tidemark_etcd::pb::response_op::Response;
+use tidemark_etcd::{CallError, Client, Code, Status, grpc, method, pb};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::Cluster;
+use crate::node::Node;
+use crate::program::{PATIENCE, assert_says, patiently};
+
+fn connect(node: &Node) -> Client {
+    Client::new(&node.client).with_timeout(PATIENCE)
+}
+
+/// A cluster of three, a client at a follower, and the term.
+async fn cluster(flags: &str) -> (Cluster, Client, u64) {
+    let cluster = Cluster::start(3, &format!("--durability relaxed {flags}")).await;
+    let follower = &cluster.nodes[cluster.follower().await];
+    let (client, term) = (connect(follower), follower.status().await.term);
+    (cluster, client, term)
+}
+
+async fn assert_undisturbed(cluster: &mut Cluster, term: u64) {
+    cluster.write(3, 10).await;
+    cluster.assert_nothing_is_lost().await;
+    for node in &cluster.nodes {
+        assert_eq!(node.status().await.term, term, "there was an election");
+        let messages = node.messages();
+        assert!(!messages.contains("refused a peer") && !messages.contains("does not keep up"));
+    }
+}
+
+fn peak_bytes(node: &Node) -> usize {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", node.pid())).unwrap();
+    let peak = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
+    peak.parse::<usize>().unwrap() << 10
+}
+
+#[tokio::test]
+async fn a_write_that_sorts_large_values_deposes_nobody() {
+    let (mut cluster, client, term) = cluster("").await;
+    attack::put_large_values(&client).await.unwrap();
+    let leader = connect(&cluster.nodes[cluster.leader().await]);
+    assert!(leader.txn(&attack::sort_large_values(1500)).await.unwrap().succeeded);
+    assert_undisturbed(&mut cluster, term).await;
+}
+
+#[tokio::test]
+async fn deletes_that_are_too_large_depose_nobody_and_smaller_ones_work() {
+    let (mut cluster, client, term) = cluster("--memory-limit 2GiB").await;
+    attack::put_many_keys(&client, 100_000).await.unwrap();
+    let delete = attack::delete_all_keys(1);
+    for outcome in join_all((0..64).map(|_| client.txn(&delete))).await {
+        assert_says(&outcome.unwrap_err().to_string(), "Split it into smaller writes");
+    }
+    assert_eq!(attack::delete_many_keys(&client, 100_000).await.unwrap(), 100_000);
+    assert_undisturbed(&mut cluster, term).await;
+}
+
+#[tokio::test]
+async fn a_scan_over_tombstones_holds_up_no_write_and_ends_with_its_caller() {
+    let (mut cluster, client, term) = cluster("").await;
+    attack::put_many_keys(&client, 40_000).await.unwrap();
+    attack::delete_many_keys(&client, 40_000).await.unwrap();
+    let (endless, other) = (attack::delete_all_keys(2700), connect(&cluster.nodes[0]));
+
+    // Twice what the leader's overlay holds.
+    let others_write = async {
+        sleep(Duration::from_millis(200)).await;
+        for _ in 0..40 {
+            other.txn(&attack::plain_put(100_000)).await.unwrap();
+        }
+    };
+    tokio::select! {
+        () = others_write => {}
+        outcome = client.txn(&endless) => panic!("the other writes waited for {:?}", outcome.map(drop)),
+    }
+
+    // The leader has one thread for costly writes, which each cancelled call must give up.
+    patiently("costly writes after cancelled ones", async {
+        for _ in 0..10 {
+            timeout(Duration::from_millis(100), client.txn(&endless)).await.unwrap_err();
+            other.txn(&attack::delete_all_keys(1)).await.unwrap();
+        }
+    })
+    .await;
+    assert_undisturbed(&mut cluster, term).await;
+}
+
+#[tokio::test]
+async fn a_reply_that_a_follower_could_not_decode_breaks_no_link() {
+    let (mut cluster, client, term) = cluster("").await;
+    for _ in 0..20 {
+        client.call_framed(method::TXN, grpc::encode(&attack::deeply_nested())).await.unwrap();
+    }
+    assert_undisturbed(&mut cluster, term).await;
+}
+
+#[tokio::test]
+async fn small_writes_with_large_replies_stay_within_the_memory_limit() {
+    let (mut cluster, client, term) = cluster("--memory-limit 512MiB").await;
+    attack::put_large_values(&client).await.unwrap();
+    let request = attack::return_large_values();
+
+    let reply = client.txn(&request).await.unwrap();
+    let Some(Response::ResponseRange(range)) = &reply.responses[0].response else { panic!() };
+    assert_eq!(range.kvs.len(), LARGE_VALUES);
+    assert!(range.kvs.iter().all(|kv| kv.value[..LARGE_VALUE_BYTES - 1].iter().all(|&it| it == 7)));
+
+    // Nobody reads these replies. Each call is answered with the start of one, or is refused.
+    for node in &cluster.nodes {
+        let mut streams = raw_connection(node).await;
+        let calls = (0..100).map(|_| raw_call(&mut streams, &request, None));
+        let unread = patiently("the answers", join_all(calls.collect::<Vec<_>>())).await;
+        for status in
+            unread.iter().filter_map(|it| Status::read_from(it.as_ref().unwrap().headers()))
+        {
+            assert_says(&status.message, "not applied");
+        }
+    }
+    for node in &cluster.nodes {
+        assert!(peak_bytes(node) < 512 << 20, "{} held {} bytes", node.name, peak_bytes(node));
+    }
+    assert_undisturbed(&mut cluster, term).await;
+}
+
+#[tokio::test]
+async fn reads_end_when_their_caller_hangs_up_or_their_deadline_passes() {
+    let cluster = Cluster::start(1, "--durability relaxed").await;
+    let (node, client) = (&cluster.nodes[0], connect(&cluster.nodes[0]));
+    attack::put_many_keys(&client, 50_000).await.unwrap();
+    let endless = attack::count_all_keys(2700);
+
+    let impatient = connect(node).with_timeout(Duration::from_millis(500));
+    for outcome in join_all((0..30).map(|_| impatient.txn(&endless))).await {
+        assert!(matches!(outcome, Err(CallError::NoAnswer(_))), "{outcome:?}");
+    }
+    // The node has one thread for long reads, so this is answered only after the others.
+    client.txn(&attack::count_all_keys(1)).await.unwrap();
+
+    let mut streams = raw_connection(node).await;
+    let calls: Vec<_> = (0..30).map(|_| raw_call(&mut streams, &endless, Some("200m"))).collect();
+    for response in patiently("the deadlines", join_all(calls)).await {
+        let status = Status::read_from(response.unwrap().headers()).unwrap();
+        assert_eq!(status.code, Code::Unavailable);
+        assert_says(&status.message, "deadline");
+    }
+    client.txn(&attack::count_all_keys(1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_connection_that_floods_a_node_leaves_room_for_another() {
+    let (cluster, _, _) = cluster("--memory-limit 2GiB --election-timeout 5s").await;
+    let leader = &cluster.nodes[cluster.leader().await];
+    let (greedy, modest, put) = (connect(leader), connect(leader), attack::plain_put(1));
+    // With the followers frozen no write ends, so the flood takes all the room that it is given.
+    let followers = cluster.nodes.iter().filter(|node| node.name != leader.name);
+    followers.clone().for_each(|node| node.signal(Signal::STOP));
+    let flood = join_all((0..5000).map(|_| greedy.txn(&put)));
+    let modest_write = async {
+        sleep(Duration::from_secs(1)).await;
+        modest.txn(&put).await
+    };
+    let thaw = async {
+        sleep(Duration::from_millis(1500)).await;
+        followers.for_each(|node| node.signal(Signal::CONT));
+    };
+    tokio::join!(flood, modest_write, thaw).1.unwrap();
+}
+
+async fn raw_connection(node: &Node) -> h2::client::SendRequest<bytes::Bytes> {
+    let socket = TcpStream::connect(&node.client).await.unwrap();
+    let (streams, connection) = h2::client::handshake(socket).await.unwrap();
+    tokio::spawn(connection);
+    streams
+}
+
+/// Sends a transaction. Unlike a client library, this neither reads the reply nor gives up.
+fn raw_call(
+    streams: &mut h2::client::SendRequest<bytes::Bytes>,
+    request: &pb::TxnRequest,
+    grpc_timeout: Option<&str>,
+) -> h2::client::ResponseFuture {
+    let mut head = http::Request::post(format!("http://node{}", method::TXN));
+    if let Some(grpc_timeout) = grpc_timeout {
+        head = head.header("grpc-timeout", grpc_timeout);
+    }
+    let (response, mut body) = streams.send_request(head.body(()).unwrap(), false).unwrap();
+    body.send_data(grpc::encode(request), true).unwrap();
+    response
+}
