@@ -16,7 +16,7 @@ scenario-%: build
 	$(SCENARIO) $* $(ARGS)
 
 scenarios: build
-	$(SCENARIO) main harbor small quiet untuned overload tls leader-kill leader-silent \
+	$(SCENARIO) main harbor small quiet untuned overload hostile tls leader-kill leader-silent \
 	  follower-loss slow-disk rolling-restart restart-all catch-up memory $(ARGS)
 
 # These take about an hour, and `restart` needs its 50 GB of log on top of the five states.

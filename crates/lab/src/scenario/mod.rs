@@ -1,10 +1,12 @@
 //! `tidemark-lab scenario`: benchmarks of a real five-node cluster while things happen to it.
 //!
 //! A scenario is a short script on a [`Stage`]. The scripts are in [`steady`] (no faults),
-//! [`loss`] (nodes that go and return) and [`scale`] (what only shows at size).
+//! [`hostile`] (an expensive client), [`loss`] (nodes that go and return) and
+//! [`scale`] (what only shows at size).
 
 mod certificates;
 mod cgroup;
+mod hostile;
 mod loss;
 mod nodes;
 mod results;
@@ -33,6 +35,7 @@ const SCENARIOS: &[Scenario] = &[
     Scenario("quiet", steady::quiet, "100 writes/s, against the floor"),
     Scenario("untuned", steady::untuned, "bursts, reads, contention, big entries, 4 and 2,000 connections"),
     Scenario("overload", steady::overload, "finds the capacity, then offers twice as much"),
+    Scenario("hostile", hostile::hostile, "harbor beside each of eight kinds of expensive or greedy client"),
     Scenario("tls", steady::tls, "harbor in plain text and under TLS, alternately"),
     Scenario("leader-kill", loss::leader_kill, "the leader is killed, three times"),
     Scenario("leader-silent", loss::leader_silent, "the leader is frozen, three times"),
