@@ -6,6 +6,7 @@ use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest};
 use tidemark_etcd::{CallError, Client};
+use tokio::task::JoinSet;
 
 /// How many large values [`put_large_values`] writes.
 pub const LARGE_VALUES: usize = 15;
@@ -28,11 +29,17 @@ pub async fn put_large_values(client: &Client) -> Result<(), CallError> {
 
 /// Writes this many keys with empty values. The count is rounded down to a hundred.
 pub async fn put_many_keys(client: &Client, count: usize) -> Result<(), CallError> {
+    const WRITES_AT_ONCE: usize = 8;
+    let mut writes = JoinSet::new();
     for first in (0..count / OPS_IN_A_LIST).map(|list| list * OPS_IN_A_LIST) {
+        if writes.len() == WRITES_AT_ONCE {
+            writes.join_next().await.expect("there is one").expect("a call does not panic")?;
+        }
         let puts = (first..first + OPS_IN_A_LIST).map(|number| put(many_key(number), ""));
-        client.txn(&txn(puts)).await?;
+        let (client, request) = (client.clone(), txn(puts));
+        writes.spawn(async move { client.txn(&request).await.map(drop) });
     }
-    Ok(())
+    writes.join_all().await.into_iter().collect()
 }
 
 /// Deletes what [`put_many_keys`] wrote, which leaves as many tombstones. Returns how many.
