@@ -37,6 +37,8 @@ Details that the first design got wrong:
   and their own history cannot go on.
 - **A later term is not the only sign of later sales.** A follower can be recovered while the leader keeps
   its term. So a node records that it had a leader while the recovery was running, and never joins that one.
+- **Joining must be reversible.** A lagging node that hears only a stale recovery joins it, and at first
+  stayed there until an operator came. It now returns when it hears the cluster at work.
 - **Wiping a node that holds nothing can loop.** It comes back blank and may take up the old history from a
   neighbour that is about to do the same. Such a node changes sides in place.
 
@@ -46,6 +48,14 @@ The first plan was to put the cluster id and the era in the peer hello. That can
 node must be able to talk to the old era, and a plain copy has the same id and era as the member. A disk id
 would miss a cloned volume. What a copy cannot do is answer at the member's address. So each process has a
 random id, and a caller is refused while another process answers at its name's address.
+
+That was not enough. Three adopted copies keep their ids and form a fork. With the real n1 down, the fork's
+n1 was admitted, and production took the fork's removal of n5 for its own. Now a caller's messages are held
+until the same process has answered our own dial. A caller that we cannot reach loses little by that, since
+we could not reply to it.
+
+A recovered node without its majority also answered serializable reads and created watches, at revisions
+that the real cluster would never reach. It now refuses both.
 
 ## What is set aside
 

@@ -192,6 +192,19 @@ pub(crate) fn empty_disk_may_join(
     history.is_established() || all_answer || has_listened
 }
 
+/// A node that joined a recovery leaves it again if the history that it gave up turns out to work,
+/// and the recovery has taken no writes. It holds only a copy of the recovered disk, so nothing is
+/// lost. The recovered node itself stays, since only its operator knows why it was recovered.
+///
+/// B lagged, heard only the stale A, and joined it. C, D and E return and work. If B stayed, the
+/// cluster could survive no further fault, and one empty disk could give A its majority.
+pub(crate) fn should_return(ours: &Survey<'_>, disk: DiskId, speaker: &str, theirs: Stake) -> bool {
+    theirs.has_leader
+        && has_voters_seat(ours.membership, speaker)
+        && ours.membership.era.id() != Some(disk)
+        && !ours.stakes.iter().any(|stake| stake.era_took_writes)
+}
+
 impl fmt::Display for Refusal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {

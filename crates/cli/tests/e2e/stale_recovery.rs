@@ -6,8 +6,10 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use etcd_client::{Compare, CompareOp, GetOptions, Txn, TxnOp};
+use etcd_client::{Compare, CompareOp, GetOptions, Txn, TxnOp, WatchOptions};
+use tidemark_node::status::MemberStatus;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::cluster::Cluster;
 use crate::node::Node;
@@ -97,6 +99,21 @@ async fn await_reason(node: &Node, words: &str) {
     node.await_status(words, |it| it.waiting.iter().any(|why| why.contains(words))).await;
 }
 
+/// Not even a local read or a watch, which would show revisions that the cluster never reaches.
+async fn assert_serves_nothing(node: &Node) {
+    let (mut reader, mut watcher) = (node.connect().await, node.connect().await);
+    let read = reader.get("key/000000", Some(GetOptions::new().with_serializable()));
+    let watch = async {
+        let from_the_start = Some(WatchOptions::new().with_start_revision(1));
+        let mut stream = watcher.watch("key/000000", from_the_start).await?;
+        stream.message().await
+    };
+    let limit = Duration::from_secs(1);
+    let (read, watch) = tokio::join!(timeout(limit, read), timeout(limit, watch));
+    assert!(!matches!(read, Ok(Ok(_))), "{read:?}");
+    assert!(!matches!(watch, Ok(Ok(_))), "{watch:?}");
+}
+
 /// A cluster of five, and a plan for another on other ports whose `n1` has a copy of the first's.
 async fn production_and_copy() -> (Cluster, Cluster) {
     let mut production = Cluster::start(5, "").await;
@@ -173,6 +190,39 @@ async fn a_rehearsal_with_its_own_empty_peers_is_a_cluster_of_its_own() {
     assert_eq!(rehearsed.count(), 0);
 }
 
+/// Adopted copies keep their ids, as clones of volumes do, so three of them are a fork of the cluster.
+/// The fork's list of members still has production's addresses for `n4` and `n5`.
+#[tokio::test]
+async fn a_fork_is_not_believed_while_a_member_that_it_copies_is_down() {
+    let mut production = Cluster::start(5, "").await;
+    production.write(5, 100).await;
+    production.assert_nothing_is_lost().await;
+    let n5 = production.nodes[4].status().await.member_id;
+    production.nodes.iter_mut().for_each(Node::kill);
+    let mut fork = Cluster::plan(3, "127.0.0.1", "");
+    for (original, clone) in production.nodes.iter().zip(&mut fork.nodes) {
+        copy(&original.data_dir, &clone.data_dir).await;
+        recover(clone, "--adopt").await;
+    }
+    fork.start_all().await;
+    let (endpoints, remove) = (fork.endpoints(), format!("member remove {n5:x}"));
+    eventually("a removal", async || etcdctl(&endpoints, &remove).await).await;
+    fork.nodes.iter_mut().for_each(Node::kill);
+
+    production.nodes[1..].iter_mut().for_each(Node::start);
+    let mut sales = Sales::through(&production.nodes[1..]).await;
+    fork.nodes.iter_mut().for_each(Node::start);
+    tokio::time::sleep(TIME_TO_DECIDE).await;
+    for node in &production.nodes[1..] {
+        assert_eq!(node.status().await.members.len(), 5, "{} believed the fork", node.name);
+    }
+    production.start_all().await;
+    sales.await_more().await;
+    sales.stop().await;
+    sales.assert_kept_by(&production.nodes).await;
+    assert_none_discarded_its_data(&production.nodes);
+}
+
 #[tokio::test]
 async fn sales_made_after_an_outage_outlast_a_recovery_made_during_it() {
     let mut cluster = Cluster::start(5, "").await;
@@ -186,6 +236,7 @@ async fn sales_made_after_an_outage_outlast_a_recovery_made_during_it() {
     tokio::time::sleep(TIME_TO_DECIDE).await;
     assert_none_discarded_its_data(&cluster.nodes[1..]);
     await_reason(&cluster.nodes[0], "--rejoin").await;
+    assert_serves_nothing(&cluster.nodes[0]).await;
     let status = tidemark(&format!("status --endpoints {}", cluster.nodes[1].client)).await;
     assert_says(&status.unwrap(), "n1 was recovered");
 
@@ -209,6 +260,27 @@ async fn sales_made_after_an_outage_outlast_a_recovery_made_during_it() {
     sales.stop().await;
     sales.assert_kept_by(&cluster.nodes).await;
     cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn a_node_that_joined_a_stale_recovery_returns_once_the_cluster_works() {
+    let mut cluster = Cluster::start(5, "").await;
+    cluster.write(5, 100).await;
+    cluster.nodes[1].kill();
+    cluster.write(5, 100).await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    recover(&cluster.nodes[0], "--accept-loss").await;
+    cluster.nodes[..2].iter_mut().for_each(Node::start);
+    let is_a_voter = |it: &MemberStatus| it.name == "n2" && !it.learner;
+    cluster.nodes[0].await_status("n2 to join", |it| it.members.iter().any(is_a_voter)).await;
+
+    cluster.nodes[2..].iter_mut().for_each(Node::start);
+    let mut sales = Sales::through(&cluster.nodes[2..]).await;
+    cluster.nodes[1].await_status("ready", |it| it.ready).await;
+    sales.stop().await;
+    sales.assert_kept_by(&cluster.nodes[1..]).await;
+    assert_none_discarded_its_data(&cluster.nodes[2..]);
 }
 
 /// Each recovery gives the node a higher term, which must not make it look further along.

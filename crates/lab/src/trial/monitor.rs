@@ -133,6 +133,13 @@ impl Monitor {
         self.accounts.lock()
     }
 
+    /// Stops listening to a node until it is next absolved. What a node outside the cluster's history
+    /// reports, such as a loss, must not excuse the cluster.
+    pub fn disregard(&self, node: usize) {
+        self.absolve(node);
+        self.accounts().absolved[node] = Time(u64::MAX);
+    }
+
     /// Releases a stopped node from what it has said, because it is given another disk.
     pub fn absolve(&self, node: usize) {
         let mut accounts = self.accounts();

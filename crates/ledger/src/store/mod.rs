@@ -184,8 +184,9 @@ impl Store {
         let directory = Directory::create(path)?;
         let damaged = directory.generations()?.pop();
         create_empty(&directory, &config, &config.cache())?;
-        if let Some(damaged) = damaged {
-            directory.throw_away(&directory.damaged())?;
+        // If damaged files are there already, no rebuilding has got anywhere since. So they hold
+        // more than this database, which the open below throws away.
+        if let Some(damaged) = damaged.filter(|_| !directory.damaged().exists()) {
             directory::rename(&damaged.path, &directory.damaged())?;
         }
         Ok((Self::open(path, config, gate)?, Some(damage)))

@@ -53,6 +53,20 @@ fn after(model: &Serial, state: &Path, file: &Path, harm: impl FnOnce(&Path)) ->
     scrub(&store).inspect_err(|error| assert!(error.is_damage(), "{error}")).ok().and(index)
 }
 
+#[test]
+fn damage_to_the_empty_replacement_does_not_displace_the_damaged_state_that_was_kept() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || Store::open_or_discard(dir.path(), StoreConfig::small(), Arc::new(|_| true));
+    drop(open().unwrap());
+    for damage in ["first", "second"] {
+        let mut databases = fs::read_dir(dir.path()).unwrap().map(|it| it.unwrap().path());
+        let live = databases.find(|it| it.join("CURRENT").exists() && !it.ends_with("damaged"));
+        fs::write(live.unwrap().join("CURRENT"), damage).unwrap();
+        assert!(open().unwrap().1.is_some());
+    }
+    assert_eq!(fs::read_to_string(dir.path().join("damaged/CURRENT")).unwrap(), "first");
+}
+
 fn cut(file: &Path, length: u64) {
     fs::File::options().write(true).open(file).unwrap().set_len(length).unwrap();
 }

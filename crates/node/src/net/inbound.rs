@@ -123,11 +123,11 @@ impl PeerListener {
     }
 
     async fn read_letters(&self, mut stream: Stream, peer: &Arc<Peer>) -> io::Result<()> {
+        let mut caller = self.greeter.occupants.check(&peer.name, peer.process);
         let mut frames = Frames::new(LETTER_BYTES_MAX);
         loop {
             frames.fill(&mut stream).await?;
-            // A copy may have connected while the real member was down.
-            self.greeter.occupants.admit(&peer.name, peer.process)?;
+            caller.admit(self.greeter.patience).await?;
             let mut letters = Vec::new();
             while let Some(body) = frames.take()? {
                 let letter = Letter::decode(body).map_err(invalid)?;

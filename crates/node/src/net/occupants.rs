@@ -1,18 +1,20 @@
 //! Tells a member from a copy of it that runs at another address.
 //!
 //! A copy of a data directory has the member's name, its certificate and its list of peers, so it
-//! can dial them as that member. Its messages would disturb the real member's, and the end of its
-//! connection would look like the member's failure. What it cannot do is answer at the member's
-//! address. So every process has a random id, and a connection is accepted under a name only if no
-//! other process answers at that name's address.
+//! can dial them as that member. Its messages would be taken for the member's, and the end of its
+//! connection for the member's failure. What it cannot do is answer at the member's address. So
+//! every process has a random id, and a caller is heard only once we have dialled the address of its
+//! name and the same process has answered. The process that answers there is the *occupant*.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_replica::Name;
+use tokio::sync::watch;
+use tokio::time::timeout;
 
 use super::frame::invalid;
 
@@ -20,77 +22,164 @@ use super::frame::invalid;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ProcessId(u64);
 
-/// This process's id, and the process at the other end of each connection that it has dialled.
+/// This process's id, and who answers at each address that it dials.
 #[derive(Clone)]
 pub(crate) struct Occupants {
     own: ProcessId,
-    by_name: Arc<Mutex<BTreeMap<Name, Arc<ProcessId>>>>,
+    by_name: Arc<watch::Sender<BTreeMap<Name, Dialled>>>,
 }
 
-/// Records who answers at one name's address, until it is dropped with the connection.
+struct Dialled {
+    /// Which [`Occupancy`] this belongs to.
+    link: u64,
+    occupant: Option<ProcessId>,
+}
+
+/// The record of one address that this node dials. It lasts as long as the link to that address.
 pub(crate) struct Occupancy {
     occupants: Occupants,
     name: Name,
-    process: Arc<ProcessId>,
+    link: u64,
+}
+
+/// The check of one inbound connection.
+pub(crate) struct CallerCheck {
+    occupants: Occupants,
+    name: Name,
+    process: ProcessId,
+    was_occupant: bool,
 }
 
 impl Occupants {
     pub fn new() -> Self {
-        Self { own: ProcessId(fastrand::u64(..)), by_name: Arc::default() }
+        Self { own: ProcessId(fastrand::u64(1..)), by_name: Arc::default() }
     }
 
     pub fn own(&self) -> ProcessId {
         self.own
     }
 
-    /// Notes that `process` answered when we dialled `name`.
-    pub fn note(&self, name: &Name, process: ProcessId) -> Occupancy {
-        let process = Arc::new(process);
-        self.by_name.lock().insert(name.clone(), process.clone());
-        Occupancy { occupants: self.clone(), name: name.clone(), process }
+    /// Notes that this node has an address for `name`, at which nobody has answered yet.
+    pub fn start_dialling(&self, name: &Name) -> Occupancy {
+        let link = fastrand::u64(..);
+        self.by_name.send_modify(|by_name| {
+            by_name.insert(name.clone(), Dialled { link, occupant: None });
+        });
+        Occupancy { occupants: self.clone(), name: name.clone(), link }
     }
 
-    /// Fails if a process other than `process` answers at the address of `name`. While nobody
-    /// answers there the caller is admitted, since a link may work in one direction only.
+    /// Fails if a process other than `process` answers at the address of `name`.
     pub fn admit(&self, name: &Name, process: ProcessId) -> io::Result<()> {
-        match self.by_name.lock().get(name) {
-            Some(occupant) if **occupant != process => Err(invalid(format!(
+        if self.occupant(name).is_some_and(|occupant| occupant != process) {
+            return Err(invalid(format!(
                 "another process answers as {name} at {name}'s address. If this is a copy of its \
                  data directory, stop it or give it an --initial-cluster of its own"
-            ))),
-            _ => Ok(()),
+            )));
         }
+        Ok(())
+    }
+
+    /// Starts to check a connection from `process`, which calls itself `name`.
+    pub fn check(&self, name: &Name, process: ProcessId) -> CallerCheck {
+        CallerCheck { occupants: self.clone(), name: name.clone(), process, was_occupant: false }
+    }
+
+    fn occupant(&self, name: &Name) -> Option<ProcessId> {
+        self.by_name.borrow().get(name)?.occupant
+    }
+}
+
+impl CallerCheck {
+    /// Succeeds if the caller's next messages may be delivered. While nobody answers at its name's
+    /// address, it waits for up to `patience`. A caller whose name has no address yet is let through
+    /// to the replica, which knows that it has no seat.
+    ///
+    /// Clones of A, B and C run as a cluster of their own and remove E, while the real A is down. If
+    /// D heard the clone of A, it would take that membership for a committed one and spread it.
+    pub async fn admit(&mut self, patience: Duration) -> io::Result<()> {
+        // Once confirmed, a caller is still heard when only our own connection to it has broken.
+        if !self.was_occupant {
+            let name = &self.name;
+            let mut by_name = self.occupants.by_name.subscribe();
+            let is_known = |it: &BTreeMap<Name, Dialled>| {
+                it.get(name).is_none_or(|dialled| dialled.occupant.is_some())
+            };
+            let Ok(Ok(known)) = timeout(patience, by_name.wait_for(is_known)).await else {
+                return Err(invalid(format!(
+                    "it calls itself {name}, but nobody answers at {name}'s address. It is a copy, \
+                     or this node cannot reach it: check the network and --initial-cluster"
+                )));
+            };
+            self.was_occupant = known.get(name).is_some_and(|it| it.occupant == Some(self.process));
+        }
+        self.occupants.admit(&self.name, self.process)
+    }
+}
+
+impl Occupancy {
+    /// Records who answers at the address now.
+    pub fn set(&self, occupant: Option<ProcessId>) {
+        self.occupants.by_name.send_modify(|by_name| {
+            if let Some(dialled) = by_name.get_mut(&self.name).filter(|it| it.link == self.link) {
+                dialled.occupant = occupant;
+            }
+        });
     }
 }
 
 impl Drop for Occupancy {
     fn drop(&mut self) {
-        let mut by_name = self.occupants.by_name.lock();
-        // A link that was replaced may end after its successor has connected.
-        if by_name.get(&self.name).is_some_and(|it| Arc::ptr_eq(it, &self.process)) {
-            by_name.remove(&self.name);
-        }
+        // A link that was replaced may end after its successor has started.
+        self.occupants.by_name.send_modify(|by_name| {
+            if by_name.get(&self.name).is_some_and(|it| it.link == self.link) {
+                by_name.remove(&self.name);
+            }
+        });
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fixture::PATIENCE;
 
-    #[test]
-    fn a_caller_is_refused_only_while_another_process_answers_at_its_address() {
+    const MEMBER: ProcessId = ProcessId(1);
+    const COPY: ProcessId = ProcessId(2);
+
+    #[tokio::test]
+    async fn a_caller_waits_until_it_answers_at_its_address_and_is_then_heard_without_that() {
         let (occupants, name) = (Occupants::new(), Name::from("n1"));
-        let (member, copy) = (ProcessId(1), ProcessId(2));
-        assert!(occupants.admit(&name, copy).is_ok());
+        let address = occupants.start_dialling(&name);
+        let mut member = occupants.check(&name, MEMBER);
+        assert!(member.admit(Duration::ZERO).await.is_err());
 
-        let replaced = occupants.note(&name, member);
-        let current = occupants.note(&name, member);
+        let (admitted, ()) = tokio::join!(member.admit(PATIENCE), async {
+            tokio::task::yield_now().await;
+            address.set(Some(MEMBER));
+        });
+        admitted.unwrap();
+        address.set(None);
+        member.admit(Duration::ZERO).await.unwrap();
+
+        // Its machine was replaced, but the old process still runs.
+        address.set(Some(COPY));
+        assert!(member.admit(PATIENCE).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_copy_is_heard_only_while_its_name_has_no_address() {
+        let (occupants, name) = (Occupants::new(), Name::from("n1"));
+        let mut copy = occupants.check(&name, COPY);
+        copy.admit(Duration::ZERO).await.unwrap();
+
+        let replaced = occupants.start_dialling(&name);
+        let address = occupants.start_dialling(&name);
+        replaced.set(Some(COPY));
         drop(replaced);
-        assert!(occupants.admit(&name, member).is_ok());
-        assert!(occupants.admit(&name, copy).is_err());
-        assert!(occupants.admit(&"n2".into(), copy).is_ok());
-
-        drop(current);
-        assert!(occupants.admit(&name, copy).is_ok());
+        assert!(copy.admit(Duration::ZERO).await.is_err());
+        address.set(Some(MEMBER));
+        assert!(copy.admit(PATIENCE).await.is_err());
+        assert!(occupants.admit(&name, COPY).is_err());
+        assert!(occupants.admit(&name, MEMBER).is_ok());
     }
 }

@@ -19,6 +19,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::task::{AbortHandle, JoinSet};
 
+use super::occupants::Occupancy;
 use super::{Greeter, NetEvent, Purpose, frame};
 use crate::clerk::Letter;
 use crate::event::{Event, Inbox};
@@ -103,7 +104,16 @@ impl Links {
                 let lanes = <[Arc<Lane>; 2]>::default();
                 let (greeter, inbox) = (self.greeter.clone(), self.inbox.clone());
                 let sender = self.sender.as_ref().map(|it| (it.handle.clone(), self.weighing));
-                let keep = keep_up(greeter, inbox, name, address.clone(), lanes.clone(), sender);
+                let occupancy = greeter.occupants.start_dialling(&name);
+                let keep = keep_up(
+                    greeter,
+                    inbox,
+                    name,
+                    address.clone(),
+                    occupancy,
+                    lanes.clone(),
+                    sender,
+                );
                 Link { address, lanes, task: tokio::spawn(keep).abort_handle() }
             });
         }
@@ -143,6 +153,7 @@ async fn keep_up(
     inbox: Inbox,
     name: Name,
     address: String,
+    occupancy: Occupancy,
     lanes: [Arc<Lane>; 2],
     sender: Option<(Handle, &'static Weighing)>,
 ) {
@@ -150,13 +161,13 @@ async fn keep_up(
     for connection in 0.. {
         let dialled = async {
             let (control, hello) = greeter.dial(&name, &address, Purpose::Control).await?;
-            let occupancy = greeter.occupants.note(&name, hello.process);
+            occupancy.set(Some(hello.process));
             let (bulk, _) = greeter.dial(&name, &address, Purpose::Bulk).await?;
-            io::Result::Ok((control, bulk, occupancy))
+            io::Result::Ok((control, bulk))
         };
         let error = match dialled.await {
             Err(error) => error,
-            Ok((control, bulk, _occupancy)) => {
+            Ok((control, bulk)) => {
                 tracing::info!("connected to {name} at {address}");
                 (pause, told) = (REDIAL_MIN, String::new());
                 for lane in &lanes {
@@ -176,6 +187,7 @@ async fn keep_up(
                 error
             }
         };
+        occupancy.set(None);
         if told != error.to_string() {
             told = error.to_string();
             tracing::info!("no connection to {name} at {address}: {told}");

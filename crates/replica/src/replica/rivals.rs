@@ -6,7 +6,7 @@ use super::persist::Unsaved;
 use crate::config::ELECTION_TICKS;
 use crate::report::Report;
 use crate::succession::{
-    Decision, Refusal, Stake, Survey, decide, empty_disk_may_join, has_voters_seat,
+    Decision, Refusal, Stake, Survey, decide, empty_disk_may_join, has_voters_seat, should_return,
 };
 use crate::{Dispute, Era, Membership, Name, Renewal};
 
@@ -69,6 +69,12 @@ impl Replica {
         if self.has_working_leader() {
             self.rivals.had_leader_at = Some(self.now);
         }
+        if let Some(working) = self.history_to_return_to() {
+            self.change_history(
+                working,
+                "the cluster works without the recovery that this node joined",
+            );
+        }
         let refused_before = self.rivals.refused.take();
         let Some((speaker, recovered)) = self.strongest_rival() else {
             self.rivals.heard = None;
@@ -87,7 +93,9 @@ impl Replica {
             self.note_outlived(recovered.era);
         }
         match decide(&self.survey(has_listened), &speaker, &recovered) {
-            Decision::Join => self.join_recovery(recovered),
+            Decision::Join => {
+                self.change_history(recovered, "the cluster was recovered from another node's disk")
+            }
             Decision::Listen => {}
             Decision::Refuse(why) => {
                 self.rivals.refused = Some((speaker.clone(), why));
@@ -116,6 +124,19 @@ impl Replica {
             .map(|(name, report)| (name.clone(), report.membership.clone()))
     }
 
+    /// The working history that this node's recovery would replace, if the node should go back.
+    fn history_to_return_to(&self) -> Option<Membership> {
+        if self.membership().is_established() || self.identity.renewal.is_some() {
+            return None;
+        }
+        let ours = self.survey(true);
+        let (_, report) = self.peers.occupants(self.now).find(|(name, report)| {
+            ours.membership.replaces(&report.membership)
+                && should_return(&ours, self.identity.disk, name, report.stake)
+        })?;
+        Some(report.membership.clone())
+    }
+
     fn survey(&self, has_listened: bool) -> Survey<'_> {
         let membership = self.membership();
         let reports = self.peers.occupants(self.now).map(|(_, report)| report);
@@ -130,15 +151,15 @@ impl Replica {
         }
     }
 
-    fn join_recovery(&mut self, recovered: Membership) {
+    fn change_history(&mut self, history: Membership, why: &str) {
         if self.holds_nothing() {
             // A wipe would leave a blank disk, which could take up the old history again from
             // another node that has yet to give it up.
-            tracing::info!("joining the recovered cluster; this disk holds nothing to set aside");
+            tracing::info!("{why}; this disk holds nothing to set aside");
             self.gossip.vetted = false;
-            self.adopt(recovered);
+            self.adopt(history);
         } else {
-            self.renew(Renewal::Wipe, "the cluster was recovered from another node's disk");
+            self.renew(Renewal::Wipe, why);
         }
     }
 

@@ -34,7 +34,8 @@ impl WatchLimit {
 pub enum WatchRefusal {
     /// The node has no seat in the cluster, so no entry will reach it again.
     NotAMember,
-    /// The node is starting, replaces another disk, or is about to rejoin under a new id.
+    /// The node is starting, replaces another disk, is about to rejoin under a new id, or belongs
+    /// to a recovery that a majority has yet to join.
     Joining,
     /// The node's state is being replaced by a checkpoint, which may take hours.
     CatchingUp,
@@ -48,7 +49,8 @@ impl Replica {
         if membership.charter.is_some() && !self.has_seat_in(membership) {
             return Err(WatchRefusal::NotAMember);
         }
-        if !self.may_answer() {
+        // A recovery that is not established may be abandoned, and its revisions with it.
+        if !self.may_answer() || !membership.is_established() {
             return Err(WatchRefusal::Joining);
         }
         // An event comes only after it is applied, so that a local read shows it too.

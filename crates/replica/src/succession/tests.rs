@@ -146,3 +146,16 @@ fn an_empty_disk_listens_before_it_helps_a_recovery_to_a_majority() {
     assert!(empty_disk_may_join(&recovery(), false, true));
     assert!(empty_disk_may_join(&established(), false, false));
 }
+
+#[test]
+fn a_node_that_joined_a_recovery_returns_to_a_working_cluster_unless_the_recovery_took_writes() {
+    let (ours, joiner) = (recovery(), DiskId(2));
+    let mut joined = survey(&ours, &[at(ERA_1 + 1, 1 << 50); 2]);
+    let working = Stake { has_leader: true, ..Stake::default() };
+    assert!(should_return(&joined, joiner, "n2", working));
+    assert!(!should_return(&joined, joiner, "n2", Stake::default()));
+    assert!(!should_return(&joined, joiner, "n9", working));
+    assert!(!should_return(&joined, RECOVERED_DISK, "n2", working));
+    joined.stakes[0].era_took_writes = true;
+    assert!(!should_return(&joined, joiner, "n2", working));
+}

@@ -41,7 +41,7 @@ const fn story(name: &'static str, needs: Needs, play: fn(&mut Stage) -> Result<
     Story { name, needs, play }
 }
 
-pub(super) static STORIES: [Story; 40] = [
+pub(super) static STORIES: [Story; 41] = [
     story("kill", Needs::Nothing, processes::kill),
     story("kill-all", Needs::Nothing, processes::kill_all),
     story("pause", Needs::Nothing, processes::pause),
@@ -82,6 +82,7 @@ pub(super) static STORIES: [Story; 40] = [
     story("strike-borrowing", Needs::Churn, moments::borrowing),
     story("strike-collection", Needs::Churn, moments::collection),
     story("shared-tails-damaged", Needs::Churn, disks::shared_tails_damaged),
+    story("stale-recovery", Needs::Tidemark, operator::stale_recovery),
 ];
 
 impl Stage {

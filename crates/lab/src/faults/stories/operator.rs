@@ -84,6 +84,43 @@ pub(super) fn accept_loss(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
+/// A node is recovered during an outage that then ends by itself. The cluster must keep every write,
+/// while that node runs beside it and the others fail, until the operator makes the node rejoin.
+pub(super) fn stale_recovery(stage: &mut Stage) -> Result<()> {
+    let [stale, others @ ..] = stage.cast();
+    stage.await_scrub(stale)?;
+    // As in `accept_loss`, a shutdown spares the recovery a log that may have rot.
+    if stage.log_rot[stale] {
+        stage.terminate(stale)?;
+    }
+    stage.kill(&ALL)?;
+    recover(stage, stale, "--accept-loss")?;
+    stage.absolve(stale);
+    stage.trial.monitor.disregard(stale);
+    stage.start(&others)?;
+    stage.expect_service()?;
+
+    stage.start(&[stale])?;
+    stage.wait(0..3000)?;
+    // One at a time, so that each hears the recovered node while the cluster has no majority.
+    stage.kill(&others)?;
+    for node in others {
+        stage.start(&[node])?;
+        stage.wait(0..2000)?;
+    }
+    stage.expect_service()?;
+    stage.kill(&others[..1])?;
+    stage.damage(others[0], Damage::EmptyDisk, &Backup::default())?;
+    stage.start(&others[..1])?;
+    stage.wait(0..3000)?;
+    stage.expect_service()?;
+
+    stage.kill(&[stale])?;
+    recover(stage, stale, "--rejoin")?;
+    stage.absolve(stale);
+    Ok(())
+}
+
 /// Every directory is moved, so all look like old copies. The operator adopts them, and nothing
 /// is lost.
 pub(super) fn adopt(stage: &mut Stage) -> Result<()> {
