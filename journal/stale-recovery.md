@@ -39,6 +39,8 @@ Details that the first design got wrong:
   its term. So a node records that it had a leader while the recovery was running, and never joins that one.
 - **Joining must be reversible.** A lagging node that hears only a stale recovery joins it, and at first
   stayed there until an operator came. It now returns when it hears the cluster at work.
+- **The recovered disk can fail too.** The model of these rules found that a node could give up the last
+  copy of the ledger for a recovered disk that was damaged after `recover` had run.
 - **Wiping a node that holds nothing can loop.** It comes back blank and may take up the old history from a
   neighbour that is about to do the same. Such a node changes sides in place.
 

@@ -13,6 +13,7 @@
 //! | This node holds nothing, and the recovery is established | join |
 //! | One of us has had a leader while this recovery was running | refuse |
 //! | Others of us may not have been heard yet | listen |
+//! | No voter of the recovery has an intact log and state | refuse |
 //! | The recovered disk held everything that we hold | join |
 //! | Our silent voters could still complete an election | refuse |
 //! | The recovery is established, or all that it lacks is from the last term that it holds | join |
@@ -42,7 +43,7 @@ pub(crate) struct Stake {
     pub outlived: Option<DiskId>,
 }
 
-/// What a node knows of its own history when it hears of a recovery.
+/// What a node knows when it hears of a recovery.
 #[derive(Clone, Debug)]
 #[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
 pub(crate) struct Survey<'a> {
@@ -58,6 +59,8 @@ pub(crate) struct Survey<'a> {
     /// Whether the recovery has been heard for long enough that a working cluster would have been
     /// heard too, and would have elected a leader.
     pub has_listened: bool,
+    /// Whether a voter of the recovery answers whose log and state are intact.
+    pub recovery_is_intact: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,6 +79,8 @@ pub enum Refusal {
     Working,
     /// The cluster has had a leader since the recovery.
     Outlived,
+    /// The recovered disk has been damaged since it was recovered.
+    Damaged,
     /// The cluster holds entries that the recovery lacks, and works again once more nodes return.
     CanGoOn,
     /// The cluster is stuck, but another disk is much further along than the recovered one.
@@ -98,6 +103,9 @@ pub(crate) fn decide(ours: &Survey<'_>, speaker: &str, recovered: &Membership) -
     }
     if !ours.has_heard_enough() {
         return Decision::Listen;
+    }
+    if !ours.can_copy_recovery() {
+        return Decision::Refuse(Refusal::Damaged);
     }
     if ours.is_covered_by(recovered.era) {
         return Decision::Join;
@@ -140,6 +148,13 @@ impl Survey<'_> {
     /// B lags, restarts, and hears the recovered A a moment before it hears C, D and E at work.
     fn has_heard_enough(&self) -> bool {
         self.has_listened || (self.all_answer && !self.can_go_on())
+    }
+
+    /// A node gives up its data only for a recovery that can give it a copy.
+    ///
+    /// A is recovered, and then loses its state. B holds the only other copy of the ledger.
+    fn can_copy_recovery(&self) -> bool {
+        self.recovery_is_intact
     }
 
     /// Whether joining loses nothing that is on any of our disks.
@@ -211,6 +226,7 @@ impl fmt::Display for Refusal {
             Self::NoSeat => "the recovered node is not one of the cluster's voters",
             Self::Working => "the cluster has a leader and takes writes",
             Self::Outlived => "the cluster has taken writes since the recovery",
+            Self::Damaged => "the recovered node's log or state is damaged",
             Self::CanGoOn => {
                 "the cluster holds entries that the recovery lacks, and can still elect a leader"
             }

@@ -283,6 +283,26 @@ async fn a_node_that_joined_a_stale_recovery_returns_once_the_cluster_works() {
     assert_none_discarded_its_data(&cluster.nodes[2..]);
 }
 
+#[tokio::test]
+async fn no_node_gives_up_its_data_for_a_recovery_that_has_lost_its_own() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(5, 100).await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    cluster.nodes[2].wipe();
+    recover(&cluster.nodes[0], "--accept-loss").await;
+    std::fs::remove_dir_all(cluster.nodes[0].data_dir.join("state")).unwrap();
+    cluster.nodes.iter_mut().for_each(Node::start);
+    await_reason(&cluster.nodes[0], "is damaged").await;
+    assert_none_discarded_its_data(&cluster.nodes[1..]);
+
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    recover(&cluster.nodes[0], "--rejoin").await;
+    recover(&cluster.nodes[1], "--accept-loss").await;
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
+}
+
 /// Each recovery gives the node a higher term, which must not make it look further along.
 #[tokio::test]
 async fn a_node_that_is_recovered_twice_does_not_outrank_sales_that_it_lacks() {

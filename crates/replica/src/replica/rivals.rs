@@ -81,9 +81,9 @@ impl Replica {
             return;
         };
         let heard_for = self.rivals.hear(recovered.era, self.now);
-        let has_listened = heard_for >= LISTEN_TICKS;
 
         if self.membership().charter.is_none() {
+            let has_listened = heard_for >= LISTEN_TICKS;
             if empty_disk_may_join(&recovered, self.all_answer(&recovered), has_listened) {
                 self.join_first_history(&recovered);
             }
@@ -92,9 +92,12 @@ impl Replica {
         if heard_for >= OUTLIVE_TICKS && self.has_working_leader() {
             self.note_outlived(recovered.era);
         }
-        match decide(&self.survey(has_listened), &speaker, &recovered) {
+        match decide(&self.survey(recovered.era, heard_for), &speaker, &recovered) {
             Decision::Join => {
-                self.change_history(recovered, "the cluster was recovered from another node's disk")
+                self.change_history(
+                    recovered,
+                    "the cluster was recovered from another node's disk",
+                );
             }
             Decision::Listen => {}
             Decision::Refuse(why) => {
@@ -129,7 +132,7 @@ impl Replica {
         if self.membership().is_established() || self.identity.renewal.is_some() {
             return None;
         }
-        let ours = self.survey(true);
+        let ours = self.survey(self.membership().era, 0);
         let (_, report) = self.peers.occupants(self.now).find(|(name, report)| {
             ours.membership.replaces(&report.membership)
                 && should_return(&ours, self.identity.disk, name, report.stake)
@@ -137,7 +140,7 @@ impl Replica {
         Some(report.membership.clone())
     }
 
-    fn survey(&self, has_listened: bool) -> Survey<'_> {
+    fn survey(&self, recovery: Era, heard_for: u64) -> Survey<'_> {
         let membership = self.membership();
         let reports = self.peers.occupants(self.now).map(|(_, report)| report);
         let ours = reports.filter(|report| membership.shares_history_with(&report.membership));
@@ -147,7 +150,14 @@ impl Replica {
             holds_nothing: self.holds_nothing(),
             is_stuck: self.no_election_can_be_won(),
             all_answer: self.all_answer(membership),
-            has_listened,
+            has_listened: heard_for >= LISTEN_TICKS,
+            recovery_is_intact: self.peers.occupants(self.now).any(|(_, report)| {
+                let is_voter = report.membership.is_voter(report.stamp.disk);
+                report.membership.era == recovery
+                    && is_voter
+                    && report.whole
+                    && report.doubt.is_none()
+            }),
         }
     }
 

@@ -46,6 +46,7 @@ fn survey<'a>(membership: &'a Membership, logs: &[Position]) -> Survey<'a> {
         is_stuck: false,
         all_answer: false,
         has_listened: true,
+        recovery_is_intact: true,
     }
 }
 
@@ -93,6 +94,13 @@ fn a_node_listens_first_unless_everyone_answers_and_the_cluster_is_stuck() {
             Survey { all_answer, is_stuck, has_listened: false, ..survey(&ours, &[at(3, 1)]) };
         assert_eq!(decide(&ours, "n1", &recovery()), decision);
     }
+}
+
+#[test]
+fn a_recovery_that_has_lost_its_data_is_refused() {
+    let ours = founded();
+    let ours = Survey { recovery_is_intact: false, ..survey(&ours, &[at(3, 50)]) };
+    assert_eq!(decide(&ours, "n1", &recovery()), Decision::Refuse(Refusal::Damaged));
 }
 
 #[test]
