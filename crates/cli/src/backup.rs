@@ -71,7 +71,7 @@ async fn receive(mut pieces: Answers, dir: &Path) -> anyhow::Result<()> {
     let mut next =
         async || anyhow::Ok(pieces.next::<BackupPiece>().await?.context("it ended early")?.bytes);
     let encoded = next().await?;
-    let listing = Listing::decode(&encoded).context("its list of files is damaged")?;
+    let listing = Listing::decode(&encoded, Path::new("the node's checkpoint"))?;
     let mut progress = Progress::start("copying", Some(listing.bytes()));
     for info in &listing.files {
         let (mut file, mut size) = (File::create_new(dir.join(&info.name))?, 0);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::ensure;
 use serde_json::{Value, json};
 use tidemark_log::{Inspection, Log, RealDisk, Verdict};
+use tidemark_node::formats::{self, Entries};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -47,10 +48,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         if let Err(why) = found {
             eprintln!("{why}");
         }
-    } else if args.json {
-        writeln!(out, "{}", summary(found))?;
     } else {
-        writeln!(out, "{:#}", summary(found))?;
+        let mut summary = summary(found);
+        let unknown = formats::check_data_dir(&args.dir, Entries::Newest).err();
+        summary["unknown_format"] = json!(unknown.map(|why| why.to_string()));
+        if args.json { writeln!(out, "{summary}")? } else { writeln!(out, "{summary:#}")? }
     }
     Ok(out.flush()?)
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use tidemark_ledger::Checkpoint;
+use tidemark_ledger::{Checkpoint, StoreError};
 use tidemark_node::config::{Config, Settings};
 use tidemark_node::restore::restore;
 
@@ -19,7 +19,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = Config::new(args.settings)?;
-    let backup = Checkpoint::load(&args.backup).context("this is not a whole backup")?;
+    let backup = match Checkpoint::load(&args.backup) {
+        Err(StoreError::Format(unknown)) => return Err(unknown.into()),
+        loaded => loaded.context("this is not a whole backup")?,
+    };
     let mut progress = Progress::start("restoring", Some(backup.listing().bytes()));
     let first = restore(&backup, &config, |bytes| progress.advance(bytes))
         .context("the backup cannot be restored")?;

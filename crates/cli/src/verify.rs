@@ -3,8 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use tidemark_ledger::{Checkpoint, Effects};
+use tidemark_ledger::{Checkpoint, Marker, check_state_format};
 use tidemark_log::{Inspection, Loss, Position, Verdict};
+use tidemark_node::formats::{self, Entries, FormatError};
 
 use crate::progress::Progress;
 
@@ -24,9 +25,16 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
     let lock = std::fs::File::open(dir.join("log"))?;
     lock.try_lock().ok().context("the node is running: stop it, or rely on its own scrub")?;
 
+    // What is in an unknown format cannot be verified, and must not be called damaged.
+    formats::check_data_dir(dir, Entries::Newest)?;
     let mut faults = Vec::new();
+    if check_state_format(&dir.join("state")) == Ok(Marker::Damaged) {
+        faults.push("the state's FORMAT file fails its checksum".to_owned());
+    }
     let log = crate::inspect::log_of(dir).map_err(|why| faults.push(why.to_string())).ok();
-    faults.extend(log.iter().flat_map(check_log));
+    if let Some(log) = &log {
+        faults.extend(check_log(log)?);
+    }
     match (check_state(dir), &log) {
         (Ok(state), Some(log)) => faults.extend(check_seam(state, log)),
         (Ok(_), None) => {}
@@ -42,7 +50,7 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
     bail!("this node is damaged. Start it as usual: it repairs itself from the other members")
 }
 
-fn check_log(log: &Inspection) -> Vec<String> {
+fn check_log(log: &Inspection) -> Result<Vec<String>, FormatError> {
     let mut faults = Vec::new();
     if log.meta.is_none() {
         faults.push("both copies of the term and vote are damaged".to_owned());
@@ -62,12 +70,12 @@ fn check_log(log: &Inspection) -> Vec<String> {
         match entry {
             Ok(entry) => {
                 progress.advance(entry.payload.len());
-                faults.extend(Effects::of(&entry).find_map(Result::err).map(|why| why.to_string()));
+                formats::check_entry(&entry)?;
             }
             Err(why) => faults.push(why.to_string()),
         }
     }
-    faults
+    Ok(faults)
 }
 
 fn check_state(dir: &Path) -> Result<Position, tidemark_ledger::StoreError> {

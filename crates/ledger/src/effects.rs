@@ -66,9 +66,13 @@ impl Effect {
     }
 }
 
-/// An entry that passed its checksum but holds no effects that this version understands.
+/// An entry that passed its checksum, but whose kind or effects this build does not understand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("entry {} holds effects that this version cannot read; run the version that wrote it", .0.0)]
+#[error(
+    "entry {} has a kind or an encoding that is not in this build's entry format. It is not \
+     damaged. Another release of Tidemark wrote it: use that release",
+    .0.0
+)]
 pub struct UnreadableEffects(pub Index);
 
 /// The effects of one entry, in order. Keys and values share the entry's memory.
@@ -78,18 +82,21 @@ pub struct Effects {
     /// Of the next effect.
     ordinal: u32,
     rest: Bytes,
+    /// The entry's kind is unknown, and that has yet to be reported.
+    is_unknown: bool,
 }
 
 impl Effects {
-    /// The effects of `entry`. Only a [`kind::EFFECTS`] entry has any.
+    /// The effects of `entry`. Only a [`kind::EFFECTS`] entry has any. An entry of an unknown
+    /// kind yields an error, since it may have effects that this build cannot see.
     pub fn of(entry: &Entry) -> Self {
         let payload =
             if entry.kind == kind::EFFECTS { entry.payload.clone() } else { Bytes::new() };
-        Self::new(entry.index, payload)
+        Self { is_unknown: !kind::is_known(entry.kind), ..Self::new(entry.index, payload) }
     }
 
     pub(crate) fn new(index: Index, payload: Bytes) -> Self {
-        Self { index, ordinal: 0, rest: payload }
+        Self { index, ordinal: 0, rest: payload, is_unknown: false }
     }
 
     /// The effects as etcd's Watch shows them. The log holds no previous values.
@@ -140,6 +147,9 @@ impl Iterator for Effects {
     type Item = Result<Effect, UnreadableEffects>;
 
     fn next(&mut self) -> Option<Self::Item> {
+        if std::mem::take(&mut self.is_unknown) {
+            return Some(Err(UnreadableEffects(self.index)));
+        }
         let tag = self.rest.try_get_u8().ok()?;
         let effect = self.effect(tag);
         if effect.is_none() {

@@ -1,4 +1,5 @@
-//! What an entry's `kind` byte means to the ledger. Any other kind only advances the position.
+//! What an entry's `kind` byte means to the ledger. Any other kind belongs to a later version of
+//! the entry format, and is refused: skipping such an entry would leave the state wrong.
 
 /// Carries nothing, like a term's first entry.
 pub const EMPTY: u8 = 0;
@@ -8,3 +9,7 @@ pub const EFFECTS: u8 = 1;
 pub const MEMBERSHIP: u8 = 2;
 /// Fills an index whose write may have been lost, so that it never becomes another write.
 pub const VOID: u8 = 3;
+
+pub(crate) fn is_known(kind: u8) -> bool {
+    matches!(kind, EMPTY | EFFECTS | MEMBERSHIP | VOID)
+}

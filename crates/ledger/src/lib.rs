@@ -52,7 +52,8 @@ pub use response::{EncodedResponse, Response};
 pub use sequencer::{DraftTicket, Outcome, ReadTicket, Sequencer};
 pub use span::Span;
 pub use store::{
-    CheckedFile, Checkpoint, FileInfo, FlushGate, Incoming, IncomingFile, Listing, PIECE_BYTES,
-    Scrub, Staged, Store, StoreConfig, StoreError, StoreStats, StoreView, verify_state,
+    CheckedFile, Checkpoint, FileInfo, FlushGate, Incoming, IncomingFile, Listing, Marker,
+    PIECE_BYTES, Scrub, Staged, Store, StoreConfig, StoreError, StoreStats, StoreView,
+    check_state_format, verify_state,
 };
 pub use view::{Keys, Meta, Row, ValueId, View, Visitor};

@@ -1,115 +1,88 @@
-//! The version of every format that this build stores or sends.
+//! Refuses a data directory that this build cannot read, before anything in it is changed.
 //!
-//! `docs/formats.md` describes each format, and says when to raise a version. Members announce
-//! these ranges to each other in the hello that begins a connection.
+//! Opening a directory repairs it: a torn tail is cut, and a state that does not open is set aside.
+//! None of that may happen to data that is merely in another version, because the release that
+//! wrote it must still be able to serve it. So every command checks all parts of the directory
+//! here first. Damage is no concern of this check, and is left to whoever opens the directory.
 
-use std::collections::BTreeMap;
-use std::fmt;
+use std::path::Path;
+use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use tidemark_formats::UnknownFormat;
+use tidemark_ledger::{Effects, StoreError, UnreadableEffects, check_state_format, kind};
+use tidemark_log::{Entry, Index, Inspection, Log, RealDisk};
+use tidemark_replica::{Identity, Membership};
 
-/// The messages between members, including those of a state transfer.
-pub const PEER: Format = Format::new("peer protocol", 2, 2);
-/// The kinds of log entry, and the encoding of each kind's payload.
-pub const ENTRY: Format = Format::new("entry", 1, 1);
-/// The state directory, which is also what a state transfer and a backup carry.
-pub const STATE: Format = Format::new("state", 2, 2);
+/// [`Entries::Newest`] reads back from the end of the log, this many entries at a time, until it
+/// reaches either of the two limits.
+const STEP_ENTRIES: u64 = 32;
+const NEWEST_ENTRIES_MAX: u64 = 1024;
+const NEWEST_BYTES_MAX: usize = 1 << 20;
 
-/// The formats that pass between members. Two members must have a version of each in common.
-const EXCHANGED: [Format; 3] = [PEER, ENTRY, STATE];
-
-/// A format, with the versions of it that this build can read.
+/// Which entries of the log to decode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Format {
-    name: &'static str,
-    versions: Versions,
+pub enum Entries {
+    /// Those at the end, so that a restart stays quick however long the log is. The identity
+    /// record vouches for the others, and applying stops at any entry that it cannot decode.
+    Newest,
+    /// All of them.
+    All,
 }
 
-impl Format {
-    const fn new(name: &'static str, oldest: u32, newest: u32) -> Self {
-        Self { name, versions: Versions { oldest, newest } }
+/// Some part of a data directory is intact, and in a format that this build cannot read.
+#[derive(Debug, thiserror::Error)]
+pub enum FormatError {
+    /// The state, the identity record, or the entries that it vouches for.
+    #[error(transparent)]
+    Version(#[from] UnknownFormat),
+    /// One entry.
+    #[error(transparent)]
+    Entry(#[from] UnreadableEffects),
+    /// The log's own files.
+    #[error(transparent)]
+    Log(tidemark_log::Error),
+}
+
+/// Checks the versions of the state, the log, the identity record and the entries. It only reads.
+pub fn check_data_dir(data_dir: &Path, entries: Entries) -> Result<(), FormatError> {
+    if let Err(StoreError::Format(unknown)) = check_state_format(&data_dir.join("state")) {
+        return Err(unknown.into());
+    }
+    let log_dir = data_dir.join("log");
+    let log = match Log::inspect(Arc::new(RealDisk), &log_dir) {
+        Ok(log) => log,
+        Err(error @ tidemark_log::Error::Newer { .. }) => return Err(FormatError::Log(error)),
+        Err(_) => return Ok(()),
+    };
+    if let Some(meta) = &log.meta {
+        Identity::check_format(&meta.host, &log_dir)?;
+    }
+    match entries {
+        Entries::Newest => check_newest_entries(&log),
+        Entries::All => log.entries().flatten().try_for_each(|entry| check_entry(&entry)),
     }
 }
 
-/// An inclusive range of versions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Versions {
-    oldest: u32,
-    newest: u32,
-}
-
-impl Versions {
-    fn overlaps(self, other: Self) -> bool {
-        self.oldest.max(other.oldest) <= self.newest.min(other.newest)
+/// Refuses an entry whose kind or payload this build cannot decode.
+pub fn check_entry(entry: &Entry) -> Result<(), FormatError> {
+    if entry.kind == kind::MEMBERSHIP && Membership::decode(&entry.payload).is_err() {
+        return Err(UnreadableEffects(entry.index).into());
     }
+    Ok(Effects::of(entry).try_for_each(|effect| effect.map(drop))?)
 }
 
-impl fmt::Display for Versions {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if self.oldest == self.newest {
-            write!(out, "version {}", self.newest)
-        } else {
-            write!(out, "versions {} to {}", self.oldest, self.newest)
+fn check_newest_entries(log: &Inspection) -> Result<(), FormatError> {
+    let mut last = log.terms.last().index.0;
+    let floor = log.terms.base().index.0.max(last.saturating_sub(NEWEST_ENTRIES_MAX));
+    let mut bytes = 0;
+    while last > floor && bytes < NEWEST_BYTES_MAX {
+        let before = floor.max(last.saturating_sub(STEP_ENTRIES));
+        let read = log.reader.entries(Index(before + 1), Index(last), usize::MAX);
+        for entry in read.unwrap_or_default() {
+            check_entry(&entry)?;
+            bytes += entry.payload.len();
         }
+        last = before;
     }
-}
-
-/// The versions that one member can read, by the name of each format.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(transparent)]
-pub(crate) struct Announcement(BTreeMap<String, Versions>);
-
-impl Announcement {
-    /// What this build announces.
-    pub fn ours() -> Self {
-        Self(EXCHANGED.iter().map(|format| (format.name.to_owned(), format.versions)).collect())
-    }
-
-    /// Refuses a peer that has no version of some format in common with this build.
-    ///
-    /// Otherwise a member could acknowledge entries that it cannot apply, or install a state that
-    /// it cannot read. A format that only the peer names is left for the peer to judge.
-    pub fn check_compatible(&self) -> Result<(), String> {
-        for Format { name, versions: ours } in EXCHANGED {
-            let theirs = match self.0.get(name) {
-                Some(theirs) if theirs.overlaps(ours) => continue,
-                Some(theirs) => theirs.to_string(),
-                None => "no version".to_owned(),
-            };
-            return Err(format!(
-                "it has {theirs} of the {name} format, and this build has {ours}: \
-                 run the same release of Tidemark on every member"
-            ));
-        }
-        Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn announcing(name: &str, oldest: u32, newest: u32) -> Announcement {
-        let mut announcement = Announcement::ours();
-        announcement.0.insert(name.to_owned(), Versions { oldest, newest });
-        announcement
-    }
-
-    #[test]
-    fn a_peer_is_accepted_if_every_format_has_a_version_in_common() {
-        assert_eq!(Announcement::ours().check_compatible(), Ok(()));
-        assert_eq!(announcing("entry", 1, 99).check_compatible(), Ok(()));
-        assert_eq!(announcing("a format of the future", 7, 7).check_compatible(), Ok(()));
-    }
-
-    #[test]
-    fn a_peer_that_is_too_old_or_too_new_in_any_format_is_refused() {
-        for Format { name, versions } in EXCHANGED {
-            for version in [versions.oldest - 1, versions.newest + 1] {
-                let refusal = announcing(name, version, version).check_compatible().unwrap_err();
-                assert!(refusal.contains(&format!("version {version} of the {name}")), "{refusal}");
-            }
-        }
-        assert!(Announcement(BTreeMap::new()).check_compatible().is_err());
-    }
+    Ok(())
 }

@@ -26,6 +26,7 @@ use tidemark_replica::{
 
 use crate::NodeError;
 use crate::config::Config;
+use crate::formats::{self, Entries};
 use crate::open::examine;
 
 /// The upper half of a term is its era, so every term of an era is above all of the one before.
@@ -57,6 +58,7 @@ impl Recovery {
     /// Looks at the directory of a stopped node. Nothing that it holds is changed.
     pub fn open(data_dir: &Path, runtime_dir: &Path) -> Result<Self, NodeError> {
         crate::restore::refuse_if_unfinished(data_dir)?;
+        formats::check_data_dir(data_dir, Entries::All)?;
         let look = Log::inspect(Arc::new(RealDisk), &data_dir.join("log"))?;
         let Some(meta) = look.meta.filter(|meta| !meta.host.is_empty()) else {
             return Err(refused(

@@ -17,6 +17,7 @@ use tidemark_log::Index;
 
 use crate::NodeError;
 use crate::config::Config;
+use crate::formats::{self, Entries};
 use crate::recover::reseed;
 
 const MARKER: &str = "RESTORING";
@@ -28,6 +29,7 @@ pub fn restore(
     config: &Config,
     on_bytes: impl FnMut(usize),
 ) -> Result<Index, NodeError> {
+    formats::check_data_dir(&config.data_dir, Entries::Newest)?;
     let marker = Marker::place(config)?;
     let listing = backup.listing().encode();
     if marker.read()? != listing {

@@ -20,6 +20,7 @@ use crate::config::Config;
 use crate::door::{Door, Files};
 use crate::driver::Driver;
 use crate::event::{Event, Inbox};
+use crate::formats::{self, Entries, FormatError};
 use crate::gate::Gate;
 use crate::metrics::Metrics;
 use crate::net::{Greeter, Links, Occupants, PeerListener, RosterPublisher};
@@ -63,6 +64,8 @@ pub enum NodeError {
     Log(#[from] tidemark_log::Error),
     #[error(transparent)]
     State(#[from] StoreError),
+    #[error(transparent)]
+    Format(#[from] FormatError),
     #[error(transparent)]
     Boot(#[from] BootError),
     #[error("{0}")]
@@ -216,6 +219,7 @@ impl Node {
         // Before the disk is touched, so that a mistake in the flags changes nothing.
         drop(Listeners::bind(config)?);
         let (peers, tls) = listen_for_peers(config)?;
+        formats::check_data_dir(&config.data_dir, Entries::Newest)?;
 
         let ((inbox, events), pace) = (Inbox::new(), Arc::new(config.pace()));
         let watchdog = Watchdog::default();

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidemark_formats::{ENTRY, IDENTITY, UnknownFormat};
 use tidemark_log::{Index, Position, Term, Tier};
 
 use crate::Membership;
@@ -122,6 +124,22 @@ pub struct Identity {
     pub renewal: Option<Renewal>,
 }
 
+/// The two fields that every version of the identity record has, beside its own.
+#[derive(Serialize, Deserialize)]
+#[serde(default)]
+struct RecordedVersions {
+    version: u32,
+    /// No entry in the log has a later version. So a node need not read its whole log to find out.
+    entry_version: u32,
+}
+
+impl Default for RecordedVersions {
+    /// What the last builds that recorded no versions wrote.
+    fn default() -> Self {
+        Self { version: 1, entry_version: 2 }
+    }
+}
+
 impl Identity {
     /// The identity of a disk that belongs to no cluster yet.
     pub fn blank(name: Name, disk: DiskId, used: bool) -> Self {
@@ -174,10 +192,30 @@ impl Identity {
 
     /// JSON, so that a person can read it and a later version can add to it.
     pub fn encode(&self) -> Bytes {
-        serde_json::to_vec(self).expect("an identity has no value that JSON lacks").into()
+        #[derive(Serialize)]
+        struct Record<'a> {
+            #[serde(flatten)]
+            versions: RecordedVersions,
+            #[serde(flatten)]
+            identity: &'a Identity,
+        }
+        let versions =
+            RecordedVersions { version: IDENTITY.newest(), entry_version: ENTRY.newest() };
+        serde_json::to_vec(&Record { versions, identity: self })
+            .expect("an identity has no value that JSON lacks")
+            .into()
     }
 
-    /// The reverse of [`Identity::encode`].
+    /// Refuses an encoded identity, found in `place`, if this build cannot read it or the entries
+    /// that were written under it. JSON alone would not: it ignores the fields that it lacks.
+    pub fn check_format(bytes: &[u8], place: &Path) -> Result<(), UnknownFormat> {
+        // Without versions to read, it is for `decode` to say what is wrong.
+        let Ok(recorded) = serde_json::from_slice::<RecordedVersions>(bytes) else { return Ok(()) };
+        IDENTITY.check(recorded.version, place)?;
+        ENTRY.check(recorded.entry_version, place)
+    }
+
+    /// The reverse of [`Identity::encode`]. Call [`Identity::check_format`] first.
     pub fn decode(bytes: &[u8]) -> Result<Self, serde_json::Error> {
         serde_json::from_slice(bytes)
     }

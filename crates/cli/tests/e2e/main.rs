@@ -15,6 +15,7 @@ mod costly;
 mod differential;
 mod etcdctl;
 mod floods;
+mod formats;
 mod full_disk;
 mod identity;
 mod init;

@@ -36,8 +36,7 @@ impl Checkpoint {
     /// Opens a checkpoint's directory, or a copy of one. Its files are checked as they are read.
     pub fn load(path: &Path) -> Result<Self, StoreError> {
         let file = path.join(LISTING);
-        let listing = Listing::decode(&fs::read(&file).at(&file)?);
-        let listing = listing.ok_or_else(|| StoreError::damaged(&file, "it fails its checksum"))?;
+        let listing = Listing::decode(&fs::read(&file).at(&file)?, &file)?;
         Ok(Self { path: path.into(), listing })
     }
 

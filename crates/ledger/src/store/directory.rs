@@ -1,6 +1,7 @@
 //! The state's directory, and the one rename that changes which database is live.
 //!
 //! ```text
+//! FORMAT                      the version of all this; see `version`
 //! db-<generation>-<source>/   a database. The highest generation is the state
 //! new/                        an empty database in the making
 //! incoming/                   a checkpoint being received

@@ -5,6 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use rust_rocksdb::ErrorKind;
+use tidemark_formats::UnknownFormat;
 
 use crate::UnreadableEffects;
 
@@ -26,6 +27,9 @@ pub enum StoreError {
     /// Another process has the state open, or another transfer is filling it.
     #[error("the state in {path} is in use by something else; stop that first")]
     Busy { path: PathBuf },
+    /// The files are intact, in a version that this build cannot read.
+    #[error(transparent)]
+    Format(#[from] UnknownFormat),
     /// A committed entry is beyond this version.
     #[error(transparent)]
     Effects(#[from] UnreadableEffects),

@@ -70,7 +70,8 @@ impl Staged {
 impl Store {
     /// The checkpoint of a transfer that did not finish.
     pub fn unfinished_transfer(&self) -> Option<Listing> {
-        Listing::decode(&fs::read(self.directory.incoming().join(LISTING)).ok()?)
+        let path = self.directory.incoming().join(LISTING);
+        Listing::decode(&fs::read(&path).ok()?, &path).ok()
     }
 
     /// Deletes what an unfinished transfer left, unless one is running.

@@ -1,10 +1,13 @@
 //! What a checkpoint consists of. It is sent first, and both ends keep it on disk.
 //!
 //! ```text
-//! listing = id source term index hash count (name_len size crc name)* crc32c
+//! listing = "TDMKckpt" backup_version state_version body crc32c
+//! body    = id source term index hash count (name_len size crc name)*
 //! ```
 //!
 //! Numbers are LEB128, except the last: four little-endian bytes over all that comes before.
+//! Later versions may change the body, and nothing around it. Version 1 had only the body and the
+//! checksum.
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -13,15 +16,18 @@ use std::path::Path;
 
 use prost::encoding::encode_varint;
 use rust_rocksdb::{DB, FileType};
+use tidemark_formats::{BACKUP, STATE};
 use tidemark_log::{Index, Position, Term};
 
 use super::database::{Database, live_files};
 use super::error::At;
 use super::file::crc32c;
 use super::layout::numbers;
-use super::values::List;
+use super::values::{LIST, List};
 use super::{FileInfo, StoreError, manifest};
 use crate::Progress;
+
+const MAGIC: &[u8] = b"TDMKckpt";
 
 /// The files of one checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,7 +52,10 @@ impl Listing {
     /// The listing as it is sent and stored.
     pub fn encode(&self) -> Vec<u8> {
         let Progress { position: Position { term, index }, hash } = self.progress;
-        let mut out = Vec::new();
+        let mut out = MAGIC.to_vec();
+        for version in [BACKUP.newest(), STATE.newest()] {
+            encode_varint(version.into(), &mut out);
+        }
         for number in [self.id, self.source, term.0, index.0, hash, self.files.len() as u64] {
             encode_varint(number, &mut out);
         }
@@ -60,20 +69,41 @@ impl Listing {
         out
     }
 
-    /// Reads a listing from anyone. Its names are distinct and safe to use as paths.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (mut bytes, crc) = bytes.split_last_chunk()?;
+    /// Reads a listing from anyone. Its names are distinct and safe to use as paths. An error is
+    /// either damage or an unknown format, and names `place` as where the bytes came from.
+    pub fn decode(bytes: &[u8], place: &Path) -> Result<Self, StoreError> {
+        let damaged = || StoreError::damaged(place, "the list of files fails its checks");
+        let (bytes, crc) = bytes.split_last_chunk().ok_or_else(damaged)?;
         if crc32c(bytes) != u32::from_le_bytes(*crc) {
-            return None;
+            return Err(damaged());
         }
+        let listing = if let Some(mut rest) = bytes.strip_prefix(MAGIC) {
+            for format in [BACKUP, STATE] {
+                let version = numbers(&mut rest).and_then(|[it]| u32::try_from(it).ok());
+                format.check(version.ok_or_else(damaged)?, place)?;
+            }
+            Self::decode_body(rest).ok_or_else(damaged)?
+        } else {
+            let listing = Self::decode_body(bytes).ok_or_else(damaged)?;
+            // Version 1 did not name the state's version, but only version 2 has a list of values.
+            let lists_values = listing.files.iter().any(|file| file.name == LIST);
+            STATE.check(if lists_values { 2 } else { 1 }, place)?;
+            listing
+        };
+        let mut names = HashSet::new();
+        let mut files = listing.files.iter();
+        if !files.all(|file| FileInfo::is_valid_name(&file.name) && names.insert(&file.name)) {
+            return Err(damaged());
+        }
+        Ok(listing)
+    }
+
+    fn decode_body(mut bytes: &[u8]) -> Option<Self> {
         let [id, source, term, index, hash, count] = numbers(&mut bytes)?;
-        let (mut files, mut names) = (Vec::new(), HashSet::new());
+        let mut files = Vec::new();
         for _ in 0..count {
             let [name_len, size, crc] = numbers(&mut bytes)?;
             let name = str::from_utf8(bytes.split_off(..name_len as usize)?).ok()?;
-            if !FileInfo::is_valid_name(name) || !names.insert(name) {
-                return None;
-            }
             files.push(FileInfo { name: name.to_owned(), size, crc: crc.try_into().ok()? });
         }
         let position = Position { term: Term(term), index: Index(index) };

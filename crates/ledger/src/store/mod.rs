@@ -24,6 +24,7 @@ mod mend;
 mod room;
 mod scrub;
 mod values;
+mod version;
 mod view;
 
 use std::path::{Path, PathBuf};
@@ -52,6 +53,7 @@ pub use self::listing::Listing;
 use self::room::Room;
 pub use self::scrub::{Scrub, verify_state};
 use self::values::{Held, Setting};
+pub use self::version::{Marker, check_state_format};
 pub use self::view::StoreView;
 use crate::{Effects, Membership, Progress, View, kind};
 
@@ -119,7 +121,11 @@ impl Drop for Store {
 impl Store {
     /// Opens the state in `path`, a node's `DIR/state`. If there is none, it is empty at index 0.
     pub fn open(path: &Path, config: StoreConfig, gate: FlushGate) -> Result<Self, StoreError> {
+        let marker = check_state_format(path)?;
         let (directory, cache) = (Directory::create(path)?, config.cache());
+        if marker != Marker::Intact {
+            version::write_marker(path)?;
+        }
         let mut generations = directory.generations()?;
         let live =
             generations.pop().map_or_else(|| create_empty(&directory, &config, &cache), Ok)?;

@@ -120,12 +120,13 @@ fn a_listing_cannot_name_a_path_outside_its_directory() {
             names.iter().map(|&name| FileInfo { name: name.into(), size: 1, crc: 2 }).collect();
         Listing { id: 1, source: 2, progress: crate::Progress::default(), files }
     };
+    let decode = |bytes: &[u8]| Listing::decode(bytes, std::path::Path::new("a test")).ok();
     let good = listing(&["000012.sst", "000013.values", "MANIFEST-000005", "CURRENT"]);
-    assert_eq!(Listing::decode(&good.encode()), Some(good));
+    assert_eq!(decode(&good.encode()), Some(good));
     for name in
         ["", "..", "../1.sst", "/1.sst", "MANIFEST-../x", "1.sst/", ".sst", "1.log", "CURRENT"]
     {
-        assert_eq!(Listing::decode(&listing(&["CURRENT", name]).encode()), None, "{name}");
+        assert_eq!(decode(&listing(&["CURRENT", name]).encode()), None, "{name}");
     }
 }
 

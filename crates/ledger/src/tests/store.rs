@@ -49,7 +49,7 @@ fn rocksdb_and_memory_give_the_same_answers_across_flushes_and_restarts() {
         if round % 1000 == 0 {
             model.append(kind::MEMBERSHIP, format!("members {round}").into());
             model.append(kind::VOID, "".into());
-            model.append(200, "from a later version".into());
+            model.append(kind::EMPTY, "a payload that means nothing".into());
         }
         let applied = store.progress().position.index.0 as usize;
         milestones.extend(store.apply(&model.log[applied..]).unwrap());
@@ -74,6 +74,18 @@ fn rocksdb_and_memory_give_the_same_answers_across_flushes_and_restarts() {
         then.apply(&model.log[..milestone.position.index.0 as usize]).unwrap();
         assert_eq!(milestone, then.progress());
     }
+}
+
+#[test]
+fn an_entry_of_an_unknown_kind_is_neither_skipped_nor_taken_for_damage() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut model, store) = (Serial::default(), open(dir.path()));
+    let mut log = model.fill(&mut Rng::with_seed(1), 3);
+    log[1].kind = 200;
+    let unreadable = crate::UnreadableEffects(Index(2));
+    assert_eq!(store.apply(&log), Err(crate::StoreError::Effects(unreadable)));
+    assert_eq!(model.assert_prefix(&store), 0);
+    assert_eq!(crate::MemoryState::default().apply(&log), Err(unreadable));
 }
 
 #[test]

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::{BufMut, BytesMut};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
+use tidemark_formats::Announcement;
 use tidemark_replica::{DiskId, Name};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -19,7 +20,6 @@ use super::frame::{self, Frames, invalid};
 use super::occupants::{Occupants, ProcessId};
 use super::roster::{Peer, SharedRoster};
 use crate::config::Address;
-use crate::formats::Announcement;
 use crate::tls::{PeerCertificate, PeerTls, Stream};
 
 /// This does not change with the protocol's version, which the hello carries.

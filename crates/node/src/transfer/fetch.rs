@@ -1,5 +1,6 @@
 //! The receiver's half of a transfer.
 
+use std::path::Path;
 use std::time::Instant;
 
 use tidemark_ledger::{IncomingFile, Listing, Staged};
@@ -59,8 +60,11 @@ impl Transfer {
         let resume = unfinished.map_or(0, |listing| listing.id);
         wire.send(Kind::Ask, [at_least.0, resume].map(u64::to_le_bytes).as_flattened()).await?;
 
-        let listing = Listing::decode(&wire.receive(Kind::Listing).await?);
-        let listing = listing.ok_or(TransferError::Protocol("a bad list of files"))?;
+        let listing = wire.receive(Kind::Listing).await?;
+        let listing = match Listing::decode(&listing, Path::new("the donor's checkpoint")) {
+            Err(error) if error.is_damage() => Err(TransferError::Protocol("a bad list of files")),
+            decoded => decoded.map_err(TransferError::from),
+        }?;
         if listing.progress.position.index < at_least {
             return Err(TransferError::Protocol("an older checkpoint than was asked for"));
         }

@@ -1,0 +1,76 @@
+//! What members tell each other about their formats, in the hello that begins a connection.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BACKUP, ENTRY, Format, PEER, STATE, Versions};
+
+/// The formats that pass between members. Two members must have a version of each in common.
+const EXCHANGED: [Format; 4] = [PEER, ENTRY, STATE, BACKUP];
+
+impl Versions {
+    fn overlaps(self, other: Self) -> bool {
+        self.oldest.max(other.oldest) <= self.newest.min(other.newest)
+    }
+}
+
+/// The versions that one member can read, by the name of each format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Announcement(BTreeMap<String, Versions>);
+
+impl Announcement {
+    /// What this build announces.
+    pub fn ours() -> Self {
+        Self(EXCHANGED.iter().map(|format| (format.name.to_owned(), format.versions)).collect())
+    }
+
+    /// Refuses a peer that has no version of some format in common with this build.
+    ///
+    /// Otherwise a member could acknowledge entries that it cannot apply, or install a state that
+    /// it cannot read. A format that only the peer names is left for the peer to judge.
+    pub fn check_compatible(&self) -> Result<(), String> {
+        for Format { name, versions: ours } in EXCHANGED {
+            let theirs = match self.0.get(name) {
+                Some(theirs) if theirs.overlaps(ours) => continue,
+                Some(theirs) => theirs.to_string(),
+                None => "no version".to_owned(),
+            };
+            return Err(format!(
+                "it has {theirs} of the {name} format, and this build has {ours}: \
+                 run the same release of Tidemark on every member"
+            ));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn announcing(name: &str, oldest: u32, newest: u32) -> Announcement {
+        let mut announcement = Announcement::ours();
+        announcement.0.insert(name.to_owned(), Versions { oldest, newest });
+        announcement
+    }
+
+    #[test]
+    fn a_peer_is_accepted_if_every_format_has_a_version_in_common() {
+        assert_eq!(Announcement::ours().check_compatible(), Ok(()));
+        assert_eq!(announcing("entry", 1, 99).check_compatible(), Ok(()));
+        assert_eq!(announcing("a format of the future", 7, 7).check_compatible(), Ok(()));
+    }
+
+    #[test]
+    fn a_peer_that_is_too_old_or_too_new_in_any_format_is_refused() {
+        for Format { name, versions } in EXCHANGED {
+            for version in [versions.oldest - 1, versions.newest + 1] {
+                let refusal = announcing(name, version, version).check_compatible().unwrap_err();
+                assert!(refusal.contains(&format!("version {version} of the {name}")), "{refusal}");
+            }
+        }
+        assert!(Announcement(BTreeMap::new()).check_compatible().is_err());
+    }
+}

@@ -1,0 +1,121 @@
+//! The version of every format that a Tidemark server stores or sends, in one table.
+//!
+//! `docs/formats.md` describes each format, and says when to raise a version. The files of the log
+//! are the exception: `tidemark-log` is a library that stands alone, and checks its own version.
+
+mod announcement;
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+pub use self::announcement::Announcement;
+
+/// The messages between members, including those of a state transfer.
+pub const PEER: Format = Format::new("peer protocol", 2, 2);
+/// The kinds of log entry, and the encoding of each kind's payload.
+pub const ENTRY: Format = Format::new("entry", 2, 2);
+/// The record that a node keeps beside its term and vote.
+pub const IDENTITY: Format = Format::new("identity", 1, 1);
+/// The state directory, whose files are also what a state transfer and a backup carry.
+pub const STATE: Format = Format::new("state", 2, 2);
+/// The list of files that heads a backup or a state transfer.
+pub const BACKUP: Format = Format::new("backup", 1, 2);
+
+/// A format, with the versions of it that this build can read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Format {
+    name: &'static str,
+    versions: Versions,
+}
+
+impl Format {
+    const fn new(name: &'static str, oldest: u32, newest: u32) -> Self {
+        Self { name, versions: Versions { oldest, newest } }
+    }
+
+    /// The version that this build writes.
+    pub const fn newest(self) -> u32 {
+        self.versions.newest
+    }
+
+    /// Refuses a `version`, found in `place`, that this build cannot read.
+    ///
+    /// Call this only with a version that has passed a checksum. Otherwise a flipped bit would
+    /// stop a node that could have repaired itself.
+    pub fn check(self, version: u32, place: &Path) -> Result<(), UnknownFormat> {
+        if (self.versions.oldest..=self.versions.newest).contains(&version) {
+            return Ok(());
+        }
+        Err(UnknownFormat { format: self, version, place: place.to_owned() })
+    }
+}
+
+/// An inclusive range of versions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Versions {
+    oldest: u32,
+    newest: u32,
+}
+
+impl fmt::Display for Versions {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.oldest == self.newest {
+            write!(out, "version {}", self.newest)
+        } else {
+            write!(out, "versions {} to {}", self.oldest, self.newest)
+        }
+    }
+}
+
+/// Intact data in a version that this build cannot read. It must never be treated as corruption:
+/// another release can read it, and it may be the only copy.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnknownFormat {
+    format: Format,
+    version: u32,
+    place: PathBuf,
+}
+
+impl fmt::Display for UnknownFormat {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { format: Format { name, versions }, version, place } = self;
+        let remedy = if *version > versions.newest {
+            "A newer release of Tidemark wrote it: use that release, or a later one"
+        } else {
+            "An older release of Tidemark wrote it: use that release, and copy the keys with a \
+             client to a new cluster that runs this one"
+        };
+        write!(
+            out,
+            "{} has version {version} of the {name} format, and this build reads {versions}. \
+             It is not damaged, and has not been changed. {remedy}",
+            place.display()
+        )
+    }
+}
+
+impl std::error::Error for UnknownFormat {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_version_outside_the_range_is_refused_with_the_release_to_use() {
+        let check = |version| Format::new("test", 2, 3).check(version, Path::new("here"));
+        assert_eq!((check(2), check(3)), (Ok(()), Ok(())));
+        assert!(check(1).unwrap_err().to_string().contains("An older release"));
+        assert!(check(4).unwrap_err().to_string().contains("A newer release"));
+    }
+
+    #[test]
+    fn the_documented_table_has_the_same_versions() {
+        let document = include_str!("../../../docs/formats.md");
+        for Format { name, versions } in [PEER, ENTRY, IDENTITY, STATE, BACKUP] {
+            let row = format!("| {name} | {} | {} |", versions.oldest, versions.newest);
+            assert!(document.contains(&row), "docs/formats.md lacks the row `{row}`");
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! The version of the state directory, which is checked before anything in it is opened.
+//!
+//! The file `FORMAT` has one line, the same in every version, such as
+//! `tidemark state 2 crc32c 0123abcd`. The checksum covers the text before ` crc32c`.
+//!
+//! | `FORMAT` | The database | What happens |
+//! |---|---|---|
+//! | Names a version that this build cannot read | Any | Refused, untouched |
+//! | Any other | Was written with the options of version 1 | Refused, untouched |
+//! | Is missing or fails its checksum | Any other | The file is written again |
+//!
+//! Version 1, and the first builds of version 2, wrote no such file.
+
+use std::fs;
+use std::io::ErrorKind::{NotADirectory, NotFound};
+use std::path::Path;
+
+use tidemark_formats::STATE;
+
+use super::StoreError;
+use super::directory::{self, Directory};
+use super::file::crc32c;
+use super::values::LIST;
+
+const MARKER: &str = "FORMAT";
+const PREFIX: &str = "tidemark state ";
+
+/// The condition of the file that names the state's version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Marker {
+    /// It names a version that this build reads.
+    Intact,
+    /// It is not there. Opening the state writes it.
+    Missing,
+    /// It fails its checksum. Opening the state writes it again.
+    Damaged,
+}
+
+/// Refuses a state in `path` that this build cannot read, and changes nothing.
+///
+/// Without this, such a state would fail to open, be taken for a damaged one and be replaced.
+/// An upgrade or a rollback of all members at once would then leave no copy of it.
+pub fn check_state_format(path: &Path) -> Result<Marker, StoreError> {
+    let file = path.join(MARKER);
+    let marker = match fs::read(&file).map(|bytes| decode(&bytes)) {
+        Ok(Some(version)) => STATE.check(version, path).map(|()| Marker::Intact)?,
+        Ok(None) => Marker::Damaged,
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Marker::Missing,
+        Err(error) => return Err(StoreError::io(&file, &error)),
+    };
+    let live = Directory(path.to_owned()).generations().unwrap_or_default().pop();
+    if live.is_some_and(|live| is_version_1(&live.path)) {
+        STATE.check(1, path)?;
+    }
+    Ok(marker)
+}
+
+/// Version 1 kept its values in RocksDB's blob files, as the options that RocksDB saves show.
+/// The lack of a list of values would not be enough: a state that lost its list must be rebuilt.
+fn is_version_1(database: &Path) -> bool {
+    let is_options = |file: &Path| {
+        file.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"OPTIONS-"))
+    };
+    let uses_blob_files = |file: &Path| {
+        let options = fs::read(file).unwrap_or_default();
+        String::from_utf8_lossy(&options).contains("enable_blob_files=true")
+    };
+    if database.join(LIST).exists() {
+        return false;
+    }
+    let files = directory::list(database).unwrap_or_default();
+    files.iter().any(|file| is_options(file) && uses_blob_files(file))
+}
+
+/// A crash leaves the file as it was, or the new one.
+pub(super) fn write_marker(path: &Path) -> Result<(), StoreError> {
+    let next = path.join(format!("{MARKER}.next"));
+    directory::write(&next, encode(STATE.newest()).as_bytes())?;
+    directory::rename(&next, &path.join(MARKER))
+}
+
+fn encode(version: u32) -> String {
+    let text = format!("{PREFIX}{version}");
+    format!("{text} crc32c {:08x}\n", crc32c(text.as_bytes()))
+}
+
+fn decode(bytes: &[u8]) -> Option<u32> {
+    let (version, _) = str::from_utf8(bytes).ok()?.strip_prefix(PREFIX)?.split_once(' ')?;
+    version.parse().ok().filter(|version| encode(*version).as_bytes() == bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{Store, StoreConfig};
+
+    fn open(path: &Path) -> Result<Option<StoreError>, StoreError> {
+        Ok(Store::open_or_discard(path, StoreConfig::small(), Arc::new(|_| true))?.1)
+    }
+
+    #[test]
+    fn no_flipped_bit_or_truncation_turns_the_marker_into_another_version() {
+        let good = encode(STATE.newest()).into_bytes();
+        assert_eq!(decode(&good), Some(STATE.newest()));
+        for bit in 0..8 * good.len() {
+            let mut flipped = good.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!((decode(&flipped), decode(&good[..bit / 8])), (None, None));
+        }
+    }
+
+    #[test]
+    fn a_damaged_or_missing_marker_is_written_again_and_the_state_kept() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, file) = (dir.path(), dir.path().join(MARKER));
+        for expected in [Marker::Missing, Marker::Damaged] {
+            assert_eq!(check_state_format(path), Ok(expected));
+            assert_eq!(open(path), Ok(None));
+            assert_eq!(check_state_format(path), Ok(Marker::Intact));
+            fs::write(&file, "tidemark state 3 crc32c 00000000\n").unwrap();
+        }
+    }
+
+    #[test]
+    fn an_unknown_version_is_not_discarded_as_damage() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join(MARKER), encode(STATE.newest() + 1)).unwrap();
+        assert!(matches!(open(dir.path()), Err(StoreError::Format(_))));
+        assert_eq!(directory::list(dir.path()).unwrap().len(), 1);
+    }
+}
