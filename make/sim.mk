@@ -3,7 +3,7 @@
 SIM_SEED ?= 0
 SIM_SEEDS ?= 100000
 
-.PHONY: sim-soak sim-rules
+.PHONY: sim-soak sim-rules sim-power-cuts
 
 # About half an hour of one core.
 sim-soak: build
@@ -12,3 +12,7 @@ sim-soak: build
 # Breaks each rule in turn, and counts the seeds that notice.
 sim-rules: build
 	target/release/tidemark-lab sim --without-each --seed $(SIM_SEED) --seeds 10000 --failures-max 20
+
+# Counts how often three of five nodes must wait for a fourth after all lose power under load.
+sim-power-cuts:
+	cargo test --release --workspace --lib how_often_a_bare_majority_waits -- --ignored --nocapture

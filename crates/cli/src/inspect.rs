@@ -91,6 +91,7 @@ fn summary(found: tidemark_log::Result<Inspection>) -> Value {
             json!({ "path": tail.path.to_string_lossy(), "end_offset": tail.end_offset })
         }),
         "flushed_mark": log.flushed_mark.index.0,
+        "intent": log.intent,
         "segments": log.segments,
         "tier": log.tier.to_string(),
         "closed_cleanly": log.closed,

@@ -43,6 +43,10 @@ pub struct Config {
     pub batch_bytes_max: u64,
     /// Appends are refused with [`Error::Busy`] while this much is queued. Default: 1 GiB.
     pub queue_bytes_max: u64,
+    /// How long the mark on disk may wait to share the next fsync of entries before it gets
+    /// one of its own. [`Notice::Durable`](crate::Notice::Durable) waits for the mark, so only a
+    /// host that acts on [`Notice::Synced`](crate::Notice::Synced) gains by this. Default: zero.
+    pub mark_delay: Duration,
     /// Relaxed: how long an entry may stay unflushed. A flush begins at half of this, and of the
     /// next two, so that a healthy disk has finished before any is reached. Default: 100 ms.
     pub unflushed_time_max: Duration,
@@ -78,6 +82,7 @@ impl Config {
             segment_size: 64 << 20,
             batch_bytes_max: 4 << 20,
             queue_bytes_max: 1 << 30,
+            mark_delay: Duration::ZERO,
             unflushed_time_max: Duration::from_millis(100),
             unflushed_entries_max: 4096,
             unflushed_bytes_max: 8 << 20,
@@ -105,7 +110,7 @@ impl Config {
             "the segment size must be from 4 KiB to 1 GiB"
         } else if self.batch_bytes_max == 0 || self.queue_bytes_max == 0 {
             "the limits of a batch and of the queue must be above 0"
-        } else if self.unflushed_time_max > Duration::from_hours(1) {
+        } else if self.unflushed_time_max.max(self.mark_delay) > Duration::from_hours(1) {
             "entries must be flushed within an hour"
         } else if self.runtime_dir.starts_with(&self.dir) {
             "the runtime directory must be outside the log's directory"

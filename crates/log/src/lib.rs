@@ -41,7 +41,7 @@
 //!
 //! 1. Acknowledge on [`Notice::Durable`] in the strict [`Tier`], and no sooner than
 //!    [`Notice::Written`] in the relaxed one. Send nothing that depends on a term or vote before
-//!    its [`Op::Save`] is durable.
+//!    its [`Op::Save`] is durable. ([`Notice::Synced`] comes sooner, and has duties of its own.)
 //! 2. On [`Verdict::PossiblyLost`], put the doubt into the [`Meta`] given to [`Found::accept`]: the
 //!    next open will find a repaired log. If an earlier doubt is still there, keep the higher mark.
 //!    Until it has caught up, the node must not help to elect a leader that lacks what it may have

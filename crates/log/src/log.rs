@@ -23,7 +23,7 @@ use crate::progress::{Progress, Stage};
 use crate::stall::StallDetector;
 use crate::{Config, Error, Found, Handle, Inspection, Notice, Op, Result, Ticket, Tier};
 
-/// How long the mark waits for a flush to ride on. It is to be durable within 10 ms.
+/// How long the mark waits for a flush to ride on, when no notice waits for the mark.
 const MARK_DELAY: Duration = Duration::from_millis(5);
 /// With this much queued, writing it beside the flush saves more than the hand-off costs.
 const BACKLOG_BYTES: u64 = 256 << 10;
@@ -349,15 +349,29 @@ impl Shared {
         let mut flusher = self.engine.flusher.lock();
         let Some(batch) = flusher.take(&self.engine) else { return Ok(()) };
         self.writer_bell.ring();
+        let Config { tier, mark_delay, .. } = &self.engine.config;
         let started = Instant::now();
         if flusher.flush_batch(&self.engine, &batch)? {
             let now = Instant::now();
             self.engine.stats.lock().flush_micros.record((now - started).as_micros() as u64);
-            if self.mark_at.lock().replace(now + MARK_DELAY).is_none() {
-                self.flusher_bell.ring();
-            }
+            // With no delay the mark is urgent, and the timer is left with the second block.
+            self.plan_mark(now + if mark_delay.is_zero() { MARK_DELAY } else { *mark_delay });
+        }
+        // Another batch will pass through here at once, and its flush carries the mark for free.
+        let flush_follows =
+            self.engine.has_handed_over() || (*tier == Tier::Strict && self.engine.has_queued());
+        if flusher.mark_is_urgent() && !flush_follows {
+            flusher.flush_mark(&self.engine)?;
+            self.plan_mark(Instant::now() + MARK_DELAY);
         }
         Ok(())
+    }
+
+    /// Sets the mark's timer. The flusher's thread is woken only if it would sleep past it.
+    fn plan_mark(&self, at: Instant) {
+        if self.mark_at.lock().replace(at).is_none_or(|planned| planned > at) {
+            self.flusher_bell.ring();
+        }
     }
 
     fn call_keeper(&self) {

@@ -50,7 +50,8 @@ pub enum Op {
     },
     /// Replaces the meta record.
     Save(Meta),
-    /// Begins a flush now. The strict tier does that anyway.
+    /// Makes everything before it durable without waiting for a timer: the relaxed tier's, or the
+    /// [`mark_delay`](crate::Config::mark_delay).
     Flush,
 }
 
@@ -67,7 +68,18 @@ pub enum Notice {
         /// Every operation up to this one.
         ticket: Ticket,
     },
-    /// These operations survive a power loss. It comes after their `Written`.
+    /// These operations survive a power loss, but the mark on disk does not cover
+    /// them yet. If they are damaged as well, the next open finds only a
+    /// [`Found::intent`](crate::Found::intent), which a write that never finished leaves too.
+    ///
+    /// Most hosts ignore this notice. One that acknowledges on it saves an fsync, and has to settle
+    /// every intent with its peers. It is left out where `Durable` can be given at once.
+    Synced {
+        /// Every operation up to this one.
+        ticket: Ticket,
+    },
+    /// These operations survive a power loss. It comes after their `Written`. The mark on disk
+    /// covers them too, so the next open notices if they have been damaged.
     Durable {
         /// Every operation up to this one.
         ticket: Ticket,

@@ -15,7 +15,7 @@ pub enum Step {
     /// Flushes what is due or, if nothing is, all that is written. So it also stands for the
     /// relaxed tier's timer.
     Flush,
-    /// Flushes the mark, as happens a few milliseconds after the last flush of entries.
+    /// Flushes the mark, as happens when no entries follow the last flush.
     Mark,
     /// Lists, seals, trims, prepares or deletes a segment.
     Background,
@@ -63,6 +63,11 @@ impl SteppedLog {
     /// Whether a [`Log`](crate::Log) would begin a flush now, without waiting for its timer.
     pub fn flush_is_due(&self) -> bool {
         self.engine.has_handed_over()
+    }
+
+    /// Whether a [`Log`](crate::Log) would flush the mark now, without waiting for its timer.
+    pub fn mark_is_due(&self) -> bool {
+        self.engine.flusher.lock().mark_is_urgent()
     }
 
     /// Takes one step, and returns the notices that it gave.

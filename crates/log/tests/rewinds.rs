@@ -142,7 +142,7 @@ fn racing_rewinds_lose_nothing_acknowledged_and_bring_nothing_back() {
             }
             match notice {
                 Notice::Written { ticket } => written = ticket,
-                Notice::Durable { ticket } => durable = ticket,
+                Notice::Synced { ticket } | Notice::Durable { ticket } => durable = ticket,
                 _ => {}
             }
             sender.send((machine.fork(), written, durable)).unwrap();

@@ -161,7 +161,7 @@ impl Driver {
             Event::Net(NetEvent::InboundClosed(name)) => self.clerk.handle_letters_lost(&name),
             Event::Log(Notice::Failed(error)) => self.handle_failure(error.into())?,
             Event::Log(notice) => {
-                if let (Notice::Durable { ticket }, Tier::Strict)
+                if let (Notice::Synced { ticket } | Notice::Durable { ticket }, Tier::Strict)
                 | (Notice::Written { ticket }, Tier::Relaxed) = (&notice, self.log.config().tier)
                 {
                     self.stopwatch.appended(*ticket, now);

@@ -92,6 +92,7 @@ impl Recovery {
         }
         // Accepting the log repairs it, so the next start would not see this.
         identity.doubt = identity.doubt.max(doubt_of(&found, identity.tier().unwrap_or_default()));
+        identity.intent = identity.intent.max(found.intent);
         found.accept(Meta { term, vote, host: identity.encode() }, drop)?.close()?;
         Ok(identity.disk)
     }
@@ -103,6 +104,7 @@ impl Recovery {
         identity.renewal = Some(Renewal::Wipe);
         // What is set aside may be recovered later, and accepting the log repairs it.
         identity.doubt = identity.doubt.max(doubt_of(&found, identity.tier().unwrap_or_default()));
+        identity.intent = identity.intent.max(found.intent);
         let meta = Meta { host: identity.encode(), ..found.meta.clone() };
         Ok(found.accept(meta, drop)?.close()?)
     }

@@ -75,6 +75,9 @@ impl Config {
             spent_dir: self
                 .state_shares_the_log_disk()
                 .then(|| Store::spent_dir(&self.state_dir())),
+            // Entries usually commit before they are marked, and an fsync for the mark alone would
+            // hold up the next batch. The replica asks for one at once when a commit needs it.
+            mark_delay: std::time::Duration::from_millis(2),
             ..tidemark_log::Config::new(self.log_dir(), &self.runtime_dir)
         }
     }

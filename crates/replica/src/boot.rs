@@ -9,6 +9,8 @@
 //! | Has a log that is possibly lost | the same | yes |
 //! | Was in doubt when it stopped | the same | still |
 //! | Has a clean or torn log | the same | no |
+//!
+//! Whatever the row, an intent that the log does not reach is recorded too (rule 10).
 
 use bytes::Bytes;
 use tidemark_log::{Found, Meta, Position, Term, Tier, Verdict};
@@ -115,9 +117,9 @@ fn belongs_elsewhere(state: &StateFound, ours: &Membership) -> bool {
 /// The mark of the doubt that this log calls for, if it calls for one.
 ///
 /// A strict mark must cover all that was acknowledged (rule 3), and a relaxed one all that was
-/// flushed (rule 4). The mark on disk trails the flush that it records, so once the log is known to
-/// be damaged it covers neither. A log that falls short of an exact mark is damaged: the page cache
-/// has survived, so no power loss explains it.
+/// flushed (rule 4). Where the log knows no exact mark, the one that it found may be too low, so
+/// once the log is known to be damaged it covers neither. A log that falls short of an exact mark is
+/// damaged, since no power loss explains that.
 pub fn doubt_of(found: &Found, tier: Tier) -> Option<Position> {
     match found.verdict {
         Verdict::Clean | Verdict::Torn { .. } => None,
@@ -135,11 +137,16 @@ fn note_verdict(config: &Config, found: &Found, identity: &mut Identity) {
     if !config.keeps(Rule::KeepDoubt) {
         identity.doubt = None;
     }
+    if !config.keeps(Rule::KeepIntent) {
+        identity.intent = None;
+    }
+    // It stays under a new id too, because `recover --adopt` may give the old one back.
+    identity.intent = identity.intent.max(found.intent);
     let mut mark = doubt_of(found, config.tier);
     match &found.verdict {
         Verdict::Clean => {}
         Verdict::Torn { path, offset } => {
-            tracing::info!("cutting an unacknowledged write from {} at {offset}", path.display());
+            tracing::info!("cutting an unfinished write from {} at {offset}", path.display());
         }
         Verdict::PossiblyLost { reason, flushed_mark, .. } => {
             tracing::warn!("in doubt: {reason}. This node's vote is limited until it catches up");

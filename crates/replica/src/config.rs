@@ -111,11 +111,21 @@ pub enum Rule {
     AdoptPredecessor,
     /// A node whose state has stalled leaves leading and reading to the others.
     StalledStepsAside,
+    /// 10: an early commit needs one voter more than a majority.
+    EarlyQuorum,
+    /// 10: nothing commits early from a membership on, until that is adopted.
+    NoEarlyReshaping,
+    /// 10: an intent outlives a restart.
+    KeepIntent,
+    /// 10: a candidate waits if an entry that it lacks may have committed early.
+    AwaitEarlyCommit,
+    /// 10: but not once no voter may hold that entry.
+    TornIfNobodyHolds,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 27] = [
+    pub const ALL: [Self; 32] = [
         Self::EnterDoubt,
         Self::KeepDoubt,
         Self::Rewind,
@@ -143,5 +153,10 @@ impl Rule {
         Self::CommitBeforeChange,
         Self::AdoptPredecessor,
         Self::StalledStepsAside,
+        Self::EarlyQuorum,
+        Self::NoEarlyReshaping,
+        Self::KeepIntent,
+        Self::AwaitEarlyCommit,
+        Self::TornIfNobodyHolds,
     ];
 }

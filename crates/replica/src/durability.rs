@@ -20,6 +20,8 @@ pub(crate) struct Durability {
     written_ticket: u64,
     durable_ticket: u64,
     written: Index,
+    /// An entry is synced one fsync before it is durable.
+    synced: Index,
     durable: Index,
     /// Appends and resets that are not yet durable, oldest first.
     appends: VecDeque<Append>,
@@ -42,6 +44,7 @@ impl Durability {
             written_ticket: 0,
             durable_ticket: 0,
             written: last,
+            synced: last,
             durable: last,
             appends: VecDeque::new(),
             unwritten_bytes: 0,
@@ -73,6 +76,7 @@ impl Durability {
 
     pub fn note_cut(&mut self, kept: Index) {
         self.written = self.written.min(kept);
+        self.synced = self.synced.min(kept);
         self.durable = self.durable.min(kept);
         for append in &mut self.appends {
             append.last = append.last.min(kept);
@@ -96,8 +100,16 @@ impl Durability {
         while self.cuts.pop_front_if(|(cut, _)| *cut <= ticket).is_some() {}
     }
 
-    pub fn handle_durable(&mut self, Ticket(ticket): Ticket) {
+    pub fn handle_synced(&mut self, Ticket(ticket): Ticket) {
         self.handle_written(Ticket(ticket));
+        let covered = self.appends.iter().take_while(|append| append.ticket <= ticket);
+        if let Some(append) = covered.last() {
+            self.synced = self.synced.max(append.last);
+        }
+    }
+
+    pub fn handle_durable(&mut self, Ticket(ticket): Ticket) {
+        self.handle_synced(Ticket(ticket));
         while let Some(append) = self.appends.pop_front_if(|append| append.ticket <= ticket) {
             self.durable = append.last;
         }
@@ -111,6 +123,10 @@ impl Durability {
 
     pub fn written(&self) -> Index {
         self.written
+    }
+
+    pub fn synced(&self) -> Index {
+        self.synced
     }
 
     pub fn durable(&self) -> Index {
@@ -173,6 +189,19 @@ mod tests {
         assert_eq!((durability.acknowledgeable(), durability.unwritten_bytes()), (Index(10), 0));
         durability.handle_durable(first);
         assert_eq!((durability.acknowledgeable(), durability.written()), (Index(12), Index(15)));
+    }
+
+    #[test]
+    fn a_synced_entry_is_not_yet_durable_and_a_cut_takes_it_back() {
+        let mut durability = opened(0);
+        let (first, second) = (append(&mut durability, 12), append(&mut durability, 15));
+        durability.handle_synced(first);
+        assert_eq!((durability.synced(), durability.acknowledgeable()), (Index(12), Index(10)));
+        durability.issue();
+        durability.note_cut(Index(11));
+        append(&mut durability, 15);
+        durability.handle_synced(second);
+        assert_eq!(durability.synced(), Index(11));
     }
 
     #[test]

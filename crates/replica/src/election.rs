@@ -69,23 +69,11 @@ pub(crate) fn judge(config: &Config, last: Position, ballots: &[Ballot]) -> Outc
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
 
-    /// One letter for each voter: `S`ure, `G`one, `-` for missing, and in doubt with a mark
-    /// `b`elow, `a`t or `o`ver the candidate's log, or with `i`nfinity in its term.
-    fn outcome(tier: Tier, ballots: &str) -> Outcome {
-        let at = |index| Position { term: Term(3), index: Index(index) };
-        let ballot = |letter| match letter {
-            'S' => Ballot::Sure,
-            'G' => Ballot::Gone,
-            'b' => Ballot::InDoubt(end_of(Term(2))),
-            'a' => Ballot::InDoubt(at(10)),
-            'o' => Ballot::InDoubt(at(11)),
-            'i' => Ballot::InDoubt(end_of(Term(3))),
-            _ => Ballot::Missing,
-        };
-        let config = Config {
+    pub fn config(tier: Tier) -> Config {
+        Config {
             name: "n0".into(),
             initial_cluster: [].into(),
             client_address: String::new(),
@@ -100,8 +88,23 @@ mod tests {
             lag_entries_max: 0,
             seed: 0,
             without: None,
+        }
+    }
+
+    /// One letter for each voter: `S`ure, `G`one, `-` for missing, and in doubt with a mark
+    /// `b`elow, `a`t or `o`ver the candidate's log, or with `i`nfinity in its term.
+    fn outcome(tier: Tier, ballots: &str) -> Outcome {
+        let at = |index| Position { term: Term(3), index: Index(index) };
+        let ballot = |letter| match letter {
+            'S' => Ballot::Sure,
+            'G' => Ballot::Gone,
+            'b' => Ballot::InDoubt(end_of(Term(2))),
+            'a' => Ballot::InDoubt(at(10)),
+            'o' => Ballot::InDoubt(at(11)),
+            'i' => Ballot::InDoubt(end_of(Term(3))),
+            _ => Ballot::Missing,
         };
-        judge(&config, at(10), &ballots.chars().map(ballot).collect::<Vec<_>>())
+        judge(&config(tier), at(10), &ballots.chars().map(ballot).collect::<Vec<_>>())
     }
 
     fn assert_all(tier: Tier, expected: Outcome, elections: &[&str]) {

@@ -110,6 +110,10 @@ pub struct Identity {
     pub(crate) known_names: BTreeSet<Name>,
     /// The mark, while in doubt (rule 1).
     pub doubt: Option<Position>,
+    /// The end of an fsync whose entries were missing at a start, until the node has caught up. It
+    /// was either torn or damaged, and other voters must help to tell which (rule 10).
+    #[serde(default)]
+    pub intent: Option<Position>,
     /// How far along each other member has been seen (rule 8).
     pub(crate) witnessed: BTreeMap<DiskId, Standing>,
     /// The latest loss that the cluster has reported.
@@ -154,6 +158,7 @@ impl Identity {
             pending: Vec::new(),
             known_names: BTreeSet::new(),
             doubt: None,
+            intent: None,
             witnessed: BTreeMap::new(),
             loss: None,
             donor: None,
@@ -172,6 +177,11 @@ impl Identity {
         }
         (self.name, self.disk) = (name, disk);
         (self.used, self.seated, self.renewal) = (true, false, None);
+    }
+
+    /// The furthest that this disk may have synced entries which it has lost since.
+    pub fn forgotten(&self) -> Option<Position> {
+        self.doubt.max(self.intent)
     }
 
     /// The highest index that another member has been seen to hold as committed.

@@ -11,6 +11,7 @@
 //! | `init` | What it takes to create a cluster (rule 7) |
 //! | `election` | Whose votes count (rules 3 and 4) |
 //! | `durability` | What may be acknowledged (rule 5) |
+//! | `early_commit` | Committing after one fsync, and what elections owe to that (rule 10) |
 //! | `report`, `peers` | What members keep telling each other, and what they have heard |
 //! | `succession` | Whether a node gives up its history for a recovered one (rule 9) |
 //! | `audit` | The comparison of running hashes |
@@ -31,6 +32,7 @@ mod audit;
 mod boot;
 mod config;
 mod durability;
+mod early_commit;
 mod election;
 mod health;
 mod identity;

@@ -23,8 +23,13 @@ pub(crate) enum Body {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Content {
-    /// With the sender's mark, if this is a vote granted in doubt.
+    /// A vote comes with the sender's mark or intent, if it has one, whichever is further.
     Raft(eraftpb::Message, Option<Position>),
+    /// A follower in `term` has synced its leader's log as far as `last`, which is not yet durable.
+    Synced {
+        term: Term,
+        last: Position,
+    },
     /// The leader asks whether it still leads.
     Confirm {
         term: Term,
@@ -49,13 +54,19 @@ pub enum Pledge {
     Vote(Term, DiskId),
     /// That it is in this term, and holds the log up to there as its tier demands.
     Entries(Term, Position),
+    /// That it is in this term, and has synced the log up to there.
+    Synced(Term, Position),
 }
 
 impl Message {
     /// What it commits its sender to.
     pub fn pledge(&self) -> Pledge {
         let Body::Addressed { from, to, content, .. } = &self.0 else { return Pledge::Nothing };
-        let Content::Raft(raft, _) = content else { return Pledge::Part };
+        let raft = match content {
+            Content::Raft(raft, _) => raft,
+            Content::Synced { term, last } => return Pledge::Synced(*term, *last),
+            Content::Confirm { .. } | Content::Confirmed { .. } => return Pledge::Part,
+        };
         let term = Term(raft.term);
         match raft.msg_type {
             MessageType::MsgRequestPreVote | MessageType::MsgRequestPreVoteResponse => Pledge::Part,

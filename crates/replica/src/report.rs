@@ -72,6 +72,7 @@ pub(crate) struct Report {
     pub base: Position,
     pub last: Position,
     pub doubt: Option<Position>,
+    pub intent: Option<Position>,
     /// Zero if its state is damaged.
     pub applied: Index,
     /// Whether the sender's log takes up where its state ends.

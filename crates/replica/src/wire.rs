@@ -50,6 +50,7 @@ enum ContentHeader {
     Raft(RaftHeader),
     Confirm { term: Term, round: u64 },
     Confirmed { term: Term, round: u64 },
+    Synced { term: Term, last: Position },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,6 +77,7 @@ impl Message {
             Content::Raft(ref raft, doubt) => {
                 (ContentHeader::Raft(RaftHeader::of(raft, doubt)), raft.entries.as_slice())
             }
+            Content::Synced { term, last } => (ContentHeader::Synced { term, last }, &[][..]),
             Content::Confirm { term, round } => (ContentHeader::Confirm { term, round }, &[][..]),
             Content::Confirmed { term, round } => {
                 (ContentHeader::Confirmed { term, round }, &[][..])
@@ -102,6 +104,7 @@ impl Message {
             ContentHeader::Raft(header) => {
                 Content::Raft(header.message(from, to, bytes)?, header.doubt)
             }
+            ContentHeader::Synced { term, last } => Content::Synced { term, last },
             ContentHeader::Confirm { term, round } => Content::Confirm { term, round },
             ContentHeader::Confirmed { term, round } => Content::Confirmed { term, round },
         };

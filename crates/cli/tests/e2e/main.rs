@@ -19,6 +19,7 @@ mod formats;
 mod full_disk;
 mod identity;
 mod init;
+mod last_write;
 mod members;
 mod observability;
 mod recover;

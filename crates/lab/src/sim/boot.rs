@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_log::{Error, Found, Log, Loss, Verdict};
+use tidemark_log::{Error, Found, Log, Loss, Step, Verdict};
 use tidemark_node::clerk::{self, Clerk};
 use tidemark_replica::{Boot, Config, Replica, Start, StateFound, boot};
 
@@ -149,6 +149,7 @@ impl World {
                 sights.extend(unmarked.then_some(Sight::DoubtWithoutMark));
             }
         }
+        sights.extend(found.intent.map(|_| Sight::Intent));
         sights.extend(found.copied.map(|_| Sight::CopyFound));
         sights.extend((applied.index > terms.last().index).then_some(Sight::StateAhead));
         for sight in sights {
@@ -192,7 +193,14 @@ impl World {
 
     /// The machine need not be running: it can lose power all the same.
     pub fn stop(&mut self, machine: usize, mut how: Stop) -> Checked {
-        let process = self.machines[machine].process.take();
+        let mut process = self.machines[machine].process.take();
+        if let Some(process) = process.as_mut().filter(|_| how == Stop::PowerLoss)
+            && process.log.flush_is_due()
+        {
+            // The power fails in the middle of that flush, with the mark's block written as well.
+            self.machines[machine].disk.halt_after(1);
+            process.log.step(Step::Flush);
+        }
         let progress = process.as_ref().map(|it| it.clerk.replica().progress());
         let unflushed = progress.is_some_and(|it| it.written > it.durable);
         if let Some(process) = process.filter(|_| how == Stop::Clean) {

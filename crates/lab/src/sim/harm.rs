@@ -1,9 +1,7 @@
-//! What can happen to a disk, and the two cases that nothing could detect.
+//! What can happen to a disk, and the one case that nothing could detect.
 //!
-//! - Rot above the mark on disk, once the runtime copy is gone too, looks like a torn write. Such
-//!   damage is tried on a copy of the disk, and left out.
-//! - A rollback in place after a reboot is known only to witnesses. If the node can find a majority
-//!   without one, its disk is emptied just before it would take part.
+//! A rollback in place after a reboot is known only to witnesses. If the node can find a majority
+//! without one, its disk is emptied just before it would take part.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -254,14 +252,7 @@ impl World {
             Damage::Truncated => trial.truncate(path, offset)?,
             Damage::Deleted => trial.delete(path)?,
         }
-        let left = inspect(&trial).map_or(Index(0), |after| after.terms.last().index);
-        let looks_torn = (before.flushed_mark.index..before.terms.last().index).contains(&left);
-        if looks_torn && !self.will_see_runtime(machine) {
-            story!("or rather does not: nothing could tell");
-            self.see(machine, Sight::UndetectableTail);
-        } else {
-            (self.machines[machine].disk, self.machines[machine].rotten) = (trial, true);
-        }
+        (self.machines[machine].disk, self.machines[machine].rotten) = (trial, true);
         Ok(())
     }
 

@@ -63,7 +63,7 @@ impl World {
         Ok(end.unwrap_or(Sight::Healed))
     }
 
-    /// A sound majority must serve, whatever keeps the others away, unless rule 4 needs them.
+    /// A sound majority must serve, whatever keeps the others away, unless rule 4 or 10 needs them.
     fn serve_without_a_minority(&mut self) -> Checked {
         let Some(membership) = self.history.membership().cloned() else { return Ok(()) };
         let mut voters: Vec<usize> = membership.voters().map(|it| number_of(&it.name)).collect();
@@ -91,6 +91,7 @@ impl World {
             if self.machines.iter().any(|it| it.harmed)
                 || self.history.membership() != Some(&membership)
                 || (self.plan.tier == Tier::Relaxed && present.iter().any(doubts))
+                || self.is_torn_twice(present, voters.len())
             {
                 return Ok(());
             }
@@ -103,6 +104,15 @@ impl World {
         }
         self.tally.count(Sight::MajorityServed);
         Ok(())
+    }
+
+    /// Whether rule 10 lets these machines wait: those whose last write was torn beyond the longest
+    /// of their logs, together with the absent voters, are more than a majority.
+    pub fn is_torn_twice(&self, present: &[usize], voters: usize) -> bool {
+        let processes = || present.iter().filter_map(|it| self.machines[*it].process.as_ref());
+        let longest = processes().map(|it| it.last).max();
+        let torn = processes().filter(|it| it.clerk.replica().identity().intent > longest).count();
+        processes().count() == present.len() && torn + (voters - present.len()) > voters / 2 + 1
     }
 
     fn mend(&mut self) {
@@ -251,6 +261,7 @@ impl World {
                 it.harmed.then(|| "harmed".to_owned()),
                 it.rotten.then(|| "rotten".to_owned()),
                 identity.doubt.map(|mark| format!("in doubt up to {}", trace::At(mark))),
+                identity.intent.map(|intent| format!("intended {}", trace::At(intent))),
                 replica.waiting().map(|waiting| format!("{waiting:?}")),
             ];
             for note in notes.into_iter().flatten() {

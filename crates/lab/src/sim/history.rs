@@ -24,8 +24,9 @@ pub struct Record {
     pub last_write: Index,
     pub ever_committed: bool,
     born: Time,
-    /// The disks on which it was ever written, and ever durable.
+    /// The disks on which it was ever written, ever synced, and ever durable.
     written: Vec<DiskId>,
+    pub synced: Vec<DiskId>,
     durable: Vec<DiskId>,
 }
 
@@ -54,6 +55,7 @@ impl History {
             last_write: Index(0),
             ever_committed: true,
             born: 0,
+            synced: Vec::new(),
             written: Vec::new(),
             durable: Vec::new(),
         };
@@ -138,6 +140,7 @@ impl History {
             last_write: if writes { entry.index } else { before.last_write },
             ever_committed: false,
             born: now,
+            synced: Vec::new(),
             written: Vec::new(),
             durable: Vec::new(),
         };
@@ -152,6 +155,9 @@ impl History {
 
     /// That disk's log is written, or also durable, up to `last`.
     pub fn note_held(&mut self, disk: DiskId, mut last: Position, durable: bool) {
+        if durable {
+            self.note_synced(disk, last);
+        }
         while let Some(record) = self.records.get_mut(&last)
             && !(if durable { &record.durable } else { &record.written }).contains(&disk)
         {
@@ -161,6 +167,16 @@ impl History {
             if durable {
                 record.durable.push(disk);
             }
+            last = record.parent;
+        }
+    }
+
+    /// That disk's log is synced up to `last`, though its mark on disk may not say so.
+    pub fn note_synced(&mut self, disk: DiskId, mut last: Position) {
+        while let Some(record) = self.records.get_mut(&last)
+            && !record.synced.contains(&disk)
+        {
+            record.synced.push(disk);
             last = record.parent;
         }
     }
@@ -226,7 +242,8 @@ impl History {
 
     fn extend_trunk(&mut self, position: Position, first_membership: usize) -> Checked {
         let record = &self.records[&position];
-        let holders = self.holders(record);
+        // How many of them must also have the mark shows only in whether an entry is ever lost.
+        let holders = if self.tier == Tier::Strict { &record.synced } else { &record.written };
         let backed = self.memberships[first_membership..].iter().any(|it| is_majority(it, holders));
         require!(backed, Majority, "{} was committed when only {holders:?} held it", At(position));
 

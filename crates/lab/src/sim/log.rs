@@ -96,7 +96,8 @@ impl World {
             if step != Step::Flush || process.log.flush_is_due() {
                 process.log_threads.stepping[step as usize] = true;
                 // The mark waits for a lull.
-                let delay = if step == Step::Mark { delay + TICK / 2 } else { delay };
+                let waits = step == Step::Mark && !process.log.mark_is_due();
+                let delay = if waits { delay + TICK / 2 } else { delay };
                 self.schedule(machine, delay, Work::Log(step));
             } else if !std::mem::replace(&mut process.log_threads.timing, true) {
                 self.schedule(machine, delay + self.weather.unflushed_max, Work::FlushTimer);
@@ -112,6 +113,7 @@ impl World {
         for notice in process.log.step(step) {
             match &notice {
                 Notice::Written { ticket } => self.note_done(process, *ticket, false),
+                Notice::Synced { ticket } => self.note_synced(process, *ticket),
                 Notice::Durable { ticket } => self.note_done(process, *ticket, true),
                 Notice::Trimmed { base } => {
                     detail!("trims its log through {}", At(*base));
@@ -145,6 +147,16 @@ impl World {
             self.history.note_forgetting(machine, now);
         }
         Ok(Stop::Kill)
+    }
+
+    fn note_synced(&mut self, process: &Process, through: Ticket) {
+        let submitted = process.log_threads.submitted.iter();
+        for (_, done) in submitted.take_while(|(ticket, _)| *ticket <= through) {
+            if let Submitted::Entries(last) = done {
+                detail!("has {} synced", At(*last));
+                self.history.note_synced(process.clerk.replica().identity().disk, *last);
+            }
+        }
     }
 
     /// Tells the checks what is on the disk, whatever the replica believes.

@@ -144,6 +144,8 @@ pub fn log_config(plan: &Plan) -> tidemark_log::Config {
         tier: plan.tier,
         segment_size: plan.segment_size,
         recycled_segments_max: 2,
+        // As in the server. The simulator keeps the time itself, so any delay will do.
+        mark_delay: std::time::Duration::from_millis(2),
         ..tidemark_log::Config::new(LOG_DIR, RUNTIME_DIR)
     }
 }

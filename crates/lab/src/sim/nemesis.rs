@@ -10,6 +10,7 @@ use tidemark_log::Tier;
 
 use super::agenda::{TICK, Time};
 use super::fault::{Fault, Stop};
+use super::harm::Damage::{Flipped, Truncated, Zeroed};
 use super::harm::Harm;
 use super::machine::{Set, number_of};
 use super::plan::pick;
@@ -18,7 +19,7 @@ use super::world::World;
 
 type Trouble = fn(&mut Nemesis, &mut World);
 
-const TROUBLES: [Trouble; 20] = [
+const TROUBLES: [Trouble; 21] = [
     Nemesis::crash,
     Nemesis::crash_several,
     Nemesis::crash_several,
@@ -36,6 +37,7 @@ const TROUBLES: [Trouble; 20] = [
     Nemesis::depose,
     Nemesis::forget_among_the_behind,
     Nemesis::forget_among_the_behind,
+    Nemesis::damage_last_write,
     Nemesis::lose_what_a_learner_saw,
     Nemesis::leave_behind,
     Nemesis::empty_the_founders,
@@ -352,6 +354,26 @@ impl Nemesis {
             world.inflict_after(glimpse, Fault::Isolate { side: from, lasts });
         }
         self.next_at = self.next_at.max(world.now() + lead + lasts / 2);
+    }
+
+    /// One voter falls behind, and the rest lose power. Some of them return at once with a damaged
+    /// last write, and the others stay away for a while.
+    fn damage_last_write(&mut self, world: &mut World) {
+        let voters = self.voters(world);
+        let Some((&behind, ahead)) = voters.split_first() else { return };
+        let (lead, away) = (self.rng.u64(TICK..8 * TICK), self.rng.u64(20..70) * TICK);
+        world.inflict_after(0, Fault::Isolate { side: Set::of([behind]), lasts: lead });
+        for (place, &machine) in ahead.iter().enumerate() {
+            let is_damaged = place < voters.len() / 2 && self.may_harm(world, machine);
+            if is_damaged {
+                let damage = pick(&mut self.rng, [Flipped, Zeroed, Truncated]);
+                world.machines[machine].harmed = true;
+                world.inflict_after(lead, Fault::Harm { machine, harm: Harm::Tail(damage, 8) });
+            }
+            let down = if is_damaged { 1 } else { away };
+            world.inflict_after(lead, Fault::Stop { machine, how: Stop::PowerLoss, down });
+        }
+        self.next_at = self.next_at.max(world.now() + lead + away / 2);
     }
 
     /// The voters all lose power, and a learner does not.

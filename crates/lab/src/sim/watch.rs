@@ -131,7 +131,7 @@ impl World {
         !latent
             && it.harms.is_empty()
             && it.rollback.is_none()
-            && identity.doubt.is_none()
+            && identity.forgotten().is_none()
             && replica.waiting().is_none()
             && self.history.is_on_trunk(applier.state.position())
             && self.history.membership().is_some_and(|it| it.member(identity.disk).is_some())

@@ -3,12 +3,16 @@
 //! The mark must never claim more than is durable, so it cannot share a flush with the entries that
 //! it describes. It rides on the next one instead, in the first blocks of the same file: one flush
 //! then serves both. When no entries follow, it gets a flush of its own.
+//!
+//! The log reports entries as durable only once the mark covers them. Without the mark,
+//! damage to the last flush would look like a write that the power cut short. After their own flush
+//! it reports them as synced, since that flush also records how far it meant to go: the intent.
 
 use std::sync::Arc;
 
 use super::Engine;
 use super::spare::SegmentFile;
-use crate::format::head;
+use crate::format::head::{self, MarkBlock};
 use crate::{Notice, Position, Result, Ticket, Tier};
 
 /// What one flush makes durable.
@@ -19,6 +23,8 @@ pub(crate) struct Batch {
     pub ticket: Ticket,
     pub entries: u64,
     pub bytes: u64,
+    /// The host asked for this flush, so its mark must not wait for a timer.
+    pub is_urgent: bool,
 }
 
 impl Batch {
@@ -33,6 +39,7 @@ impl Batch {
         (self.last, self.ticket) = (later.last, later.ticket);
         self.entries += later.entries;
         self.bytes += later.bytes;
+        self.is_urgent |= later.is_urgent;
     }
 }
 
@@ -41,9 +48,15 @@ pub(crate) struct Flusher {
     /// The segment with the last durable entry, while it is open.
     marked: Option<Arc<SegmentFile>>,
     /// What its two blocks say.
-    marks: [Position; 2],
-    /// What they should say.
+    blocks: [MarkBlock; 2],
+    /// The older of them, which is written next.
+    older: usize,
+    /// The last entry that has been flushed.
     durable: Position,
+    /// The last operation that is synced and waits for the mark.
+    unmarked: Option<Ticket>,
+    /// The host has asked for those operations to be made durable without delay.
+    is_urgent: bool,
 }
 
 impl Flusher {
@@ -63,17 +76,30 @@ impl Flusher {
     /// The second half. It says whether there were entries to flush.
     pub fn flush_batch(&mut self, engine: &Engine, batch: &Batch) -> Result<bool> {
         engine.guarded(|| {
+            let has_entries = !batch.files.is_empty();
             if let Some(newest) = batch.files.last() {
                 self.flush_entries(engine, batch, newest)?;
+                self.report_marked(engine);
             }
-            engine.notify(Notice::Durable { ticket: batch.ticket });
-            Ok(!batch.files.is_empty())
+            if has_entries || self.unmarked.is_some() {
+                self.unmarked = Some(batch.ticket);
+                self.is_urgent |= batch.is_urgent || engine.config.mark_delay.is_zero();
+                engine.notify(Notice::Synced { ticket: batch.ticket });
+            } else {
+                engine.notify(Notice::Durable { ticket: batch.ticket });
+            }
+            Ok(has_entries)
         })
     }
 
     /// Whether a block is behind. At rest both are current, so that either may be damaged.
     pub fn owes_mark(&self) -> bool {
-        self.marked.is_some() && self.marks != [self.durable; 2]
+        self.marked.is_some() && self.blocks.iter().any(|block| block.mark != self.durable)
+    }
+
+    /// Whether the mark should get a flush of its own at once, unless entries are about to follow.
+    pub fn mark_is_urgent(&self) -> bool {
+        self.is_urgent
     }
 
     /// Brings the older block up to date, with a flush of its own.
@@ -81,9 +107,20 @@ impl Flusher {
         let Some(file) = self.marked.clone().filter(|_| self.owes_mark()) else { return Ok(()) };
         engine.stats.lock().mark_flushes += 1;
         engine.guarded(|| {
-            self.write_mark(&file)?;
-            file.flush()
+            self.write_mark(&file, self.durable)?;
+            file.flush()?;
+            self.report_marked(engine);
+            Ok(())
         })
+    }
+
+    /// Reports the operations that waited for the mark. A mark that covers the last flush must be
+    /// on the disk: in a segment, the list or the meta record.
+    pub(super) fn report_marked(&mut self, engine: &Engine) {
+        self.is_urgent = false;
+        if let Some(ticket) = self.unmarked.take() {
+            engine.notify(Notice::Durable { ticket });
+        }
     }
 
     /// The segment is about to be sealed, and the list will carry the mark.
@@ -98,11 +135,11 @@ impl Flusher {
         newest: &Arc<SegmentFile>,
     ) -> Result<()> {
         if self.marked.as_ref().is_none_or(|marked| marked.id != newest.id) {
-            (self.marked, self.marks) = (Some(newest.clone()), Default::default());
+            self.marked = Some(newest.clone());
+            self.blocks = Default::default();
+            self.older = 0;
         }
-        if !self.marks.contains(&self.durable) {
-            self.write_mark(newest)?;
-        }
+        self.write_mark(newest, batch.last)?;
         for file in &batch.files {
             file.flush()?;
         }
@@ -121,9 +158,10 @@ impl Flusher {
     }
 
     /// Overwrites the older block only: if this write is torn, the newer one stands.
-    fn write_mark(&mut self, file: &SegmentFile) -> Result<()> {
-        let older = usize::from(self.marks[1].index < self.marks[0].index);
-        self.marks[older] = self.durable;
-        file.write(head::MARK_OFFSETS[older], &head::encode_mark(file.id.salt, self.durable))
+    fn write_mark(&mut self, file: &SegmentFile, intent: Position) -> Result<()> {
+        let (older, block) = (self.older, MarkBlock { mark: self.durable, intent });
+        self.blocks[older] = block;
+        self.older = 1 - older;
+        file.write(head::MARK_OFFSETS[older], &block.encode(file.id.salt))
     }
 }

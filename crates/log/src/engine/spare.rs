@@ -14,7 +14,7 @@ use crate::error::Context;
 use crate::format::list::SegmentId;
 use crate::format::{BLOCK, Salt, head};
 use crate::mutex::Mutex;
-use crate::{Config, Position, Result, layout};
+use crate::{Config, Result, layout};
 
 /// An open segment's file.
 #[derive(Debug)]
@@ -58,7 +58,7 @@ impl Spare {
         let file = SegmentFile { id: SegmentId { number, salt: Salt(disk.nonce()) }, path, handle };
         // The third block is there so that writing the index will need no space.
         for offset in head::MARK_OFFSETS.into_iter().chain([head::INDEX_OFFSET]) {
-            file.write(offset, &head::encode_mark(file.id.salt, Position::default()))?;
+            file.write(offset, &head::MarkBlock::default().encode(file.id.salt))?;
         }
         file.flush()?;
         if is_new {

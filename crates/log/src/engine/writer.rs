@@ -77,7 +77,9 @@ impl Writer {
     /// Makes all that is written durable, seals it, and records that nothing will follow.
     pub fn close(&mut self, engine: &Engine) -> Result<()> {
         self.flush(engine)?;
-        engine.keeper.lock().close(engine)
+        engine.keeper.lock().close(engine)?;
+        engine.flusher.lock().report_marked(engine);
+        Ok(())
     }
 
     fn flush(&mut self, engine: &Engine) -> Result<()> {
@@ -95,12 +97,12 @@ impl Writer {
             catalog.calls_keeper |= catalog.trimmable() > 0;
         }
         self.leave_tail_early(engine, bytes)?;
-        let mut flush = config.tier == Tier::Strict;
+        let mut is_urgent = false;
         for queued in ops {
             match &queued.op {
                 Op::Append(entries) => entries.iter().try_for_each(|e| self.append(engine, e))?,
                 Op::Trim { .. } => {}
-                Op::Flush => flush = true,
+                Op::Flush => is_urgent = true,
                 Op::Cut { .. } | Op::Reset(_) | Op::Save(_) => unreachable!("a barrier is alone"),
             }
         }
@@ -114,7 +116,9 @@ impl Writer {
 
         let batch = self.unflushed.get_or_insert_default();
         (batch.last, batch.ticket) = (last, ticket);
-        if flush
+        batch.is_urgent |= is_urgent;
+        if is_urgent
+            || config.tier == Tier::Strict
             || batch.entries == 0
             || batch.entries >= config.unflushed_entries_max / 2
             || batch.bytes >= config.unflushed_bytes_max / 2
@@ -200,6 +204,8 @@ impl Writer {
     ) -> Result<()> {
         self.flush(engine)?;
         apply(self)?;
+        // Each of these operations saves the list or the meta record, and both repeat the mark.
+        engine.flusher.lock().report_marked(engine);
         engine.notify(Notice::Written { ticket });
         engine.notify(Notice::Durable { ticket });
         Ok(())

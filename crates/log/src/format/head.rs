@@ -1,9 +1,11 @@
 //! The three blocks before a segment's records, each a frame.
 //!
 //! ```text
-//! blocks 0 and 1, in turn   "TDMKmark": salt u64 | term u64 | index u64
+//! blocks 0 and 1, in turn   "TDMKmark": salt u64 | mark 16 | intent 16
 //! block 2, once sealed      "TDMKindx": salt u64 | (entries before u32 | offset u32) ...
 //! ```
+//!
+//! The first releases wrote no intent. They ignore it, and their blocks are still read.
 
 use bytes::BufMut;
 use tidemark_disk::AlignedBuf;
@@ -31,22 +33,60 @@ fn salted(magic: frame::Magic, block: &[u8], salt: Salt) -> Option<frame::Fields
     (fields.u64()? == salt.0).then_some(fields)
 }
 
-pub(crate) fn encode_mark(salt: Salt, mark: Position) -> AlignedBuf {
-    block(&frame::encode(MARK, |body| {
-        body.put_u64_le(salt.0);
-        frame::put_position(body, mark);
-    }))
+/// What one of a segment's first two blocks says about the fsync that wrote it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct MarkBlock {
+    /// The log had been synced this far before that fsync began.
+    pub mark: Position,
+    /// The last entry that the fsync was to cover.
+    pub intent: Position,
 }
 
-/// The mark in a segment's first bytes, unless more happened to them than one torn write.
-pub(crate) fn decode_mark(head: &[u8], salt: Salt) -> Option<Position> {
-    let blocks = head.get(..INDEX_OFFSET as usize)?.chunks(BLOCK as usize);
+impl MarkBlock {
+    pub fn encode(self, salt: Salt) -> AlignedBuf {
+        block(&frame::encode(MARK, |body| {
+            body.put_u64_le(salt.0);
+            frame::put_position(body, self.mark);
+            frame::put_position(body, self.intent);
+        }))
+    }
+}
+
+/// What a segment's first two blocks say together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Marks {
+    /// The log had been synced at least this far.
+    pub mark: Position,
+    /// No fsync of this segment went beyond this entry. It is unknown if a block is unreadable, or
+    /// was written by a release that recorded no intent.
+    pub intent: Option<Position>,
+}
+
+/// The marks in a segment's first bytes, unless more happened to them than one torn write.
+pub(crate) fn decode_marks(head: &[u8], salt: Salt) -> Option<Marks> {
+    let (first, second) = head.get(..INDEX_OFFSET as usize)?.split_at(BLOCK as usize);
     // A torn write leaves old bytes, new bytes or noise. A blank block was wiped, and the other
     // one may be the older of the two.
-    if blocks.clone().any(|block| block.iter().all(|&byte| byte == 0)) {
+    if [first, second].iter().any(|block| block.iter().all(|&byte| byte == 0)) {
         return None;
     }
-    blocks.filter_map(|block| salted(MARK, block, salt)?.position()).max_by_key(|mark| mark.index)
+    let decode = |block| {
+        let mut fields = salted(MARK, block, salt)?;
+        Some(Marks { mark: fields.position()?, intent: fields.position() })
+    };
+    let further = |a, b| std::cmp::max_by_key(a, b, |position: &Position| position.index);
+    match (decode(first), decode(second)) {
+        (Some(a), Some(b)) => Some(Marks {
+            mark: further(a.mark, b.mark),
+            intent: a.intent.zip(b.intent).map(|(a, b)| further(a, b)),
+        }),
+        // A block is written only after the other's fsync has returned. So the unreadable one may
+        // have marked everything that the readable one intended, and all of that was synced.
+        (Some(only), None) | (None, Some(only)) => {
+            Some(Marks { mark: only.intent.unwrap_or(only.mark), intent: None })
+        }
+        (None, None) => None,
+    }
 }
 
 /// Where one record is.

@@ -44,6 +44,13 @@ pub struct Found {
     pub meta: Meta,
     /// Whether entries may be lost.
     pub verdict: Verdict,
+    /// The last entry of an fsync whose entries are missing from the end of a strict log.
+    ///
+    /// Either the power failed during that fsync, or it completed and the entries were damaged
+    /// afterwards. The disk cannot tell which. They were never reported
+    /// [durable](Notice::Durable) unless the verdict says so, but they may have been reported
+    /// [synced](Notice::Synced). Only a host that acts on that notice needs this.
+    pub intent: Option<Position>,
     /// The log as it will be once it is accepted.
     pub terms: Terms,
     /// Whether it looks like an old copy. The verdict does not take this into account.
@@ -116,7 +123,7 @@ impl Found {
         let list = &survey.list;
         let verdict = verdict::judge(Evidence {
             last: list.terms.last().index,
-            exact_mark: trusted.map(|copy| copy.mark).or(list.closed.then_some(list.mark)),
+            exact_mark: trusted.map(|copy| copy.mark).or(survey.exact_mark()),
             flushed_mark: list.mark,
             unreadable: survey.unreadable.clone(),
             tier: list.tier,
@@ -130,6 +137,8 @@ impl Found {
             Verdict::PossiblyLost { exact_mark, .. } => exact_mark,
             Verdict::Clean | Verdict::Torn { .. } => Some(list.terms.last()),
         };
+        // The runtime copy covers every completed fsync, so it leaves nothing open.
+        let intent = survey.unmet_intent().filter(|_| trusted.is_none());
         let damaged = matches!(&verdict,
             Verdict::PossiblyLost { reason, .. } if *reason != verdict::Loss::CacheLost);
         let (meta, terms) = (record.meta.clone(), list.terms.clone());
@@ -146,7 +155,16 @@ impl Found {
             exact_mark,
             remembered_epoch,
         };
-        Ok(Self { fresh: false, had_predecessor: false, meta, verdict, terms, copied, site })
+        Ok(Self {
+            fresh: false,
+            had_predecessor: false,
+            meta,
+            verdict,
+            intent,
+            terms,
+            copied,
+            site,
+        })
     }
 
     fn fresh(
@@ -176,6 +194,7 @@ impl Found {
             had_predecessor,
             meta,
             verdict: Verdict::Clean,
+            intent: None,
             terms,
             copied: None,
             site,

@@ -28,6 +28,8 @@ pub struct Inspection {
     pub verdict: Verdict,
     /// The log had been flushed at least this far.
     pub flushed_mark: Position,
+    /// The [intent](crate::Found::intent) that an open would find if it had no runtime copy.
+    pub intent: Option<Position>,
     /// The tier in which it was last opened.
     pub tier: Tier,
     /// Whether it was closed cleanly.
@@ -45,10 +47,11 @@ impl Inspection {
         let (_, record) = Twin::read(&disk, dir, files, Look::Peek, MetaRecord::decode)?;
         let survey = Survey::take(&disk, dir, record.as_ref(), Look::Peek)?;
         let tail = survey.tail(dir);
+        let (exact_mark, intent) = (survey.exact_mark(), survey.unmet_intent());
         let Survey { list, unreadable, tear, .. } = survey;
         let verdict = verdict::judge(Evidence {
             last: list.terms.last().index,
-            exact_mark: list.closed.then_some(list.mark),
+            exact_mark,
             flushed_mark: list.mark,
             unreadable: unreadable.filter(|_| names.iter().any(|name| layout::is_log_file(name))),
             tier: list.tier,
@@ -60,6 +63,7 @@ impl Inspection {
             tail,
             verdict,
             flushed_mark: list.mark,
+            intent,
             tier: list.tier,
             closed: list.closed,
             segments: list.sealed.len(),

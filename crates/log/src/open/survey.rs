@@ -14,7 +14,7 @@ use crate::format::list::{self, List, Segment, SegmentId};
 use crate::format::meta::MetaRecord;
 use crate::scanner::Scanner;
 use crate::twin::{Look, Twin};
-use crate::{Index, Result, layout};
+use crate::{Index, Position, Result, Tier, layout};
 
 /// Where a log's bytes end.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,6 +37,10 @@ pub(super) struct Survey {
     /// Why the mark on disk may have been higher.
     pub unreadable: Option<Loss>,
     pub tear: Option<Tail>,
+    /// The last entry that any fsync is known to have been meant to cover.
+    intent: Position,
+    /// Whether no fsync can have gone beyond `intent`, and no mark beyond the one that was found.
+    marks_are_complete: bool,
 }
 
 struct Surveyor<'a> {
@@ -44,6 +48,7 @@ struct Surveyor<'a> {
     dir: &'a Path,
     look: Look,
     survey: Survey,
+    knows_every_intent: bool,
 }
 
 impl Survey {
@@ -72,10 +77,15 @@ impl Survey {
         if let Some(meta) = meta.filter(|meta| meta.epoch == survey.list.epoch) {
             survey.list.mark = higher(meta.mark, survey.list.mark);
         }
-        let mut surveyor = Surveyor { disk: &**disk, dir, look, survey };
+        survey.intent = survey.list.terms.last();
+        let mut surveyor = Surveyor { disk: &**disk, dir, look, survey, knows_every_intent: true };
         for id in std::mem::take(&mut surveyor.survey.list.open) {
             surveyor.visit_open(id)?;
         }
+        // A mark beyond every intent shows that a segment is an old copy, with old blocks.
+        let Self { intent, list, .. } = &surveyor.survey;
+        surveyor.survey.marks_are_complete =
+            surveyor.knows_every_intent && list.mark.index <= intent.index;
         while surveyor.survey.indexes.is_empty() {
             let Some(segment) = surveyor.survey.list.sealed.pop() else { break };
             surveyor.visit_sealed(segment)?;
@@ -85,7 +95,32 @@ impl Survey {
 
     pub fn empty(list_files: Twin) -> Self {
         let (list, indexes, dropped) = Default::default();
-        Self { list_files, list, indexes, dropped, unreadable: None, tear: None }
+        Self {
+            list_files,
+            list,
+            indexes,
+            dropped,
+            unreadable: None,
+            tear: None,
+            intent: Position::default(),
+            marks_are_complete: false,
+        }
+    }
+
+    /// The position beyond which nothing was reported durable, if the disk alone shows it.
+    ///
+    /// That is so after a clean close. It is also so in the strict tier, which reports an entry as
+    /// durable only once the mark on disk covers it, provided that no mark has been lost.
+    pub fn exact_mark(&self) -> Option<Position> {
+        let is_exact =
+            self.list.closed || (self.list.tier == Tier::Strict && self.marks_are_complete);
+        is_exact.then_some(self.list.mark)
+    }
+
+    /// The end of a strict log's last fsync, if the prefix does not reach it.
+    pub fn unmet_intent(&self) -> Option<Position> {
+        let is_unmet = self.list.terms.last().index < self.intent.index;
+        (is_unmet && self.list.tier == Tier::Strict).then_some(self.intent)
     }
 
     pub fn tail(&self, dir: &Path) -> Option<Tail> {
@@ -104,8 +139,12 @@ impl Surveyor<'_> {
             None => 0,
         };
         let survey = &mut self.survey;
-        match head::decode_mark(&bytes[..len], id.salt) {
-            Some(mark) => survey.list.mark = higher(mark, survey.list.mark),
+        let marks = head::decode_marks(&bytes[..len], id.salt);
+        let intent = marks.and_then(|marks| marks.intent);
+        self.knows_every_intent &= intent.is_some();
+        survey.intent = higher(intent.unwrap_or_default(), survey.intent);
+        match marks {
+            Some(marks) => survey.list.mark = higher(marks.mark, survey.list.mark),
             None => drop(survey.unreadable.get_or_insert(Loss::MarkUnreadable { path })),
         }
         self.scan(id, file, Index(u64::MAX))

@@ -9,7 +9,8 @@
 //! | E | none | reached | relaxed | possibly lost |
 //! | F | none | reached | strict | nothing lost |
 //!
-//! There is an exact mark after a clean close, or when the runtime copy is trusted. "Nothing lost"
+//! There is an exact mark after a clean close, when the runtime copy is trusted, and in the strict
+//! tier when every block that holds the mark on disk is readable. "Nothing lost"
 //! is *torn* if part of a write was found behind the end, and otherwise *clean*.
 
 use std::fmt;
@@ -34,8 +35,8 @@ pub enum Verdict {
     PossiblyLost {
         /// Why.
         reason: Loss,
-        /// Nothing beyond this was acknowledged. It is known from a trusted runtime copy, or a
-        /// clean close.
+        /// Nothing beyond this was acknowledged. It is known from a trusted runtime copy, a clean
+        /// close, or a strict log's undamaged mark on disk.
         exact_mark: Option<Position>,
         /// The log had been flushed at least this far.
         flushed_mark: Position,

@@ -80,7 +80,7 @@ impl History {
             log.close().map_err(words)?;
             self.check_forks()?;
             let all = self.model.submitted();
-            (self.model.written, self.model.durable, self.model.marked) = (all, all, all);
+            (self.model.written, self.model.synced, self.model.durable) = (all, all, all);
         }
         self.disk.set_capacity(None);
         let cache_kept = self.rng.bool();
@@ -125,9 +125,6 @@ impl History {
         notices.iter().try_for_each(|notice| self.model.hear(notice))?;
         if notices.iter().any(|notice| matches!(notice, Notice::Failed(_))) {
             return Ok(false);
-        }
-        if step == Step::Mark {
-            self.model.marked = self.model.durable;
         }
         if changed {
             self.examiner.try_crashes(&self.disk, &self.model, true)?;

@@ -68,9 +68,10 @@ pub struct Model {
     resets: Vec<usize>,
     pub relaxed: bool,
     pub written: usize,
-    pub durable: usize,
+    /// Reported as synced, or as durable.
+    pub synced: usize,
     /// The mark on disk must cover this ticket.
-    pub marked: usize,
+    pub durable: usize,
     trim_allowed: Index,
     /// The latest `Trimmed` notice, and the ticket that was written by then.
     trimmed: (Index, usize),
@@ -80,7 +81,7 @@ impl Model {
     pub fn new(state: State, relaxed: bool) -> Self {
         let (states, resets, trim_allowed, trimmed) =
             (vec![state], Vec::new(), Index(0), (Index(0), 0));
-        Self { states, resets, relaxed, written: 0, durable: 0, marked: 0, trim_allowed, trimmed }
+        Self { states, resets, relaxed, written: 0, synced: 0, durable: 0, trim_allowed, trimmed }
     }
 
     pub fn submitted(&self) -> usize {
@@ -121,16 +122,18 @@ impl Model {
                 require!(ticket.0 as usize > self.written, "{notice:?} came again");
                 self.written = ticket.0 as usize;
             }
+            Notice::Synced { ticket } => {
+                let ticket = ticket.0 as usize;
+                require!(self.synced < ticket && ticket <= self.written, "{notice:?} out of order");
+                self.synced = ticket;
+            }
             Notice::Durable { ticket } => {
                 let ticket = ticket.0 as usize;
                 require!(
                     self.durable < ticket && ticket <= self.written,
                     "{notice:?} out of order"
                 );
-                // The mark is durable by the next flush of entries.
-                if self.states[ticket].last() != self.states[self.durable].last() {
-                    self.marked = self.durable;
-                }
+                self.synced = self.synced.max(ticket);
                 self.durable = ticket;
             }
             Notice::Trimmed { base } => self.trimmed = (base.index, self.written),
@@ -163,7 +166,7 @@ impl Model {
     /// Checks what an open found, and the entries that it then read, against every promise.
     pub fn check(&self, crash: Crash, found: &Found, got: &State) -> Checked {
         let Crash { cache_kept, tail_damaged } = crash;
-        let kept = if cache_kept { self.written } else { self.durable };
+        let kept = if cache_kept { self.written } else { self.synced };
         let acknowledged = if self.relaxed { self.written } else { self.durable };
         let (last, verdict) = (got.last().index, &found.verdict);
         require!(found.copied.is_none(), "it was taken for a copy");
@@ -174,8 +177,18 @@ impl Model {
             got.last(),
             got.meta.term
         );
-        // A power loss and damage together can hide the last flush, and nothing else.
-        let covered = if cache_kept { acknowledged } else { self.marked };
+        // Whatever was reported as synced is there, or the open says that it may have been.
+        let admitted = match *verdict {
+            Verdict::PossiblyLost { exact_mark, .. } => exact_mark.map(|mark| mark.index),
+            Verdict::Clean | Verdict::Torn { .. } => Some(last),
+        };
+        let intent = found.intent.unwrap_or_default().index;
+        require!(
+            self.relaxed || admitted.is_none_or(|it| it.max(intent) >= self.floor(self.synced)),
+            "a synced write vanished without a trace: {verdict:?}, intent {intent}"
+        );
+        // A power loss and damage together can hide nothing that was reported as durable.
+        let covered = if cache_kept { acknowledged } else { self.durable };
         if let Verdict::PossiblyLost {
             exact_mark, flushed_mark, ended_below_flushed_mark, ..
         } = *verdict
@@ -185,7 +198,7 @@ impl Model {
             require!(exact_mark.is_some() || !cache_kept, "no exact mark: {verdict:?}");
             let exact = exact_mark.is_none_or(|mark| mark.index >= self.floor(acknowledged));
             require!(exact, "more was acknowledged than {verdict:?}");
-            let flushed = last >= self.floor(self.marked) && last >= flushed_mark.index;
+            let flushed = last >= self.floor(self.durable) && last >= flushed_mark.index;
             require!(flushed || ended_below_flushed_mark, "flushed entries are gone: {verdict:?}");
         } else if tail_damaged {
             require!(last >= self.floor(covered), "damage went unnoticed after {crash:?}");

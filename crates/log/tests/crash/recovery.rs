@@ -103,8 +103,8 @@ impl Examiner {
             );
             require!([&meta, &got.meta].contains(&&again.meta), "the repair lost the meta record");
             if again.meta != meta {
-                // Damage to the very last flush is known to the runtime copy alone. A power loss
-                // before the doubt is durable takes that, as one before the open would have.
+                // Only the runtime copy knows that a flush finished which the mark does not cover
+                // yet. A power loss before the doubt is durable takes that, and leaves the intent.
                 require!(
                     lost || !was_lost || !(cache_kept || disk_shows_loss),
                     "the repair hid a loss"
@@ -113,6 +113,8 @@ impl Examiner {
                 model.check(both, &found, &again)?;
             }
             if let Some(mark) = exact_mark(&found.verdict).filter(|_| was_lost) {
+                // Without the runtime copy, what was only synced shows as an intent.
+                let mark = mark.max(found.intent.unwrap_or_default());
                 require!(
                     first_exact_mark.is_some_and(|first| mark >= first),
                     "the repair changed the exact mark from {first_exact_mark:?} to {mark}"

@@ -269,7 +269,7 @@ fn a_log_without_its_vote_can_be_inspected_and_set_aside_whatever_crashes() {
 #[test]
 fn an_interrupted_accept_never_reports_an_exact_mark_below_what_was_acknowledged() {
     for power_was_lost in [false, true] {
-        // The mark on disk says 10, and 20 entries were acknowledged.
+        // The mark on disk says 10, and 20 entries were reported as synced.
         let rig = Rig::new();
         let mut log = rig.open();
         fill(&mut log, 1..=10);
@@ -281,13 +281,16 @@ fn an_interrupted_accept_never_reports_an_exact_mark_below_what_was_acknowledged
 
         let found = rig.examine().unwrap();
         assert!(matches!(found.verdict, Verdict::PossiblyLost { .. }));
+        // The runtime copy covers all 20. Without it, the host is told of the last 10 as an intent.
+        let (exact, intent) = if power_was_lost { (10, Some(Index(20))) } else { (20, None) };
+        assert_eq!(found.intent.map(|intent| intent.index), intent);
         rig.disk.record_forks(true);
         found.accept_stepped(vote(9)).unwrap();
         for disk in rig.disk.take_forks() {
             disk.crash();
             let verdict = Rig { disk, config: rig.config.clone() }.examine().unwrap().verdict;
             if let Verdict::PossiblyLost { exact_mark: Some(mark), .. } = verdict {
-                assert_eq!(mark.index, Index(20));
+                assert_eq!(mark.index, Index(exact));
             }
         }
     }

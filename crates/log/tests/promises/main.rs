@@ -5,6 +5,7 @@ mod copies;
 mod damage;
 mod hostile;
 mod kill;
+mod last_write;
 mod loans;
 mod refusals;
 mod rig;

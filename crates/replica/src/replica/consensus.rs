@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use raft::eraftpb::{self, MessageType};
-use tidemark_log::{Index, Position, Term};
+use tidemark_log::{Index, Position, Term, Tier};
 
 use super::Replica;
 use crate::message::{Body, Content};
@@ -25,6 +25,8 @@ pub(super) struct Outbox {
     creditor: (u64, u64),
     /// Indexes to acknowledge once the log has got that far.
     owed: Vec<Index>,
+    /// The highest of them that the leader has been told is synced.
+    told_synced: Index,
     /// The latest open heard of from each disk.
     opens: BTreeMap<DiskId, u64>,
 }
@@ -65,7 +67,8 @@ impl Replica {
             Content::Confirmed { term, round } if term == self.term() => {
                 self.handle_confirmed(from, round);
             }
-            Content::Confirm { .. } | Content::Confirmed { .. } => {}
+            Content::Synced { term, last } if term == self.term() => self.handle_synced(from, last),
+            Content::Confirm { .. } | Content::Confirmed { .. } | Content::Synced { .. } => {}
         }
     }
 
@@ -117,7 +120,11 @@ impl Replica {
             }
             _ => {}
         }
+        let acknowledges = message.msg_type == MessageType::MsgAppendResponse;
         self.step(message);
+        if acknowledges {
+            self.commit_early();
+        }
     }
 
     pub(super) fn step(&mut self, message: eraftpb::Message) {
@@ -132,6 +139,7 @@ impl Replica {
         let creditor = (leader, self.raft.term);
         if self.outbox.creditor != creditor {
             self.outbox.creditor = creditor;
+            self.outbox.told_synced = Index(0);
             self.outbox.owed.clear();
         }
         if self.outbox.owed.last() != Some(&index) {
@@ -155,7 +163,7 @@ impl Replica {
                     message.commit_term = term.unwrap_or_default().0;
                 }
                 MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
-                    doubt = self.identity.doubt;
+                    doubt = self.identity.forgotten();
                 }
                 _ => {}
             }
@@ -163,6 +171,7 @@ impl Replica {
         }
         self.raft.msgs = messages;
         self.acknowledge();
+        self.tell_synced();
 
         if !self.durability.is_saving() || !self.config.keeps(Rule::FlushVote) {
             let mut held = std::mem::take(&mut self.outbox.held);
@@ -192,6 +201,21 @@ impl Replica {
             ..Default::default()
         };
         self.hold(DiskId(leader), Content::Raft(message, None));
+    }
+
+    /// Tells the leader of entries that are synced and not yet durable, so that it may commit early.
+    /// If the message is lost, the acknowledgement that follows makes up for it.
+    fn tell_synced(&mut self) {
+        let (told, synced) = (self.outbox.told_synced, self.durability.synced());
+        if self.config.tier != Tier::Strict || synced <= told {
+            return;
+        }
+        let limit = synced.min(self.early_commit_limit());
+        let news = self.outbox.owed.iter().filter(|index| told < **index && **index <= limit).max();
+        let Some(last) = news.and_then(|index| self.storage().position(*index)) else { return };
+        let (leader, term) = self.outbox.creditor;
+        self.outbox.told_synced = last.index;
+        self.hold(DiskId(leader), Content::Synced { term: Term(term), last });
     }
 
     fn hold(&mut self, to: DiskId, content: Content) {

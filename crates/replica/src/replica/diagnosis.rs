@@ -1,10 +1,11 @@
 //! Whether this node may answer clients, and if it cannot serve, why not.
 
-use tidemark_log::{Position, Term};
+use tidemark_log::{Position, Term, Tier};
 
 use super::Replica;
+use crate::early_commit::{self, Testimony};
 use crate::election::{Ballot, Outcome, end_of, judge};
-use crate::{Name, Role, Waiting};
+use crate::{Member, Name, Role, Waiting};
 
 /// How the voters would vote, going by their reports.
 struct PaperElection {
@@ -77,6 +78,20 @@ impl Replica {
         judge(&self.config, longest, &ballots) == Outcome::NotWon
     }
 
+    /// Rule 10 on paper, for a candidate whose log ends at `longest`.
+    fn intents_need_others(&self, longest: Position) -> bool {
+        let testimony = |voter: &Member| match self.peers.present(voter, self.now) {
+            Some(report) => Testimony::of(report.doubt.max(report.intent), longest),
+            None if voter.disk == self.identity.disk => {
+                Testimony::of(self.identity.forgotten(), longest)
+            }
+            None if voter.name == self.config.name => Testimony::MayHaveLost,
+            None => self.testimony_without_vote(voter, longest),
+        };
+        let testimonies: Vec<Testimony> = self.membership().voters().map(testimony).collect();
+        self.config.tier == Tier::Strict && early_commit::must_wait(&self.config, &testimonies)
+    }
+
     /// Holds the election on paper, for the longest log, among the voters that answer.
     fn paper_election(&self) -> PaperElection {
         let mut best: (Position, Name) = (self.last(), self.config.name.clone());
@@ -116,7 +131,9 @@ impl Replica {
     fn why_no_leader(&self) -> Waiting {
         let PaperElection { ballots, longest, best, silent, gone } = self.paper_election();
         let majority = self.membership().majority();
-        if judge(&self.config, longest, &ballots) != Outcome::NotWon {
+        if judge(&self.config, longest, &ballots) != Outcome::NotWon
+            && !self.intents_need_others(longest)
+        {
             Waiting::Election
         } else if ballots.len() - gone.len() < majority {
             Waiting::DisksGone { gone, best }

@@ -126,6 +126,7 @@ impl Replica {
             base: self.storage().terms.base(),
             last: self.last(),
             doubt: self.identity.doubt,
+            intent: self.identity.intent,
             applied: if self.state.damaged { Index(0) } else { self.state.applied },
             whole: self.is_whole(),
             health: self.health(),
@@ -333,7 +334,7 @@ impl Replica {
     /// leader's log when it heard of this open, so holding that much again makes the node sure.
     pub(super) fn end_doubt_if_caught_up(&mut self) {
         let Some((term, target)) = self.gossip.target else { return };
-        if self.identity.doubt.is_none() || term != self.term() {
+        if self.identity.forgotten().is_none() || term != self.term() {
             return;
         }
         let storage = self.storage();
@@ -343,6 +344,7 @@ impl Replica {
         if (held && durable) || !self.config.keeps(Rule::DoubtTarget) {
             tracing::info!("no longer in doubt: the log has caught up with the leader's");
             self.identity.doubt = None;
+            self.identity.intent = None;
             self.note_unsaved(Unsaved::Prompt);
         }
     }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use raft::{ProgressState, StateRole};
-use tidemark_log::{Entry, Index, Position};
+use tidemark_log::{Entry, Index, Position, Tier};
 
 use super::Replica;
 use super::confirm::Rounds;
@@ -15,7 +15,7 @@ use super::persist::Unsaved;
 use crate::config::{ELECTION_TICKS, REPORT_TICKS};
 use crate::report::Orders;
 use crate::storage::raft_entry;
-use crate::{Action, DiskId, Kind, Loss, Member, Rule};
+use crate::{Action, DiskId, Kind, Loss, Member, Rule, early_commit};
 
 /// Appends of old entries that one follower may have yet to acknowledge. They are large.
 const OLD_APPENDS_IN_FLIGHT_MAX: usize = 4;
@@ -45,8 +45,21 @@ struct Follower {
     reading: Option<Index>,
     /// What it had acknowledged when it was last checked for a stall.
     matched: u64,
+    /// How far it has said that it has synced, since it last started.
+    synced: Index,
     /// How often it has been asked to take over, and has not.
     offers: u32,
+}
+
+impl Leading {
+    pub fn note_synced(&mut self, disk: DiskId, index: Index) {
+        let follower = self.followers.entry(disk).or_default();
+        follower.synced = follower.synced.max(index);
+    }
+
+    pub fn synced(&self, disk: DiskId) -> Index {
+        self.followers.get(&disk).map_or(Index(0), |follower| follower.synced)
+    }
 }
 
 impl Replica {
@@ -357,9 +370,14 @@ impl Replica {
     /// rest get theirs when they have acknowledged the last, and so in fewer and larger batches.
     fn send_to_quorum_first(&mut self) {
         let others = self.raft.prs().iter().filter(|(id, _)| **id != self.raft.id);
-        let mut others: Vec<_> = others.map(|(id, it)| (it.matched, *id, it.ins.count())).collect();
+        let mut others: Vec<_> =
+            others.map(|(id, it)| (self.synced_on(DiskId(*id)), *id, it.ins.count())).collect();
         others.sort_unstable();
-        let needed = self.membership().voters().count() / 2;
+        let voters = self.membership().voters().count();
+        let needed = match early_commit::quorum(&self.config, voters) {
+            quorum if self.config.tier == Tier::Strict && quorum <= voters => quorum - 1,
+            _ => voters / 2,
+        };
         for (place, (_, id, in_flight)) in others.into_iter().rev().enumerate() {
             if place < needed || in_flight == 0 {
                 self.raft.send_append(id);

@@ -7,6 +7,7 @@
 //! | `voting` | When to campaign, and the votes held back |
 //! | `leading` | Proposals, old entries for followers, giving way |
 //! | `confirm` | ReadIndex: rounds that confirm leadership |
+//! | `synced` | Early commits: what followers have synced |
 //! | `init` | Creating a cluster, when the operator asks |
 //! | `gossip` | Reports: vetting, witnesses, the leader's orders |
 //! | `seats` | Membership: adopting it, and changing it |
@@ -32,6 +33,7 @@ mod rivals;
 mod seats;
 mod senders;
 mod state;
+mod synced;
 mod voting;
 mod watching;
 

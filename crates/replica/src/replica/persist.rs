@@ -51,6 +51,10 @@ impl Replica {
         self.settle();
         match *notice {
             Notice::Written { ticket } => self.durability.handle_written(ticket),
+            Notice::Synced { ticket } => {
+                self.durability.handle_synced(ticket);
+                self.saved.stuck_ticks = 0;
+            }
             Notice::Durable { ticket } => {
                 self.durability.handle_durable(ticket);
                 self.saved.stuck_ticks = 0;
@@ -67,6 +71,7 @@ impl Replica {
         if let Some(held) = self.storage().position(self.durability.acknowledgeable()) {
             self.raft.on_persist_entries(held.index.0, held.term.0);
         }
+        self.commit_early();
         self.raft.mut_store().evict(self.durability.written(), self.config.recent_bytes_max);
         self.end_doubt_if_caught_up();
         self.settle();
@@ -245,6 +250,10 @@ impl Replica {
             // Flush well before the window closes, so that acknowledgements never wait for it.
             flush |= last.0 - self.durability.durable().0 > self.window() / 2
                 && self.durability.is_durable(self.saved.flush);
+        } else {
+            // A new leader sends a follower nothing more until its first append is durable there.
+            let opens_term = self.storage().terms.term(entries[0].index - 1) != Some(self.term());
+            flush = opens_term || !self.expects_early_commit();
         }
         self.submit(Op::Append(entries));
         self.durability.note_append(last, bytes);

@@ -16,6 +16,7 @@ use tidemark_log::{Position, Tier};
 use super::Replica;
 use super::consensus::position;
 use crate::config::ELECTION_TICKS;
+use crate::early_commit::{self, Testimony};
 use crate::election::{Ballot, Outcome, judge};
 use crate::{DiskId, Member, Rule};
 
@@ -171,11 +172,11 @@ impl Replica {
 
     fn tally(&self) -> Outcome {
         let ballot = |voter: &Member| match self.voting.grants.get(&voter.disk) {
-            // The voter has held the log against its mark; ours is compared in `judge`.
-            Some(_) if self.config.tier == Tier::Strict => Ballot::Sure,
             // Its reports would tell of a membership that we have missed, and so of a voter that
             // may hold what this one lost.
             Some((_, Some(_))) if !self.has_heard_since_restart(voter) => Ballot::Missing,
+            // The voter has held the log against its mark; ours is compared in `judge`.
+            Some(_) if self.config.tier == Tier::Strict => Ballot::Sure,
             Some((_, doubt)) => Ballot::granted(*doubt),
             None if voter.disk != self.identity.disk => self.ballot_of_silent(voter),
             None if self.config.keeps(Rule::OwnVoteAboveMark) => {
@@ -184,7 +185,24 @@ impl Replica {
             None => Ballot::Sure,
         };
         let ballots: Vec<Ballot> = self.membership().voters().map(ballot).collect();
+        if self.config.tier == Tier::Strict && self.may_lack_early_commit() {
+            return Outcome::NotWon;
+        }
         judge(&self.config, self.last(), &ballots)
+    }
+
+    /// Rule 10: whether the votes so far leave open that a later entry was committed early.
+    fn may_lack_early_commit(&self) -> bool {
+        let last = self.last();
+        let testimony = |voter: &Member| match self.voting.grants.get(&voter.disk) {
+            Some((_, forgotten)) => Testimony::of(*forgotten, last),
+            None if voter.disk == self.identity.disk => {
+                Testimony::of(self.identity.forgotten(), last)
+            }
+            None => self.testimony_without_vote(voter, last),
+        };
+        let testimonies: Vec<Testimony> = self.membership().voters().map(testimony).collect();
+        early_commit::must_wait(&self.config, &testimonies)
     }
 
     fn has_heard_since_restart(&self, voter: &Member) -> bool {

@@ -215,14 +215,8 @@ fn forgetful_meets_two_behind(stage: &mut Stage, damage: Damage) -> Result<()> {
     let writes_shared = stage.trial.load.progress().writes;
     stage.expect_service()?;
     stage.wait(200..800)?;
+    stage.kill(&[a, b, forgetful])?;
     if stage.rng.bool() {
-        stage.kill(&[a, b, forgetful])?;
-    } else {
-        // A power cut together with damage to only the very last flush cannot be detected, and is
-        // not promised. A moment's quiet takes that case away.
-        stage.kill(&[a, b])?;
-        stage.wait(500..600)?;
-        stage.kill(&[forgetful])?;
         stage.lose_runtime_dir(forgetful)?;
     }
     if Damage::TAILS.contains(&damage) && stage.rng.bool() {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 
-use crate::faults::stage::{ALL, MAJORITY, NODES, Stage};
+use crate::faults::stage::{ALL, MAJORITY, Stage};
 
 /// Neither tier loses anything, even if every other process is killed at that moment.
 pub(super) fn minority(stage: &mut Stage) -> Result<()> {
@@ -22,20 +22,24 @@ pub(super) fn minority(stage: &mut Stage) -> Result<()> {
     stage.expect_service()
 }
 
-/// Three or four lose power. A strict cluster serves as soon as a majority runs again.
+/// Three or four lose power. A strict cluster serves as soon as a majority runs again, or one
+/// node more for each torn write beyond the first.
 pub(super) fn majority(stage: &mut Stage) -> Result<()> {
     let (nodes, count) = (stage.cast(), stage.rng.usize(MAJORITY..=MAJORITY + 1));
     perhaps_slow_disks(stage, &nodes[..count])?;
     stage.cut_power(&nodes[..count])?;
     stage.declare_blackout();
     stage.wait(0..800)?;
-    // All but the first two, which leaves a bare majority running.
-    stage.start(&nodes[NODES - MAJORITY..count])?;
+    // The first two come last, so a bare majority runs without them.
+    let returning: Vec<usize> = nodes[..count].iter().rev().copied().collect();
+    let needed = stage.needed_after_power_cut(&returning)?;
+    stage.start(&returning[..needed])?;
     if stage.is_strict() { stage.expect_service() } else { stage.wait(0..1500) }
 }
 
-/// All lose power at once. A strict cluster serves again with any three, and has lost nothing.
-/// A relaxed one may wait for all; it must report what it lost, and never reuse an index.
+/// All lose power at once. A strict cluster serves again with any three, unless the writes of two
+/// of them were torn, and has lost nothing. A relaxed one may wait for all; it must report what it
+/// lost, and never reuse an index.
 pub(super) fn all(stage: &mut Stage) -> Result<()> {
     perhaps_slow_disks(stage, &ALL)?;
     stage.cut_power(&ALL)?;
@@ -43,7 +47,8 @@ pub(super) fn all(stage: &mut Stage) -> Result<()> {
     stage.inspect_mandate()?;
     let mut nodes = ALL;
     stage.rng.shuffle(&mut nodes);
-    stage.start(&nodes[..MAJORITY])?;
+    let needed = stage.needed_after_power_cut(&nodes)?;
+    stage.start(&nodes[..needed])?;
     if stage.is_strict() { stage.expect_service() } else { stage.wait(0..1500) }
 }
 

@@ -4,6 +4,7 @@ mod bugs;
 mod decoders;
 mod failover;
 mod health;
+mod last_write;
 mod membership;
 mod rules;
 mod seeds;

@@ -16,8 +16,13 @@ use crate::sim::soak::Soak;
 use crate::sim::violation::{Checked, Promise};
 use crate::sim::world::World;
 
-const BY_STORY: [Rule; 10] = [
+const BY_STORY: [Rule; 15] = [
     Rule::StalledStepsAside,
+    Rule::EarlyQuorum,
+    Rule::NoEarlyReshaping,
+    Rule::KeepIntent,
+    Rule::AwaitEarlyCommit,
+    Rule::TornIfNobodyHolds,
     Rule::Rewind,
     Rule::UnknownMark,
     Rule::MajorityOfMarks,
@@ -45,7 +50,7 @@ fn random_runs_notice_the_absence_of_every_other_rule() {
     }
 }
 
-fn needs(rule: Rule, promise: Promise, plan: &Plan, story: Story) {
+pub fn needs(rule: Rule, promise: Promise, plan: &Plan, story: Story) {
     heals(plan, story);
     breaks(promise, Sabotage::Replica(rule), plan, story);
 }
@@ -67,17 +72,17 @@ fn a_follower_that_lost_its_tail_catches_up_in_an_idle_cluster() {
 }
 
 #[test]
-fn a_damaged_log_without_its_runtime_copy_may_have_acknowledged_more_than_its_mark() {
+fn a_log_that_lost_its_marks_may_have_acknowledged_more_than_those_that_are_left() {
     let plan = Plan { segment_size: 64 << 10, ..Plan::plain(Strict, 3) };
     needs(Rule::UnknownMark, Promise::Durability, &plan, |world| {
         let [leader, forgetful, behind] = world.cast();
         world.write(leader, 3)?;
         world.catch_up()?;
-        // The mark on disk trails the last write, and that is the only one that `behind` lacks.
+        // The last write is the only one that `behind` lacks, and its mark goes with the segment.
         world.isolate(&[behind]);
         world.write(leader, 1)?;
         world.isolate_only(&[leader]);
-        world.restart(&[forgetful], Stop::PowerLoss, &[Harm::Tail(Damage::Zeroed, 4800)])?;
+        world.restart(&[forgetful], Stop::PowerLoss, &[Harm::Tail(Damage::Deleted, 1)])?;
         world.run_for(A_WHILE)
     });
 }

@@ -1,0 +1,75 @@
+//! The power fails right after a write is acknowledged, and that write is damaged on one disk.
+
+use std::fs::{self, OpenOptions};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use tidemark_log::{Log, RealDisk, Tail};
+
+use crate::cluster::Cluster;
+use crate::node::Node;
+
+#[derive(Clone, Copy)]
+enum Damage {
+    Flipped,
+    Zeroed,
+    Truncated,
+}
+
+fn damage_last_entry(node: &Node, damage: Damage) {
+    let log = Log::inspect(Arc::new(RealDisk), &node.data_dir.join("log")).unwrap();
+    let Tail { path, end_offset } = log.tail.unwrap();
+    let file = OpenOptions::new().read(true).write(true).open(path).unwrap();
+    let (mut bytes, offset) = ([0; 16], end_offset - 16);
+    match damage {
+        Damage::Flipped => {
+            file.read_exact_at(&mut bytes, offset).unwrap();
+            bytes[0] ^= 1;
+            file.write_all_at(&bytes, offset).unwrap();
+        }
+        Damage::Zeroed => file.write_all_at(&bytes, offset).unwrap(),
+        Damage::Truncated => file.set_len(offset).unwrap(),
+    }
+}
+
+/// Three nodes acknowledge a write that two never see. One of the three loses it and meets those two.
+async fn damaged_node_meets_two_behind(damage: Damage) {
+    let mut cluster = Cluster::start(5, "").await;
+    cluster.write(5, 100).await;
+    cluster.assert_nothing_is_lost().await;
+    let leader = cluster.leader().await;
+    let [damaged, third, behind @ ..] = [1, 2, 3, 4].map(|k| (leader + k) % 5);
+    for node in behind {
+        cluster.nodes[node].kill();
+    }
+    cluster.write(1, 100).await;
+    // A kill that takes the runtime directory with it leaves what a power cut would.
+    for node in [damaged, leader, third] {
+        cluster.nodes[node].kill();
+        fs::remove_dir_all(cluster.nodes[node].data_dir.with_extension("run")).unwrap();
+    }
+    damage_last_entry(&cluster.nodes[damaged], damage);
+
+    for node in [damaged, behind[0], behind[1]] {
+        cluster.nodes[node].start();
+    }
+    cluster.nodes[behind[0]].await_message("no leader can be elected without hearing more").await;
+    cluster.nodes[third].start();
+    cluster.leader().await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn a_last_write_with_a_flipped_bit_survives_a_power_cut() {
+    damaged_node_meets_two_behind(Damage::Flipped).await;
+}
+
+#[tokio::test]
+async fn a_zeroed_last_write_survives_a_power_cut() {
+    damaged_node_meets_two_behind(Damage::Zeroed).await;
+}
+
+#[tokio::test]
+async fn a_truncated_last_write_survives_a_power_cut() {
+    damaged_node_meets_two_behind(Damage::Truncated).await;
+}

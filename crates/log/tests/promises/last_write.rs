@@ -1,0 +1,103 @@
+//! The power fails just after the last fsync, and that write is damaged as well.
+
+use std::sync::mpsc;
+use std::time::Duration;
+
+use tidemark_log::{Found, Notice, Op, Step, SteppedLog, Tail, Verdict};
+
+use crate::rig::{Rig, entries, entry, fill, vote};
+
+/// A log whose entries up to 10 are durable, and whose entry 11 has had its own fsync.
+fn synced_to_11(rig: &Rig) -> SteppedLog {
+    let mut log = rig.open();
+    fill(&mut log, 1..=10);
+    let ticket = log.submit(Op::Append(entries(11..=11))).unwrap();
+    log.step(Step::Write);
+    let notices = log.step(Step::Flush);
+    assert!(matches!(notices[..], [Notice::Synced { ticket: it }] if it == ticket), "{notices:?}");
+    log
+}
+
+/// What an open finds after a power cut, with the last entry flipped, zeroed and truncated.
+fn after_each_damage(rig: &Rig) -> [Found; 3] {
+    let Tail { path, end_offset } = rig.inspect().tail.unwrap();
+    let record_len = 28 + entry(11).payload.len();
+    let start = end_offset - record_len as u64;
+    [0, 1, 2].map(|damage| {
+        let rig = rig.fork();
+        rig.disk.power_loss();
+        match damage {
+            0 => rig.disk.flip_bit(&path, end_offset - 1),
+            1 => rig.disk.overwrite(&path, start, &vec![0; record_len]),
+            _ => rig.disk.truncate(&path, start),
+        }
+        .unwrap();
+        rig.examine().unwrap()
+    })
+}
+
+#[test]
+fn damage_is_noticed_from_the_moment_that_an_entry_is_reported_durable() {
+    let rig = Rig::new();
+    let mut log = synced_to_11(&rig);
+    assert!(log.mark_is_due());
+    assert!(matches!(log.step(Step::Mark)[..], [Notice::Durable { .. }]));
+    for found in after_each_damage(&rig) {
+        let Verdict::PossiblyLost { exact_mark, .. } = found.verdict else { panic!("{found:?}") };
+        assert_eq!(exact_mark, Some(entry(11).position()));
+    }
+}
+
+#[test]
+fn damage_to_an_entry_that_is_only_synced_leaves_an_intent() {
+    let rig = Rig::new();
+    let _log = synced_to_11(&rig);
+    for found in after_each_damage(&rig) {
+        assert!(!matches!(found.verdict, Verdict::PossiblyLost { .. }), "{found:?}");
+        assert_eq!(found.intent, Some(entry(11).position()));
+    }
+    rig.disk.power_loss();
+    let undamaged = rig.fork().examine().unwrap();
+    assert_eq!((undamaged.verdict, undamaged.intent), (Verdict::Clean, None));
+}
+
+#[test]
+fn the_next_batch_carries_the_mark_without_an_fsync_of_its_own() {
+    let rig = Rig::new();
+    let mut log = synced_to_11(&rig);
+    let mark_flushes = log.stats().mark_flushes;
+    log.submit(Op::Append(entries(12..=12))).unwrap();
+    log.step(Step::Write);
+    let notices = log.step(Step::Flush);
+    assert!(matches!(notices[..], [Notice::Durable { .. }, Notice::Synced { .. }]), "{notices:?}");
+    assert_eq!(log.stats().mark_flushes, mark_flushes);
+}
+
+/// Only the damaged block marked entry 11, but the other shows that it had been written.
+#[test]
+fn damage_to_the_newest_mark_does_not_hide_damage_to_the_entry() {
+    let rig = Rig::new();
+    let mut log = synced_to_11(&rig);
+    log.step(Step::Mark);
+    let path = rig.inspect().tail.unwrap().path;
+    for block in [0, 4096] {
+        let rig = rig.fork();
+        rig.disk.flip_bit(&path, block + 30).unwrap();
+        for found in after_each_damage(&rig) {
+            assert!(matches!(found.verdict, Verdict::PossiblyLost { exact_mark: None, .. }));
+        }
+    }
+}
+
+#[test]
+fn a_flush_does_not_wait_for_the_marks_delay() {
+    let mut rig = Rig::new();
+    rig.config.mark_delay = Duration::from_hours(1);
+    let (sender, notices) = mpsc::channel();
+    let log = rig.examine().unwrap().accept(vote(9), move |it| drop(sender.send(it))).unwrap();
+    log.append(entries(1..=1)).unwrap();
+    let is_news = |notice: &Notice| !matches!(notice, Notice::Written { .. });
+    assert!(matches!(notices.iter().find(is_news), Some(Notice::Synced { .. })));
+    let flush = log.flush().unwrap();
+    assert!(notices.iter().any(|it| matches!(it, Notice::Durable { ticket } if ticket == flush)));
+}
