@@ -92,8 +92,11 @@ impl Cluster {
         .await
     }
 
+    /// The first started node after the leader.
     pub async fn follower(&self) -> usize {
-        (self.leader().await + 1) % self.nodes.len()
+        let leader = self.leader().await;
+        let mut next = (1..=self.nodes.len()).map(|offset| (leader + offset) % self.nodes.len());
+        next.find(|&node| self.nodes[node].is_started()).unwrap()
     }
 
     /// Puts `count` new keys under `key/`, through each started node in turn.

@@ -18,6 +18,7 @@ use crate::program::patiently;
 
 /// The magic number and the purpose, which precede TLS.
 const PREFACE_BYTES: usize = 9;
+const TRANSFER_PURPOSE: u8 = 2;
 const FRAME_HEADER_BYTES: usize = 12;
 
 /// The bytes with which a node opens a connection to a peer.
@@ -48,6 +49,12 @@ impl Opening {
         let stranger = Self::record("stranger").await;
         let (_, hello) = Intruder::greet(node, &stranger, tls).await.unwrap();
         Self { hello, ..stranger }
+    }
+
+    /// The same opening, for a connection that asks for a copy of the state.
+    pub fn for_transfer(mut self) -> Self {
+        self.preface[PREFACE_BYTES - 1] = TRANSFER_PURPOSE;
+        self
     }
 }
 

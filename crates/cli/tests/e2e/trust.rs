@@ -125,6 +125,50 @@ async fn a_removed_member_cannot_write_with_its_certificate() {
 }
 
 #[tokio::test]
+async fn a_removal_ends_a_state_transfer_and_allows_no_other() {
+    let cluster = Cluster::start(3, "").await;
+    let leader = cluster.leader().await;
+    let (donor, removed) = (&cluster.nodes[leader], &cluster.nodes[(leader + 1) % 3]);
+    let opening = Opening::steal(removed, None).await.for_transfer();
+    let transfer = Intruder::connect(donor, &opening, None).await.unwrap();
+    donor.await_message("sending the state to").await;
+
+    remove(&cluster, leader, removed.status().await.member_id).await;
+    transfer.await_close().await;
+    // With nothing after the name, this is the listener's refusal and not the replica's warning.
+    donor.await_message(&format!(": {} is not a member\n", removed.name)).await;
+    Intruder::connect(donor, &opening, None).await.unwrap().await_close().await;
+    assert_eq!(donor.messages().matches("sending the state to").count(), 1);
+}
+
+#[tokio::test]
+async fn a_node_that_knows_none_of_the_present_members_believes_one_that_the_operator_lists() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(3, 10).await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.nodes[2].stop().await;
+    for replaced in 0..2 {
+        add_member(&mut cluster, "").await;
+        cluster.nodes[3 + replaced].start();
+        let leader = cluster.leader().await;
+        remove(&cluster, leader, cluster.nodes[replaced].status().await.member_id).await;
+        cluster.nodes[3 + replaced].await_status("the removal", |it| it.members.len() == 3).await;
+        cluster.nodes[replaced].kill();
+    }
+    cluster.leader().await;
+    cluster.write(3, 10).await;
+
+    cluster.nodes[2].start();
+    cluster.nodes[2].await_message("add it to this node's --initial-cluster").await;
+    cluster.nodes[2].kill();
+    let listed = format!("--initial-cluster n4={},", cluster.nodes[3].peer);
+    cluster.nodes[2].flags = cluster.nodes[2].flags.replace("--initial-cluster ", &listed);
+    cluster.nodes[2].start();
+    cluster.leader().await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
 async fn a_certificate_speaks_only_for_its_own_member() {
     let ca = Authority::new();
     let cluster = ca.start_cluster("").await;

@@ -57,6 +57,17 @@ impl Gossip {
         }
     }
 
+    /// Forgets the caller that has been silent longest, if there is no room for `claimant`.
+    /// Otherwise a removed member could call under many names, and keep every new member out.
+    fn make_room_for(&mut self, claimant: &Name) {
+        if self.callers.len() >= CALLERS_MAX
+            && !self.callers.contains_key(claimant)
+            && let Some((name, _)) = self.callers.iter().min_by_key(|(_, (_, called))| *called)
+        {
+            self.callers.remove(&name.clone());
+        }
+    }
+
     pub fn callers(&self) -> impl Iterator<Item = (Name, String)> {
         self.callers.iter().map(|(name, (address, _))| (name.clone(), address.clone()))
     }
@@ -276,13 +287,16 @@ impl Replica {
         {
             return true;
         }
+        let claims_seat = members.iter().any(|it| it.is_seat_of(from, &report.peer_address));
         let address = if self.membership().charter.is_none() {
             self.address_of_claimant(from, &report.membership)
         } else {
-            let welcome = members.iter().any(|it| it.is_seat_of(from, &report.peer_address))
-                || report.membership.charter.is_some();
+            let welcome = claims_seat || report.membership.charter.is_some();
             welcome.then(|| report.peer_address.clone())
         };
+        if claims_seat {
+            self.gossip.make_room_for(from);
+        }
         let room =
             self.gossip.callers.len() < CALLERS_MAX || self.gossip.callers.contains_key(from);
         let Some(address) = address.filter(|_| room) else { return false };

@@ -8,6 +8,7 @@ mod last_write;
 mod membership;
 mod rules;
 mod seeds;
+mod senders;
 mod story;
 mod traps;
 mod watchers;

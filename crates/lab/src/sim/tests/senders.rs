@@ -1,0 +1,93 @@
+//! Messages from a node that has no right to send them.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use tidemark_log::Position;
+use tidemark_log::Tier::Strict;
+use tidemark_node::clerk::Letter;
+use tidemark_node::failure::Failure;
+use tidemark_replica::Replica;
+
+use super::story::{A_WHILE, heals};
+use crate::sim::agenda::TICK;
+use crate::sim::calls::Ask;
+use crate::sim::fault::Fault;
+use crate::sim::plan::Plan;
+use crate::sim::world::{Event, World};
+
+/// Keeps the last letter that `wanted` picks, and loses every such letter.
+fn intercept(
+    world: &mut World,
+    wanted: impl Fn(usize, &Letter) -> bool + 'static,
+) -> Rc<RefCell<Option<Letter>>> {
+    let intercepted = Rc::new(RefCell::new(None));
+    let last = intercepted.clone();
+    world.censor(move |from, _, letter| {
+        let is_wanted = wanted(from, letter);
+        if is_wanted {
+            last.replace(Some(letter.clone()));
+        }
+        is_wanted
+    });
+    intercepted
+}
+
+#[test]
+fn only_the_node_that_was_asked_can_answer_a_write_or_release_a_read() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [_, follower, bystander] = world.cast();
+        for ask in [Ask::Put, Ask::Read] {
+            let asked = intercept(world, |_, letter| {
+                matches!(letter, Letter::Forward { .. } | Letter::AskIndex { .. })
+            });
+            let call = world.ask(follower, ask);
+            world.until("the leader is asked", |_| asked.borrow().is_some())?;
+            let letter = match asked.take() {
+                Some(Letter::Forward { id, .. }) => {
+                    Letter::Answer { id, answer: Err(Failure::Overloaded) }
+                }
+                Some(Letter::AskIndex { id, .. }) => {
+                    Letter::ReadIndex { id, position: Some(Position::default()) }
+                }
+                _ => unreachable!("nothing else is intercepted"),
+            };
+            world.agenda.after(0, Event::Letter { from: bystander, to: follower, sent: 0, letter });
+            world.run_for(3 * TICK)?;
+            assert!(world.calls.all[call].answer.is_none());
+        }
+        world.censor = None;
+        Ok(())
+    });
+}
+
+/// A node answers only so many names that have no seat, and a new member is one of them at first.
+#[test]
+fn a_removed_member_that_calls_under_many_names_does_not_keep_a_new_member_out() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [leader, _, removed] = world.cast();
+        world.inflict(Fault::Remove { machine: removed })?;
+        world.run_for(A_WHILE)?;
+        assert!(!world.node(leader).is_member(&world.machines[removed].name));
+        let report = intercept(world, move |from, _| from == removed);
+        world.until("it reports", |_| report.borrow().is_some())?;
+        let report = report.take().expect("awaited");
+        world.censor = None;
+
+        let call_under_many_names = |world: &mut World| {
+            let clerk = &mut world.machines[leader].process.as_mut().expect("it runs").clerk;
+            for number in 0..32 {
+                clerk.handle_letter(&format!("n{removed}-alias{number}").into(), report.clone());
+            }
+        };
+        call_under_many_names(world);
+        let newcomer = world.plan.founders;
+        world.inflict(Fault::Add { machine: newcomer, learner: true })?;
+        for _ in 0..2 * A_WHILE / TICK {
+            call_under_many_names(world);
+            world.run_for(TICK)?;
+        }
+        assert!(world.replica(newcomer).is_some_and(Replica::may_answer));
+        Ok(())
+    });
+}
