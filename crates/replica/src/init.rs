@@ -17,7 +17,10 @@ pub enum InitError {
     AlreadyMember { name: Name, cluster_id: u64 },
     #[error("{name} already belongs to a cluster: it is a member of the one that {caller} is in")]
     Claimed { name: Name, caller: Name },
-    #[error("{0} is not new: its disk has held data, a cluster claims it, or it has --join")]
+    #[error(
+        "{0} is not new: its disk has been used, a cluster claims it, or it has --join. See its \
+         status. If it really is meant to start afresh, empty its data directory"
+    )]
     NotNew(Name),
     #[error("no answer from {}", .0.join(", "))]
     Missing(Vec<Name>),

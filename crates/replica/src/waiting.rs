@@ -151,7 +151,8 @@ impl fmt::Display for Waiting {
             ),
             Self::Orphaned => f.write_str(
                 "this node has no identity of its own and waits to join the cluster: start its \
-                 peers. If none of them has the data, restore a backup",
+                 peers. If none of them has the data, restore a backup. If there has never been a \
+                 cluster, start it on an empty directory, without --join, and run `tidemark init`",
             ),
             Self::Stranger(why) => f.write_str(why),
             Self::Removed => f.write_str(

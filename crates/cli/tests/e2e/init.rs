@@ -14,6 +14,10 @@ async fn grown_from(founders: u16) -> Cluster {
     let mut cluster = Cluster::start(founders, "").await;
     for voters in usize::from(founders) + 1..=5 {
         add_member(&mut cluster, "").await;
+        if voters == 5 {
+            // An operator may forget it.
+            cluster.nodes[4].flags = cluster.nodes[4].flags.replace("--join", "");
+        }
         cluster.start_all().await;
         await_voters(&cluster, voters).await;
     }
@@ -62,7 +66,6 @@ async fn five_disks_that_failed_to_mount_wait_and_serve_the_ledger_once_they_are
     cluster.nodes.iter_mut().for_each(Node::kill);
     for node in &mut cluster.nodes {
         std::fs::rename(&node.data_dir, unmounted(node)).unwrap();
-        std::fs::remove_dir_all(node.data_dir.with_extension("run")).unwrap();
         node.start();
     }
     let first = &cluster.nodes[0];
@@ -76,7 +79,7 @@ async fn five_disks_that_failed_to_mount_wait_and_serve_the_ledger_once_they_are
 
     cluster.nodes.iter_mut().for_each(Node::kill);
     for node in &cluster.nodes {
-        node.wipe();
+        std::fs::remove_dir_all(&node.data_dir).unwrap();
         std::fs::rename(unmounted(node), &node.data_dir).unwrap();
     }
     cluster.start_all().await;

@@ -24,6 +24,8 @@ impl Init {
         let line = format!("init --endpoints {endpoints} --timeout {seconds} {flags}");
         let arguments: Vec<_> = line.split_whitespace().map(str::to_owned).collect();
         let log_path = dir.join("init.log");
+        fs::create_dir_all(dir)?;
+        fs::write(&log_path, "")?;
         Ok(Self { process: Process::spawn(binary, &arguments, &log_path)?, log_path })
     }
 

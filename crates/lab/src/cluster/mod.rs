@@ -164,6 +164,11 @@ impl Cluster {
         Init::spawn(&self.spec.binary, &self.endpoints(), flags, &self.spec.dir)
     }
 
+    /// Starts `tidemark init` with one node as its only endpoint.
+    pub fn init_through(&self, node: usize) -> anyhow::Result<Init> {
+        Init::spawn(&self.spec.binary, &self.endpoints()[node..=node], "", &self.spec.dir)
+    }
+
     /// Starts every node that is not running.
     pub fn start_all(&mut self) -> anyhow::Result<()> {
         (0..self.spec.nodes).try_for_each(|node| self.start(node))

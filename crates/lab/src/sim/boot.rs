@@ -8,7 +8,7 @@ use tidemark_replica::{Boot, Config, Replica, Start, StateFound, boot};
 
 use super::agenda::{Latency, TICK, Time};
 use super::fault::Stop;
-use super::machine::{log_config, name_of};
+use super::machine::{CommandLine, log_config, name_of};
 use super::plan::Sabotage;
 use super::process::{Process, Work};
 use super::sight::Sight;
@@ -157,17 +157,16 @@ impl World {
         }
     }
 
-    /// A machine's command line never changes. A founder's names only the founders. A spare's has
-    /// `--join`, and names every machine.
     fn replica_config(&mut self, machine: usize) -> Config {
-        let (plan, joins) = (&self.plan, machine >= self.plan.founders);
-        let listed = if joins { plan.machines() } else { plan.founders };
+        let (plan, CommandLine { listed, join }) =
+            (&self.plan, self.machines[machine].command_line);
+        let listed = (0..plan.machines()).filter(|it| listed.has(*it));
         Config {
             name: name_of(machine),
-            initial_cluster: (0..listed).map(|it| (name_of(it), address_of(it))).collect(),
+            initial_cluster: listed.map(|it| (name_of(it), address_of(it))).collect(),
             client_address: String::new(),
             tier: plan.tier,
-            join: joins,
+            join,
             listen_ticks: LISTEN_TICKS,
             window: plan.window,
             retain_bytes: plan.retain_bytes,

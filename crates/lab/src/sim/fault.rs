@@ -1,13 +1,13 @@
 //! Everything that can be done to the cluster from outside.
 
 use tidemark_disk::Fault as DiskFault;
-use tidemark_node::clerk::Job;
+use tidemark_node::clerk::{Job, Letter};
 use tidemark_replica::{Change, DiskId, Replica};
 
 use super::agenda::Time;
 use super::boot::address_of;
 use super::harm::Harm;
-use super::machine::Set;
+use super::machine::{CommandLine, Set, number_of};
 use super::trace::story;
 use super::violation::Checked;
 use super::world::{Event, World};
@@ -51,6 +51,12 @@ pub enum Fault {
     /// And in both.
     Isolate {
         side: Set,
+        lasts: Time,
+    },
+    /// Of the two connections from each peer, only the bulk one or only the control one is cut.
+    CutOneConnection {
+        to: Set,
+        bulk: bool,
         lasts: Time,
     },
     /// Each operation of the log takes up to `step`. A large one is a hung disk.
@@ -100,6 +106,10 @@ pub enum Fault {
     Backup {
         machine: usize,
     },
+    /// One repetition of a mistaken `tidemark init`.
+    Init {
+        machine: usize,
+    },
     MoveLeader {
         machine: usize,
     },
@@ -113,6 +123,20 @@ pub enum Fault {
     Remove {
         machine: usize,
     },
+}
+
+/// A [`Fault::CutOneConnection`] that is in force.
+#[derive(Clone, Copy)]
+pub struct ConnectionCut {
+    to: Set,
+    bulk: bool,
+    until: Time,
+}
+
+impl ConnectionCut {
+    pub fn loses(self, to: usize, letter: &Letter, now: Time) -> bool {
+        now < self.until && self.to.has(to) && letter.is_bulk() == self.bulk
+    }
 }
 
 impl World {
@@ -150,6 +174,9 @@ impl World {
                 self.cut(side, side.others(), now + lasts);
                 self.cut(side.others(), side, now + lasts);
             }
+            Fault::CutOneConnection { to, bulk, lasts } => {
+                self.connection_cut = Some(ConnectionCut { to, bulk, until: now + lasts });
+            }
             Fault::SlowDisk { machine, step, lasts } => {
                 self.machines[machine].slow = (now + lasts, step);
             }
@@ -185,6 +212,7 @@ impl World {
                 }
             }
             Fault::Backup { machine } => self.take_backup(machine),
+            Fault::Init { machine } => self.init_by_mistake(machine),
             Fault::MoveLeader { machine } => self.operate_on(machine, Job::MoveLeader),
             Fault::Add { machine, learner } => self.add(machine, learner),
             Fault::Promote { machine } => {
@@ -230,11 +258,21 @@ impl World {
         self.call(through, job);
     }
 
-    fn add(&mut self, machine: usize, learner: bool) {
-        if self.history.tip().index.0 == 0 {
-            return;
+    /// Left out while no founder has a sound disk: `init` may then rightly create a new cluster.
+    fn init_by_mistake(&mut self, machine: usize) {
+        if self.machines[..self.plan.founders].iter().any(|it| !it.harmed) {
+            self.call(machine, Job::Init(3));
         }
+    }
+
+    /// A spare is started with the members of that moment, as `etcdctl member add` prints them. Its
+    /// operator may forget `--join`.
+    fn add(&mut self, machine: usize, learner: bool) {
+        let Some(membership) = self.history.membership() else { return };
         if self.machines[machine].runs == 0 && self.machines[machine].boot_at.is_none() {
+            let members = membership.members.iter().map(|it| number_of(&it.peer_address));
+            let (listed, join) = (Set::of(members.chain([machine])), self.rng.bool());
+            self.machines[machine].command_line = CommandLine { listed, join };
             self.boot_after(machine, 1);
         }
         self.operate(Job::Change(Change::Add { peer_address: address_of(machine), learner }));

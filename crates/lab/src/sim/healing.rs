@@ -7,11 +7,12 @@
 use std::fmt::Write;
 
 use tidemark_log::{Index, Tier};
-use tidemark_replica::{Member, Role, Space, Waiting};
+use tidemark_replica::{Member, Replica, Role, Space, Waiting};
 
 use super::agenda::{TICK, Time};
 use super::calls::Ask;
 use super::fault::Stop;
+use super::harm::Harm;
 use super::machine::{Set, number_of};
 use super::plan::Weather;
 use super::process::Process;
@@ -119,6 +120,7 @@ impl World {
         trace::locate(self.now(), None);
         story!("HEALING");
         self.cut(Set::ALL, Set::ALL, 0);
+        self.connection_cut = None;
         (self.healed, self.loaded, self.weather, self.censor) = (true, false, Weather::FAIR, None);
         for machine in 0..self.machines.len() {
             let it = &mut self.machines[machine];
@@ -150,6 +152,7 @@ impl World {
                     self.ask(machine, write);
                 }
             }
+            self.empty_disks_of_a_failed_init()?;
             self.run_for(ROUND)?;
             if done(self) {
                 return Ok(None);
@@ -163,6 +166,27 @@ impl World {
             }
         }
         broken!(Liveness, "the cluster has not healed{}", self.describe())
+    }
+
+    /// A disk that was harmed while the cluster was being created can need the operator, who is told
+    /// to empty it. Either it has lost its identity, so `init` cannot know that it never held data,
+    /// or it came back with a cluster that it had created and told nobody of.
+    fn empty_disks_of_a_failed_init(&mut self) -> Checked {
+        let charter_of = |machine| self.replica(machine)?.identity().membership.charter;
+        let has_no_cluster = self.history.membership().is_none()
+            && (0..self.plan.founders)
+                .all(|it| self.replica(it).is_some() && charter_of(it).is_none());
+        let is_in_the_way =
+            |machine: &usize| match self.replica(*machine).and_then(Replica::waiting) {
+                Some(Waiting::Orphaned) => has_no_cluster,
+                Some(Waiting::Stranger(_)) => (self.history.membership().zip(charter_of(*machine)))
+                    .is_some_and(|(ours, theirs)| ours.charter != Some(theirs)),
+                _ => false,
+            };
+        let mut harmed = (0..self.plan.founders).filter(|it| self.machines[*it].harmed);
+        let Some(machine) = harmed.find(is_in_the_way) else { return Ok(()) };
+        self.machines[machine].harms.push(Harm::Emptied);
+        self.stop_and_restart(machine, Stop::Kill)
     }
 
     /// Every member is sound, has applied that much, and knows of any loss.
@@ -205,17 +229,16 @@ impl World {
         let none_whole = !voters().any(|machine| {
             self.replica(machine).is_some_and(|it| it.is_whole() && it.may_answer())
         });
-        let calls_for_operator =
-            |machine| match self.replica(machine).and_then(tidemark_replica::Replica::waiting) {
-                Some(
-                    Waiting::DisksGone { .. }
-                    | Waiting::PossibleLoss { .. }
-                    | Waiting::Orphaned
-                    | Waiting::NeedsInit { .. },
-                ) => self.leader().is_none(),
-                Some(Waiting::Fetching { donor: None, .. }) => none_whole,
-                _ => false,
-            };
+        let calls_for_operator = |machine| match self.replica(machine).and_then(Replica::waiting) {
+            Some(
+                Waiting::DisksGone { .. }
+                | Waiting::PossibleLoss { .. }
+                | Waiting::Orphaned
+                | Waiting::NeedsInit { .. },
+            ) => self.leader().is_none(),
+            Some(Waiting::Fetching { donor: None, .. }) => none_whole,
+            _ => false,
+        };
         // A relaxed entry can be on one disk only, if the others that had it lost power.
         let destroyed = self.plan.tier == Tier::Relaxed
             && sound < voters().count()

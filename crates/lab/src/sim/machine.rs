@@ -63,8 +63,17 @@ pub fn number_of(name: &str) -> usize {
     usize::from(name.as_bytes()[1] - b'0')
 }
 
+/// What a machine is started with. It is chosen before the first start, and never changes.
+#[derive(Clone, Copy)]
+pub struct CommandLine {
+    /// Those in `--initial-cluster`.
+    pub listed: Set,
+    pub join: bool,
+}
+
 pub struct Machine {
     pub name: Name,
+    pub command_line: CommandLine,
     pub disk: FaultDisk,
     /// The state as it was last flushed.
     pub stored: State,
@@ -104,11 +113,12 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn new(number: usize, seed: u64) -> Self {
+    pub fn new(number: usize, founders: usize, seed: u64) -> Self {
         let disk = FaultDisk::new(seed);
         disk.mount_volatile(Path::new(RUNTIME_DIR)).expect("a new disk does not fail");
         Self {
             name: name_of(number),
+            command_line: CommandLine { listed: Set::of(0..founders), join: false },
             disk,
             stored: State::default(),
             process: None,

@@ -19,7 +19,7 @@ use super::world::World;
 
 type Trouble = fn(&mut Nemesis, &mut World);
 
-const TROUBLES: [Trouble; 21] = [
+const TROUBLES: [Trouble; 23] = [
     Nemesis::crash,
     Nemesis::crash_several,
     Nemesis::crash_several,
@@ -40,6 +40,8 @@ const TROUBLES: [Trouble; 21] = [
     Nemesis::damage_last_write,
     Nemesis::lose_what_a_learner_saw,
     Nemesis::leave_behind,
+    Nemesis::shrink,
+    Nemesis::init_again,
     Nemesis::empty_the_founders,
 ];
 
@@ -140,7 +142,9 @@ impl Nemesis {
     fn may_harm(&mut self, world: &World, machine: usize) -> bool {
         let voters = self.voters(world);
         let sound = voters.iter().filter(|it| **it != machine && !world.machines[**it].harmed);
-        world.history.tip().index.0 > 0 && (self.reckless || sound.count() > voters.len() / 2)
+        // If every disk forgot a cluster that has not committed yet, `init` would rightly go on.
+        let is_reckless = self.reckless && world.history.tip().index.0 > 0;
+        is_reckless || sound.count() > voters.len() / 2
     }
 
     fn stop(&mut self, world: &mut World, delay: Time, machine: usize) {
@@ -217,7 +221,8 @@ impl Nemesis {
         let (one, other) = (Set::of([self.victim(world)]), Set::of([self.victim(world)]));
         let (some, lasts) = (self.some(world), self.span());
         let cut = |from, to| Fault::Cut { from, to, lasts };
-        let faults = match self.rng.u8(..6) {
+        let faults = match self.rng.u8(..7) {
+            6 => vec![Fault::CutOneConnection { to: some, bulk: self.rng.bool(), lasts }],
             0 => vec![Fault::Isolate { side: one, lasts }],
             1 => vec![Fault::Isolate { side: some, lasts }],
             2 => vec![cut(one, Set::ALL)],
@@ -298,10 +303,29 @@ impl Nemesis {
             Some(it) if !membership.is_voter(it.disk) && self.rng.bool() => {
                 Fault::Promote { machine }
             }
-            Some(_) if membership.members.len() >= world.plan.founders => Fault::Remove { machine },
-            Some(_) => return,
+            Some(_) => Fault::Remove { machine },
         };
         world.inflict_after(0, fault);
+    }
+
+    /// Two voters are removed one right after the other, and the leader restarts meanwhile.
+    fn shrink(&mut self, world: &mut World) {
+        let mut delay = 0;
+        for machine in self.voters(world).into_iter().take(2) {
+            world.inflict_after(delay, Fault::Remove { machine });
+            delay += self.rng.u64(..2 * TICK);
+        }
+        if let Some(machine) = world.leader() {
+            self.stop(world, delay, machine);
+        }
+    }
+
+    /// An operator runs `init` on a cluster that exists.
+    fn init_again(&mut self, world: &mut World) {
+        let machine = self.victim(world);
+        for repetition in 0..40 {
+            world.inflict_after(repetition * TICK, Fault::Init { machine });
+        }
     }
 
     /// Leadership goes away and comes back while reads of the first term are still under way.

@@ -11,7 +11,7 @@ use tidemark_replica::{Identity, Membership, Replica, Role};
 use super::agenda::{Agenda, TICK, Time};
 use super::calls::{Ask, CallId, Calls};
 use super::conduct::Conduct;
-use super::fault::Fault;
+use super::fault::{ConnectionCut, Fault};
 use super::history::History;
 use super::machine::{Machine, Set};
 use super::plan::{Plan, Weather};
@@ -53,6 +53,7 @@ pub struct World {
     pub machines: Vec<Machine>,
     /// Until when letters from one machine to another are lost.
     pub cut_until: Vec<Vec<Time>>,
+    pub connection_cut: Option<ConnectionCut>,
     pub censor: Option<Censor>,
     /// When each machine sent the latest letter that arrived.
     heard_at: Vec<Time>,
@@ -81,10 +82,13 @@ impl World {
         let count = plan.machines();
         let mut world = Self {
             weather: plan.weather,
-            machines: (0..count).map(|number| Machine::new(number, rng.u64(..))).collect(),
+            machines: (0..count)
+                .map(|number| Machine::new(number, plan.founders, rng.u64(..)))
+                .collect(),
             rng,
             agenda: Agenda::new(),
             cut_until: vec![vec![0; count]; count],
+            connection_cut: None,
             censor: None,
             heard_at: vec![0; count],
             loaded: true,
@@ -190,6 +194,7 @@ impl World {
     pub fn send(&mut self, from: usize, to: usize, mut letter: Letter) -> Checked {
         let lost = self.is_cut(from, to)
             || self.rng.u32(..1000) < self.weather.lost_per_mille
+            || self.connection_cut.is_some_and(|cut| cut.loses(to, &letter, self.now()))
             || self.censor.as_ref().is_some_and(|censor| censor(from, to, &letter));
         if lost {
             return Ok(());

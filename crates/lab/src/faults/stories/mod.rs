@@ -4,6 +4,7 @@
 //! A story stays within what is promised. It damages no more disks than a majority can make good,
 //! and cuts the power of a relaxed majority only after telling the checker.
 
+mod bootstrap;
 mod disks;
 mod hung_state;
 mod moments;
@@ -41,7 +42,7 @@ const fn story(name: &'static str, needs: Needs, play: fn(&mut Stage) -> Result<
     Story { name, needs, play }
 }
 
-pub(super) static STORIES: [Story; 41] = [
+pub(super) static STORIES: [Story; 44] = [
     story("kill", Needs::Nothing, processes::kill),
     story("kill-all", Needs::Nothing, processes::kill_all),
     story("pause", Needs::Nothing, processes::pause),
@@ -79,6 +80,9 @@ pub(super) static STORIES: [Story; 41] = [
     story("remove-and-add", Needs::Tidemark, operator::remove_and_add),
     story("accept-loss", Needs::Tidemark, operator::accept_loss),
     story("adopt", Needs::Tidemark, operator::adopt),
+    story("no-disk-mounted", Needs::Tidemark, bootstrap::no_disk_mounted),
+    story("sole-founder-replaced", Needs::Tidemark, bootstrap::sole_founder_replaced),
+    story("remove-and-add-back", Needs::Tidemark, operator::remove_and_add_back),
     story("strike-borrowing", Needs::Churn, moments::borrowing),
     story("strike-collection", Needs::Churn, moments::collection),
     story("shared-tails-damaged", Needs::Churn, disks::shared_tails_damaged),

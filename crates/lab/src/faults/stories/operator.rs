@@ -37,18 +37,30 @@ pub(super) fn remove_and_add(stage: &mut Stage) -> Result<()> {
     let id = stage.trial.monitor.accounts().views[node].member;
     stage.record("member removed", &[node], "");
     insist(stage, asked, method::MEMBER_REMOVE, &pb::MemberRemoveRequest { id }, NODES - 1)?;
-    // A removed node may exit, so it is not asked to stay up.
-    stage.disk_is_bad[node] = true;
     stage.kill(&[bystander])?;
     stage.expect_service()?;
     stage.kill(&[node])?;
-    stage.disk_is_bad[node] = false;
     stage.damage(node, Damage::EmptyDisk, &Backup::default())?;
     stage.start(&[bystander])?;
 
     let peer_urls = vec![format!("http://{}", stage.machines.cluster.seats()[node].peer)];
     let add = pb::MemberAddRequest { peer_urls, is_learner: false };
     stage.inspections.seat_was_vacant[node] = true;
+    insist(stage, asked, method::MEMBER_ADD, &add, NODES)
+}
+
+/// A member is removed by mistake and added again, while it keeps running on the same disk.
+pub(super) fn remove_and_add_back(stage: &mut Stage) -> Result<()> {
+    let [node, asked, ..] = stage.cast();
+    let id = stage.trial.monitor.accounts().views[node].member;
+    stage.record("member removed", &[node], "");
+    insist(stage, asked, method::MEMBER_REMOVE, &pb::MemberRemoveRequest { id }, NODES - 1)?;
+    stage.wait(0..1000)?;
+    // It comes back under a new id, which has cast none of the old one's votes.
+    stage.absolve(node);
+    stage.inspections.seat_was_vacant[node] = true;
+    let peer_urls = vec![format!("http://{}", stage.machines.cluster.seats()[node].peer)];
+    let add = pb::MemberAddRequest { peer_urls, is_learner: false };
     insist(stage, asked, method::MEMBER_ADD, &add, NODES)
 }
 
@@ -138,7 +150,7 @@ pub(super) fn adopt(stage: &mut Stage) -> Result<()> {
 }
 
 /// Starts these nodes under load. With them, the cluster still has no right to serve.
-fn expect_silence(stage: &mut Stage, nodes: &[usize]) -> Result<()> {
+pub(super) fn expect_silence(stage: &mut Stage, nodes: &[usize]) -> Result<()> {
     let since = stage.trial.clock.now();
     stage.trial.load.set_resting(false);
     stage.start(nodes)?;

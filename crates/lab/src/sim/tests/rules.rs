@@ -188,3 +188,16 @@ fn a_sole_founder_on_an_empty_disk_refuses_an_init_that_comes_as_it_starts() {
         world.init_through(0)
     });
 }
+
+#[test]
+fn a_cluster_whose_disks_all_failed_to_mount_serves_its_ledger_once_they_are_back() {
+    for founders in [1, 3, 5] {
+        needs(Rule::ExplicitInit, Promise::OneLeader, &Plan::plain(Strict, founders), |world| {
+            let all: Vec<usize> = (0..world.plan.founders).collect();
+            world.write(0, 3)?;
+            world.restart(&all, Stop::PowerLoss, &[Harm::Unmounted])?;
+            world.run_for(A_WHILE)?;
+            world.restart(&all, Stop::Kill, &[Harm::Remounted])
+        });
+    }
+}
