@@ -241,7 +241,7 @@ impl Replica {
     }
 
     /// The position after which this log can be read.
-    fn sendable_floor(&self) -> Position {
+    pub(super) fn sendable_floor(&self) -> Position {
         let base = self.storage().terms.base();
         let rot = self.state.rot.min(self.committed().index);
         self.storage().position(rot).unwrap_or(base)

@@ -97,16 +97,31 @@ impl Replica {
                 if next.voters().filter(answers).count() < next.majority() {
                     return Err(ChangeError::WouldLoseMajority);
                 }
-                let is_whole = |it: &Member| match self.peers.present(it, self.now) {
-                    Some(report) => report.whole,
-                    None => it.disk == self.identity.disk && self.is_whole(),
-                };
-                if removed.role == Role::Voter && !next.voters().any(is_whole) {
-                    return Err(ChangeError::WouldLoseState);
+                if removed.role == Role::Voter {
+                    self.check_state_remains(&next)?;
                 }
             }
         }
         Ok(self.propose_membership(next))
+    }
+
+    /// Some voter that remains must have the state, since only voters give it to others.
+    ///
+    /// A leads B, and has just told it to restart its log and fetch the state. B's last report, from
+    /// before that, still says that it is whole. If A then removed itself, B could never get a state.
+    /// So a report counts only if it shows a state that this leader's log can still bring up to date,
+    /// and from this term, so that no earlier leader's order can be on its way.
+    fn check_state_remains(&self, next: &Membership) -> Result<(), ChangeError> {
+        if next.is_voter(self.identity.disk) && self.is_whole() {
+            return Ok(());
+        }
+        let opening = self.leading.as_ref().expect("only a leader changes the membership").opening;
+        let reports = next.voters().filter_map(|voter| self.peers.present(voter, self.now));
+        match reports.filter(|report| report.whole).map(|report| report.applied).max() {
+            Some(applied) if applied >= opening.max(self.sendable_floor().index) => Ok(()),
+            Some(_) => Err(ChangeError::Busy),
+            None => Err(ChangeError::WouldLoseState),
+        }
     }
 
     fn may_change_membership(&self) -> bool {

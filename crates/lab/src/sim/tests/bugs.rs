@@ -335,6 +335,33 @@ fn the_only_voter_that_has_the_state_cannot_be_removed() {
     });
 }
 
+/// The last report of `late` says that it is whole, but it has since restarted its log.
+#[test]
+fn a_leader_does_not_remove_itself_when_the_last_voter_will_need_its_state() {
+    heals(&trimming(3), |world| {
+        let [leader, late, other] = world.cast();
+        world.isolate(&[late]);
+        world.write_until_trimmed(leader, Index(10))?;
+        world.weather.fetch.usual_max = LONG;
+        // Reports get through first. Only an append shows the leader how far behind it is.
+        world.censor(move |_, to, letter| to == late && is_append(letter));
+        world.isolate_only(&[]);
+        world.run_for(6 * TICK)?;
+        world.censor = None;
+        world.until("it restarts its log", |it| !it.node(late).is_whole())?;
+        world.censor(move |from, _, letter| from == late && pledge(letter) == Pledge::Nothing);
+        for machine in [other, leader] {
+            let remove = Change::Remove(world.node(machine).identity().disk);
+            world.call(leader, Job::Change(remove));
+            world.run_for(TICK)?;
+        }
+        world.censor = None;
+        world.run_for(A_WHILE)?;
+        world.weather = Weather::FAIR;
+        world.restart(&[late], Stop::Kill, &[])
+    });
+}
+
 #[test]
 fn a_hung_leader_does_not_give_way_for_ever_to_a_successor_that_hung_after_it() {
     heals(&Plan::plain(Relaxed, 5), |world| {
