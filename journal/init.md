@@ -41,3 +41,9 @@ A cluster that is down or cut off cannot object, so `init` does not belong in a 
 **An empty disk calls back at the address on record.** A caller that is not on the command line is
 answered at the address in its own cluster's membership, and not at the one that it gives. A copy of a
 member that is served on other ports therefore never receives the stamp that it would have to echo.
+
+## What is left
+
+If a majority of the disks is swapped for empty ones in the moment between the creation and the command
+hearing of it, the command creates the cluster again with the same id. Were the first disks then brought
+back, two histories would share that id. We left this, since it needs both within one run of `init`.

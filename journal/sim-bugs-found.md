@@ -5,6 +5,8 @@ seeds, five failed for a true reason. The later bugs took up to 100,000 seeds, o
 had to be added first. None was in the log, the ledger or the clerk, and none lost a write in the
 strict tier.
 
+A story written later did [lose one](membership-two-changes.md).
+
 A seed stops reproducing as soon as the code changes, so each bug is kept as a story in
 `crates/lab/src/sim/tests/bugs.rs`. Each story was seen to fail with its fix taken out.
 
@@ -50,6 +52,7 @@ makes a long transfer finish, and it also makes "who has enough to rebuild whom"
 | A node wiped a checkpoint that it had just fetched | Its log's disk had hung before its identity was saved | No fetch begins while a membership is unsaved |
 | "No action is needed", with no state left anywhere | The status named a donor that could no longer give | It names only one that can |
 | An operator removed the only voter that had the state | Only the majority was checked | That is refused |
+| The same, once clusters were allowed to shrink | The last voter's report said that it was whole, but it had just been told to restart its log | A report counts only if it shows a state from this term that the leader's log still reaches |
 
 The simulator also hit a panic when a node campaigned before its first poll, which had been found on
 real processes and fixed minutes earlier.

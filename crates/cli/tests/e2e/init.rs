@@ -59,6 +59,22 @@ async fn three_founders_with_replaced_disks_start_no_second_cluster() {
 }
 
 #[tokio::test]
+async fn an_emptied_founder_joins_a_recovery_from_a_member_that_it_does_not_know() {
+    let mut cluster = Cluster::start(1, "").await;
+    add_member(&mut cluster, "").await;
+    cluster.start_all().await;
+    await_voters(&cluster, 2).await;
+    cluster.write(5, 10).await;
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    cluster.nodes[0].wipe();
+    let dir = cluster.nodes[1].data_dir.display();
+    tidemark(&format!("recover {dir} --runtime-dir {dir}.run --accept-loss")).await.unwrap();
+    cluster.start_all().await;
+    cluster.write(5, 10).await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
 async fn five_disks_that_failed_to_mount_wait_and_serve_the_ledger_once_they_are_back() {
     let mut cluster = Cluster::start(5, "").await;
     cluster.write(5, 10).await;
