@@ -177,24 +177,24 @@ impl Stage {
         self.record(kind, &[node], &detail);
     }
 
-    /// Lets no file grow.
+    /// Lets no file grow. Tidemark must stay up, and resume by itself once there is room.
     pub fn fill_disk(&mut self, node: usize) {
         self.machines.mounts[node].disk().set_capacity(Some(0));
-        self.disk_is_bad[node] = true;
+        self.disk_is_bad[node] = !self.is_tidemark();
         self.record("full disk", &[node], "");
     }
 
-    /// Makes the disk well. A node whose disk was full or failing is promised only that a restart
+    /// Makes the disk well. A node whose disk was failing is promised only that a restart
     /// recovers it, so it is stopped.
     pub fn cure_disk(&mut self, node: usize) {
         let Some(mount) = self.machines.mounts.get(node) else { return };
         mount.release();
         mount.set_flush_time(FLUSH_TIME);
+        mount.disk().set_capacity(None);
         if std::mem::take(&mut self.disk_is_bad[node]) {
             self.machines.cluster.kill(node);
             self.lives[node] = Life::Stopped;
             let disk = mount.disk();
-            disk.set_capacity(None);
             // Calls off a single failure that is still to come.
             disk.fail_after(Fault::Flush, u64::MAX);
             for fault in DISK_FAULTS {

@@ -69,7 +69,7 @@ pub(super) struct Stage {
     pub machines: Machines,
     pub rng: Rng,
     pub lives: [Life; NODES],
-    /// A node whose disk is full or failing may exit, and is restarted when all is healed.
+    /// A node whose disk is failing may exit, and is restarted when all is healed.
     pub disk_is_bad: [bool; NODES],
     /// Whether the disks only pretend to flush.
     pub disks_lie: bool,

@@ -95,7 +95,7 @@ pub(super) fn most_states_lost(stage: &mut Stage) -> Result<()> {
     nodes[..count].iter().try_for_each(lose)
 }
 
-/// Every disk fills up or, in the strict tier, fails. Once that is mended, a restart recovers.
+/// Every disk fills up or, in the strict tier, fails. Once that is mended, the cluster recovers.
 pub(super) fn all_disks_bad(stage: &mut Stage) -> Result<()> {
     for node in ALL {
         if stage.is_strict() { stage.spoil_disk(node) } else { stage.fill_disk(node) }
