@@ -3,8 +3,12 @@
 use crate::{NOT_APPLIED, OUTCOME_UNKNOWN, Status};
 
 /// etcd's refusals that come before it proposes a write. It has no common wording for them.
-const ETCD_REFUSALS: [&str; 3] =
-    ["etcdserver: too many requests", "etcdserver: request is too large", "etcdserver: no leader"];
+const ETCD_REFUSALS: [&str; 4] = [
+    "etcdserver: too many requests",
+    "etcdserver: request is too large",
+    "etcdserver: no leader",
+    "etcdserver: mvcc: database space exceeded",
+];
 
 /// A call that did not return an answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

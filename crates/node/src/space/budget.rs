@@ -39,9 +39,11 @@ impl Budget {
 
     /// Judges `free_bytes`, which must not count space that was released from the ballast.
     ///
-    /// It takes a margin to get better than `before`, so that the alarm does not flicker.
+    /// It takes a margin to get better than `before`, so that the alarm does not flicker as segments
+    /// are written and freed.
     pub fn judge(self, free_bytes: u64, before: Space) -> Space {
-        let with_margin = self.level(free_bytes.saturating_sub(self.base_bytes / 8));
+        let margin_bytes = self.base_bytes / if before == Space::Low { 2 } else { 8 };
+        let with_margin = self.level(free_bytes.saturating_sub(margin_bytes));
         self.level(free_bytes).max(with_margin.min(before))
     }
 
@@ -79,7 +81,7 @@ mod tests {
             (180, Space::Ample),
             (179, Space::Tight),
             (99, Space::Low),
-            (109, Space::Low),
+            (139, Space::Low),
             (20, Space::Critical),
             (30, Space::Critical),
             (110, Space::Tight),

@@ -37,6 +37,9 @@ const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(200);
 /// How often the state is asked to give space back.
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
+/// Once space was short, it is given back for this much longer. Otherwise the work would stop as
+/// soon as the reserve was out of sight, and most of what a large delete frees would stay taken.
+const RECLAIM_AFTERWARDS: Duration = Duration::from_secs(30);
 /// What a node needs free to open its log and its state, and to go on writing small entries.
 const WORKING_BYTES: u64 = 1 << 20;
 /// An exhausted node restarts no sooner than this after its last start.
@@ -90,6 +93,7 @@ impl SpaceMonitor {
             inbox,
             started: Instant::now(),
             reclaim_at: Instant::now(),
+            short_until: Instant::now(),
         };
         worker.measure(&monitor);
         let handle = Arc::downgrade(&monitor);
@@ -124,6 +128,7 @@ struct Worker {
     inbox: Inbox,
     started: Instant,
     reclaim_at: Instant,
+    short_until: Instant,
 }
 
 impl Worker {
@@ -169,12 +174,14 @@ impl Worker {
             self.ballast.release_half();
         }
 
-        let is_short = space != Space::Ample;
-        store.set_room(free_bytes, is_short);
+        if space != Space::Ample {
+            self.short_until = Instant::now() + RECLAIM_AFTERWARDS;
+        }
+        store.set_room(free_bytes, Instant::now() < self.short_until);
         let reading = Reading { space, free_bytes, reserve_bytes: budget.reserve_bytes() };
         *monitor.latest.lock() = reading;
         if space != before {
-            self.log.upgrade().inspect(|log| log.set_short_of_space(is_short));
+            self.log.upgrade().inspect(|log| log.set_short_of_space(space != Space::Ample));
             announce(reading, before);
         }
     }
