@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_etcd::pb::ResponseHeader;
@@ -64,6 +65,8 @@ pub(crate) struct Door {
     inbox: Inbox,
     used: Arc<Used>,
     bytes_max: usize,
+    /// The clerk answers every call within this time, unless a reader thread has it.
+    call_time_max: Duration,
     status: Mutex<Status>,
     /// The cluster id, member id and term of `status`, for every reply to read without a lock.
     header: [AtomicU64; 3],
@@ -80,9 +83,9 @@ pub(crate) struct Files {
 }
 
 impl Door {
-    pub fn new(inbox: Inbox, bytes_max: usize, files: Files) -> Self {
+    pub fn new(inbox: Inbox, bytes_max: usize, call_time_max: Duration, files: Files) -> Self {
         let (used, status, header) = Default::default();
-        Self { inbox, used, bytes_max, status, header, files }
+        Self { inbox, used, bytes_max, call_time_max, status, header, files }
     }
 
     pub fn publish(&self, status: Status) {
@@ -115,7 +118,24 @@ impl Door {
         let (answer, answered) = oneshot::channel();
         let failure = if is_read { Failure::Unavailable } else { Failure::OutcomeUnknown };
         self.inbox.post(Event::Call(Caller { answer, _room: room, permit }, job));
-        answered.await.unwrap_or_else(|_| Err(failure("this node is stopping".to_owned())))
+        self.await_answer(answered).await.unwrap_or_else(|why| Err(failure(why)))
+    }
+
+    /// Waits for the answer, or says why there will be none. A call cannot be taken back from a
+    /// thread that hangs on the disk, so it is given up here.
+    async fn await_answer(
+        &self,
+        mut answered: oneshot::Receiver<Answer>,
+    ) -> Result<Answer, String> {
+        loop {
+            if let Ok(answer) = tokio::time::timeout(self.call_time_max, &mut answered).await {
+                return answer.map_err(|_| "this node is stopping".to_owned());
+            }
+            let status = self.status.lock();
+            if let Some(why) = status.waiting.clone().filter(|_| status.state_stalled) {
+                return Err(why);
+            }
+        }
     }
 }
 

@@ -15,7 +15,7 @@ use tokio::sync::{oneshot, watch};
 use crate::api::{self, Front, ListenError, Listeners};
 use crate::apply::Applier;
 use crate::catch_up::CatchUp;
-use crate::clerk::Clerk;
+use crate::clerk::{CALL_TICKS_MAX, Clerk};
 use crate::config::Config;
 use crate::door::{Door, Files};
 use crate::driver::Driver;
@@ -241,7 +241,9 @@ impl Node {
             store: store.clone(),
             pace: pace.clone(),
         };
-        let door = Arc::new(Door::new(inbox.clone(), 4 * config.queue_bytes_max(), files));
+        let call_time_max = config.tick() * CALL_TICKS_MAX as u32;
+        let door =
+            Arc::new(Door::new(inbox.clone(), 4 * config.queue_bytes_max(), call_time_max, files));
         let roster = RosterPublisher::new(&replica);
         let greeter = Greeter {
             name: replica.identity().name.clone(),

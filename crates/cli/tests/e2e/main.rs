@@ -17,6 +17,7 @@ mod etcdctl;
 mod floods;
 mod formats;
 mod full_disk;
+mod hung_state;
 mod identity;
 mod init;
 mod last_write;

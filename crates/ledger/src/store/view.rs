@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rust_rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions, ReadTier, Snapshot};
+use rust_rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions, Snapshot};
 use tidemark_log::Position;
 
 use super::StoreError;
@@ -11,10 +11,7 @@ use super::database::Database;
 use super::error::At;
 use super::layout::{self, ROW, prefixed};
 use super::values::Wanted;
-use crate::{
-    Cost, Keys, Membership, Meta, Meter, Prefetched, Progress, Refusal, Request, Row, Span, View,
-    Visitor, prefetch_within,
-};
+use crate::{Cost, Keys, Membership, Meta, Meter, Progress, Refusal, Row, Span, View, Visitor};
 
 /// A scan may step over this many tombstones and old versions between two rows without charge.
 const FREE_SKIPS_MAX: usize = 64;
@@ -39,7 +36,6 @@ pub struct StoreView(Arc<Inner>);
 
 struct Inner {
     options: ReadOptions,
-    cached_options: ReadOptions,
     pinned: Pinned,
     progress: Progress,
 }
@@ -55,21 +51,9 @@ impl StoreView {
     pub(super) fn new(database: Arc<Database>, progress: Progress) -> Self {
         database.values.pin(progress.position.index);
         let pinned = Pinned::new(database, |database| database.db.snapshot());
-        let [options, cached_options] = [ReadTier::All, ReadTier::BlockCache].map(|tier| {
-            let mut options = ReadOptions::default();
-            options.set_snapshot(pinned.borrow_dependent());
-            options.set_read_tier(tier);
-            options
-        });
-        Self(Arc::new(Inner { options, cached_options, pinned, progress }))
-    }
-
-    /// What [`prefetch`](crate::prefetch) would give, if that takes only a few single rows that are
-    /// in memory. It never waits for the disk.
-    pub fn prefetch_cached(&self, request: &Request) -> Option<Prefetched> {
-        let meter = Meter::new(Cost { rows: 32, bytes: 64 << 10 });
-        Some(prefetch_within(&Cached(self), request, &meter))
-            .filter(|prefetched| prefetched.rows.is_ok())
+        let mut options = ReadOptions::default();
+        options.set_snapshot(pinned.borrow_dependent());
+        Self(Arc::new(Inner { options, pinned, progress }))
     }
 
     /// The last entry applied and the running hash.
@@ -188,30 +172,5 @@ impl Keys for StoreView {
 impl View for StoreView {
     fn applied(&self) -> Position {
         self.0.progress.position
-    }
-}
-
-/// A view that refuses whatever would need the disk. Nothing is blamed for that.
-struct Cached<'a>(&'a StoreView);
-
-impl Keys for Cached<'_> {
-    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
-        let (Self(view), Span::Key(key)) = (self, span) else {
-            return Err(Refusal::StateUnreadable);
-        };
-        match view.database().db.get_pinned_opt(prefixed(ROW, key), &view.0.cached_options) {
-            Ok(bytes) => bytes.map_or(Ok(()), |bytes| visit(view.row(key, &bytes)?)),
-            Err(_) => Err(Refusal::StateUnreadable),
-        }
-    }
-
-    fn value(&self, _: &[u8], _: Meta) -> Result<Bytes, Refusal> {
-        Err(Refusal::StateUnreadable)
-    }
-}
-
-impl View for Cached<'_> {
-    fn applied(&self) -> Position {
-        self.0.applied()
     }
 }

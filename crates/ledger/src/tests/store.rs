@@ -6,36 +6,13 @@ use std::sync::{Arc, mpsc};
 
 use fastrand::Rng;
 use parking_lot::Mutex;
-use tidemark_etcd::pb::RangeRequest;
 use tidemark_log::{Index, Position, Term};
 
 use super::requests::Requests;
-use super::{Serial, contents, eventually, files_named, open, put};
+use super::{Serial, contents, eventually, files_named, open};
 use crate::{
-    HASH_INTERVAL, Keys, Prefetched, Request, Span, Store, StoreConfig, StoreError, View, kind,
-    prefetch, read, revision,
+    HASH_INTERVAL, Keys, Span, Store, StoreConfig, StoreError, View, kind, read, revision,
 };
-
-#[test]
-fn a_prefetch_from_memory_gives_up_where_it_would_need_the_disk() {
-    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
-    model.fill(&mut Rng::with_seed(1), 2000);
-    model.run(&put("key5", vec![7; 1000])).unwrap();
-    let store = open(dir.path());
-    store.apply(&model.log).unwrap();
-    store.flush_and_wait().unwrap();
-    drop(store);
-
-    let (store, write) = (open(dir.path()), put("key5", "new"));
-    let rows = |prefetched: Prefetched| format!("{prefetched:?}");
-    let cached = |request| store.view().prefetch_cached(request).map(rows);
-    assert_eq!(cached(&write), None);
-    let from_disk = rows(prefetch(&store.view(), &write));
-    assert_eq!(cached(&write), Some(from_disk));
-    let value = Request::Range(RangeRequest { key: "key5".into(), ..RangeRequest::default() });
-    assert_eq!(cached(&value), None);
-    store.poll().unwrap();
-}
 
 #[test]
 fn rocksdb_and_memory_give_the_same_answers_across_flushes_and_restarts() {
