@@ -19,11 +19,16 @@
 //! ```
 
 mod aligned;
+#[cfg(feature = "test-util")]
 mod fault;
+#[cfg_attr(target_os = "linux", path = "platform/linux.rs")]
+#[cfg_attr(not(target_os = "linux"), path = "platform/macos.rs")]
+mod platform;
 mod real;
 mod seam;
 
 pub use aligned::{AlignedBuf, BLOCK};
+#[cfg(feature = "test-util")]
 pub use fault::{DirImage, Fault, FaultDisk, Restore};
 pub use real::RealDisk;
 pub use seam::{Disk, File, Lock, Mode, Stat};

@@ -1,4 +1,7 @@
-//! The seam on Linux.
+//! The real file system, on Linux and macOS. What differs between them is in `platform`.
+//!
+//! On macOS, the standard library's `sync_data` and `sync_all` use `F_FULLFSYNC`, which also empties
+//! the drive's own cache.
 
 use std::fs;
 use std::hash::{BuildHasher, RandomState};
@@ -8,9 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use rustix::fs::{Advice, OFlags};
-
-use crate::{BLOCK, Disk, File, Lock, Mode, Stat};
+use crate::{BLOCK, Disk, File, Lock, Mode, Stat, platform};
 
 /// Entries may be confidential, so only the owner may use what is created here.
 const FILE_MODE: u32 = 0o600;
@@ -43,8 +44,9 @@ impl Disk for RealDisk {
         let mut options = fs::OpenOptions::new();
         options.read(true).write(!matches!(mode, Mode::Read | Mode::ReadDirect));
         options.create(mode == Mode::Create).mode(FILE_MODE);
-        if matches!(mode, Mode::ReadDirect | Mode::WriteDirect) {
-            match options.clone().custom_flags(OFlags::DIRECT.bits().cast_signed()).open(path) {
+        let wants_direct = matches!(mode, Mode::ReadDirect | Mode::WriteDirect);
+        if let Some(flag) = platform::DIRECT_FLAG.filter(|_| wants_direct) {
+            match options.clone().custom_flags(flag).open(path) {
                 // This file system has no direct I/O.
                 Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
                 opened => return Ok(Arc::new(RealFile { file: opened?, direct: true })),
@@ -53,7 +55,7 @@ impl Disk for RealDisk {
         let file = options.open(path)?;
         if mode == Mode::Read {
             // Readers ask for as much as they want. The kernel may add megabytes, and hold up a flush.
-            let _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
+            platform::disable_read_ahead(&file);
         }
         Ok(Arc::new(RealFile { file, direct: false }))
     }
@@ -106,7 +108,7 @@ impl Disk for RealDisk {
     }
 
     fn boot_id(&self) -> u64 {
-        let text = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        let text = platform::boot_uuid().unwrap_or_default();
         u128::from_str_radix(&text.trim().replace('-', ""), 16).unwrap_or(0) as u64
     }
 
@@ -157,7 +159,7 @@ impl File for RealFile {
     }
 
     fn evict_from(&self, offset: u64) -> io::Result<()> {
-        Ok(rustix::fs::fadvise(&self.file, offset, None, Advice::DontNeed)?)
+        platform::evict_from(&self.file, offset)
     }
 }
 

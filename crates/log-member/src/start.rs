@@ -12,6 +12,7 @@ use crate::{Error, Result};
 /// How a member starts. All but `Restart` are for one start, on an operator's word: a host that
 /// falls back to them by itself gives up the protection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub enum Start {
     /// For the first time, under an id that this cluster has never used.
     New,

@@ -106,7 +106,8 @@ impl Recent {
 
     pub fn evict(&mut self, written: Ticket) {
         while self.bytes > RECENT_BYTES_MAX
-            && let Some((_, entry)) = self.entries.pop_front_if(|(ticket, _)| *ticket <= written)
+            && self.entries.front().is_some_and(|(ticket, _)| *ticket <= written)
+            && let Some((_, entry)) = self.entries.pop_front()
         {
             self.bytes -= weight(&entry);
         }

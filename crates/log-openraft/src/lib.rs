@@ -41,7 +41,8 @@ mod store;
 
 pub use doubt::Doubt;
 pub use health::Health;
+pub use openraft;
 pub use reader::LogReader;
 pub use store::{LogStore, Opened};
-pub use tidemark_log::{Config, RealDisk};
+pub use tidemark_log::{self, Config, Disk, Log, RealDisk, Stats, Verdict};
 pub use tidemark_log_member::{Error, Result, Start};

@@ -50,5 +50,5 @@ pub use raft;
 pub use settings::Settings;
 pub use slog;
 pub use store::Store;
-pub use tidemark_log::{Config, RealDisk};
+pub use tidemark_log::{self, Bytes, Config, Disk, Log, Position, RealDisk, Stats, Verdict};
 pub use tidemark_log_member::{Error, Result, Start};

@@ -167,7 +167,10 @@ impl Node {
             self.raw.step(message).expect("a snapshot is never refused");
         }
         self.durable = self.store().durable_ticket()?;
-        while let Some((_, number)) = self.persisting.pop_front_if(|(t, _)| *t <= self.durable) {
+        while let Some(&(ticket, number)) = self.persisting.front()
+            && ticket <= self.durable
+        {
+            self.persisting.pop_front();
             self.raw.on_persist_ready(number);
         }
         let applied = self.applied.min(self.raft.raft_log.persisted);

@@ -110,7 +110,7 @@ impl Config {
             "the segment size must be from 4 KiB to 1 GiB"
         } else if self.batch_bytes_max == 0 || self.queue_bytes_max == 0 {
             "the limits of a batch and of the queue must be above 0"
-        } else if self.unflushed_time_max.max(self.mark_delay) > Duration::from_hours(1) {
+        } else if self.unflushed_time_max.max(self.mark_delay) > Duration::from_secs(3600) {
             "entries must be flushed within an hour"
         } else if self.runtime_dir.starts_with(&self.dir) {
             "the runtime directory must be outside the log's directory"

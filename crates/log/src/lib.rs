@@ -77,11 +77,13 @@ mod runtime;
 mod scanner;
 mod stall;
 mod stats;
+#[cfg(feature = "test-util")]
 mod stepped;
 mod terms;
 mod twin;
 mod wait;
 
+pub use bytes::Bytes;
 pub use config::{Config, Tier};
 pub use entry::Entry;
 pub use error::{Error, Result};
@@ -93,7 +95,12 @@ pub use open::{Copied, Found, Inspection, Loss, Tail, Verdict};
 pub use position::{Index, Position, Term};
 pub use reader::Reader;
 pub use stats::{Histogram, Stats};
+#[cfg(feature = "test-util")]
 pub use stepped::{Step, SteppedLog};
 pub use terms::Terms;
-pub use tidemark_disk::{Disk, FaultDisk, RealDisk};
+/// All that is needed to implement [`Disk`].
+pub use tidemark_disk as disk;
+#[cfg(feature = "test-util")]
+pub use tidemark_disk::FaultDisk;
+pub use tidemark_disk::{Disk, RealDisk};
 pub use wait::Wait;

@@ -30,6 +30,7 @@ impl Meta {
 /// `Cut`, `Reset` and `Save` are atomic. Each is durable, with everything before it, before
 /// anything after it is written.
 #[derive(Clone, Debug)]
+#[non_exhaustive]
 pub enum Op {
     /// Adds entries that follow the last one without a gap.
     Append(Vec<Entry>),

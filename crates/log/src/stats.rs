@@ -2,6 +2,7 @@
 
 /// Counts of values, by powers of two.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
 pub struct Histogram {
     /// `buckets[n]` counts the values above 2^(n-1), up to 2^n. The last has all larger ones too.
     pub buckets: [u64; 32],

@@ -68,7 +68,7 @@ impl World {
                 self.see(machine, Sight::Reset);
             }
             Op::Save(meta) => outcome = Some(Submitted::Identity(meta.host.clone())),
-            Op::Trim { .. } | Op::Flush => {}
+            _ => {}
         }
         match process.log.submit(op) {
             Ok(ticket) => {

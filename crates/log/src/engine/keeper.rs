@@ -331,7 +331,9 @@ impl Keeper {
         // Only advice, and the file may be gone by now.
         let file = engine.disk.open(&layout::segment_path(&engine.config.dir, *number), Mode::Read);
         let _ = file.and_then(|file| file.evict_from(*end));
-        self.cached.pop_front_if(|(_, end)| *end == 0);
+        if *end == 0 {
+            self.cached.pop_front();
+        }
         true
     }
 

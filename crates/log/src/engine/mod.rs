@@ -116,6 +116,7 @@ impl Engine {
     }
 
     /// Runs one step of a worker, unless the log has stopped, and stops the log if it fails.
+    #[cfg(feature = "test-util")]
     pub fn attempt<T>(&self, step: impl FnOnce() -> Result<T>) -> Option<T> {
         self.check_running().and_then(|()| step()).map_err(|error| self.fail(error)).ok()
     }

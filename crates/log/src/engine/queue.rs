@@ -90,11 +90,14 @@ impl Queue {
 
     /// The next batch: one barrier alone, or else operations up to one or to `bytes_max`.
     pub fn take(&mut self, bytes_max: u64, batch: &mut Vec<Queued>) {
-        if let Some(barrier) = self.ops.pop_front_if(|next| next.is_barrier()) {
-            return batch.push(barrier);
+        if self.ops.front().is_some_and(Queued::is_barrier) {
+            return batch.extend(self.ops.pop_front());
         }
         let mut bytes = 0;
-        while let Some(next) = self.ops.pop_front_if(|n| bytes < bytes_max && !n.is_barrier()) {
+        while bytes < bytes_max
+            && self.ops.front().is_some_and(|next| !next.is_barrier())
+            && let Some(next) = self.ops.pop_front()
+        {
             bytes += next.bytes;
             batch.push(next);
         }

@@ -12,7 +12,7 @@ use crate::format::list;
 use crate::format::meta::{self, MetaRecord};
 use crate::runtime::RuntimeCopy;
 use crate::twin::{Look, Twin};
-use crate::{Config, Error, Log, Meta, Notice, Position, Result, SteppedLog, Terms, layout};
+use crate::{Config, Error, Log, Meta, Notice, Position, Result, Terms, layout};
 
 /// A sign that the directory is an old copy, which may have forgotten entries and votes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -218,10 +218,11 @@ impl Found {
     }
 
     /// As [`accept`](Self::accept), for a log that starts no threads.
-    pub fn accept_stepped(self, meta: Meta) -> Result<SteppedLog> {
+    #[cfg(feature = "test-util")]
+    pub fn accept_stepped(self, meta: Meta) -> Result<crate::SteppedLog> {
         let (sender, notices) = std::sync::mpsc::channel();
         let listener = Box::new(move |notice| drop(sender.send(notice)));
         let (engine, writer, lock) = self.site.repair(meta, listener)?;
-        Ok(SteppedLog::new(engine, writer, lock, notices))
+        Ok(crate::SteppedLog::new(engine, writer, lock, notices))
     }
 }

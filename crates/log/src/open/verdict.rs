@@ -20,6 +20,8 @@ use super::Tail;
 use crate::{Index, Position, Terms, Tier};
 
 /// What an open found.
+///
+/// This enum is exhaustive on purpose: a host must not pass over a new verdict with a wildcard.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
     /// Nothing is missing.

@@ -112,6 +112,7 @@ impl Model {
             Op::Trim { through, .. } => self.trim_allowed = self.trim_allowed.max(through),
             Op::Save(meta) => state.meta = meta,
             Op::Flush => {}
+            other => panic!("the model does not know {other:?}"),
         }
         self.states.push(state);
     }

@@ -12,7 +12,7 @@ use tidemark_log::{
 
 use crate::rig::{Rig, assert_holds, entries, entry, vote};
 
-const HANG: Duration = Duration::from_mins(1);
+const HANG: Duration = Duration::from_secs(60);
 
 fn open(disk: Arc<dyn Disk>, config: &Config) -> (Log, mpsc::Receiver<Notice>) {
     let (sender, notices) = mpsc::channel();

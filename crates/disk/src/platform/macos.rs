@@ -1,0 +1,22 @@
+//! What macOS does in place of Linux's calls. **This has never been compiled for macOS, or run on it.**
+//!
+//! It uses only the standard library. There is no direct I/O, and nothing is evicted from the page
+//! cache. So after a failed fsync, restart the machine before opening the log again: the cache may
+//! hold entries that the disk does not.
+
+use std::process::Command;
+use std::{fs, io};
+
+pub(crate) const DIRECT_FLAG: Option<i32> = None;
+
+pub(crate) fn disable_read_ahead(_file: &fs::File) {}
+
+#[expect(clippy::unnecessary_wraps, reason = "it can fail on Linux")]
+pub(crate) fn evict_from(_file: &fs::File, _offset: u64) -> io::Result<()> {
+    Ok(())
+}
+
+pub(crate) fn boot_uuid() -> Option<String> {
+    let output = Command::new("/usr/sbin/sysctl").args(["-n", "kern.bootsessionuuid"]).output();
+    String::from_utf8(output.ok()?.stdout).ok()
+}
