@@ -74,6 +74,7 @@ mod position;
 mod progress;
 mod reader;
 mod runtime;
+mod salvage;
 mod scanner;
 mod stall;
 mod stats;
@@ -94,6 +95,7 @@ pub use op::{Meta, Notice, Op, Ticket};
 pub use open::{Copied, Found, Inspection, Loss, Tail, Verdict};
 pub use position::{Index, Position, Term};
 pub use reader::Reader;
+pub use salvage::Salvage;
 pub use stats::{Histogram, Stats};
 #[cfg(feature = "test-util")]
 pub use stepped::{Step, SteppedLog};

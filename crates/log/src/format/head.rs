@@ -89,6 +89,14 @@ pub(crate) fn decode_marks(head: &[u8], salt: Salt) -> Option<Marks> {
     }
 }
 
+/// The salt that any readable block of a segment's head names, for when the list is lost.
+pub(crate) fn decode_salt(head: &[u8]) -> Option<Salt> {
+    let mut blocks = head.chunks(BLOCK as usize);
+    let frame =
+        |block| [MARK, INDEX].into_iter().find_map(|magic| frame::decode(magic, block).ok());
+    blocks.find_map(frame)?.u64().map(Salt)
+}
+
 /// Where one record is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Point {

@@ -65,6 +65,12 @@ pub(crate) fn is_intact(record: &[u8], salt: Salt) -> bool {
     record[..4] == check(record, salt)
 }
 
+/// The difference between the checksum that a record has and the one that it should have.
+pub(crate) fn syndrome(record: &[u8], salt: Salt) -> u32 {
+    let stored = *record.first_chunk().expect("a record has a header");
+    u32::from_le_bytes(stored) ^ u32::from_le_bytes(check(record, salt))
+}
+
 /// What a record says of itself, before its checksum is checked.
 #[derive(Clone, Copy)]
 pub(crate) struct Header {

@@ -22,7 +22,7 @@ use crate::error::Context;
 use crate::{Error, Result};
 
 /// Locks the directory itself, so that there is no lock file to create, damage or copy.
-fn lock(disk: &dyn Disk, dir: &Path) -> Result<Box<dyn Lock>> {
+pub(crate) fn lock(disk: &dyn Disk, dir: &Path) -> Result<Box<dyn Lock>> {
     disk.create_dir_all(dir).context("create", dir)?;
     match disk.lock(dir) {
         Err(error) if error.kind() == io::ErrorKind::WouldBlock => {

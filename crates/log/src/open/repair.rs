@@ -18,6 +18,7 @@ use tidemark_disk::{Disk, Lock, Mode};
 use super::aside;
 use super::found::Site;
 use super::survey::Survey;
+use super::verdict::Loss;
 use crate::engine::{self, Catalog, Engine, Keeper, Listener, Writer};
 use crate::error::{Context, unless_shortage};
 use crate::format::head;
@@ -61,6 +62,11 @@ impl Site {
         };
         meta_files.save(&record.encode())?;
 
+        let is_list_lost = survey.unreadable == Some(Loss::ListLost);
+        if is_list_lost {
+            keep_unlisted_segments(&*disk, dir)?;
+        }
+
         let list = &mut survey.list;
         let old_epoch = list.epoch.max(remembered_epoch);
         list.epoch = old_epoch + 1;
@@ -89,7 +95,7 @@ impl Site {
             runtime.set_meta_saves(meta_files.saves)?;
         }
 
-        if damaged {
+        if damaged && !is_list_lost {
             // It is for a person to look at. A full disk must not keep the node down for it.
             let _ = keep_cut_off(&*disk, dir, &survey);
         }
@@ -148,6 +154,25 @@ fn flush_ancestors(disk: &dyn Disk, dir: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Moves all segments to where a salvage finds them. Once the new, empty list is saved they would
+/// count as free and be overwritten, although they may hold the only copy of every entry.
+fn keep_unlisted_segments(disk: &dyn Disk, dir: &Path) -> Result<()> {
+    let kept = dir.join(layout::CUT_OFF);
+    // A full disk must not keep the node down for this.
+    if unless_shortage(disk.create_dir_all(&kept).context("create", &kept))?.is_none() {
+        return Ok(());
+    }
+    disk.flush_dir(dir).context("flush", dir)?;
+    for name in disk.list(dir).context("list", dir)? {
+        if layout::segment_number(&name).is_some() {
+            let from = dir.join(&name);
+            unless_shortage(disk.rename(&from, &kept.join(&name)).context("move", &from))?;
+        }
+    }
+    disk.flush_dir(&kept).context("flush", &kept)?;
+    disk.flush_dir(dir).context("flush", dir)
 }
 
 /// Moves the dropped segments into a directory, with a copy of what follows the last good record.

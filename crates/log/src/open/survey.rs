@@ -18,7 +18,6 @@ use crate::{Index, Position, Result, Tier, layout};
 
 /// Where a log's bytes end.
 #[derive(Clone, Debug, PartialEq, Eq)]
-#[non_exhaustive]
 pub struct Tail {
     /// The segment.
     pub path: PathBuf,

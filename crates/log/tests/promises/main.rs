@@ -9,6 +9,7 @@ mod last_write;
 mod loans;
 mod refusals;
 mod rig;
+mod salvage;
 mod segments;
 mod shortages;
 mod threads;

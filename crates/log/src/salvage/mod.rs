@@ -1,0 +1,245 @@
+//! Recovers the entries behind damage, for a member that has no peer to ask.
+
+mod records;
+mod runs;
+
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_disk::Disk;
+
+use crate::error::Context;
+use crate::format::list::{self, List};
+use crate::format::meta::{self, MetaRecord};
+use crate::format::{Salt, head, record};
+use crate::twin::{Look, Twin};
+use crate::{Config, Entry, Error, Index, Log, Meta, Position, Result, layout};
+use runs::Run;
+
+/// How much is handed to the new log at a time.
+const APPEND_ENTRIES: usize = 4096;
+
+/// What could be read from a damaged log. The `tidemark-log-salvage` program is its command line.
+///
+/// An open keeps only the entries before the first damage in the tail, and leaves the rest to the
+/// peers. A salvage reads every segment instead, corrects single flipped bits, and copies what it
+/// finds into a new log. It never changes the damaged one.
+///
+/// **It is for a sole voter.** The new log opens as clean whatever is missing from its end, so a
+/// member with peers could vote for a leader that lacks a committed entry. Let such a member catch
+/// up from its peers instead.
+#[derive(Debug)]
+pub struct Salvage {
+    disk: Arc<dyn Disk>,
+    meta: Meta,
+    /// The base, if the list of segments still says.
+    listed_base: Option<Position>,
+    flushed_mark: Position,
+    sources: Vec<Source>,
+    runs: Vec<Run>,
+    corrected: Vec<Index>,
+    payload_bytes_max: usize,
+}
+
+/// A segment file, or the piece of one that a repair cut off.
+#[derive(Debug)]
+struct Source {
+    path: PathBuf,
+    salt: Salt,
+    /// The offset in the segment of the file's first byte.
+    start: u64,
+    /// Records outside this range are not part of the log.
+    indexes: RangeInclusive<Index>,
+}
+
+impl Salvage {
+    /// Reads all segments of the log in `dir`, which must not be running. That includes what an
+    /// earlier repair moved to `cut-off`, and works without the list of segments.
+    pub fn scan(disk: Arc<dyn Disk>, dir: &Path) -> Result<Self> {
+        disk.list(dir).context("list", dir)?;
+        let _lock = crate::open::lock(&*disk, dir)?;
+        let meta_files = (layout::META, meta::MAGIC);
+        let (_, record) = Twin::read(&disk, dir, meta_files, Look::Peek, MetaRecord::decode)?;
+        let record = record.ok_or_else(|| Error::MetaLost { dir: dir.to_owned() })?;
+        let list_files = (layout::LIST, list::MAGIC);
+        let (_, list) = Twin::read(&disk, dir, list_files, Look::Peek, List::decode)?;
+        let list = list.filter(|list| list.epoch >= record.epoch);
+
+        let sources = find_sources(&*disk, dir, list.as_ref())?;
+        let (mut found, mut corrected) = (Vec::<Run>::new(), Vec::new());
+        let mut payload_bytes_max = 0;
+        for (number, source) in sources.iter().enumerate() {
+            for record in source.read(&*disk)?.1 {
+                let Position { term, index } = record.position;
+                payload_bytes_max = payload_bytes_max.max(record.payload.len());
+                corrected.extend(record.corrected.then_some(index));
+                match found.last_mut() {
+                    Some(run) if (run.source, run.term, run.last + 1) == (number, term, index) => {
+                        run.last = index;
+                    }
+                    _ => found.push(Run {
+                        first: index,
+                        last: index,
+                        term,
+                        salt: source.salt,
+                        source: number,
+                    }),
+                }
+            }
+        }
+        corrected.sort_unstable();
+        corrected.dedup();
+        let flushed_mark = Log::inspect(disk.clone(), dir)?.flushed_mark.max(record.mark);
+        let listed_base = list.map(|list| list.terms.base());
+        let runs = runs::choose(found);
+        Ok(Self {
+            disk,
+            meta: record.meta,
+            listed_base,
+            flushed_mark,
+            sources,
+            runs,
+            corrected,
+            payload_bytes_max,
+        })
+    }
+
+    /// The entries that were found, as ranges with gaps between them.
+    pub fn ranges(&self) -> Vec<RangeInclusive<Index>> {
+        let joined = self.runs.chunk_by(|run, next| run.last + 1 == next.first);
+        joined.map(|runs| runs[0].first..=runs[runs.len() - 1].last).collect()
+    }
+
+    /// The entries in which one flipped bit was corrected.
+    pub fn corrected(&self) -> &[Index] {
+        &self.corrected
+    }
+
+    /// The log had been flushed at least this far, as far as its files still say.
+    pub fn flushed_mark(&self) -> Position {
+        self.flushed_mark
+    }
+
+    /// The smallest [`Config::segment_size`] that holds every entry that was found.
+    pub fn segment_size_min(&self) -> u64 {
+        (record::HEADER + self.payload_bytes_max) as u64
+    }
+
+    /// The position before the log's first entry, if that is known.
+    pub fn base(&self) -> Option<Position> {
+        let starts_at_one = self.runs.first().is_some_and(|run| run.first == Index(1));
+        self.listed_base.or(starts_at_one.then(Position::default))
+    }
+
+    /// Writes the entries after `base` into a new log, with the old term, vote and host's record.
+    /// Returns its last position.
+    ///
+    /// A log cannot have gaps. For each missing entry, `fill` supplies the kind and payload of a
+    /// stand-in that the host takes as a no-op. If it returns `None`, the new log ends there.
+    ///
+    /// The term and vote are saved last. After a failure, delete the new directory and start again.
+    pub fn write_to(
+        &self,
+        config: Config,
+        base: Position,
+        mut fill: impl FnMut(Index) -> Option<(u8, Bytes)>,
+    ) -> Result<Position> {
+        let found = Log::examine(self.disk.clone(), config)?;
+        if !found.fresh {
+            return Err(Error::Config("a salvage must be written to an empty directory"));
+        }
+        let log = found.open(Meta::default())?;
+        log.reset(base)?;
+        let mut last = base;
+        let mut loaded: Option<(usize, Vec<Entry>)> = None;
+        'copying: for run in self.runs.iter().filter(|run| run.last > base.index) {
+            while last.index + 1 < run.first {
+                let Some((kind, payload)) = fill(last.index + 1) else { break 'copying };
+                last.index = last.index + 1;
+                log.room().wait()?;
+                log.append(vec![Entry { index: last.index, term: last.term, kind, payload }])?;
+            }
+            let (_, entries) = match loaded.take_if(|(source, _)| *source == run.source) {
+                Some(same) => loaded.insert(same),
+                None => loaded.insert((run.source, self.sources[run.source].entries(&*self.disk)?)),
+            };
+            let wanted = |it: &&Entry| it.index > base.index && run.indexes().contains(&it.index);
+            let entries: Vec<Entry> = entries.iter().filter(wanted).cloned().collect();
+            for batch in entries.chunks(APPEND_ENTRIES) {
+                log.room().wait()?;
+                log.append(batch.to_vec())?;
+                last = batch[batch.len() - 1].position();
+            }
+        }
+        log.save(self.meta.clone())?;
+        log.close().map(|()| last)
+    }
+}
+
+impl Source {
+    /// The file's bytes from its first record on, and the records in them.
+    fn read(&self, disk: &dyn Disk) -> Result<(Vec<u8>, Vec<records::Record>)> {
+        let mut bytes = disk.read(&self.path).context("read", &self.path)?;
+        let head_len = head::LEN.saturating_sub(self.start);
+        bytes.drain(..bytes.len().min(head_len as usize));
+        let mut found = records::find_all(&mut bytes, self.start + head_len, self.salt);
+        found.retain(|record| self.indexes.contains(&record.position.index));
+        Ok((bytes, found))
+    }
+
+    fn entries(&self, disk: &dyn Disk) -> Result<Vec<Entry>> {
+        let (bytes, found) = self.read(disk)?;
+        let bytes = Bytes::from(bytes);
+        let entry = |record: records::Record| Entry {
+            index: record.position.index,
+            term: record.position.term,
+            kind: record.kind,
+            payload: bytes.slice(record.payload),
+        };
+        Ok(found.into_iter().map(entry).collect())
+    }
+}
+
+/// The files that may hold entries. A list says which those are, and that keeps entries out that
+/// were cut or trimmed. Without one, every segment counts.
+fn find_sources(disk: &dyn Disk, dir: &Path, list: Option<&List>) -> Result<Vec<Source>> {
+    let unsealed = list.map_or(Index(1), |list| list.terms.last().index + 1)..=Index(u64::MAX);
+    let mut sources = Vec::new();
+    let mut add = |path: PathBuf, salt: Option<Salt>, start, indexes| {
+        let salt = salt.filter(|_| disk.stat(&path).is_ok());
+        sources.extend(salt.map(|salt| Source { path, salt, start, indexes }));
+    };
+    if let Some(list) = list {
+        for segment in &list.sealed {
+            let path = layout::segment_path(dir, segment.id.number);
+            add(path, Some(segment.id.salt), 0, segment.first..=segment.last);
+        }
+        for id in &list.open {
+            add(layout::segment_path(dir, id.number), Some(id.salt), 0, unsealed.clone());
+        }
+    } else {
+        for name in disk.list(dir).context("list", dir)? {
+            let salt =
+                layout::segment_number(&name).and_then(|_| read_salt(disk, &dir.join(&name)));
+            add(dir.join(name), salt, 0, unsealed.clone());
+        }
+    }
+    let cut_off = dir.join(layout::CUT_OFF);
+    for name in disk.list(&cut_off).unwrap_or_default() {
+        // A piece has no head. Its salt is in the segment from which it was cut.
+        let piece =
+            name.split_once(".from-").and_then(|(of, at)| Some((of, at.parse::<u32>().ok()?)));
+        let (head_path, start) =
+            piece.map_or((cut_off.join(&name), 0), |(of, at)| (dir.join(of), at));
+        add(cut_off.join(&name), read_salt(disk, &head_path), start.into(), unsealed.clone());
+    }
+    Ok(sources)
+}
+
+fn read_salt(disk: &dyn Disk, path: &Path) -> Option<Salt> {
+    let mut bytes = vec![0; head::LEN as usize];
+    Look::Peek.open(disk, path).ok()??.read_at(0, &mut bytes).ok()?;
+    head::decode_salt(&bytes)
+}

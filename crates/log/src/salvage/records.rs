@@ -1,0 +1,130 @@
+//! Finds every record in the bytes of one segment, also behind damage.
+
+use std::ops::Range;
+
+use crate::format::record::{self, Header};
+use crate::format::{BLOCK, Salt};
+use crate::{Index, Position};
+
+/// The CRC-32C polynomial, with its bits reversed as the checksum uses it.
+const POLYNOMIAL: u32 = 0x82F6_3B78;
+
+pub(super) struct Record {
+    pub position: Position,
+    pub kind: u8,
+    /// Where the payload lies in the bytes.
+    pub payload: Range<usize>,
+    /// One flipped bit had to be corrected.
+    pub corrected: bool,
+}
+
+/// The records in `bytes`, which began at `file_offset` in their segment. Bits that are corrected
+/// are corrected in `bytes`.
+pub(super) fn find_all(bytes: &mut [u8], file_offset: u64, salt: Salt) -> Vec<Record> {
+    let mut records: Vec<Record> = Vec::new();
+    let mut end = 0;
+    loop {
+        // A record follows the one before it directly or, after an fsync, at the next block.
+        let next_block =
+            ((file_offset + end as u64).next_multiple_of(BLOCK) - file_offset) as usize;
+        let expected = records.last().map(|last| last.position.index + 1);
+        let places = [end, next_block];
+        let found = (places.iter().find_map(|&at| intact_at(bytes, at, salt)))
+            .or_else(|| places.iter().find_map(|&at| correct_at(bytes, at, salt, expected)))
+            .or_else(|| (end..bytes.len()).find_map(|at| intact_at(bytes, at, salt)));
+        let Some(record) = found else { return records };
+        end = record.payload.end;
+        records.push(record);
+    }
+}
+
+fn header_at(bytes: &[u8], at: usize, salt: Salt) -> Option<Header> {
+    let header = Header::decode(bytes.get(at..)?, salt)?;
+    let is_plausible = (1..=Index::BASE_MAX.0).contains(&header.position.index.0);
+    (is_plausible && header.len <= bytes.len() - at).then_some(header)
+}
+
+fn intact_at(bytes: &[u8], at: usize, salt: Salt) -> Option<Record> {
+    let Header { position, kind, len } = header_at(bytes, at, salt)?;
+    let record =
+        Record { position, kind, payload: at + record::HEADER..at + len, corrected: false };
+    record::is_intact(&bytes[at..at + len], salt).then_some(record)
+}
+
+/// The record at `at`, if flipping exactly one bit makes it intact and gives it the expected index.
+///
+/// CRC-32C tells one flipped bit from two with certainty. It mistakes heavier damage for one bit
+/// about once in 2^32 / (bits in the record) cases, so each correction is reported.
+fn correct_at(bytes: &mut [u8], at: usize, salt: Salt, expected: Option<Index>) -> Option<Record> {
+    bytes.get(at..at + record::HEADER)?;
+    let payload_bit = header_at(bytes, at, salt).and_then(|header| {
+        locate_flipped_bit(record::syndrome(&bytes[at..at + header.len], salt), header.len)
+    });
+    (0..record::HEADER * 8).chain(payload_bit).find_map(|bit| {
+        bytes[at + bit / 8] ^= 1 << (bit % 8);
+        let record = intact_at(bytes, at, salt)
+            .filter(|record| expected.is_none_or(|index| record.position.index == index));
+        if record.is_none() {
+            bytes[at + bit / 8] ^= 1 << (bit % 8);
+        }
+        record.map(|record| Record { corrected: true, ..record })
+    })
+}
+
+/// The payload bit, counted from the record's start, whose flip changes the CRC by `syndrome`.
+fn locate_flipped_bit(syndrome: u32, record_len: usize) -> Option<usize> {
+    // A flip of the last bit changes the CRC by the polynomial. Each bit before it has gone through
+    // one more step of the division.
+    let mut change = POLYNOMIAL;
+    for bit in (record::HEADER * 8..record_len * 8).rev() {
+        if change == syndrome {
+            return Some(bit);
+        }
+        change = (change >> 1) ^ if change & 1 == 1 { POLYNOMIAL } else { 0 };
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Entry, Term};
+
+    const SALT: Salt = Salt(0x0123_4567_89ab_cdef);
+
+    fn three_records() -> Vec<u8> {
+        let encode = |index| {
+            let entry =
+                Entry { index: Index(index), term: Term(1), kind: 2, payload: vec![9; 72].into() };
+            let mut bytes = vec![0; 100];
+            record::encode(&entry, SALT, &mut bytes);
+            bytes
+        };
+        [5, 6, 7].map(encode).concat()
+    }
+
+    #[test]
+    fn any_one_flipped_bit_is_corrected() {
+        let original = three_records();
+        for bit in 0..original.len() * 8 {
+            let mut bytes = original.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            let corrected: Vec<_> =
+                find_all(&mut bytes, 0, SALT).iter().map(|it| it.corrected).collect();
+            assert_eq!(corrected, [0, 1, 2].map(|record| record == bit / 800), "bit {bit}");
+            assert_eq!(bytes, original);
+        }
+    }
+
+    #[test]
+    fn a_record_with_two_flipped_bits_is_left_out_and_hides_no_other() {
+        for first in 100..199 {
+            let mut bytes = three_records();
+            bytes[first] ^= 4;
+            bytes[199] ^= 1;
+            let found: Vec<_> =
+                find_all(&mut bytes, 0, SALT).iter().map(|it| it.position.index.0).collect();
+            assert_eq!(found, [5, 7]);
+        }
+    }
+}

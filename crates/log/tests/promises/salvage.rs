@@ -1,0 +1,118 @@
+//! Salvaging the entries behind damage.
+
+use std::process::Command;
+use std::sync::Arc;
+
+use tidemark_log::{Bytes, Config, Index, Log, Op, Position, RealDisk, Salvage, Verdict};
+
+use crate::rig::{Rig, apply, assert_holds, entries, entry, vote};
+
+/// Where the first record of a segment starts.
+const FIRST_RECORD: u64 = 12_288;
+
+/// A killed log whose 2,000 entries are all in one segment.
+fn one_segment() -> Rig {
+    let mut rig = Rig::new();
+    rig.config.segment_size = 1 << 20;
+    let mut log = rig.open();
+    apply(&mut log, Op::Save(vote(99)));
+    apply(&mut log, Op::Append(entries(1..=2000)));
+    rig.disk.crash();
+    rig
+}
+
+/// The new log, after checking that it opens as clean with the old vote.
+fn salvaged(rig: &Rig, base: Option<Position>, fill: bool) -> (Salvage, Rig) {
+    let salvage = Salvage::scan(rig.seam(), &rig.config.dir).unwrap();
+    let mut new = Rig { disk: rig.disk.clone(), config: rig.config.clone() };
+    new.config.dir = format!("/new-{fill}").into();
+    let base = base.or(salvage.base()).unwrap();
+    salvage.write_to(new.config.clone(), base, |_| fill.then(|| (0, Bytes::new()))).unwrap();
+    rig.disk.power_loss();
+    let found = new.examine().unwrap();
+    assert_eq!((found.verdict, found.meta), (Verdict::Clean, rig.inspect().meta.unwrap()));
+    (salvage, new)
+}
+
+#[test]
+fn one_flipped_bit_costs_no_entry_before_or_after_the_repair() {
+    for (offset, repaired) in [(9, false), (9, true), (30_000, false), (30_000, true)] {
+        let rig = one_segment();
+        rig.disk.flip_bit(&rig.inspect().tail.unwrap().path, FIRST_RECORD + offset).unwrap();
+        assert!(rig.inspect().terms.last().index < Index(100));
+        if repaired {
+            rig.open().close().unwrap();
+        }
+        let (salvage, new) = salvaged(&rig, None, false);
+        assert_eq!(salvage.corrected().len(), 1);
+        assert_holds(&new.open().reader(), 1..=2000);
+    }
+}
+
+#[test]
+fn a_destroyed_block_is_a_gap_that_ends_the_log_or_is_filled() {
+    let rig = one_segment();
+    rig.disk.overwrite(&rig.inspect().tail.unwrap().path, 40_960, &[0xAA; 4096]).unwrap();
+    let (salvage, stopped) = salvaged(&rig, None, false);
+    let [before, after] = &salvage.ranges()[..] else { panic!("{:?}", salvage.ranges()) };
+    assert_eq!(stopped.inspect().terms.last().index, *before.end());
+
+    let reader = salvaged(&rig, None, true).1.open().reader();
+    assert_holds(&reader, 1..=before.end().0);
+    assert_holds(&reader, after.start().0..=2000);
+    let gap = reader.entries(*before.end() + 1, *after.start() - 1, usize::MAX).unwrap();
+    assert!(gap.len() < 30 && gap.iter().all(|entry| entry.payload.is_empty()));
+}
+
+#[test]
+fn segments_outlive_the_loss_of_both_lists_even_if_the_log_runs_again() {
+    for runs_again in [false, true] {
+        let rig = Rig::killed_at(600);
+        for name in ["list.a", "list.b"] {
+            rig.disk.delete(&rig.path(name)).unwrap();
+        }
+        if runs_again {
+            rig.open().settle();
+            rig.disk.power_loss();
+        }
+        assert_holds(&salvaged(&rig, None, false).1.open().reader(), 1..=600);
+    }
+}
+
+#[test]
+fn entries_that_were_cut_stay_out_and_a_snapshot_can_be_the_base() {
+    let rig = Rig::killed_at(600);
+    apply(&mut rig.open(), Op::Cut { from: Index(501) });
+    let new = salvaged(&rig, Some(entry(200).position()), false).1;
+    let terms = new.inspect().terms;
+    assert_eq!((terms.base(), terms.last()), (entry(200).position(), entry(500).position()));
+}
+
+#[test]
+fn the_program_salvages_real_files_and_refuses_to_guess_at_a_gap() {
+    let root = tempfile::tempdir().unwrap();
+    let at = |name: &str| root.path().join(name);
+    let examine =
+        |name| Log::examine(Arc::new(RealDisk), Config::new(at(name), at("run"))).unwrap();
+    let log = examine("log").open(vote(99)).unwrap();
+    log.append(entries(1..=2000)).unwrap();
+    log.close().unwrap();
+    let tail = Log::inspect(Arc::new(RealDisk), &at("log")).unwrap().tail.unwrap().path;
+    let mut bytes = std::fs::read(&tail).unwrap();
+    bytes[FIRST_RECORD as usize + 30] ^= 1;
+    bytes[400_000..400_100].fill(0);
+    std::fs::write(&tail, &bytes).unwrap();
+
+    let run = |extra: &[&str]| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidemark-log-salvage"));
+        command.arg(at("log")).arg("--to").arg(at("new")).args(extra).output().unwrap()
+    };
+    let refused = run(&[]);
+    let report = String::from_utf8_lossy(&refused.stdout);
+    assert!(report.contains("are missing") && report.contains("corrected in entry 1."), "{report}");
+    assert!(!refused.status.success() && !at("new").exists());
+    assert!(run(&["--fill-gaps"]).status.success());
+    assert_eq!(std::fs::read(&tail).unwrap(), bytes);
+    let found = examine("new");
+    assert_eq!((found.terms.last().index, found.copied), (Index(2000), None));
+}
