@@ -99,8 +99,8 @@ impl Machine {
 
     fn examine(&self) -> Found {
         let dir = self.dir.path();
-        let config = tidemark_log::Config::new(dir.join("data/log"), dir.join("run"));
-        let config = tidemark_log::Config { segment_size: 64 << 10, ..config };
+        let mut config = tidemark_log::Config::new(dir.join("data/log"), dir.join("run"));
+        config.segment_size = 64 << 10;
         Log::examine(Arc::new(RealDisk), config).unwrap()
     }
 

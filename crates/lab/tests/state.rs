@@ -201,12 +201,10 @@ impl World {
 }
 
 fn open_log(dir: &Path, runtime_dir: &Path, segment_size: u64) -> Result<SteppedLog, String> {
-    let config = Config {
-        segment_size,
-        prepare_bytes_per_second: 0,
-        spent_dir: Some(Store::spent_dir(&dir.join("state"))),
-        ..Config::new(dir.join("log"), runtime_dir)
-    };
+    let mut config = Config::new(dir.join("log"), runtime_dir);
+    config.segment_size = segment_size;
+    config.prepare_bytes_per_second = 0;
+    config.spent_dir = Some(Store::spent_dir(&dir.join("state")));
     let found = Log::examine(Arc::new(RealDisk), config).map_err(|error| error.to_string())?;
     if let Verdict::PossiblyLost { reason, .. } = &found.verdict {
         return Err(reason.to_string());

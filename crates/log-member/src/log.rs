@@ -98,7 +98,8 @@ mod tests {
 
     #[test]
     fn view_shows_every_change_at_once_whether_from_memory_or_disk() {
-        let config = Config { segment_size: 4 << 20, ..Config::new("/log", "/run") };
+        let mut config = Config::new("/log", "/run");
+        config.segment_size = 4 << 20;
         let found = Start::New.examine(Arc::new(FaultDisk::new(1)), config).unwrap();
         let mut log = MemberLog::accept(found, Meta::default(), || {}).unwrap();
         let (mut rng, mut model) = (fastrand::Rng::with_seed(1), Vec::<Entry>::new());

@@ -29,6 +29,7 @@ impl std::fmt::Display for Tier {
 
 /// How a log is run. Start from [`Config::new`].
 #[derive(Clone, Debug)]
+#[non_exhaustive]
 pub struct Config {
     /// The log's own directory. It is created if it is missing.
     pub dir: PathBuf,

@@ -125,14 +125,12 @@ fn racing_rewinds_lose_nothing_acknowledged_and_bring_nothing_back() {
         disk.mount_volatile(Path::new("/run")).unwrap();
         disk.set_garbling(rng.bool());
         let tier = if seed % 2 == 0 { Tier::Strict } else { Tier::Relaxed };
-        let config = Config {
-            tier,
-            segment_size: 32 << 10,
-            batch_bytes_max: rng.u64(1..50_000),
-            unflushed_entries_max: rng.u64(1..40),
-            recycled_segments_max: rng.usize(..3),
-            ..Config::new("/log", "/run")
-        };
+        let mut config = Config::new("/log", "/run");
+        config.tier = tier;
+        config.segment_size = 32 << 10;
+        config.batch_bytes_max = rng.u64(1..50_000);
+        config.unflushed_entries_max = rng.u64(1..40);
+        config.recycled_segments_max = rng.usize(..3);
         let (sender, moments) = mpsc::channel::<Moment>();
         let (machine, mut written, mut durable) = (disk.clone(), Ticket(0), Ticket(0));
         let found = Log::examine(Arc::new(disk.clone()), config.clone()).unwrap();

@@ -69,10 +69,8 @@ impl Recovery {
         if identity.tier().is_none() {
             return Err(refused("this node never joined a cluster: recover one that did"));
         }
-        let config = tidemark_log::Config {
-            tier: look.tier,
-            ..tidemark_log::Config::new(data_dir.join("log"), runtime_dir)
-        };
+        let mut config = tidemark_log::Config::new(data_dir.join("log"), runtime_dir);
+        config.tier = look.tier;
         let found = Log::examine(Arc::new(RealDisk), config)?;
         Ok(Self { found, data_dir: data_dir.to_owned(), identity })
     }

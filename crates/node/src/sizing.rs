@@ -67,19 +67,17 @@ impl Config {
     }
 
     pub(crate) fn for_log(&self) -> tidemark_log::Config {
-        tidemark_log::Config {
-            tier: self.durability.into(),
-            segment_size: self.segment_bytes,
-            // The state keeps most segments of a busy log, so zeroes would double what is written.
-            prepare_bytes_per_second: 32 * MIB as u64,
-            spent_dir: self
-                .state_shares_the_log_disk()
-                .then(|| Store::spent_dir(&self.state_dir())),
-            // Entries usually commit before they are marked, and an fsync for the mark alone would
-            // hold up the next batch. The replica asks for one at once when a commit needs it.
-            mark_delay: std::time::Duration::from_millis(2),
-            ..tidemark_log::Config::new(self.log_dir(), &self.runtime_dir)
-        }
+        let mut config = tidemark_log::Config::new(self.log_dir(), &self.runtime_dir);
+        config.tier = self.durability.into();
+        config.segment_size = self.segment_bytes;
+        // The state keeps most segments of a busy log, so zeroes would double what is written.
+        config.prepare_bytes_per_second = 32 * MIB as u64;
+        config.spent_dir =
+            self.state_shares_the_log_disk().then(|| Store::spent_dir(&self.state_dir()));
+        // Entries usually commit before they are marked, and an fsync for the mark alone would
+        // hold up the next batch. The replica asks for one at once when a commit needs it.
+        config.mark_delay = std::time::Duration::from_millis(2);
+        config
     }
 
     /// If it does not, the log has no use for the state's spent files. It must not even look for

@@ -95,8 +95,8 @@ fn write_log(
     entry: Option<(u8, &[u8])>,
 ) {
     let dir = &cluster.nodes[0].data_dir;
-    let config =
-        Config { segment_size: 4 << 20, ..Config::new(dir.join("log"), dir.with_extension("run")) };
+    let mut config = Config::new(dir.join("log"), dir.with_extension("run"));
+    config.segment_size = 4 << 20;
     let found = Log::examine(Arc::new(RealDisk), config).unwrap();
     let mut identity: Value = serde_json::from_slice(&found.meta.host).unwrap();
     edit_identity(&mut identity);

@@ -150,12 +150,11 @@ impl Machine {
 }
 
 pub fn log_config(plan: &Plan) -> tidemark_log::Config {
-    tidemark_log::Config {
-        tier: plan.tier,
-        segment_size: plan.segment_size,
-        recycled_segments_max: 2,
-        // As in the server. The simulator keeps the time itself, so any delay will do.
-        mark_delay: std::time::Duration::from_millis(2),
-        ..tidemark_log::Config::new(LOG_DIR, RUNTIME_DIR)
-    }
+    let mut config = tidemark_log::Config::new(LOG_DIR, RUNTIME_DIR);
+    config.tier = plan.tier;
+    config.segment_size = plan.segment_size;
+    config.recycled_segments_max = 2;
+    // As in the server. The simulator keeps the time itself, so any delay will do.
+    config.mark_delay = std::time::Duration::from_millis(2);
+    config
 }

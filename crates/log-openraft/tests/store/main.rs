@@ -26,7 +26,9 @@ fn new_disk(seed: u64) -> FaultDisk {
 }
 
 fn config() -> Config {
-    Config { segment_size: 16 << 10, ..Config::new("/log", "/run") }
+    let mut config = Config::new("/log", "/run");
+    config.segment_size = 16 << 10;
+    config
 }
 
 fn open(disk: &FaultDisk, start: Start) -> Opened<Types> {

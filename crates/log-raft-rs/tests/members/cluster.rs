@@ -58,7 +58,8 @@ pub fn settings(member: usize) -> Settings {
 }
 
 pub fn try_open(disk: &FaultDisk, settings: Settings, start: Start) -> Result<Node> {
-    let config = Config { segment_size: 16 << 10, ..Config::new("/log", "/run") };
+    let mut config = Config::new("/log", "/run");
+    config.segment_size = 16 << 10;
     let logger = slog::Logger::root(slog::Discard, slog::o!());
     Node::open(Arc::new(disk.clone()), config, start, settings, &logger, || {})
 }

@@ -13,12 +13,13 @@ use crate::rig::{assert_holds, entry, fill, vote};
 fn a_log_of_format_1_is_still_read_and_appended_to() {
     let stored = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored/format-1");
     let root = tempfile::tempdir().unwrap();
-    let config = Config::new(root.path().join("log"), root.path().join("run"));
+    let mut config = Config::new(root.path().join("log"), root.path().join("run"));
     std::fs::create_dir(&config.dir).unwrap();
     for name in RealDisk.list(&stored).unwrap() {
         std::fs::copy(stored.join(&name), config.dir.join(&name)).unwrap();
     }
-    let found = Log::examine(Arc::new(RealDisk), Config { segment_size: 8192, ..config }).unwrap();
+    config.segment_size = 8192;
+    let found = Log::examine(Arc::new(RealDisk), config).unwrap();
     assert_eq!((&found.verdict, &found.meta), (&Verdict::Clean, &vote(9)));
     assert_eq!(found.copied, Some(Copied::OtherFiles));
     let base = found.terms.base();
