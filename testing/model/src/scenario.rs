@@ -1,0 +1,162 @@
+//! The bounds of each search.
+
+use crate::rules::Mode;
+
+/// How often each kind of step may still happen. Replication and fsyncs have no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Budget {
+    /// Elections that are won. Each winner appends one write.
+    pub elections: u8,
+    /// Further writes.
+    pub writes: u8,
+    /// Voters that are added or removed.
+    pub changes: u8,
+    /// Power cuts of one node each, which may tear a write.
+    pub power_cuts: u8,
+    /// Logs that lose entries which were synced.
+    pub damaged_tails: u8,
+    /// Disks that are replaced by empty ones.
+    pub empty_disks: u8,
+    /// Disks that are replaced by an earlier copy of themselves.
+    pub old_copies: u8,
+    /// Runs of `recover --accept-loss`, real or rehearsed.
+    pub recoveries: u8,
+}
+
+const NOTHING: Budget = Budget {
+    elections: 0,
+    writes: 0,
+    changes: 0,
+    power_cuts: 0,
+    damaged_tails: 0,
+    empty_disks: 0,
+    old_copies: 0,
+    recoveries: 0,
+};
+
+/// A cluster, and what may happen to it. Every order of those events is checked.
+#[derive(Clone, Copy, Debug)]
+pub struct Scenario {
+    /// A name for reports.
+    pub name: &'static str,
+    /// The cluster's durability mode.
+    pub mode: Mode,
+    /// The number of machines, at most five.
+    pub seats: usize,
+    /// How many of them the cluster is created on.
+    pub founders: usize,
+    /// What may happen.
+    pub budget: Budget,
+}
+
+impl Scenario {
+    const fn strict(name: &'static str, seats: usize, budget: Budget) -> Self {
+        Self { name, mode: Mode::Strict, seats, founders: seats, budget }
+    }
+
+    const fn relaxed(name: &'static str, seats: usize, budget: Budget) -> Self {
+        Self { mode: Mode::Relaxed, ..Self::strict(name, seats, budget) }
+    }
+
+    /// A cluster is created on one node and grows, and a disk is replaced.
+    pub const GROWTH: Self = Self {
+        founders: 1,
+        ..Self::strict("growth", 3, Budget { elections: 2, changes: 3, empty_disks: 1, ..NOTHING })
+    };
+
+    /// Three nodes have torn writes and damaged tails.
+    pub const TAILS: Self = Self::strict(
+        "tails",
+        3,
+        Budget { elections: 2, power_cuts: 1, damaged_tails: 2, ..NOTHING },
+    );
+
+    /// Five nodes have a damaged tail.
+    pub const TAILS_OF_FIVE: Self =
+        Self::strict("tails of five", 5, Budget { elections: 2, damaged_tails: 1, ..NOTHING });
+
+    /// A disk is emptied, and the cluster swaps the new one in.
+    pub const EMPTY_DISK: Self = Self::strict(
+        "empty disk",
+        3,
+        Budget { elections: 2, changes: 2, empty_disks: 1, ..NOTHING },
+    );
+
+    /// A disk is rolled back to an earlier copy.
+    pub const OLD_COPY: Self =
+        Self::strict("old copy", 3, Budget { elections: 2, writes: 1, old_copies: 1, ..NOTHING });
+
+    /// An operator recovers a node at any moment, whether or not that is called for.
+    pub const RECOVERY: Self = Self::strict(
+        "recovery",
+        3,
+        Budget { elections: 2, writes: 1, changes: 1, recoveries: 1, ..NOTHING },
+    );
+
+    /// A relaxed cluster loses power.
+    pub const RELAXED: Self =
+        Self::relaxed("relaxed", 3, Budget { elections: 2, writes: 2, power_cuts: 2, ..NOTHING });
+
+    /// A relaxed cluster loses power and synced entries.
+    pub const RELAXED_TAILS: Self = Self::relaxed(
+        "relaxed tails",
+        3,
+        Budget { elections: 2, writes: 1, power_cuts: 1, damaged_tails: 2, ..NOTHING },
+    );
+
+    /// The searches that take seconds, and run with the tests.
+    pub const QUICK: [Self; 8] = [
+        Self::GROWTH,
+        Self::TAILS,
+        Self::TAILS_OF_FIVE,
+        Self::EMPTY_DISK,
+        Self::OLD_COPY,
+        Self::RECOVERY,
+        Self::RELAXED,
+        Self::RELAXED_TAILS,
+    ];
+
+    /// The searches that take minutes.
+    pub const LONG: [Self; 6] = [
+        Self::strict(
+            "tails over three terms",
+            3,
+            Budget { elections: 3, power_cuts: 1, damaged_tails: 2, ..NOTHING },
+        ),
+        Self::strict(
+            "torn and damaged tails of five",
+            5,
+            Budget { elections: 2, power_cuts: 1, damaged_tails: 2, ..NOTHING },
+        ),
+        Self {
+            founders: 3,
+            ..Self::strict(
+                "tails while members change",
+                4,
+                Budget { elections: 2, changes: 1, damaged_tails: 2, ..NOTHING },
+            )
+        },
+        Self::strict(
+            "recovery after damage",
+            3,
+            Budget {
+                elections: 2,
+                changes: 1,
+                damaged_tails: 1,
+                empty_disks: 1,
+                recoveries: 1,
+                ..NOTHING
+            },
+        ),
+        Self::strict(
+            "recovery of five",
+            5,
+            Budget { elections: 1, changes: 3, recoveries: 1, ..NOTHING },
+        ),
+        Self::relaxed(
+            "relaxed over three terms",
+            3,
+            Budget { elections: 3, writes: 1, power_cuts: 3, empty_disks: 1, ..NOTHING },
+        ),
+    ];
+}

@@ -1,0 +1,464 @@
+//! Everything that can happen next, and what it does.
+//!
+//! There are no messages in flight. A step is one exchange between the nodes that it names, and any
+//! step may be put off for ever, which stands for pauses, partitions and lost messages.
+
+use crate::promises::Violation;
+use crate::rules::{Mode, Mutant, Outcome, Rules, WINDOW};
+use crate::state::{
+    Ack, Entry, Kind, Leadership, Membership, Node, Position, Recovery, SEATS_MAX, Seat, State,
+    common_prefix,
+};
+
+/// Every term of a recovered history is above every term of the old one.
+const RECOVERY_TERM: u8 = 100;
+
+/// How far a write gets on its way to the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Reach {
+    /// The page cache.
+    Written,
+    /// The disk.
+    Synced,
+    /// The disk, and a further fsync has made the ack mark cover it.
+    Marked,
+    /// The power fails during the fsync. The intent reaches the disk, and the entries do not.
+    Torn,
+}
+
+/// What a node with a damaged tail still has, to tell how far its log went.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Evidence {
+    /// Only the process was killed, so the exact mark is in the runtime directory.
+    RuntimeMark,
+    /// The power failed. The ack mark and the intent on the disk are readable.
+    DiskMark,
+    /// The power failed, and the marks on the disk are damaged too.
+    Nothing,
+}
+
+/// One thing that happens. Each number names a seat, unless its field says otherwise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[expect(missing_docs, reason = "the fields are described with their variants")]
+pub enum Step {
+    /// The founders create a cluster.
+    Bootstrap,
+    /// A candidate is elected by the seats whose bits are set in `heard`.
+    Elect { candidate: Seat, heard: u8 },
+    /// A leader appends a client's write.
+    Write { leader: Seat },
+    /// A leader adds the node in `seat` as a voter, or removes that seat's voter.
+    ChangeMembership { leader: Seat, seat: Seat },
+    /// A node, which may be the leader itself, takes the leader's log up to the index `through`.
+    Replicate { leader: Seat, to: Seat, through: u8, reach: Reach },
+    /// A node loses what it has not synced.
+    PowerCut { seat: Seat },
+    /// A stopped node loses all but `kept` entries of its log.
+    DamageTail { seat: Seat, kept: u8, evidence: Evidence },
+    /// A node is started on an empty disk.
+    EmptyDisk { seat: Seat },
+    /// An operator copies a disk.
+    TakeCopy { seat: Seat },
+    /// An operator puts that copy back.
+    RestoreCopy,
+    /// An operator accepts a loss on a node's directory, or rehearses that on a copy of it.
+    Recover { seat: Seat, is_rehearsal: bool },
+    /// A node gives up its data to join the recovered history.
+    JoinRecovery { seat: Seat },
+}
+
+/// Lists the steps that are possible in `state`.
+pub(crate) fn possible(rules: Rules, state: &State, steps: &mut Vec<Step>) {
+    let founders_are_empty = state.nodes.iter().all(|it| !it.is_founder || it.membership.is_none());
+    // The operator runs `init` once.
+    if state.histories == 0 || (founders_are_empty && rules.has(Mutant::BootstrapWithoutInit)) {
+        steps.push(Step::Bootstrap);
+    }
+    if state.copy.is_some() {
+        steps.push(Step::RestoreCopy);
+    }
+    for (seat, node) in state.nodes.iter().enumerate() {
+        let Some(membership) = &node.membership else { continue };
+        if node.leadership.is_some() {
+            possible_for_leader(rules, state, seat, steps);
+        } else if state.budget.elections > 0 && state.is_present(membership, seat) {
+            let present = state.present_voters(membership).fold(0, |bits, it| bits | 1 << it);
+            let subsets =
+                (1..=present).filter(|bits| bits & !present == 0 && bits & 1 << seat != 0);
+            steps.extend(subsets.map(|heard| Step::Elect { candidate: seat, heard }));
+        }
+        possible_faults(rules, state, seat, steps);
+        if let Some(recovery) = &state.recovery
+            && membership.history == recovery.old_history
+            && rules.may_join_recovery(state, seat, recovery)
+        {
+            steps.push(Step::JoinRecovery { seat });
+        }
+    }
+}
+
+fn possible_for_leader(rules: Rules, state: &State, leader: Seat, steps: &mut Vec<Step>) {
+    let node = &state.nodes[leader];
+    let (Some(membership), Some(leadership)) = (&node.membership, &node.leadership) else { return };
+    if state.budget.writes > 0 && rules.may_serve(membership) {
+        steps.push(Step::Write { leader });
+    }
+
+    // One change at a time, and none before the leader has committed in its term.
+    let uncommitted = &node.log[leadership.committed.into()..];
+    if state.budget.changes > 0
+        && node.position(leadership.committed).term == node.term
+        && !uncommitted.iter().any(|entry| matches!(entry.kind, Kind::Membership(_)))
+    {
+        for (seat, other) in state.nodes.iter().enumerate().filter(|(seat, _)| *seat != leader) {
+            let is_awaited = membership.voters_min == 0
+                || state.recovery.is_some_and(|it| it.old_voters[seat].is_some());
+            let may_join = is_awaited && other.history().is_none_or(|it| it == membership.history);
+            if membership.voters[seat].is_some() || (may_join && other.term <= node.term) {
+                steps.push(Step::ChangeMembership { leader, seat });
+            }
+        }
+    }
+
+    let reaches: &[Reach] = match rules.mode {
+        Mode::Strict if state.budget.power_cuts > 0 => &[Reach::Synced, Reach::Marked, Reach::Torn],
+        Mode::Strict => &[Reach::Synced, Reach::Marked],
+        Mode::Relaxed => &[Reach::Written, Reach::Marked],
+    };
+    for to in state.present_voters(membership).filter(|it| state.nodes[*it].term <= node.term) {
+        let matching = common_prefix(&node.log, &state.nodes[to].log);
+        for through in matching.max(1)..=node.len() {
+            steps.extend(reaches.iter().map(|&reach| Step::Replicate {
+                leader,
+                to,
+                through,
+                reach,
+            }));
+        }
+    }
+}
+
+fn possible_faults(rules: Rules, state: &State, seat: Seat, steps: &mut Vec<Step>) {
+    let (node, budget) = (&state.nodes[seat], &state.budget);
+    if budget.power_cuts > 0 && (rules.mode == Mode::Relaxed || node.leadership.is_some()) {
+        steps.push(Step::PowerCut { seat });
+    }
+    for kept in (0..node.durable).filter(|_| budget.damaged_tails > 0) {
+        let evidence = [Evidence::RuntimeMark, Evidence::DiskMark, Evidence::Nothing];
+        steps.extend(evidence.map(|evidence| Step::DamageTail { seat, kept, evidence }));
+    }
+    if budget.empty_disks > 0 {
+        steps.push(Step::EmptyDisk { seat });
+    }
+    if budget.old_copies > 0 {
+        steps.push(Step::TakeCopy { seat });
+    }
+    if budget.recoveries > 0 {
+        steps.push(Step::Recover { seat, is_rehearsal: false });
+        steps.push(Step::Recover { seat, is_rehearsal: true });
+    }
+}
+
+/// The state after `step`, unless the step turns out to be impossible.
+pub(crate) fn take(rules: Rules, before: &State, step: Step) -> Option<State> {
+    let mut state = before.clone();
+    match step {
+        Step::Bootstrap => bootstrap(&mut state),
+        Step::Elect { candidate, heard } => elect(rules, &mut state, candidate, heard)?,
+        Step::Write { leader } => {
+            state.budget.writes -= 1;
+            append(&mut state.nodes[leader], Kind::Write);
+        }
+        Step::ChangeMembership { leader, seat } => change_membership(&mut state, leader, seat),
+        Step::Replicate { leader, to, through, reach } => {
+            replicate(rules, &mut state, (leader, to), through, reach)?;
+        }
+        Step::PowerCut { seat } => {
+            state.budget.power_cuts -= 1;
+            cut_power(rules, &mut state.nodes[seat]);
+        }
+        Step::DamageTail { seat, kept, evidence } => {
+            state.budget.damaged_tails -= 1;
+            state.promises.note_disk_fault();
+            damage_tail(rules, &mut state.nodes[seat], kept, evidence);
+        }
+        Step::EmptyDisk { seat } => empty_disk(rules, &mut state, seat),
+        Step::TakeCopy { seat } => {
+            state.budget.old_copies -= 1;
+            state.copy = Some((seat, state.nodes[seat]));
+        }
+        Step::RestoreCopy => restore_copy(rules, &mut state),
+        Step::Recover { seat, is_rehearsal } => recover(&mut state, seat, is_rehearsal),
+        Step::JoinRecovery { seat } => join_recovery(rules, &mut state, seat),
+    }
+    if rules.mode == Mode::Relaxed {
+        note_what_is_synced(&mut state);
+    }
+    (state != *before).then_some(state)
+}
+
+fn bootstrap(state: &mut State) {
+    let mut voters = [None; SEATS_MAX];
+    for (voter, node) in voters.iter_mut().zip(&state.nodes) {
+        *voter = node.is_founder.then_some(node.disk);
+    }
+    let membership = Membership { history: state.histories, index: 0, voters, voters_min: 0 };
+    state.histories += 1;
+    for node in state.nodes.iter_mut().filter(|node| node.is_founder) {
+        node.membership = Some(membership);
+    }
+}
+
+fn append(leader: &mut Node, kind: Kind) {
+    let history = leader.history().expect("a leader belongs to a cluster");
+    leader.log.push(Entry { history, term: leader.term, kind });
+}
+
+fn elect(rules: Rules, state: &mut State, candidate: Seat, heard: u8) -> Option<()> {
+    let membership = state.nodes[candidate].membership?;
+    let seats = || (0..SEATS_MAX).filter(|seat| heard & 1 << seat != 0);
+    let ballots: Vec<&Node> = seats().map(|seat| &state.nodes[seat]).collect();
+    let gone = membership.voter_count() - state.present_voters(&membership).count();
+    let last = state.nodes[candidate].last();
+    let outcome = rules.judge(&membership, last, &ballots, gone);
+    if outcome == Outcome::Lost {
+        return None;
+    }
+    let term = ballots.iter().map(|node| node.term).max()? + 1;
+    check_winner(rules, state, candidate, outcome);
+
+    state.budget.elections -= 1;
+    seats().for_each(|seat| state.nodes[seat].enter_term(term));
+    let leader = &mut state.nodes[candidate];
+    leader.leadership = Some(Leadership::default());
+    if outcome == Outcome::WonInDoubt && !rules.has(Mutant::RelaxedNoVoids) {
+        (0..WINDOW).for_each(|_| append(leader, Kind::Void));
+    } else {
+        // The entry that opens a term stands for the leader's first write.
+        append(leader, Kind::Write);
+    }
+    leader.target = Some(leader.len());
+    Some(())
+}
+
+/// A new leader must hold every write that its history has acknowledged.
+fn check_winner(rules: Rules, state: &mut State, winner: Seat, outcome: Outcome) {
+    let (node, promises) = (state.nodes[winner], &state.promises);
+    if promises.history() != node.history() || promises.is_all_held_by(&node.log) {
+        return;
+    }
+    if rules.mode == Mode::Relaxed && outcome == Outcome::WonInDoubt {
+        let kept = promises.held_by(&node.log);
+        let membership = node.membership.expect("a candidate belongs to a cluster");
+        let has_more = |seat: Seat| promises.held_by(&state.nodes[seat].log) > kept;
+        let is_still_on_a_disk = state.present_voters(&membership).any(has_more);
+        state.promises.note_relaxed_loss(kept, is_still_on_a_disk);
+    } else {
+        state.promises.report(Violation::LostWrite);
+    }
+}
+
+/// A new voter has first caught up as a learner.
+fn change_membership(state: &mut State, leader: Seat, seat: Seat) {
+    state.budget.changes -= 1;
+    let source = state.nodes[leader];
+    let mut voters = source.membership.expect("a leader belongs to a cluster").voters;
+    if voters[seat].take().is_none() {
+        let learner = &mut state.nodes[seat];
+        let (membership, term, log, len) =
+            (source.membership, source.term, source.log, source.len());
+        let empty = learner.emptied(learner.disk);
+        *learner = Node { membership, term, log, durable: len, marked: len, ..empty };
+        voters[seat] = Some(learner.disk);
+    } else {
+        state.promises.note_removal();
+    }
+    append(&mut state.nodes[leader], Kind::Membership(voters));
+}
+
+fn replicate(
+    rules: Rules,
+    state: &mut State,
+    (leader, to): (Seat, Seat),
+    through: u8,
+    reach: Reach,
+) -> Option<()> {
+    let source = state.nodes[leader];
+    let node = &mut state.nodes[to];
+    node.enter_term(source.term);
+    if node.membership?.index < source.membership?.index {
+        node.membership = source.membership;
+    }
+    if node.doubt.is_some() || node.intent.is_some() {
+        node.target.get_or_insert(source.len());
+    }
+    let matching = common_prefix(&node.log, &source.log);
+    if matching < through {
+        if matching < node.len() {
+            node.truncate(matching);
+            if rules.mode == Mode::Relaxed {
+                node.doubt = node.doubt.min(Some(node.last()));
+            }
+        }
+        node.log.extend_from_slice(&source.log[matching.into()..through.into()]);
+    }
+
+    let is_synced = node.durable == node.len();
+    match reach {
+        Reach::Written => {}
+        Reach::Synced if is_synced => {}
+        Reach::Synced => (node.marked, node.durable) = (node.durable, node.len()),
+        Reach::Marked => (node.marked, node.durable) = (node.len(), node.len()),
+        Reach::Torn if is_synced => return None,
+        Reach::Torn => {
+            note_incomplete_write(rules, node, node.last());
+            cut_power(rules, node);
+            state.budget.power_cuts -= 1;
+            return Some(());
+        }
+    }
+    if rules.has_caught_up(node, through) {
+        (node.doubt, node.intent, node.target) = (None, None, None);
+    }
+    let ack = rules.ack(node, through);
+    acknowledge(rules, state, leader, to, ack);
+    Some(())
+}
+
+/// An acknowledgement stays with the leader even if its sender then forgets the entries.
+fn acknowledge(rules: Rules, state: &mut State, leader: Seat, from: Seat, ack: Ack) {
+    let node = &mut state.nodes[leader];
+    let (Some(mut membership), Some(mut leadership)) = (node.membership, node.leadership) else {
+        unreachable!("only a leader is acknowledged");
+    };
+    leadership.acks[from] = ack;
+    let reached = rules.commit_index(&membership, &leadership.acks);
+    let has_committed = reached > leadership.committed && node.position(reached).term == node.term;
+    if has_committed {
+        leadership.committed = reached;
+        for (entry, index) in node.log.iter().zip(1..=reached).skip(membership.index.into()) {
+            if let Kind::Membership(voters) = entry.kind {
+                membership = Membership { index, voters, ..membership };
+            }
+        }
+        if membership.voter_count() >= membership.voters_min {
+            membership.voters_min = 0;
+        }
+    }
+    node.membership = Some(membership);
+    node.leadership = Some(leadership);
+    if has_committed && rules.may_serve(&membership) {
+        answer_clients(state, leader, reached);
+    }
+}
+
+fn answer_clients(state: &mut State, leader: Seat, committed: u8) {
+    let node = state.nodes[leader];
+    let log = &node.log[..committed.into()];
+    let new_history = state.recovery.map(|recovery| recovery.new_history);
+    let is_recovered = node.history() == new_history;
+    let has_been_replaced = new_history.is_some() && state.promises.history() == new_history;
+    match (is_recovered, has_been_replaced) {
+        (true, false) => state.promises.note_recovered_commit(log),
+        // Its acknowledgements came from disks that have failed since.
+        (false, true) if state.promises.disk_faults() > 0 => {}
+        _ => state.promises.note_commit(log),
+    }
+}
+
+fn cut_power(rules: Rules, node: &mut Node) {
+    node.forget_memory();
+    node.truncate(node.durable);
+    if rules.mode == Mode::Relaxed {
+        node.doubt = node.doubt.max(Some(node.last()));
+    }
+}
+
+fn note_incomplete_write(rules: Rules, node: &mut Node, end: Position) {
+    if !rules.has(Mutant::LastWriteIsAlwaysTorn) {
+        node.intent = node.intent.max(Some(end));
+    }
+}
+
+fn damage_tail(rules: Rules, node: &mut Node, kept: u8, evidence: Evidence) {
+    let mark = match evidence {
+        Evidence::RuntimeMark => Some(node.last()),
+        Evidence::DiskMark if rules.mode == Mode::Strict => {
+            note_incomplete_write(rules, node, node.position(node.durable));
+            (kept < node.marked).then(|| node.position(node.marked))
+        }
+        Evidence::DiskMark | Evidence::Nothing => Some(Position::end_of(node.term)),
+    };
+    node.doubt = node.doubt.max(mark);
+    node.forget_memory();
+    node.truncate(kept);
+}
+
+fn empty_disk(rules: Rules, state: &mut State, seat: Seat) {
+    state.budget.empty_disks -= 1;
+    state.promises.note_disk_fault();
+    let node = &mut state.nodes[seat];
+    *node = if rules.has(Mutant::EmptyDiskKeepsId) {
+        Node { membership: node.membership, ..node.emptied(node.disk) }
+    } else {
+        node.emptied(node.disk + 1)
+    };
+}
+
+/// The model assumes that an old copy is recognised as one. It keeps its data under a new id.
+fn restore_copy(rules: Rules, state: &mut State) {
+    let (seat, mut copy) = state.copy.take().expect("there is a copy");
+    state.promises.note_disk_fault();
+    copy.forget_memory();
+    if !rules.has(Mutant::OldCopyKeepsId) {
+        copy.disk = state.nodes[seat].disk + 1;
+    }
+    state.nodes[seat] = copy;
+}
+
+/// The directory becomes the sole voter and the leader of a new history.
+fn recover(state: &mut State, seat: Seat, is_rehearsal: bool) {
+    state.budget.recoveries -= 1;
+    let old = state.nodes[seat];
+    let old_membership = old.membership.expect("only a member is recovered");
+    let history = state.histories;
+    state.histories += 1;
+    state.recovery = Some(Recovery {
+        seat: (!is_rehearsal).then_some(seat),
+        old_history: old_membership.history,
+        new_history: history,
+        origin: old.last(),
+        old_voters: old_membership.voters,
+    });
+    if is_rehearsal {
+        return;
+    }
+    state.promises.note_loss_accepted();
+
+    let node = &mut state.nodes[seat];
+    *node = Node { term: RECOVERY_TERM, log: old.log, ..old.emptied(old.disk + 1) };
+    let mut voters = [None; SEATS_MAX];
+    voters[seat] = Some(node.disk);
+    let (index, voters_min) = (node.len() + 1, old_membership.majority());
+    node.membership = Some(Membership { history, index, voters, voters_min });
+    append(node, Kind::Membership(voters));
+    (node.durable, node.marked) = (index, index);
+    node.leadership = Some(Leadership { committed: index, ..Leadership::default() });
+}
+
+fn join_recovery(rules: Rules, state: &mut State, seat: Seat) {
+    let (node, recovery) = (state.nodes[seat], state.recovery.expect("there is a recovery"));
+    let membership = node.membership.expect("only a member joins a recovery");
+    let kept = recovery.seat.map_or(0, |it| state.promises.held_by(&state.nodes[it].log));
+    if state.promises.held_by(&node.log) > kept && rules.can_work(state, &membership) {
+        state.promises.report(Violation::DiscardedByWorkingCluster);
+    }
+    state.nodes[seat] = node.emptied(node.disk + 1);
+}
+
+fn note_what_is_synced(state: &mut State) {
+    let synced = |node: &Node| state.promises.held_by(&node.log).min(node.durable);
+    let mut synced: Vec<u8> = state.nodes.iter().map(synced).collect();
+    synced.sort_unstable();
+    state.promises.note_synced_by_majority(synced[synced.len() / 2]);
+}

@@ -1,0 +1,90 @@
+//! The right rules keep every promise, and the search finds what each wrong rule breaks.
+
+use tidemark_model::{Evidence, Mutant, Scenario, Step, Violation, counterexample, search};
+
+/// Checks every state of a scenario, which must include the situation that it was written for.
+fn assert_safe(scenario: Scenario, must_reach: &str) {
+    let found = search(scenario, None);
+    assert_eq!(found.violation, None, "{}", scenario.name);
+    assert!(found.reached.contains(&must_reach), "{}: {found:?}", scenario.name);
+}
+
+/// Returns a shortest history in which `mutant` breaks the promise.
+fn assert_caught(scenario: Scenario, mutant: Mutant, expected: Violation) -> Vec<Step> {
+    let (violation, steps) = counterexample(scenario, Some(mutant))
+        .unwrap_or_else(|| panic!("{mutant:?} breaks nothing in the scenario {}", scenario.name));
+    println!("{mutant:?} leads to {violation:?}: {steps:#?}");
+    assert_eq!(violation, expected, "{mutant:?}");
+    steps
+}
+
+#[test]
+fn bootstrap_and_replaced_disks_are_safe() {
+    assert_safe(Scenario::GROWTH, "a replaced disk votes");
+    assert_safe(Scenario::EMPTY_DISK, "a replaced disk votes");
+    assert_safe(Scenario::OLD_COPY, "a second leader commits");
+}
+
+#[test]
+fn torn_writes_and_damaged_tails_are_safe() {
+    assert_safe(Scenario::TAILS, "a node with a bad last write leads");
+    assert_safe(Scenario::TAILS_OF_FIVE, "a node with a bad last write leads");
+}
+
+#[test]
+fn recovery_is_safe_at_any_moment() {
+    assert_safe(Scenario::RECOVERY, "a recovered cluster serves");
+}
+
+#[test]
+fn relaxed_mode_loses_only_what_it_may() {
+    assert_safe(Scenario::RELAXED, "a relaxed cluster loses a write");
+    assert_safe(Scenario::RELAXED_TAILS, "a node in doubt leads");
+}
+
+#[test]
+fn the_old_bootstrap_creates_a_second_cluster_on_a_replaced_disk() {
+    let steps = assert_caught(Scenario::GROWTH, Mutant::BootstrapWithoutInit, Violation::LostWrite);
+    assert_eq!(steps.iter().filter(|step| **step == Step::Bootstrap).count(), 2);
+    assert!(steps.contains(&Step::EmptyDisk { seat: 0 }));
+}
+
+#[test]
+fn the_old_recovery_erases_a_healthy_cluster() {
+    let expected = Violation::DiscardedByWorkingCluster;
+    let steps = assert_caught(Scenario::RECOVERY, Mutant::JoinAnyRecovery, expected);
+    assert!(matches!(steps.last(), Some(Step::JoinRecovery { .. })));
+}
+
+#[test]
+fn the_old_ack_rule_loses_a_damaged_last_write() {
+    let mutant = Mutant::LastWriteIsAlwaysTorn;
+    let steps = assert_caught(Scenario::TAILS_OF_FIVE, mutant, Violation::LostWrite);
+    let is_after_power_cut =
+        |step: &Step| matches!(step, Step::DamageTail { evidence: Evidence::DiskMark, .. });
+    assert!(steps.iter().any(is_after_power_cut));
+}
+
+#[test]
+fn every_other_mutant_is_caught() {
+    let mut more_writes = Scenario::RELAXED;
+    more_writes.budget.writes += 1;
+    for (scenario, mutant) in [
+        (Scenario::TAILS, Mutant::CommitUnmarked),
+        (Scenario::TAILS, Mutant::IgnoreIntents),
+        (Scenario::TAILS, Mutant::VoteBelowMark),
+        (Scenario::TAILS, Mutant::EndDoubtAtOnce),
+        (Scenario::TAILS, Mutant::EndDoubtUnmarked),
+        (Scenario::EMPTY_DISK, Mutant::EmptyDiskKeepsId),
+        (Scenario::OLD_COPY, Mutant::OldCopyKeepsId),
+        (Scenario::RECOVERY, Mutant::JoinWithMoreData),
+        (Scenario::RECOVERY, Mutant::JoinRehearsal),
+        (Scenario::RECOVERY, Mutant::ServeRecoveryAlone),
+        (Scenario::RELAXED, Mutant::RelaxedMajorityInDoubt),
+        (Scenario::RELAXED, Mutant::RelaxedNoVoids),
+        (more_writes, Mutant::RelaxedNoWindow),
+        (Scenario::RELAXED_TAILS, Mutant::RelaxedIgnoreMarks),
+    ] {
+        assert!(search(scenario, Some(mutant)).violation.is_some(), "{mutant:?} breaks nothing");
+    }
+}
