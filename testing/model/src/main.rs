@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::time::Instant;
 
-use tidemark_model::{Scenario, search};
+use tidemark_model::{Mutant, Scenario, search};
 
 fn main() -> ExitCode {
     let filter = std::env::args().nth(1).unwrap_or_default();
@@ -20,6 +20,16 @@ fn main() -> ExitCode {
             for step in steps {
                 println!("        {step:?}");
             }
+            code = ExitCode::FAILURE;
+        }
+    }
+    // This mutant takes too long to catch for the tests, which have all the others.
+    let (scenario, mutant) =
+        (Scenario::TAILS_WHILE_MEMBERS_CHANGE, Mutant::CommitMembershipUnmarked);
+    if scenario.name.contains(&filter) {
+        let is_caught = search(scenario, Some(mutant)).violation.is_some();
+        println!("{mutant:?}: {}", if is_caught { "caught" } else { "NOT CAUGHT" });
+        if !is_caught {
             code = ExitCode::FAILURE;
         }
     }

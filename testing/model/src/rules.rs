@@ -1,6 +1,6 @@
 //! The rules under test. Each is a named function, and each can be replaced by a [`Mutant`].
 
-use crate::state::{Ack, Kind, Membership, Node, Position, Recovery, Seat, State};
+use crate::state::{Ack, Entry, Kind, Membership, Node, Position, Recovery, Seat, State};
 
 /// In relaxed mode, how many entries a node may acknowledge beyond its last fsync.
 pub(crate) const WINDOW: u8 = 1;
@@ -201,6 +201,22 @@ impl Rules {
                 && is_whole
                 && node.leadership.is_none()
                 && (loses_nothing || is_stuck))
+    }
+
+    /// Whether the node in `seat` may leave a recovered history for the old one, which has a leader.
+    /// It may not once it holds the membership with which the recovered history begins to serve.
+    pub fn may_leave_recovery(state: &State, seat: Seat) -> bool {
+        let node = &state.nodes[seat];
+        let (Some(recovery), Some(ours)) = (state.recovery, node.membership) else { return false };
+        let leads_old = |it: &Node| it.leadership.is_some() && it.history() != node.history();
+        let establishes = |entry: &Entry| {
+            matches!(entry.kind, Kind::Membership(voters)
+                if entry.history == ours.history && voters.iter().flatten().count() >= ours.voters_min)
+        };
+        ours.history == recovery.new_history
+            && recovery.seat != Some(seat)
+            && state.nodes.iter().any(leads_old)
+            && !node.log.iter().any(establishes)
     }
 
     /// Whether the voters of `membership` have a leader or can elect one, if all of them answer.

@@ -104,6 +104,16 @@ impl Scenario {
         Budget { elections: 2, writes: 1, power_cuts: 1, damaged_tails: 2, ..NOTHING },
     );
 
+    /// Tails are damaged while a voter is added or removed.
+    pub const TAILS_WHILE_MEMBERS_CHANGE: Self = Self {
+        founders: 3,
+        ..Self::strict(
+            "tails while members change",
+            4,
+            Budget { elections: 2, changes: 1, damaged_tails: 2, ..NOTHING },
+        )
+    };
+
     /// The searches that take seconds, and run with the tests.
     pub const QUICK: [Self; 8] = [
         Self::GROWTH,
@@ -128,14 +138,7 @@ impl Scenario {
             5,
             Budget { elections: 2, power_cuts: 1, damaged_tails: 2, ..NOTHING },
         ),
-        Self {
-            founders: 3,
-            ..Self::strict(
-                "tails while members change",
-                4,
-                Budget { elections: 2, changes: 1, damaged_tails: 2, ..NOTHING },
-            )
-        },
+        Self::TAILS_WHILE_MEMBERS_CHANGE,
         Self::strict(
             "recovery after damage",
             3,

@@ -65,6 +65,8 @@ pub enum Step {
     Recover { seat: Seat, is_rehearsal: bool },
     /// A node gives up its data to join the recovered history.
     JoinRecovery { seat: Seat },
+    /// A node leaves a recovery that takes no writes yet, to rejoin the old cluster.
+    LeaveRecovery { seat: Seat },
 }
 
 /// Lists the steps that are possible in `state`.
@@ -93,6 +95,9 @@ pub(crate) fn possible(rules: Rules, state: &State, steps: &mut Vec<Step>) {
             && rules.may_join_recovery(state, seat, recovery)
         {
             steps.push(Step::JoinRecovery { seat });
+        }
+        if Rules::may_leave_recovery(state, seat) {
+            steps.push(Step::LeaveRecovery { seat });
         }
     }
 }
@@ -190,6 +195,9 @@ pub(crate) fn take(rules: Rules, before: &State, step: Step) -> Option<State> {
         Step::RestoreCopy => restore_copy(rules, &mut state),
         Step::Recover { seat, is_rehearsal } => recover(&mut state, seat, is_rehearsal),
         Step::JoinRecovery { seat } => join_recovery(rules, &mut state, seat),
+        Step::LeaveRecovery { seat } => {
+            state.nodes[seat] = before.nodes[seat].emptied(before.nodes[seat].disk + 1);
+        }
     }
     if rules.mode == Mode::Relaxed {
         note_what_is_synced(&mut state);
