@@ -363,6 +363,7 @@ async fn what_a_node_gives_up_outlasts_a_second_wipe_and_can_be_served_again() {
     let dir = cluster.nodes[1].data_dir.clone();
     let set_aside = || ["log/aside", "state/aside"].map(|it| contents(&dir.join(it)));
     let first = set_aside();
+    assert!(dir.join("state/aside/FORMAT").exists(), "the state was set aside without its version");
 
     cluster.nodes.iter_mut().for_each(Node::kill);
     cluster.nodes[2].wipe();

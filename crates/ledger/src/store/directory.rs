@@ -116,12 +116,14 @@ impl Directory {
 
         let mut aside = self.0.join("aside");
         let mut number = 1;
-        // An empty one is left by a crash before the rename below.
-        while aside.exists() && !list(&aside)?.is_empty() {
+        // A crash before the rename below leaves one without a database, which is used again.
+        while aside.exists() && !Self(aside.clone()).generations()?.is_empty() {
             number += 1;
             aside = self.0.join(format!("aside.{number}"));
         }
         fs::create_dir_all(&aside).at(&aside)?;
+        // It may be opened years later, by another release.
+        super::version::write_marker(&aside)?;
         sync(&self.0)?;
         let name = live.path.file_name().expect("a generation is parsed from its name");
         rename(&live.path, &aside.join(name))?;
