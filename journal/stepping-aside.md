@@ -47,5 +47,13 @@ the node's open connections.
 file, and a collection. A short value's space returns only after a compaction, which RocksDB starts only in answer to
 writes. So a node that is near its reserve does all four, and the reserve includes room for a compaction's output.
 
+**Under load.** Five nodes took 8,000 writes/s on one shared 900 MB tmpfs, with 4 MiB segments. Puts were refused at
+148 MB of state a node. Four seconds after every key was deleted, 775 MB were free. Then `dd` filled the disk under load: one
+node restarted in place, reads and deletes were served, and the load generator found no wrong answer.
+
+Our first version stopped reclaiming as soon as the reserve was out of sight, and ended the alarm at an eighth of the reserve
+above it. On 640 MB ext4 disks with 64 MiB segments, up to 305 MB of garbage then stayed after every key was deleted, and the
+alarm came and went every two seconds. Reclaiming now goes on for 30 s, and the margin is a half.
+
 **Not built.** A node that is too far behind, and has no room for a second copy of the state, could discard its own. We
 leave that to the operator: the stale copy may be the last one.

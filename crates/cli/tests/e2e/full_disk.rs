@@ -233,6 +233,25 @@ async fn five_disks_filled_under_load_serve_reads_and_deletes_also_after_a_resta
     cluster.assert_nothing_is_lost().await;
 }
 
+#[tokio::test]
+async fn a_node_fetches_no_state_that_would_not_fit_until_there_is_room() {
+    let Some(Rig { disks, cluster }) = &mut Rig::start(3, 256).await else { return };
+    let behind = cluster.follower().await;
+    cluster.nodes[behind].kill();
+    cluster.write(1200, 64 << 10).await;
+    // This leaves more than its reserve, and less than the 75 MiB that the others now hold.
+    let gap = disks[behind].path.join("gap");
+    fs::write(&gap, vec![1; 56 << 20]).unwrap();
+    disks[behind].fill();
+    fs::remove_file(gap).unwrap();
+    cluster.nodes[behind].start();
+    cluster.nodes[behind].await_message("bytes still to come").await;
+
+    disks[behind].make_room();
+    cluster.leader().await;
+    cluster.assert_nothing_is_lost().await;
+}
+
 /// The other program also takes whatever the nodes release, for as long as they have anything.
 #[tokio::test]
 async fn nodes_outlast_a_program_that_keeps_their_disks_full() {

@@ -174,6 +174,7 @@ impl Worker {
             self.ballast.release_half();
         }
 
+        let was_short = Instant::now() < self.short_until;
         if space != Space::Ample {
             self.short_until = Instant::now() + RECLAIM_AFTERWARDS;
         }
@@ -182,7 +183,7 @@ impl Worker {
         *monitor.latest.lock() = reading;
         if space != before {
             self.log.upgrade().inspect(|log| log.set_short_of_space(space != Space::Ample));
-            announce(reading, before);
+            announce(reading, before, was_short);
         }
     }
 
@@ -225,7 +226,7 @@ fn try_write(dir: &Path) -> io::Result<()> {
     written
 }
 
-fn announce(Reading { space, free_bytes, reserve_bytes }: Reading, before: Space) {
+fn announce(Reading { space, free_bytes, reserve_bytes }: Reading, before: Space, was_short: bool) {
     match (before.has_room_for_puts(), space.has_room_for_puts()) {
         (true, false) => tracing::error!(
             free_bytes,
@@ -233,7 +234,7 @@ fn announce(Reading { space, free_bytes, reserve_bytes }: Reading, before: Space
             "NOSPACE alarm: the disk is nearly full. Delete keys or make room"
         ),
         (false, true) => tracing::info!(free_bytes, "the NOSPACE alarm is over"),
-        (true, true) if space == Space::Tight => tracing::warn!(
+        (true, true) if space == Space::Tight && !was_short => tracing::warn!(
             free_bytes,
             reserve_bytes,
             "the disk is near its reserve; dropping retained log and collecting garbage"

@@ -1,7 +1,7 @@
 //! The receiver's half of a transfer.
 
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidemark_ledger::{IncomingFile, Listing, Staged};
 use tidemark_log::Index;
@@ -9,6 +9,9 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::wire::{Kind, Wire};
 use super::{Fetching, Transfer, TransferError};
+
+/// Each try costs the donor a snapshot, so a node that has no room does not try again at once.
+const NO_ROOM_PAUSE: Duration = Duration::from_secs(3);
 
 impl Transfer {
     /// Pulls a checkpoint that has applied `at_least` from the disk `donor`, at the other end
@@ -32,6 +35,8 @@ impl Transfer {
             done_bytes = done_bytes.saturating_sub(listing.files[number].size);
         }
         if !self.store.has_room_for(total_bytes - done_bytes) {
+            drop((wire, incoming));
+            tokio::time::sleep(NO_ROOM_PAUSE).await;
             return Err(TransferError::NoRoom { bytes: total_bytes - done_bytes });
         }
         tracing::info!(donor, index = index.0, done_bytes, total_bytes, "receiving a peer's state");
