@@ -236,6 +236,30 @@ fn forgetful_meets_two_behind(stage: &mut Stage, damage: Damage) -> Result<()> {
     stage.wait(2000..3000)
 }
 
+/// Four nodes commit writes after one fsync each, and lose power. The last write is damaged on two of
+/// them, which meet the fifth node. These three must not carry on without it.
+pub(super) fn damaged_last_writes(stage: &mut Stage) -> Result<()> {
+    if !stage.is_strict() {
+        return Ok(());
+    }
+    let [leader, holder, damaged @ .., behind] = stage.leader_first();
+    let four = [damaged[0], damaged[1], leader, holder];
+    stage.kill(&[behind])?;
+    // With slow fsyncs, the cut nearly always finds acknowledged writes that are not yet marked.
+    stage.slow_disks(&four, Duration::from_millis(30));
+    stage.expect_service()?;
+    stage.wait(600..900)?;
+    stage.cut_power(&four)?;
+    for node in damaged {
+        let damage = stage.pick(&[Damage::FlippedTail, Damage::ZeroedTail, Damage::TruncatedTail]);
+        let length = stage.rng.u64(1..4096);
+        stage.damage_tail(node, damage, length)?;
+        stage.cure_disk(node);
+    }
+    stage.start(&[damaged[0], damaged[1], behind])?;
+    stage.wait(2000..3000)
+}
+
 /// Copies the node's disk if the damage calls for that, and lets every peer see it move on.
 fn backup_for(stage: &mut Stage, node: usize, damage: Damage) -> Result<Backup> {
     if !damage.needs_backup() {

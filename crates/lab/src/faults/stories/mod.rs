@@ -42,7 +42,7 @@ const fn story(name: &'static str, needs: Needs, play: fn(&mut Stage) -> Result<
     Story { name, needs, play }
 }
 
-pub(super) static STORIES: [Story; 44] = [
+pub(super) static STORIES: [Story; 45] = [
     story("kill", Needs::Nothing, processes::kill),
     story("kill-all", Needs::Nothing, processes::kill_all),
     story("pause", Needs::Nothing, processes::pause),
@@ -87,6 +87,7 @@ pub(super) static STORIES: [Story; 44] = [
     story("strike-collection", Needs::Churn, moments::collection),
     story("shared-tails-damaged", Needs::Churn, disks::shared_tails_damaged),
     story("stale-recovery", Needs::Tidemark, operator::stale_recovery),
+    story("damaged-last-writes", Needs::Tidemark, disks::damaged_last_writes),
 ];
 
 impl Stage {
