@@ -90,6 +90,23 @@ impl History {
         later.any(|later| later.term > position.term && later.index <= position.index)
     }
 
+    /// The first committed entry that a log which ends at `last` lacks.
+    pub fn first_missing(&self, mut last: Position) -> Option<&Record> {
+        while !self.is_on_trunk(last) {
+            last = self.records.get(&last)?.parent;
+        }
+        self.trunk.get(last.index.0 as usize + 1).map(|position| &self.records[position])
+    }
+
+    /// The voters that synced an entry, if it committed early and no majority ever marked it.
+    pub fn unmarked_copies(&self, record: &Record) -> Option<Vec<&Member>> {
+        let membership = self.membership()?;
+        let copies: Vec<_> =
+            membership.voters().filter(|voter| record.synced.contains(&voter.disk)).collect();
+        let is_early = copies.len() > membership.majority();
+        (is_early && !is_majority(membership, &record.durable)).then_some(copies)
+    }
+
     pub fn has_lost_entries(&self) -> bool {
         !self.lost.is_empty()
     }

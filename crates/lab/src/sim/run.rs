@@ -6,7 +6,7 @@ use std::sync::Once;
 
 use super::nemesis::Nemesis;
 use super::plan::{Plan, Sabotage};
-use super::sight::Tally;
+use super::sight::{Sight, Tally};
 use super::trace::{self, Level, Line, story};
 use super::violation::{Checked, Violation, broken};
 use super::world::World;
@@ -42,7 +42,9 @@ pub fn simulate(seed: u64, without: Option<Sabotage>) -> Run {
         world.tally.count(end);
         Ok(())
     })
-    .err();
+    .err()
+    // The documented limit of rule 10 ends a run, and is counted.
+    .filter(|_| world.tally.of(Sight::EveryCopyDestroyed) == 0);
     Run { violation, steps: world.steps, fingerprint: world.fingerprint(), tally: world.tally }
 }
 

@@ -58,6 +58,7 @@ sights! {
     MembershipAppended: "membership entries appended",
     Reshaped: "changes of membership by an operator",
     UndetectableCopy: "left out: rollbacks that too few voters had witnessed",
+    EveryCopyDestroyed: "runs cut short: every copy of an early commit was destroyed",
     UndetectableStray: "runs cut short: a majority's states had strayed",
     MajorityServed: "runs in which a bare majority served",
     Healed: "runs that healed",

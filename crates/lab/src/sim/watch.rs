@@ -1,12 +1,13 @@
 //! What is checked of a node each time it has done something.
 
 use tidemark_log::{Position, Term, Tier};
-use tidemark_replica::{Loss, Renewal, Replica};
+use tidemark_replica::{Loss, Member, Renewal, Replica};
 
+use super::machine::number_of;
 use super::process::Process;
 use super::sight::Sight;
 use super::trace::{At, detail, story};
-use super::violation::{Checked, require};
+use super::violation::{Checked, broken, require};
 use super::world::World;
 
 /// How a replica stood when it was last looked at.
@@ -54,6 +55,10 @@ impl World {
             self.conduct
                 .note_leader(term, (replica.identity().disk, self.machines[machine].runs))?;
             self.see(machine, Sight::Elected);
+            if self.is_every_copy_destroyed(process) {
+                self.see(machine, Sight::EveryCopyDestroyed);
+                return broken!(Durability, "every copy of an early commit was destroyed");
+            }
         }
         if now.loss.is_some_and(|loss| self.history.note_report(loss)) {
             self.see(machine, Sight::ElectedInDoubt);
@@ -77,6 +82,27 @@ impl World {
             Some(renewal) => self.check_renewal(process, renewal),
             None => Ok(()),
         }
+    }
+
+    /// Whether this new leader lacks a committed entry in the one way that rule 10 cannot tell from a
+    /// torn write: the entry committed early, and each voter that synced it was harmed and lost it.
+    fn is_every_copy_destroyed(&self, leader: &Process) -> bool {
+        let missing = self.history.first_missing(leader.last);
+        let Some(record) = missing.filter(|_| self.plan.tier == Tier::Strict) else { return false };
+        let position = record.entry.position();
+        let has_lost_it = |voter: &&Member| {
+            let machine = number_of(&voter.name);
+            let it = &self.machines[machine];
+            let process =
+                if machine == leader.machine { Some(leader) } else { it.process.as_deref() };
+            // A voter that is down may hold the entry, so a leader had to wait for it.
+            process.is_some_and(|process| {
+                let is_gone = process.clerk.replica().identity().disk != voter.disk;
+                let holds = self.history.ancestor(process.last, position.index) == position;
+                is_gone || (it.harmed && !holds)
+            })
+        };
+        self.history.unmarked_copies(record).is_some_and(|copies| copies.iter().all(has_lost_it))
     }
 
     /// Giving up an id or a history costs the cluster a voter for a while, so it needs a cause.

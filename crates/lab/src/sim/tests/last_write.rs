@@ -1,5 +1,6 @@
 //! The power fails just after a write is acknowledged, and that write is damaged as well (rule 10).
 
+use tidemark_log::Index;
 use tidemark_log::Tier::Strict;
 use tidemark_replica::Rule;
 
@@ -10,6 +11,7 @@ use crate::sim::calls::Ask;
 use crate::sim::fault::{Fault, Stop};
 use crate::sim::harm::{Damage, Harm};
 use crate::sim::plan::Plan;
+use crate::sim::sight::Sight;
 use crate::sim::violation::{Checked, Promise};
 use crate::sim::world::World;
 
@@ -127,6 +129,23 @@ fn a_write_that_was_torn_on_every_node_needs_no_operator() {
         world.damage_last_writes(&all)?;
         world.until("they elect a leader", |it| it.leader().is_some())
     });
+}
+
+/// The limit of rule 10: on the disks, this is the same as the story above.
+#[test]
+fn an_early_commit_is_lost_if_every_copy_is_damaged_before_it_is_marked() {
+    let mut world = World::new(five());
+    world.loaded = false;
+    world.until("the cluster is founded", |it| it.has_caught_up(Index(2))).unwrap();
+    let [four @ .., behind] = world.come_to_rest().unwrap();
+    world.isolate(&[behind]);
+    world.write(four[0], 1).unwrap();
+    world.damage_last_writes(&four).unwrap();
+    world.run_for(A_WHILE).unwrap();
+    assert_eq!(world.leader(), None, "the fifth node might hold the write");
+    world.isolate_only(&[]);
+    assert_eq!(world.run_for(A_WHILE).unwrap_err().promise, Promise::Durability);
+    assert_eq!(world.tally.of(Sight::EveryCopyDestroyed), 1);
 }
 
 /// The mark on disk is exact, so each damaged node can vote for a log that reaches it.
