@@ -69,3 +69,12 @@ node cannot know which copy is the last. The status, a metric and an alert repor
 
 The mark of an unfinished restore is a file, not a field beside the vote, because creating a log takes many
 file operations and the mark has to come before all of them.
+
+## Evidence
+
+| Check | Result |
+|---|---|
+| `tidemark-lab faults --seed 100 --runs 6 --seconds 60 --story stale-recovery,accept-loss` | 19 stale and 21 real recoveries, 647,690 writes, no violation |
+| Seed 100 of `stale-recovery`, with `decide` changed to always join | 405 violations, the first a lost write |
+
+The simulator has no eras, so it does not exercise these rules, and they have no switches there.
