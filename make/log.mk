@@ -1,4 +1,4 @@
-.PHONY: log-soak log-fuzz log-bench log-bench-alternatives log-bench-open
+.PHONY: log-soak log-fuzz log-bench log-bench-alternatives log-bench-open log-bench-adapters log-prost
 
 CRASH_POINTS ?= 20000000
 FUZZ_SECONDS ?= 600
@@ -31,3 +31,13 @@ log-bench-open:
 	mkdir -p out
 	$(LOGBENCH) open | tee out/log-open.txt
 	$(LOGBENCH) plot < out/log-open.txt > out/log-open.svg
+
+# Each adapter beside what its users would pick instead, under the same Raft library.
+ADAPTERS = raft-rs-tidemark,raft-rs-raft-engine,openraft-tidemark,openraft-rocksdb
+log-bench-adapters:
+	$(LOGBENCH) latency --contenders $(ADAPTERS)
+	$(LOGBENCH) throughput --seconds 2 --contenders $(ADAPTERS)
+
+# The raft-rs adapter with prost. The two codecs exclude each other, so it needs a build of its own.
+log-prost:
+	cargo test --release -p tidemark-log-raft-rs --no-default-features --features prost-codec

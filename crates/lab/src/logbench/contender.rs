@@ -11,6 +11,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tidemark_log::{Config, Entry, Index, Log, Meta, Notice, Op, RealDisk, Ticket, Tier};
 
+use super::adapters::{open_raft, raft_rs};
 use super::traffic::payload_bytes;
 use super::{bare, peers};
 
@@ -42,6 +43,11 @@ pub enum Contender {
     BareMarkApart,
     RaftEngine,
     Okaywal,
+    /// A sole voter of raft-rs on our adapter. This and the next three are timed to applied.
+    RaftRsTidemark,
+    RaftRsRaftEngine,
+    OpenraftTidemark,
+    OpenraftRocksdb,
 }
 
 /// Writes a batch and flushes it.
@@ -99,7 +105,14 @@ pub fn config(dir: &Path) -> Config {
 impl Contender {
     pub fn recycles(self) -> bool {
         let ours = matches!(self, Self::Tidemark | Self::TidemarkRelaxed);
-        ours || matches!(self, Self::RaftEngine | Self::Okaywal)
+        let under_raft = matches!(
+            self,
+            Self::RaftRsTidemark
+                | Self::RaftRsRaftEngine
+                | Self::OpenraftTidemark
+                | Self::OpenraftRocksdb
+        );
+        ours || under_raft || matches!(self, Self::RaftEngine | Self::Okaywal)
     }
 
     pub fn start(self, dir: &Path) -> Result<Running> {
@@ -117,6 +130,10 @@ impl Contender {
             }
             Self::RaftEngine => peers::raft_engine(peers::open_raft_engine(dir, true)?),
             Self::Okaywal => peers::okaywal(dir)?,
+            Self::RaftRsTidemark => raft_rs::on_tidemark(dir)?,
+            Self::RaftRsRaftEngine => raft_rs::on_raft_engine(dir)?,
+            Self::OpenraftTidemark => open_raft::on_tidemark(dir)?,
+            Self::OpenraftRocksdb => open_raft::on_rocksdb(dir)?,
             variant => bare::open(dir, variant)?,
         };
         Ok(Running::thread(commit, 0, self == Self::BareLinger))

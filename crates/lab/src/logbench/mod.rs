@@ -3,6 +3,7 @@
 //! Every contender gets the same entries at the same times, and commits in groups: what arrives
 //! during one flush is the next batch. What Tidemark wrote is read back and compared afterwards.
 
+mod adapters;
 mod bare;
 mod contender;
 mod load;
