@@ -1,22 +1,4 @@
-//! The file seam under `tidemark-log`.
-//!
-//! - [`Disk`] and [`File`] are all that the log knows of a file system.
-//! - [`RealDisk`] is Linux.
-//! - [`FaultDisk`] is a seeded file system in memory that crashes, loses power, rots and fills up.
-//!
-//! ```
-//! use std::path::Path;
-//! use tidemark_disk::{Disk, FaultDisk, Mode};
-//!
-//! let disk = FaultDisk::new(7);
-//! let file = disk.open(Path::new("/ledger"), Mode::Create)?;
-//! file.write_at(0, b"kept")?;
-//! file.flush()?;
-//! disk.flush_dir(Path::new("/"))?; // without this line, some seeds lose the whole file
-//! disk.power_loss();
-//! assert_eq!(disk.read(Path::new("/ledger"))?, b"kept");
-//! # std::io::Result::Ok(())
-//! ```
+#![doc = include_str!("../README.md")]
 
 mod aligned;
 #[cfg(feature = "test-util")]

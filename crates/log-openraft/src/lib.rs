@@ -1,8 +1,4 @@
-//! [`tidemark_log`] as the log storage of openraft 0.10. It passes openraft's storage suite.
-//!
-//! [`LogStore::open`] gives the `RaftLogStorage`; the state machine and the network are the
-//! host's. Appends return at once, are readable at once, and share flushes. Entries are stored as
-//! MessagePack. `examples/openraft_counter/` is a whole host.
+#![doc = include_str!("../README.md")]
 //!
 //! # If entries are possibly lost
 //!
@@ -16,7 +12,7 @@
 //! A host that forgets loses nothing: the store refuses to save the vote, and openraft stops. Set
 //! `allow_log_reversion` on every member, or a leader will not send the lost entries again.
 //!
-//! After a reboot the extent of the loss is unknown, and the doubt lasts until the next leader:
+//! If the extent of the loss is unknown, the doubt lasts until the next leader:
 //! transferring leadership between two other members ends it. If too many are in doubt to elect
 //! anyone, see [`Start::AcceptLoss`].
 //!

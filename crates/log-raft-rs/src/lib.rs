@@ -1,12 +1,4 @@
-//! [`tidemark_log`] under raft-rs 0.7, with asynchronous persistence.
-//!
-//! A [`Node`] is a `RawNode` with its storage. The host ticks it, steps it, and calls
-//! [`Node::poll`] for messages to send and entries to apply. Polling never waits for a flush: it
-//! holds back the messages that need one, and the host is woken when it is done.
-//! `examples/raft_rs_counter.rs` is a whole host.
-//!
-//! [`Settings`] adapts the node to a state machine that is kept on disk, or that applies entries
-//! later. For raft-rs with prost, turn the default features off and `prost-codec` on.
+#![doc = include_str!("../README.md")]
 //!
 //! # If entries are possibly lost
 //!
@@ -17,7 +9,7 @@
 //! must only:
 //!
 //! - run a [`Node`] on every member, and never tick, step or campaign through [`Node::raw_mut`];
-//! - tell the operator. After a reboot the extent of the loss is unknown, and the doubt lasts until
+//! - tell the operator. If the extent of the loss is unknown, the doubt lasts until
 //!   the next term: transferring leadership between two other members ends it.
 //!
 //! If too many are in doubt to elect anyone, see [`Start::AcceptLoss`].
