@@ -21,6 +21,14 @@ scenarios for every other place where a test is kinder than an operator, a clien
 | Fault runner | The five nodes never started on unmounted disks, and every command line named all five | Nothing, once `init` existed |
 | End to end | An added member always had `--join` | Nothing |
 
+## Found, and still open
+
+With command lines that never change and clusters that shrink, one of the first 40,000 seeds fails to heal
+(seed 20918 at `60225de`). A node returns on a copy so old that no present member is in its membership or
+on its command line. It believes only members, so it ignores the leader, and its log tells the operator to
+add that leader to `--initial-cluster`. No answer is wrong, but the node does not catch up unaided.
+Believing the caller would let a removed node feed it a membership. The simulator does not excuse this.
+
 ## Dealt with separately
 
 - Damage to the very last write after a power cut. The simulator left it out, and the fault runner's
