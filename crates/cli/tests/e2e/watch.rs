@@ -245,6 +245,14 @@ async fn watches_on_a_removed_member_end_with_the_reason() {
 }
 
 #[tokio::test]
+async fn a_watch_on_a_stopping_node_ends_with_the_reason() {
+    let mut cluster = Cluster::start(1, "").await;
+    let mut stream = watch(&cluster.nodes[0], "slot", WatchOptions::new()).await;
+    let (ended, ()) = tokio::join!(stream.message(), cluster.nodes[0].stop());
+    assert_says(&ended.unwrap_err().to_string(), "shutting down");
+}
+
+#[tokio::test]
 async fn a_node_without_a_majority_reports_no_progress_until_it_has_one_again() {
     let mut cluster = Cluster::start(3, "").await;
     let mut stream =

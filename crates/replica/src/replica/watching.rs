@@ -6,7 +6,11 @@
 use tidemark_log::{Index, Position};
 
 use super::Replica;
-use crate::Rule;
+use crate::config::ELECTION_TICKS;
+use crate::{Rule, Stall};
+
+/// A log that has synced nothing for this long is hung, and not merely slow.
+const HUNG_LOG_TICKS: u64 = 8 * ELECTION_TICKS;
 
 /// A position that the log is known to hold as committed. So does it hold every entry before
 /// that, unless the entry has been trimmed. Only a replica can make one.
@@ -39,6 +43,8 @@ pub enum WatchRefusal {
     Joining,
     /// The node's state is being replaced by a checkpoint, which may take hours.
     CatchingUp,
+    /// The node's disk is hung or full, so the cluster commits writes that it cannot show.
+    Stalled,
 }
 
 impl Replica {
@@ -52,6 +58,9 @@ impl Replica {
         // A recovery that is not established may be abandoned, and its revisions with it.
         if !self.may_answer() || !membership.is_established() {
             return Err(WatchRefusal::Joining);
+        }
+        if self.is_stuck_behind_commits() {
+            return Err(WatchRefusal::Stalled);
         }
         // An event comes only after it is applied, so that a local read shows it too.
         let index = self.last_committed_in_log().min(self.state.applied);
@@ -74,6 +83,15 @@ impl Replica {
         // This falls back as soon as a truncation is submitted, and rises again only when the log
         // reports that it has written what follows the truncation.
         committed.min(self.durability.written())
+    }
+
+    /// Such a node still has a leader, so nothing else would tell its watchers to go elsewhere.
+    fn is_stuck_behind_commits(&self) -> bool {
+        let log_is_hung = self.saved.stuck_ticks >= HUNG_LOG_TICKS
+            && self.durability.written() < self.committed().index;
+        log_is_hung
+            || self.is_sitting_out()
+            || matches!(self.stall(), Some(Stall::Applying | Stall::Exhausted))
     }
 
     /// Heartbeats are not enough: they still reach a follower whose own messages are all lost, and

@@ -6,7 +6,8 @@ use tidemark_replica::{Rule, WatchLimit, WatchRefusal};
 use super::story::{A_WHILE, LONG, Story, breaks, heals};
 use crate::sim::agenda::TICK;
 use crate::sim::calls::Ask;
-use crate::sim::fault::Fault;
+use crate::sim::fault::{Fault, Stop};
+use crate::sim::harm::Harm;
 use crate::sim::machine::Set;
 use crate::sim::plan::{Plan, Sabotage};
 use crate::sim::sight::Sight;
@@ -68,6 +69,34 @@ fn a_follower_that_hears_the_leader_but_is_not_heard_has_no_leader_for_its_watch
         world.run_for(A_WHILE)?;
         assert!(world.node(mute).leader().is_some(), "heartbeats should still arrive");
         assert!(world.node(mute).watch_limit().is_ok_and(|limit| !limit.has_leader()));
+        Ok(())
+    });
+}
+
+#[test]
+fn followers_whose_log_or_state_hangs_send_their_watchers_away() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let [leader, hung_log, hung_state, ..] = world.cast::<5>();
+        world.machines[hung_log].writes_from = LONG;
+        world.hang_states(&[hung_state], LONG)?;
+        world.write(leader, 2)?;
+        world.until("their watchers are refused", |it| {
+            let refused = |machine| it.node(machine).watch_limit() == Err(WatchRefusal::Stalled);
+            refused(hung_log) && refused(hung_state)
+        })
+    });
+}
+
+#[test]
+fn a_node_that_rejoins_under_a_new_id_serves_no_watcher_until_it_is_a_voter_again() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [leader, replaced, _] = world.cast();
+        world.write(leader, 2)?;
+        world.restart(&[replaced], Stop::Kill, &[Harm::Emptied])?;
+        assert_eq!(world.node(replaced).watch_limit(), Err(WatchRefusal::Joining));
+        world.until("it serves watchers", |it| it.node(replaced).watch_limit().is_ok())?;
+        let identity = world.node(replaced).identity();
+        assert!(identity.membership.is_voter(identity.disk));
         Ok(())
     });
 }

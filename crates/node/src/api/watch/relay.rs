@@ -59,6 +59,7 @@ pub(super) fn access(limit: Result<WatchLimit, WatchRefusal>) -> Access {
         WatchRefusal::CatchingUp => {
             Failure::Unavailable("this node is fetching the state from another member".into())
         }
+        WatchRefusal::Stalled => Failure::Unavailable("this node's disk is hung or full".into()),
     })
 }
 
