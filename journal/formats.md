@@ -25,4 +25,5 @@ version 1 enabled blob files. That was checked against a build of the commit bef
 
 **One check, before the first write.** The log is opened, and perhaps set aside, before the state is looked at, and the
 state is opened before the identity is decoded. Checks inside each part would each have come after another part's
-repair. So one read-only function checks all of them first. It surveys the log's tail a second time.
+repair. So one read-only function checks all of them first. It surveys the log's tail again, which added
+about 5 ms to `inspect` of a directory with 4 MiB segments, in one run on a busy machine.

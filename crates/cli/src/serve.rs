@@ -8,6 +8,7 @@ use anyhow::Context;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tidemark_node::Exit;
 use tidemark_node::config::{Config, LogFormat, Settings};
+use tidemark_node::formats::{self, Entries};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 const LOG_LINES_QUEUED_MAX: usize = 2048;
@@ -35,6 +36,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     crate::machine::watch_memory(config.memory_limit_bytes).context("cannot start a thread")?;
     let logging = start_logging(&config);
+    // The node checks this too, but a directory that it will refuse must keep even its permissions.
+    formats::check_data_dir(&config.data_dir, Entries::Newest)?;
     // Not the data directory itself, which may be a mount point that holds other things.
     crate::private::close_directory(&config.log_dir());
     crate::private::close_directory(&config.state_dir());

@@ -21,7 +21,7 @@ const TOO_OLD: &str = "state-1";
 async fn unpack(archive: &str) -> (Cluster, PathBuf) {
     let cluster = Cluster::plan(1, "127.0.0.1", "");
     let dir = cluster.dir.path();
-    let mut tar = command("tar", "--extract --no-same-owner --file");
+    let mut tar = command("tar", "--extract --no-same-owner --preserve-permissions --file");
     tar.arg(repository(&format!("crates/cli/tests/stored/{archive}.tar.gz"))).current_dir(dir);
     run(&mut tar, "").await.unwrap();
     fs::rename(dir.join("data"), &cluster.nodes[0].data_dir).unwrap();
@@ -54,6 +54,8 @@ async fn assert_serves_slots(cluster: &mut Cluster, last: usize) {
 async fn assert_refused(cluster: &Cluster, words: &str) {
     let node = &cluster.nodes[0];
     let (dir, before) = (node.data_dir.display(), contents(&node.data_dir));
+    let permissions = || fs::metadata(node.data_dir.join("log")).unwrap().permissions();
+    let permissions_before = permissions();
     for arguments in [
         node.arguments(),
         format!("verify {dir}"),
@@ -70,6 +72,7 @@ async fn assert_refused(cluster: &Cluster, words: &str) {
     assert_says(summary["unknown_format"].as_str().unwrap(), words);
     tidemark(&format!("inspect {dir} --entries")).await.unwrap();
     assert!(contents(&node.data_dir) == before, "the directory was changed");
+    assert_eq!(permissions(), permissions_before);
 }
 
 async fn assert_backup_refused(backup: &Path, words: &str) {
