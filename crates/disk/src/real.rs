@@ -97,6 +97,9 @@ impl Disk for RealDisk {
     }
 
     fn lock(&self, dir: &Path) -> io::Result<Box<dyn Lock>> {
+        // On macOS the first call starts a process. It must not inherit the lock, or the lock could
+        // outlive this process if it is killed just then.
+        platform::boot_uuid();
         let file = fs::File::open(dir)?;
         file.try_lock()?;
         Ok(Box::new(RealLock(file)))

@@ -5,6 +5,7 @@
 //! hold entries that the disk does not.
 
 use std::process::Command;
+use std::sync::OnceLock;
 use std::{fs, io};
 
 pub(crate) const DIRECT_FLAG: Option<i32> = None;
@@ -16,7 +17,12 @@ pub(crate) fn evict_from(_file: &fs::File, _offset: u64) -> io::Result<()> {
     Ok(())
 }
 
+/// It is asked for only once, because that starts a process.
 pub(crate) fn boot_uuid() -> Option<String> {
-    let output = Command::new("/usr/sbin/sysctl").args(["-n", "kern.bootsessionuuid"]).output();
-    String::from_utf8(output.ok()?.stdout).ok()
+    static UUID: OnceLock<Option<String>> = OnceLock::new();
+    let ask = || {
+        let output = Command::new("/usr/sbin/sysctl").args(["-n", "kern.bootsessionuuid"]).output();
+        String::from_utf8(output.ok()?.stdout).ok()
+    };
+    UUID.get_or_init(ask).clone()
 }
