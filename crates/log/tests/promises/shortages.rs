@@ -4,7 +4,9 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
 use tidemark_disk::Mode;
-use tidemark_log::{Disk, Entry, Error, Index, Log, Notice, Op, Step, Term, Ticket};
+use tidemark_log::{
+    Config, Disk, Entry, Error, Index, Log, Notice, Op, RealDisk, Step, Term, Ticket,
+};
 
 use crate::rig::{Rig, apply, assert_holds, entries, entry, fill, vote};
 
@@ -179,4 +181,32 @@ fn running_out_of_file_descriptors_only_delays_the_log() {
     after_power_loss.disk.power_loss();
     assert_holds(&after_power_loss.open().reader(), 501..=1200);
     log.close().unwrap();
+}
+
+/// The test runs itself again in a process with a low limit, so that it harms no other test.
+#[test]
+fn a_real_process_survives_running_out_of_file_descriptors() {
+    const TEST: &str = "shortages::a_real_process_survives_running_out_of_file_descriptors";
+    const IS_CHILD: &str = "TIDEMARK_FEW_DESCRIPTORS";
+    if std::env::var_os(IS_CHILD).is_none() {
+        let mut child = std::process::Command::new("sh");
+        child.args(["-c", r#"ulimit -n 128 && exec "$0" "$1" --exact"#]);
+        child.arg(std::env::current_exe().unwrap()).arg(TEST).env(IS_CHILD, "1");
+        let report = String::from_utf8(child.output().unwrap().stdout).unwrap();
+        assert!(report.contains("ok. 1 passed"), "{report}");
+        return;
+    }
+    let root = tempfile::tempdir().unwrap();
+    let mut config = Config::new(root.path().join("log"), root.path().join("run"));
+    config.segment_size = 32 << 10;
+    let log = Log::examine(std::sync::Arc::new(RealDisk), config).unwrap().open(vote(1)).unwrap();
+    log.durable(log.append(entries(1..=10)).unwrap()).wait().unwrap();
+
+    // These entries need more segments than the process can open with the descriptors it has.
+    let hoard: Vec<_> = std::iter::from_fn(|| std::fs::File::open("/dev/null").ok()).collect();
+    let mut durable = log.durable(log.append(entries(11..=2000)).unwrap());
+    assert!(durable.wait_timeout(Duration::from_millis(300)).is_none());
+    drop(hoard);
+    durable.wait().unwrap();
+    assert_holds(&log.reader(), 1..=2000);
 }
