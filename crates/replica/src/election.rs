@@ -60,12 +60,21 @@ pub(crate) fn judge(config: &Config, last: Position, ballots: &[Ballot]) -> Outc
         Tier::Relaxed
             if sure + in_doubt >= majority
                 && (sure + in_doubt + gone == ballots.len() || !config.keeps(Rule::Unanimity))
-                && (above + gone < majority || !config.keeps(Rule::MajorityOfMarks)) =>
+                && (above + gone < fewest_holders(ballots.len())
+                    || !config.keeps(Rule::MajorityOfMarks)) =>
         {
             Outcome::WonInDoubt
         }
         Tier::Strict | Tier::Relaxed => Outcome::NotWon,
     }
+}
+
+/// The fewest of these voters that can hold an entry which a majority has synced.
+///
+/// For an even number that is half, and not a majority. A and B of three voters sync an entry, and B
+/// is then removed. If A loses the entry, its mark is the only sign of that among the two who are left.
+fn fewest_holders(voters: usize) -> usize {
+    voters.div_ceil(2)
 }
 
 #[cfg(test)]
@@ -137,5 +146,11 @@ pub(crate) mod tests {
     fn nobody_wins_a_relaxed_election_if_a_majority_may_have_flushed_more() {
         assert_all(Tier::Relaxed, Outcome::WonInDoubt, &["Sao", "aaaoi", "aaaoG"]);
         assert_all(Tier::Relaxed, Outcome::NotWon, &["o", "Soi", "SoG", "SSooG", "SaiGG"]);
+    }
+
+    #[test]
+    fn half_of_an_even_number_of_voters_may_be_all_that_is_left_of_a_majority() {
+        assert_all(Tier::Relaxed, Outcome::WonInDoubt, &["Sa", "Saao", "SaaG"]);
+        assert_all(Tier::Relaxed, Outcome::NotWon, &["So", "SSoo", "SaoG"]);
     }
 }

@@ -149,7 +149,7 @@ impl Rules {
 
         let granted = willing().count();
         let is_unanimous = granted + gone == voters || self.has(Mutant::RelaxedMajorityInDoubt);
-        let may_have_synced_more = willing().filter(is_above).count() + gone >= majority
+        let may_have_synced_more = willing().filter(is_above).count() + gone >= voters.div_ceil(2)
             && !self.has(Mutant::RelaxedIgnoreMarks);
         if willing().filter(|voter| voter.doubt.is_none()).count() >= majority {
             Outcome::Won
