@@ -21,13 +21,19 @@ scenarios for every other place where a test is kinder than an operator, a clien
 | Fault runner | The five nodes never started on unmounted disks, and every command line named all five | Nothing, once `init` existed |
 | End to end | An added member always had `--join` | Nothing |
 
-## Found, and still open
+## Found later, and fixed
 
 With command lines that never change and clusters that shrink, one of the first 40,000 seeds fails to heal
 (seed 20918 at `60225de`). A node returns on a copy so old that no present member is in its membership or
 on its command line. It believes only members, so it ignores the leader, and its log tells the operator to
 add that leader to `--initial-cluster`. No answer is wrong, but the node does not catch up unaided.
 Believing the caller would let a removed node feed it a membership. The simulator does not excuse this.
+A disk that is not a member now trusts as an empty disk does, once the members that it knows are silent. A
+disk that is still a member, and was away while every other member was replaced, still needs the operator.
+
+Seed 24796 at `bdee154` lost a synced entry in relaxed mode. Two of three voters synced a removal, and the
+one of them that remained then lost it. Its mark was one of two, which is no majority, so the election went
+ahead. It now waits as soon as half of the marks exceed the winner's log.
 
 ## Dealt with separately
 

@@ -170,7 +170,9 @@ impl Replica {
         }
         let mut reply = self.peers.note_stamp(from, report.stamp);
         let echo = report.echo.filter(|echo| echo.boot == self.gossip.boot);
-        if !self.believes(from) {
+        let is_believed =
+            self.believes(from) || (echo.is_some() && self.may_be_claimed_by(from, &report));
+        if !is_believed {
             self.handle_outsider(from, report, echo.map(|echo| echo.tick));
             if reply {
                 self.send_report(from);

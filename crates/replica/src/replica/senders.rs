@@ -63,6 +63,26 @@ impl Replica {
         self.membership().charter.is_none() || self.is_member(name) || is_newly_listed
     }
 
+    /// A disk that is no member trusts as an empty disk does, once the members that it knows have
+    /// fallen silent: it believes a caller whose later membership has a seat for them both.
+    ///
+    /// An old copy of a disk, or a node that was removed and added back, may remember none of the
+    /// present members. Without this rule it would ignore their leader for ever.
+    pub(super) fn may_be_claimed_by(&self, caller: &Name, report: &Report) -> bool {
+        let (ours, theirs) = (self.membership(), &report.membership);
+        let hears_a_member =
+            ours.members.iter().any(|it| self.peers.occupant(&it.name, self.now).is_some());
+        let calls_from_its_seat = (theirs.members.iter())
+            .any(|it| it.name == *caller && it.peer_address == report.peer_address);
+        self.me().is_none()
+            && self.now >= self.config.listen_ticks
+            && !hears_a_member
+            && ours.shares_history_with(theirs)
+            && theirs.supersedes(ours)
+            && calls_from_its_seat
+            && self.has_seat_in(theirs)
+    }
+
     /// Takes from an outsider's report only that it answers at the address of a vacant seat, if it
     /// does. The leader may then give it that seat.
     pub(super) fn handle_outsider(

@@ -1,14 +1,17 @@
 //! Two changes of membership in a row must not leave two majorities that share no voter.
 
-use tidemark_log::Tier::Strict;
+use tidemark_disk::Restore;
+use tidemark_log::Tier::{Relaxed, Strict};
 use tidemark_node::clerk::{Job, Letter};
 use tidemark_replica::{Change, Pledge, Rule};
 
-use super::story::{A_WHILE, Story, breaks, heals, is_append, pledge};
+use super::story::{A_WHILE, Story, breaks, ends_in, heals, is_append, pledge};
 use crate::sim::agenda::TICK;
 use crate::sim::calls::Ask;
-use crate::sim::fault::Stop;
+use crate::sim::fault::{Fault, Stop};
+use crate::sim::harm::Harm;
 use crate::sim::plan::{Plan, Sabotage};
+use crate::sim::sight::Sight;
 use crate::sim::violation::{Checked, Promise};
 use crate::sim::world::World;
 
@@ -88,4 +91,53 @@ fn a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before
     let plan = Plan::plain(Strict, 5);
     heals(&plan, story);
     breaks(Promise::Durability, Sabotage::Replica(Rule::AdoptPredecessor), &plan, story);
+}
+
+/// The removal is synced by the leader and the removed node, so only one of the two voters that are
+/// left ever had it. That one then loses it.
+#[test]
+fn a_relaxed_cluster_that_has_just_shrunk_does_not_lose_a_synced_entry() {
+    ends_in(Sight::AwaitsOperator, &Plan::plain(Relaxed, 3), |world| {
+        let [leader, removed, behind] = world.cast();
+        let disk = world.node(removed).identity().disk;
+        world.censor(move |_, to, letter| is_append(letter) && to == behind);
+        world.call(leader, Job::Change(Change::Remove(disk)));
+        world.until("the removal is known", |it| {
+            it.node(behind).identity().membership.members.len() == 2
+        })?;
+        world.tear(&[leader], Stop::PowerLoss)?;
+        world.run_for(A_WHILE)
+    });
+}
+
+/// The only other member that the copy remembers has left since, and the one that calls it is not on its
+/// command line.
+#[test]
+fn an_old_copy_believes_members_that_it_has_never_known() {
+    heals(&Plan { spares: 3, ..Plan::plain(Strict, 1) }, |world| {
+        let [founder, returning, successor, other] = [0, 1, 2, 3];
+        let is_voter = |world: &World, machine: usize| {
+            let Some(node) = world.replica(machine) else { return false };
+            node.identity().membership.is_voter(node.identity().disk)
+        };
+        world.inflict(Fault::Add { machine: returning, learner: false })?;
+        world.until("it joins", |it| is_voter(it, returning))?;
+        world.run_for(10 * TICK)?;
+        world.inflict(Fault::Backup { machine: returning })?;
+
+        world.inflict(Fault::Add { machine: successor, learner: false })?;
+        world.until("the successor joins", |it| is_voter(it, successor))?;
+        world.run_for(10 * TICK)?;
+        world.inflict(Fault::Add { machine: other, learner: false })?;
+        world.until("another joins", |it| is_voter(it, other))?;
+        world.run_for(10 * TICK)?;
+        world.inflict(Fault::Remove { machine: founder })?;
+        world.until("the founder has left", |it| !is_voter(it, founder))?;
+        world.run_for(A_WHILE)?;
+
+        world.isolate(&[founder]);
+        let old_copy = Harm::OldCopy { log: Some(Restore::NewFiles), state: true };
+        world.restart(&[returning], Stop::PowerLoss, &[old_copy])?;
+        world.until("it joins again", |it| is_voter(it, returning))
+    });
 }
