@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::Serialize;
 
-use crate::{Check, Load, Plan, Point, Report};
+use crate::{Check, Load, Outcome, Plan, Point, Report};
 
 /// Offer an open-loop load to any etcd v3 cluster, and check every answer.
 ///
@@ -29,7 +29,9 @@ pub struct Args {
 #[derive(Serialize)]
 struct Json<'a> {
     plan: &'a Plan,
-    within_budget: bool,
+    /// Null if the sender was late.
+    within_budget: Option<bool>,
+    sender_was_late: bool,
     budget: &'a [Check],
     #[serde(flatten)]
     report: &'a Report,
@@ -58,11 +60,13 @@ pub fn run(Args { json, plot, plan }: &Args) -> Result<()> {
     let report = &load.finish()?;
     let budget = &report.budget();
     if *json {
-        let within_budget = budget.iter().all(Check::is_met);
+        let sender_was_late = report.sender_was_late();
+        let is_met = |check: &Check| check.outcome == Outcome::Met;
+        let within_budget = (!sender_was_late).then(|| budget.iter().all(is_met));
         writeln!(
             stdout(),
             "{}",
-            serde_json::to_string(&Json { plan, within_budget, budget, report })?
+            serde_json::to_string(&Json { plan, within_budget, sender_was_late, budget, report })?
         )?;
     } else {
         writeln!(stdout(), "{report}")?;

@@ -21,4 +21,4 @@ pub mod sweep;
 pub use cores::keep_off_disk_interrupts;
 pub use latency::Percentiles;
 pub use load::{Load, Plan, Traffic, Workload};
-pub use report::{Check, Event, Figures, Point, Report};
+pub use report::{Check, Event, Figures, Outcome, Point, Report};

@@ -10,6 +10,8 @@ use crate::chart::{Axis, Chart, Line, Panel};
 use crate::{Percentiles, Workload};
 
 pub(crate) const COMMIT_P99_MS: f64 = 5.0;
+const COMMIT_P999_MS: f64 = 20.0;
+const GAP_MS: f64 = 100.0;
 const PLOT_POINTS_MAX: usize = 600;
 
 /// Everything that a load measured.
@@ -106,31 +108,63 @@ pub struct Check {
     pub value: f64,
     /// The target.
     pub limit: f64,
+    /// Whether the target was met.
+    pub outcome: Outcome,
+}
+
+/// The result of comparing a figure with its target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// The figure is within its limit.
+    Met,
+    /// The figure exceeds its limit.
+    Missed,
+    /// The load generator was late, so the figure says nothing about the cluster.
+    NotMeasured,
 }
 
 impl Check {
     /// A figure that should not exceed `limit`.
     pub fn at_most(name: impl Into<String>, value: f64, limit: f64) -> Self {
-        Self { name: name.into(), value, limit }
+        let outcome = if value <= limit { Outcome::Met } else { Outcome::Missed };
+        Self { name: name.into(), value, limit, outcome }
     }
 
-    /// Whether the figure is within its limit.
-    pub fn is_met(&self) -> bool {
-        self.value <= self.limit
+    /// Withdraws the outcome if the figure comes from a load whose sender was late.
+    #[must_use]
+    pub fn measured_by(self, report: &Report) -> Self {
+        if report.sender_was_late() { Self { outcome: Outcome::NotMeasured, ..self } } else { self }
     }
 }
 
 impl Report {
     /// The figures of Harborline's budget for a cluster without faults.
     pub fn budget(&self) -> Vec<Check> {
-        vec![
+        let checks = [
             Check::at_most("commit p99, ms", self.writes.latency.p99_ms, COMMIT_P99_MS),
-            Check::at_most("commit p99.9, ms", self.writes.latency.p999_ms, 20.0),
+            Check::at_most("commit p99.9, ms", self.writes.latency.p999_ms, COMMIT_P999_MS),
             Check::at_most("worst second's p99, ms", self.worst_second_p99_ms, 25.0),
             Check::at_most("read p99, ms", self.reads.latency.p99_ms, 5.0),
-            Check::at_most("longest gap between acknowledgements, ms", self.longest_gap_ms, 100.0),
+            Check::at_most("longest gap between acknowledgements, ms", self.longest_gap_ms, GAP_MS),
             Check::at_most("elections", self.elections() as f64, 0.0),
-        ]
+        ];
+        checks.map(|check| check.measured_by(self)).into()
+    }
+
+    /// Whether the load generator fell so far behind its schedule that the run measured nothing.
+    ///
+    /// Latency runs from the time at which a request was due, so a late sender makes a fast cluster
+    /// look slow. It also sends in bursts that the plan did not ask for. Lateness matters once it
+    /// exceeds both a fifth of the budget and a tenth of the latency at the same percentile.
+    pub fn sender_was_late(&self) -> bool {
+        let (late, taken) = (self.lateness, self.writes.answered_latency);
+        let matters = |late_ms: f64, taken_ms: f64, budget_ms: f64| {
+            late_ms > budget_ms / 5.0 && late_ms > taken_ms / 10.0
+        };
+        matters(late.p99_ms, taken.p99_ms, COMMIT_P99_MS)
+            || matters(late.p999_ms, taken.p999_ms, COMMIT_P999_MS)
+            || matters(late.max_ms, taken.max_ms, GAP_MS)
     }
 
     /// How many times the answers showed a new term.
@@ -209,6 +243,12 @@ impl fmt::Display for Report {
             writeln!(f, "  error    {count} times: {error}")?;
         }
         writeln!(f, "  sender   {:.1} cores, late by {}", self.sender_cores, self.lateness)?;
+        if self.sender_was_late() {
+            writeln!(
+                f,
+                "  MEASURED NOTHING: the sender was late. Use a quieter machine or a lower --rate"
+            )?;
+        }
         for example in &self.wrong_examples {
             writeln!(f, "  WRONG    {example}")?;
         }
@@ -220,7 +260,36 @@ impl fmt::Display for Report {
 
 impl fmt::Display for Check {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let verdict = if self.is_met() { "met" } else { "MISSED" };
+        let verdict = match self.outcome {
+            Outcome::Met => "met",
+            Outcome::Missed => "MISSED",
+            Outcome::NotMeasured => "unknown",
+        };
         write!(f, "  {verdict:<8} {:<44}{:>10.2}  at most {}", self.name, self.value, self.limit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn outcome_of_p99(latency_ms: f64, lateness_ms: f64) -> Outcome {
+        let at_p99 = |p99_ms| Percentiles { p99_ms, ..Percentiles::default() };
+        let latency = at_p99(latency_ms);
+        let writes = Figures { latency, answered_latency: latency, ..Figures::default() };
+        Report { writes, lateness: at_p99(lateness_ms), ..Report::default() }.budget()[0].outcome
+    }
+
+    #[test]
+    fn a_late_sender_neither_meets_nor_misses_the_budget() {
+        assert_eq!(outcome_of_p99(4.0, 0.2), Outcome::Met);
+        assert_eq!(outcome_of_p99(6.0, 0.2), Outcome::Missed);
+        assert_eq!(outcome_of_p99(4.0, 2.0), Outcome::NotMeasured);
+        assert_eq!(outcome_of_p99(6.0, 2.0), Outcome::NotMeasured);
+    }
+
+    #[test]
+    fn slight_lateness_does_not_excuse_a_cluster_that_is_far_slower() {
+        assert_eq!(outcome_of_p99(200.0, 2.0), Outcome::Missed);
     }
 }

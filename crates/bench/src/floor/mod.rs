@@ -10,14 +10,15 @@ mod quorum;
 
 use std::fmt;
 use std::io::{BufRead, BufReader, Write, stdout};
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use serde::Serialize;
+use tidemark_cluster::network::{BitRate, Network, NetworkSettings};
 
 use crate::child::Child;
 use crate::{Percentiles, Workload};
@@ -49,6 +50,9 @@ pub struct Args {
     /// Print the result as JSON.
     #[arg(long)]
     pub json: bool,
+    /// The emulated network between the five local processes.
+    #[command(flatten)]
+    pub network: NetworkSettings,
 }
 
 /// What the hardware allows at one load.
@@ -62,6 +66,8 @@ pub struct Floor {
     pub quorum: Percentiles,
     /// From when an empty call is due until it is answered.
     pub call: Percentiles,
+    /// The emulated network over which the quorum was measured.
+    pub network: NetworkSettings,
 }
 
 /// Runs the command.
@@ -79,9 +85,17 @@ pub fn run(args: &Args) -> Result<()> {
     let length = Duration::from_secs(args.seconds);
     let floor = if args.peers.is_empty() {
         let tidemark = std::env::current_exe()?;
-        Floor::measure_locally(&tidemark, &args.data_dir, args.workload, args.rate, length)?
+        Floor::measure_locally(
+            &tidemark,
+            &args.data_dir,
+            args.workload,
+            args.rate,
+            length,
+            args.network,
+        )?
     } else {
-        Floor::measure(&args.peers, args.workload, args.rate, length)?
+        ensure!(args.network.is_plain_loopback(), "a network cannot be emulated towards --peers");
+        Floor::measure(&args.peers, &args.peers, args.workload, args.rate, length)?
     };
     if args.json {
         writeln!(stdout(), "{}", serde_json::to_string(&floor)?)?;
@@ -93,12 +107,16 @@ pub fn run(args: &Args) -> Result<()> {
 
 impl Floor {
     /// Measures against five processes of the `tidemark` program, with their files in `dir`.
+    ///
+    /// The first stands for the leader's own disk, and is reached directly. The other four are
+    /// reached over the emulated network. Calls stand for clients, and are not delayed.
     pub fn measure_locally(
         tidemark: &Path,
         dir: &Path,
         workload: Workload,
         rate: u64,
         length: Duration,
+        network: NetworkSettings,
     ) -> Result<Self> {
         let mut command = Command::new(tidemark);
         command.args(["floor", "--listen", "127.0.0.1:0", "--data-dir"]).arg(dir);
@@ -110,20 +128,55 @@ impl Floor {
             Ok(line.trim().strip_prefix(LISTENING).context("a peer did not start")?.to_owned())
         };
         let addresses = peers.iter_mut().map(address).collect::<Result<Vec<_>>>()?;
-        Self::measure(&addresses, workload, rate, length)
+
+        let network = without_saturated_caps(network, rate as f64 * workload.mean_bytes());
+        let mut links = Network::new(LOCAL_PEERS, &network);
+        let mut replicas = addresses.clone();
+        if !network.is_plain_loopback() {
+            let any_port = SocketAddr::from(([127, 0, 0, 1], 0));
+            for (follower, address) in replicas.iter_mut().enumerate().skip(1) {
+                *address = links.add_proxy(any_port, 0, follower, address.parse()?)?.to_string();
+            }
+        }
+        Ok(Self { network, ..Self::measure(&replicas, &addresses, workload, rate, length)? })
     }
 
-    fn measure(peers: &[String], workload: Workload, rate: u64, length: Duration) -> Result<Self> {
-        let quorum = quorum::measure(peers, workload, rate, length)?;
-        let call = call::measure(peers, rate, length)?;
+    fn measure(
+        replicas: &[String],
+        servers: &[String],
+        workload: Workload,
+        rate: u64,
+        length: Duration,
+    ) -> Result<Self> {
+        let quorum = quorum::measure(replicas, workload, rate, length)?;
+        let call = call::measure(servers, rate, length)?;
         let (p50_ms, p99_ms) = (quorum.p50_ms + call.p50_ms, quorum.p99_ms + call.p99_ms);
-        Ok(Self { p50_ms, p99_ms, quorum, call })
+        Ok(Self { p50_ms, p99_ms, quorum, call, network: NetworkSettings::default() })
+    }
+}
+
+/// The floor sends every byte from the leader to each follower. Under a cap that this would
+/// saturate it has no latency at all, so it is measured without that cap, and says so.
+fn without_saturated_caps(network: NetworkSettings, bytes_per_second: f64) -> NetworkSettings {
+    const UTILISATION_MAX: f64 = 0.9;
+    let carries = |copies: usize| {
+        move |cap: &BitRate| {
+            copies as f64 * bytes_per_second < UTILISATION_MAX * cap.bytes_per_second()
+        }
+    };
+    NetworkSettings {
+        link_rate: network.link_rate.filter(carries(LOCAL_PEERS - 1)),
+        pair_rate: network.pair_rate.filter(carries(1)),
+        ..network
     }
 }
 
 impl fmt::Display for Floor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "  floor               p50 {:.2}  p99 {:.2} ms", self.p50_ms, self.p99_ms)?;
+        if !self.network.is_plain_loopback() {
+            writeln!(f, "    measured with     {}", self.network)?;
+        }
         writeln!(f, "    quorum of flushes {}", self.quorum)?;
         write!(f, "    empty gRPC call   {}", self.call)
     }
@@ -154,7 +207,8 @@ mod tests {
 
     #[test]
     fn floor_has_both_parts() {
-        let floor = Floor::measure(&peers(5), Workload::Harbor, 2000, SHORT).unwrap();
+        let peers = peers(5);
+        let floor = Floor::measure(&peers, &peers, Workload::Harbor, 2000, SHORT).unwrap();
         assert!(floor.quorum.p50_ms > 0.0 && floor.call.p50_ms > 0.0, "{floor}");
     }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::value_parser;
 use serde::Serialize;
+use tidemark_cluster::network::NetworkSettings;
 
 use self::cluster::Cluster;
 use crate::chart::{Axis, Chart, Line, Panel};
@@ -73,6 +74,8 @@ struct Point {
     served_per_second: f64,
     p50_ms: f64,
     p99_ms: f64,
+    /// If so, this point measured nothing, and is left out of the plot.
+    sender_was_late: bool,
 }
 
 impl System {
@@ -99,6 +102,8 @@ pub fn run(args: &Args) -> Result<()> {
                 .with_context(|| format!("measuring {name} at {rate} writes/s"))?;
             if args.json {
                 writeln!(stdout(), "{}", serde_json::to_string(&point)?)?;
+            } else if point.sender_was_late {
+                writeln!(stdout(), "{name:<17}{rate:>7}/s measured nothing: the sender was late")?;
             } else {
                 let Point { served_per_second, p50_ms, p99_ms, .. } = point;
                 writeln!(
@@ -119,9 +124,22 @@ fn measure(args: &Args, system: System, rate: u64) -> Result<Point> {
     let Args { workload, seconds, data_dir, .. } = args;
     if system == System::Floor {
         let (tidemark, length) = (std::env::current_exe()?, Duration::from_secs(*seconds));
-        let Floor { p50_ms, p99_ms, .. } =
-            Floor::measure_locally(&tidemark, data_dir, *workload, rate, length)?;
-        return Ok(Point { system, rate, served_per_second: rate as f64, p50_ms, p99_ms });
+        let Floor { p50_ms, p99_ms, .. } = Floor::measure_locally(
+            &tidemark,
+            data_dir,
+            *workload,
+            rate,
+            length,
+            NetworkSettings::default(),
+        )?;
+        return Ok(Point {
+            system,
+            rate,
+            served_per_second: rate as f64,
+            p50_ms,
+            p99_ms,
+            sender_was_late: false,
+        });
     }
     let cluster = Cluster::start(system, &args.etcd, data_dir)?;
     let endpoints = cluster.endpoints.join(",");
@@ -132,13 +150,21 @@ fn measure(args: &Args, system: System, rate: u64) -> Result<Point> {
     let report = Load::start(&plan)?.finish()?;
     report.ensure_right()?;
     let (served_per_second, latency) = (report.writes.per_second, report.writes.latency);
-    Ok(Point { system, rate, served_per_second, p50_ms: latency.p50_ms, p99_ms: latency.p99_ms })
+    Ok(Point {
+        system,
+        rate,
+        served_per_second,
+        p50_ms: latency.p50_ms,
+        p99_ms: latency.p99_ms,
+        sender_was_late: report.sender_was_late(),
+    })
 }
 
 fn chart(args: &Args, points: &[Point]) -> Chart {
     let panel = |label, figure: fn(&Point) -> f64, limit| {
         let line = |system: &System| {
-            let own = points.iter().filter(|point| point.system == *system);
+            let own =
+                points.iter().filter(|point| point.system == *system && !point.sender_was_late);
             let points = own.map(|point| (point.rate as f64, figure(point))).collect();
             Line { name: system.name().into(), points }
         };

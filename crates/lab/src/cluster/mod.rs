@@ -27,6 +27,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use rustix::process::Signal;
 use tempfile::TempDir;
+use tidemark_cluster::network::{Network, NetworkSettings};
 
 use self::block::Block;
 pub use self::init::Init;
@@ -59,6 +60,8 @@ pub struct Spec {
     /// Whether peers reach each other through [`Links`]. That costs latency and CPU, so
     /// benchmarks leave it off.
     pub proxied: bool,
+    /// If set, peers reach each other through an emulated [`Network`].
+    pub network: Option<NetworkSettings>,
 }
 
 impl Spec {
@@ -72,6 +75,7 @@ impl Spec {
             dir: dir.into(),
             arguments: Vec::new(),
             proxied: false,
+            network: None,
         }
     }
 }
@@ -82,6 +86,7 @@ pub struct Cluster {
     seats: Vec<Seat>,
     processes: Vec<Option<Process>>,
     links: Links,
+    network: Option<Network>,
     _runtime_root: TempDir,
     _block: Block,
 }
@@ -97,11 +102,12 @@ impl Cluster {
         let block = Block::claim()?;
         let runtime_root = runtime_root()?;
         let at = |node, port| SocketAddr::from((block.address(node), port));
-        let dialled = |from: usize, to: usize| match (spec.proxied, spec.system) {
-            (true, System::Tidemark) if from != to => at(to, PROXY_PORT + from as u16),
-            (true, System::Etcd) => at(to, PROXY_PORT),
-            _ => at(to, PEER_PORT),
-        };
+        let dialled =
+            |from: usize, to: usize| match (spec.proxied || spec.network.is_some(), spec.system) {
+                (true, System::Tidemark) if from != to => at(to, PROXY_PORT + from as u16),
+                (true, System::Etcd) => at(to, PROXY_PORT),
+                _ => at(to, PEER_PORT),
+            };
         let mut seats = Vec::new();
         for node in 0..spec.nodes {
             let name = node_name(node);
@@ -129,8 +135,24 @@ impl Cluster {
                 links.add_proxy(dialled(from, to), Dialler::Known(from), to, target)?;
             }
         }
+        let mut network = spec.network.map(|settings| Network::new(spec.nodes, &settings));
+        if let Some(network) = &mut network {
+            for to in 0..spec.nodes {
+                for from in (0..spec.nodes).filter(|&from| from != to) {
+                    network.add_proxy(dialled(from, to), from, to, at(to, PEER_PORT))?;
+                }
+            }
+        }
         let processes = seats.iter().map(|_| None).collect();
-        Ok(Self { spec, seats, processes, links, _runtime_root: runtime_root, _block: block })
+        Ok(Self {
+            spec,
+            seats,
+            processes,
+            links,
+            network,
+            _runtime_root: runtime_root,
+            _block: block,
+        })
     }
 
     /// What this cluster was made from.
@@ -153,10 +175,24 @@ impl Cluster {
         &self.links
     }
 
+    /// The emulated network, if [`Spec::network`] is set.
+    pub fn network(&self) -> Option<&Network> {
+        self.network.as_ref()
+    }
+
     /// Starts every node that is not running, and creates the cluster. etcd does that by itself.
     pub fn start_new(&mut self) -> anyhow::Result<()> {
         self.start_all()?;
-        if self.spec.system == System::Tidemark { self.init("")?.finish() } else { Ok(()) }
+        self.bootstrap("")
+    }
+
+    /// Creates the cluster from nodes that were started on empty disks, with these further flags
+    /// for `tidemark init`. etcd, and versions of Tidemark without that command, need no such step.
+    pub fn bootstrap(&self, flags: &str) -> anyhow::Result<()> {
+        let mut help = std::process::Command::new(&self.spec.binary);
+        let has_init = self.spec.system == System::Tidemark
+            && help.args(["init", "--help"]).output()?.status.success();
+        if has_init { self.init(flags)?.finish() } else { Ok(()) }
     }
 
     /// Starts `tidemark init` with these further flags, and does not wait for it.

@@ -35,6 +35,20 @@ impl Cgroup {
         Self::new(parent, "blkio", [("blkio.throttle.write_iops_device", &old), ("io.max", &new)])
     }
 
+    /// Allows the time of this many cores. It is granted every 10 ms, so that a process which runs
+    /// out is slow, and does not look frozen.
+    pub(super) fn limiting_cpu(parent: Option<&Path>, cores: f64) -> Result<Self> {
+        const PERIOD_US: f64 = 10_000.0;
+        let quota_us = (cores * PERIOD_US).round().max(1000.0);
+        let (old, new) = (PERIOD_US.to_string(), format!("{quota_us} {PERIOD_US}"));
+        let cgroup = Self::new(parent, "cpu", [("cpu.cfs_period_us", &old), ("cpu.max", &new)])?;
+        let old_quota = cgroup.0.join("cpu.cfs_quota_us");
+        if old_quota.exists() {
+            fs::write(old_quota, quota_us.to_string()).context(ADVICE)?;
+        }
+        Ok(cgroup)
+    }
+
     pub(super) fn admit(&self, pid: u32) -> Result<()> {
         fs::write(self.0.join("cgroup.procs"), pid.to_string()).context(ADVICE)
     }
@@ -65,7 +79,10 @@ fn own_cgroup(controller: &str) -> Result<PathBuf> {
     let memberships = fs::read_to_string("/proc/self/cgroup")?;
     // Version 2 has one hierarchy, which has no name.
     let in_hierarchy = |name: &str| {
-        let path = memberships.lines().find_map(|line| line.split_once(&format!(":{name}:/")))?.1;
+        let path = memberships.lines().find_map(|line| {
+            let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
+            controllers.split(',').any(|it| it == name).then_some(path)
+        })?;
         Some(Path::new("/sys/fs/cgroup").join(name).join(path))
     };
     in_hierarchy(controller).or_else(|| in_hierarchy("")).context(ADVICE)

@@ -11,6 +11,7 @@ mod loss;
 mod nodes;
 mod results;
 mod scale;
+mod slow;
 mod stage;
 mod steady;
 mod usage;
@@ -20,6 +21,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::builder::PossibleValue;
+use tidemark_cluster::network::NetworkSettings;
 
 use self::stage::Stage;
 
@@ -40,6 +42,8 @@ const SCENARIOS: &[Scenario] = &[
     Scenario("leader-kill", loss::leader_kill, "the leader is killed, three times"),
     Scenario("leader-silent", loss::leader_silent, "the leader is frozen, three times"),
     Scenario("follower-loss", loss::follower_loss, "one follower is killed and another frozen"),
+    Scenario("slow-leader", slow::slow_leader, "the leader's link gets slow, narrow or drops large packets, or it lacks CPU"),
+    Scenario("slow-follower", slow::slow_follower, "one follower gets slow, narrow, lossy, short of CPU or frozen"),
     Scenario("slow-disk", loss::slow_disk, "a follower's disk drops to 50 writes a second"),
     Scenario("rolling-restart", loss::rolling_restart, "each node in turn is stopped and started"),
     Scenario("restart-all", loss::restart_all, "all five are killed at once"),
@@ -106,6 +110,27 @@ pub struct Args {
     /// Where the plots, the figures as JSON and the nodes' messages are left.
     #[arg(long, default_value = "out/scenario", value_name = "DIR")]
     out: PathBuf,
+    /// Which nodes the clients connect to.
+    #[arg(long, value_enum, default_value_t)]
+    clients: Clients,
+    /// The handicaps that `slow-leader` and `slow-follower` try [default: all that apply].
+    #[arg(long, value_delimiter = ',', value_name = "A,B,...")]
+    handicaps: Vec<slow::Handicap>,
+    #[command(flatten)]
+    network: NetworkSettings,
+}
+
+/// Which nodes the clients connect to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Clients {
+    /// All nodes, evenly.
+    #[default]
+    All,
+    /// The node that leads when the load begins.
+    Leader,
+    /// The other four.
+    Followers,
 }
 
 /// Runs the scenarios, and sums up each in a line.

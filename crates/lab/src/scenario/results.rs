@@ -1,13 +1,22 @@
 //! What a scenario found. Each part is printed as it comes, and all are saved as JSON at the end.
 
+use std::fmt;
+
 use serde::Serialize;
 use tidemark_bench::floor::Floor;
-use tidemark_bench::{Check, Report};
+use tidemark_bench::{Check, Outcome, Report};
+use tidemark_cluster::network::NetworkSettings;
 
-use super::usage::Usage;
+use super::usage::{LinkTraffic, Usage};
+use super::{Args, Clients};
 
 #[derive(Default, Serialize)]
 pub(super) struct Results {
+    scenario: &'static str,
+    /// The cores that the nodes, the load and the emulated network share.
+    cores: usize,
+    network: NetworkSettings,
+    clients: Clients,
     pub floors: Vec<Floor>,
     pub measurements: Vec<Measurement>,
     notes: Vec<Note>,
@@ -18,6 +27,9 @@ pub(super) struct Results {
 pub(super) struct Measurement {
     pub label: String,
     pub usage: Usage,
+    pub traffic: Option<LinkTraffic>,
+    pub over_floor: Option<Comparison>,
+    pub sender_was_late: bool,
     #[serde(flatten)]
     pub report: Report,
 }
@@ -28,7 +40,70 @@ struct Note {
     value: f64,
 }
 
+/// The latency of writes beside the floor's.
+#[derive(Clone, Copy, Serialize)]
+pub(super) struct Comparison {
+    floor_p50_ms: f64,
+    floor_p99_ms: f64,
+    /// A write that enters at a follower needs one more round trip than the floor does. That is
+    /// taken off the latencies before they are divided by the floor's.
+    forwarding_ms: f64,
+    p50_ratio: f64,
+    p99_ratio: f64,
+}
+
+impl Comparison {
+    pub(super) fn new(report: &Report, floor: &Floor, clients: Clients) -> Self {
+        let round_trip_ms = floor.network.round_trip.as_secs_f64() * 1000.0;
+        let forwarding_ms = if clients == Clients::Leader { 0.0 } else { round_trip_ms };
+        Self {
+            floor_p50_ms: floor.p50_ms,
+            floor_p99_ms: floor.p99_ms,
+            forwarding_ms,
+            p50_ratio: (report.writes.latency.p50_ms - forwarding_ms) / floor.p50_ms,
+            p99_ratio: (report.writes.latency.p99_ms - forwarding_ms) / floor.p99_ms,
+        }
+    }
+}
+
+impl fmt::Display for Comparison {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { floor_p50_ms, floor_p99_ms, forwarding_ms, p50_ratio, p99_ratio } = self;
+        write!(
+            f,
+            "  floor    p50 {floor_p50_ms:.2}  p99 {floor_p99_ms:.2} ms; writes take \
+             {p50_ratio:.2} and {p99_ratio:.2} times that"
+        )?;
+        if *forwarding_ms > 0.0 {
+            write!(f, ", plus {forwarding_ms} ms for forwarding")?;
+        }
+        Ok(())
+    }
+}
+
+impl Measurement {
+    fn headline(&self) -> String {
+        let (label, writes) = (&self.label, self.report.writes);
+        let ratios = self.over_floor.map_or_else(String::new, |it| {
+            let Comparison { floor_p50_ms, floor_p99_ms, p50_ratio, p99_ratio, .. } = it;
+            format!(
+                ", floor {floor_p50_ms:.2}/{floor_p99_ms:.2}, ratio {p50_ratio:.2}/{p99_ratio:.2}"
+            )
+        });
+        let late = if self.sender_was_late { " (MEASURED NOTHING: late sender)" } else { "" };
+        format!(
+            "\n  [{label}] p50/p99 {:.2}/{:.2} ms{ratios}, {:.0} us of CPU a write{late}",
+            writes.latency.p50_ms, writes.latency.p99_ms, self.usage.cpu_us_per_write
+        )
+    }
+}
+
 impl Results {
+    pub(super) fn new(scenario: &'static str, args: &Args) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self { scenario, cores, network: args.network, clients: args.clients, ..Self::default() }
+    }
+
     /// A figure that has no target.
     pub(super) fn note(&mut self, name: &str, value: f64) {
         println!("           {name:<44}{value:>10.2}");
@@ -37,13 +112,17 @@ impl Results {
 
     /// A figure that should not exceed `limit`.
     pub(super) fn at_most(&mut self, name: &str, value: f64, limit: f64) {
-        println!("{}", Check::at_most(name, value, limit));
-        self.checks.push(Check::at_most(self.labelled(name), value, limit));
+        let mut check = Check::at_most(name, value, limit);
+        if let Some(last) = self.measurements.last() {
+            check = check.measured_by(&last.report);
+        }
+        println!("{check}");
+        self.checks.push(Check { name: self.labelled(name), ..check });
     }
 
     /// Every figure of the budget.
     pub(super) fn budget(&mut self, report: &Report) {
-        for Check { name, value, limit } in report.budget() {
+        for Check { name, value, limit, .. } in report.budget() {
             self.at_most(&name, value, limit);
         }
         // Tells a cluster that was slow from one that turned requests away.
@@ -56,11 +135,15 @@ impl Results {
     }
 
     pub(super) fn summary(&self) -> String {
-        let missed = self.checks.iter().filter(|check| !check.is_met());
-        let missed: Vec<_> = missed.map(|it| format!("{} {:.2}", it.name, it.value)).collect();
-        let (met, all) = (self.checks.len() - missed.len(), self.checks.len());
-        let list = if missed.is_empty() { "" } else { "; missed " };
-        format!("met {met} of {all}{list}{}", missed.join("; "))
+        let with = |outcome| self.checks.iter().filter(move |check| check.outcome == outcome);
+        let (met, all) = (with(Outcome::Met).count(), self.checks.len());
+        let mut parts = match with(Outcome::NotMeasured).count() {
+            0 => vec![format!("met {met} of {all}")],
+            unknown if unknown == all => vec!["measured nothing: the sender was late".to_owned()],
+            unknown => vec![format!("met {met} of {all}; {unknown} unknown: the sender was late")],
+        };
+        parts.extend(with(Outcome::Missed).map(|it| format!("missed {} {:.2}", it.name, it.value)));
+        parts.join("; ") + &self.measurements.iter().map(Measurement::headline).collect::<String>()
     }
 
     /// A figure belongs to the last measurement.

@@ -227,7 +227,7 @@ pub(super) fn large_state(stage: &mut Stage) -> Result<()> {
     let flags = format!("{retention} --memory-limit {} --segment-size {segment}", memory / 2);
     let mut nodes = stage.cluster(&flags)?;
     (0..NODES).try_for_each(|node| start_limited(&mut nodes, node))?;
-    nodes.cluster.init("")?.finish()?;
+    nodes.cluster.bootstrap("")?;
     nodes.wait_all_ready()?;
 
     let mut preloaded = 0;

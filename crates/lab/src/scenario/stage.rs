@@ -8,10 +8,12 @@ use anyhow::Result;
 use tempfile::TempDir;
 use tidemark_bench::floor::Floor;
 use tidemark_bench::{Load, Plan, Report, Workload};
+use tidemark_cluster::network::Network;
 
-use super::Args;
 use super::nodes::Nodes;
-use super::results::{Measurement, Results};
+use super::results::{Comparison, Measurement, Results};
+use super::usage::LinkTraffic;
+use super::{Args, Clients};
 use crate::cluster::{Cluster, Spec, System, remove_dir_if_present};
 
 /// A load runs until its script is done. This only bounds the checker's tables.
@@ -26,6 +28,8 @@ pub(super) struct Stage {
     /// The sizes and the rate of the loads from now on.
     pub workload: Workload,
     pub rate: u64,
+    /// Whether the next clusters get an emulated network even if no flag asks for one.
+    pub needs_network: bool,
     name: &'static str,
     binary: PathBuf,
     dir: TempDir,
@@ -39,9 +43,10 @@ impl Stage {
         fs::create_dir_all(args.out.join(name))?;
         Ok(Self {
             args: args.clone(),
-            results: Results::default(),
+            results: Results::new(name, args),
             workload: Workload::Harbor,
             rate: args.rate.unwrap_or(40_000),
+            needs_network: false,
             name,
             binary: args.binary.clone().unwrap_or_else(|| System::Tidemark.binary()),
             dir: TempDir::with_prefix_in(format!("{name}-"), &args.data_dir)?,
@@ -76,6 +81,7 @@ impl Stage {
             self.workload,
             self.rate,
             length,
+            self.args.network,
         )?;
         println!("{floor}");
         self.results.floors.push(floor);
@@ -94,7 +100,13 @@ impl Stage {
         rustix::fs::syncfs(fs::File::open(self.dir.path())?)?;
         self.clusters_made += 1;
         let spec = Spec::new(System::Tidemark, self.dir.path().join("cluster"));
-        let spec = Spec { binary: self.binary.clone(), arguments: self.arguments(flags), ..spec };
+        let is_emulated = self.needs_network || !self.args.network.is_plain_loopback();
+        let spec = Spec {
+            binary: self.binary.clone(),
+            arguments: self.arguments(flags),
+            network: is_emulated.then_some(self.args.network),
+            ..spec
+        };
         Ok(Nodes::new(Cluster::new(spec)?))
     }
 
@@ -114,26 +126,59 @@ impl Stage {
         flags: &str,
         script: impl FnOnce(&mut Nodes, &Load) -> Result<()>,
     ) -> Result<Report> {
-        let Self { workload, rate, .. } = self;
-        let endpoints = nodes.cluster.endpoints().join(",");
+        let (workload, rate) = (self.workload, self.rate);
+        let endpoints = self.client_endpoints(nodes)?.join(",");
         let load = Load::start(&Plan::from_flags(&format!(
             "--endpoints {endpoints} --workload {workload} --rate {rate} --warm-up 2 \
              --seconds {LOAD_SECONDS_MAX} {flags} {}",
             self.args.load
         ))?)?;
         nodes.start_meter();
+        let bytes_before = nodes.cluster.network().map(Network::bytes_sent);
         // The plot of a script that failed is the most telling of all, so it is drawn first.
         let outcome = script(nodes, &load).and_then(|()| nodes.look_after());
         load.stop();
+        let bytes_after = nodes.cluster.network().map(Network::bytes_sent);
         let report = load.finish()?;
         let usage = nodes.meter.usage(report.seconds, report.writes.answered);
         println!("\n[{label}] {report}\n{usage}");
+        let traffic = bytes_before
+            .zip(bytes_after)
+            .map(|(before, after)| LinkTraffic::between(&before, &after, report.seconds));
+        if let Some(traffic) = &traffic {
+            println!("{traffic}");
+        }
+        let comparison = self
+            .results
+            .floors
+            .last()
+            .map(|floor| Comparison::new(&report, floor, self.args.clients));
+        if let Some(comparison) = &comparison {
+            println!("{comparison}");
+        }
         let plot = self.out().join(format!("{}.svg", label.replace([' ', '/'], "-")));
         fs::write(plot, report.plot(&format!("{}: {label}", self.name)))?;
-        let measurement = Measurement { label: label.into(), usage, report: report.clone() };
+        let measurement = Measurement {
+            label: label.into(),
+            usage,
+            traffic,
+            over_floor: comparison,
+            sender_was_late: report.sender_was_late(),
+            report: report.clone(),
+        };
         self.results.measurements.push(measurement);
         report.ensure_right().and(outcome)?;
         Ok(report)
+    }
+
+    fn client_endpoints(&self, nodes: &mut Nodes) -> Result<Vec<String>> {
+        let mut endpoints = nodes.cluster.endpoints();
+        if self.args.clients == Clients::All {
+            return Ok(endpoints);
+        }
+        let [leader, ..] = nodes.leader_first()?;
+        let leader = endpoints.remove(leader);
+        Ok(if self.args.clients == Clients::Leader { vec![leader] } else { endpoints })
     }
 
     /// Measures for the usual time, while nothing happens to the nodes.

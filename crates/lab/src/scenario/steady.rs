@@ -33,7 +33,7 @@ pub(super) fn harbor(stage: &mut Stage) -> Result<()> {
     let floor = stage.floor()?;
     let report = fresh(stage, "steady", "")?;
     stage.results.budget(&report);
-    stage.results.at_most("p99 over the floor's", report.writes.latency.p99_ms / floor.p99_ms, 3.0);
+    stage.results.at_most("p99 over the floor's", report.writes.latency.p99_ms / floor.p99_ms, 2.5);
     Ok(())
 }
 
@@ -102,7 +102,7 @@ pub(super) fn tls(stage: &mut Stage) -> Result<()> {
         let (serve, load) = certificates::issue(&nodes.cluster.spec().dir, nodes.cluster.seats())?;
         let arguments = stage.arguments(&format!("{} {serve}", stage.retaining(RETAIN_S)));
         (0..NODES).try_for_each(|node| nodes.cluster.start_with(node, &arguments))?;
-        nodes.cluster.init(&load)?.finish()?;
+        nodes.cluster.bootstrap(&load)?;
         nodes.wait_all_ready()?;
         let flags = format!("{} {load}", stage.bounded_keys());
         let report = stage.measure_calm(&mut nodes, &format!("tls {round}"), &flags)?;

@@ -6,6 +6,8 @@ use std::{fmt, fs};
 
 use serde::Serialize;
 
+use crate::cluster::node_name;
+
 /// The unit of `/proc/<pid>/stat`, which Linux fixes whatever its own clock does.
 const TICKS_A_SECOND: f64 = 100.0;
 
@@ -122,4 +124,31 @@ pub(super) fn dir_bytes(dir: &Path) -> u64 {
         files.extend(file.metadata().map(|it| (it.ino(), it.blocks() * 512)));
     });
     files.values().sum()
+}
+
+/// The traffic between the nodes during one measurement.
+#[derive(Serialize)]
+pub(super) struct LinkTraffic {
+    /// Indexed by the sending node, and then by the receiving node.
+    mbit_per_second: Vec<Vec<f64>>,
+}
+
+impl LinkTraffic {
+    /// Compares two readings of the links' byte counters.
+    pub(super) fn between(before: &[Vec<u64>], after: &[Vec<u64>], seconds: f64) -> Self {
+        let rate = |(before, after): (&u64, &u64)| (after - before) as f64 * 8.0 / 1e6 / seconds;
+        let senders = before.iter().zip(after);
+        let rates = senders.map(|(before, after)| before.iter().zip(after).map(rate).collect());
+        Self { mbit_per_second: rates.collect() }
+    }
+}
+
+impl fmt::Display for LinkTraffic {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "  links    Mbit/s sent to peers:")?;
+        for (node, links) in self.mbit_per_second.iter().enumerate() {
+            write!(f, " {} {:.0}", node_name(node), links.iter().sum::<f64>())?;
+        }
+        Ok(())
+    }
 }

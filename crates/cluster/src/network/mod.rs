@@ -1,0 +1,222 @@
+//! An emulated network between the nodes of a cluster that runs on one machine.
+//!
+//! A node dials a proxy in place of its peer. The proxy holds the bytes for as long as a real link
+//! would, and counts them. Unlike `tc netem`, this needs neither privileges nor a kernel module.
+//!
+//! A *link* is one direction between two nodes, and has its own [`LinkConditions`]. Each node may
+//! also have a cap on all that it sends. Both can be changed while connections are open.
+//!
+//! The proxy ends TCP at both sides. So congestion control and the time of TCP's handshake are not
+//! emulated, and a lost packet is only a stall.
+
+mod link;
+mod relay;
+mod settings;
+
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use parking_lot::{Mutex, MutexGuard};
+
+pub use self::link::LinkConditions;
+use self::link::{PACKET_BYTES, Transmitter};
+use self::relay::{CHUNK_BYTES_MAX, Relay, TimerLag};
+pub use self::settings::{BitRate, NetworkSettings};
+
+/// On a capped link, bytes cross in chunks that take about this long to transmit.
+const CHUNK_TIME: Duration = Duration::from_micros(250);
+
+/// The links between some nodes, which are numbered from zero. Dropping it closes them.
+pub struct Network {
+    links: Arc<Links>,
+    listeners: Vec<Arc<TcpListener>>,
+}
+
+/// The state that the relay threads share.
+struct Links {
+    senders: Vec<Mutex<Sender>>,
+    timer_lag: TimerLag,
+    closed: AtomicBool,
+}
+
+/// The outgoing side of one node.
+struct Sender {
+    rate: Option<BitRate>,
+    transmitter: Transmitter,
+    /// Indexed by the receiving node.
+    links: Vec<Link>,
+}
+
+#[derive(Default)]
+struct Link {
+    conditions: LinkConditions,
+    transmitter: Transmitter,
+    bytes_sent: u64,
+}
+
+/// When some bytes have left their sender, and when they reach their receiver.
+struct Passage {
+    transmitted: Instant,
+    arrives: Instant,
+}
+
+impl Network {
+    /// Makes a network of this many nodes. It has no proxies yet.
+    pub fn new(nodes: usize, settings: &NetworkSettings) -> Self {
+        let sender = |_| {
+            let links = (0..nodes).map(|_| Link::default()).collect();
+            Mutex::new(Sender { rate: None, transmitter: Transmitter::default(), links })
+        };
+        let links = Links {
+            senders: (0..nodes).map(sender).collect(),
+            timer_lag: TimerLag::default(),
+            closed: AtomicBool::new(false),
+        };
+        let network = Self { links: Arc::new(links), listeners: Vec::new() };
+        network.reset(settings);
+        network
+    }
+
+    /// Listens at `address` for the connections that node `from` makes to node `to`, and forwards
+    /// them to `target`. Returns the address, which tells the port if that was given as zero.
+    pub fn add_proxy(
+        &mut self,
+        address: SocketAddr,
+        from: usize,
+        to: usize,
+        target: SocketAddr,
+    ) -> io::Result<SocketAddr> {
+        let listener = Arc::new(TcpListener::bind(address)?);
+        let (address, links) = (listener.local_addr()?, Arc::clone(&self.links));
+        self.listeners.push(Arc::clone(&listener));
+        link_thread().spawn(move || {
+            while !links.is_closed() {
+                let Ok((caller, _)) = listener.accept() else { continue };
+                let links = Arc::clone(&links);
+                // If anything fails, the caller sees its connection close.
+                let _ = link_thread().spawn(move || links.carry(&caller, from, to, target));
+            }
+        })?;
+        Ok(address)
+    }
+
+    /// Gives every link and node these settings, which undoes all other changes.
+    pub fn reset(&self, settings: &NetworkSettings) {
+        for node in 0..self.nodes() {
+            self.set_outgoing_rate(node, settings.link_rate);
+            self.change_links_from(node, |link| *link = settings.one_direction());
+        }
+    }
+
+    /// Changes the link that carries bytes from one node to another.
+    pub fn change_link(&self, from: usize, to: usize, change: impl FnOnce(&mut LinkConditions)) {
+        change(&mut self.links.sender(from).links[to].conditions);
+    }
+
+    /// Changes every link that leaves a node.
+    pub fn change_links_from(&self, node: usize, change: impl Fn(&mut LinkConditions)) {
+        (0..self.nodes()).for_each(|to| self.change_link(node, to, &change));
+    }
+
+    /// Changes every link that leads to a node.
+    pub fn change_links_to(&self, node: usize, change: impl Fn(&mut LinkConditions)) {
+        (0..self.nodes()).for_each(|from| self.change_link(from, node, &change));
+    }
+
+    /// Caps what a node sends over all of its links together, or lifts the cap.
+    pub fn set_outgoing_rate(&self, node: usize, rate: Option<BitRate>) {
+        self.links.sender(node).rate = rate;
+    }
+
+    /// The bytes that have been sent on each link, indexed by sender and then by receiver.
+    pub fn bytes_sent(&self) -> Vec<Vec<u64>> {
+        let sent_by = |node| self.links.sender(node).links.iter().map(|it| it.bytes_sent).collect();
+        (0..self.nodes()).map(sent_by).collect()
+    }
+
+    fn nodes(&self) -> usize {
+        self.links.senders.len()
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.links.closed.store(true, Relaxed);
+        for listener in &self.listeners {
+            // This wakes the thread that waits in `accept`.
+            let _ = rustix::net::shutdown(listener, rustix::net::Shutdown::Both);
+        }
+    }
+}
+
+impl Links {
+    fn sender(&self, node: usize) -> MutexGuard<'_, Sender> {
+        self.senders[node].lock()
+    }
+
+    fn is_closed(&self) -> bool {
+        self.closed.load(Relaxed)
+    }
+
+    fn drops_large_packets(&self, from: usize, to: usize) -> bool {
+        self.sender(from).links[to].conditions.drops_large_packets
+    }
+
+    /// The most bytes that should cross a link as one piece.
+    fn chunk_bytes(&self, from: usize, to: usize) -> usize {
+        let sender = self.sender(from);
+        let rates = [sender.rate, sender.links[to].conditions.rate].into_iter().flatten();
+        let bytes = rates.map(|rate| (rate.bytes_per_second() * CHUNK_TIME.as_secs_f64()) as usize);
+        bytes.fold(CHUNK_BYTES_MAX, usize::min).max(PACKET_BYTES)
+    }
+
+    /// Accounts for bytes that a node sent at the time `sent`.
+    fn send(
+        &self,
+        from: usize,
+        to: usize,
+        sent: Instant,
+        bytes: usize,
+        rng: &mut fastrand::Rng,
+    ) -> Passage {
+        let Sender { rate, transmitter, links } = &mut *self.sender(from);
+        let link = &mut links[to];
+        link.bytes_sent += bytes as u64;
+        let left_node = transmitter.transmit(sent, bytes, *rate);
+        let transmitted =
+            link.transmitter.transmit(sent, bytes, link.conditions.rate).max(left_node);
+        Passage {
+            transmitted,
+            arrives: transmitted + link.conditions.draw_transit_time(bytes, rng),
+        }
+    }
+
+    /// Relays both directions of one connection until it ends.
+    fn carry(
+        &self,
+        caller: &TcpStream,
+        from: usize,
+        to: usize,
+        target: SocketAddr,
+    ) -> io::Result<()> {
+        let callee = &TcpStream::connect(target)?;
+        relay::prepare(caller)?;
+        relay::prepare(callee)?;
+        thread::scope(|scope| {
+            let answers = || Relay::new(self, (to, callee), (from, caller)).run();
+            link_thread().spawn_scoped(scope, answers)?;
+            Relay::new(self, (from, caller), (to, callee)).run();
+            Ok(())
+        })
+    }
+}
+
+fn link_thread() -> thread::Builder {
+    thread::Builder::new().name("link".into())
+}
+
+#[cfg(test)]
+mod tests;
