@@ -16,9 +16,7 @@ use crate::evaluate::evaluate;
 use crate::key_set::SortedKeys;
 use crate::prefetch::Rows;
 use crate::request::ops;
-use crate::{
-    Cancellation, Cost, Effect, Meter, Refusal, Request, Response, View, prefetch_within, revision,
-};
+use crate::{Cost, Effect, Meter, Refusal, Request, Response, View, prefetch_within, revision};
 
 /// A write's outcome against one view. It can be large, so drop it on a thread that has time.
 #[derive(Debug)]
@@ -39,10 +37,9 @@ impl Draft {
         view: &impl View,
         request: &Request,
         entry_bytes_max: usize,
-        cancellation: &Cancellation,
+        meter: &Meter<'_>,
     ) -> Self {
         let at = view.applied().index;
-        let meter = || Meter::new(Cost::UNLIMITED).until(cancellation);
         let named_revision = match request {
             Request::Txn(txn) => lowest_named_revision(txn, revision(at)),
             Request::Range(range) => {
@@ -52,11 +49,11 @@ impl Draft {
             }
             Request::Put(_) | Request::DeleteRange(_) => None,
         };
-        let rows = match prefetch_within(view, request, &meter()).rows {
+        let rows = match prefetch_within(view, request, meter).rows {
             Ok(rows) => rows,
             Err(refusal) => return Self { at, named_revision, outcome: Err(refusal), rows: None },
         };
-        let meter = meter();
+        let meter = meter.fresh();
         let outcome = evaluate(&rows, at, request, &meter).and_then(|(response, effects)| {
             Ok((DraftEffects::new(effects, at, entry_bytes_max)?, DraftReply::new(response, at)))
         });

@@ -53,23 +53,35 @@ impl Cancellation {
 }
 
 /// The work that one attempt at a request has done, and the most that it may do.
-#[derive(Debug)]
 pub struct Meter<'a> {
     used: Cell<Cost>,
     limit: Cost,
     cancellation: Option<&'a Cancellation>,
+    on_progress: Option<&'a dyn Fn(usize)>,
 }
 
 impl<'a> Meter<'a> {
     /// A meter that refuses with [`Refusal::TooCostly`] beyond `limit`.
     pub fn new(limit: Cost) -> Self {
-        Self { used: Cell::default(), limit, cancellation: None }
+        Self { used: Cell::default(), limit, cancellation: None, on_progress: None }
     }
 
     /// Makes it also refuse, with [`Refusal::Cancelled`], once the request is cancelled.
     #[must_use]
     pub fn until(self, cancellation: &'a Cancellation) -> Self {
         Self { cancellation: Some(cancellation), ..self }
+    }
+
+    /// Makes it call `on_progress` at each charge, with the number of rows that the next step of
+    /// the work may take. That tells long work from work that hangs.
+    #[must_use]
+    pub fn reporting(self, on_progress: &'a dyn Fn(usize)) -> Self {
+        Self { on_progress: Some(on_progress), ..self }
+    }
+
+    /// A meter like this one, on which nothing has been used.
+    pub(crate) fn fresh(&self) -> Self {
+        Self { used: Cell::default(), ..*self }
     }
 
     pub(crate) fn used(&self) -> Cost {
@@ -79,6 +91,9 @@ impl<'a> Meter<'a> {
     pub(crate) fn charge(&self, rows: usize, bytes: usize) -> Result<(), Refusal> {
         if self.cancellation.is_some_and(Cancellation::is_cancelled) {
             return Err(Refusal::Cancelled);
+        }
+        if let Some(on_progress) = self.on_progress {
+            on_progress(rows);
         }
         self.used.update(|used| Cost {
             rows: used.rows.saturating_add(rows),

@@ -17,7 +17,7 @@ use bytes::{Bytes, BytesMut};
 use prost::encoding::bytes::encode as encode_field;
 use tidemark_etcd::pb::PutRequest;
 use tidemark_ledger::{
-    Cancellation, Draft, EncodedResponse, MemoryState, Outcome, Refusal, Request, Response,
+    Cost, Draft, EncodedResponse, MemoryState, Meter, Outcome, Refusal, Request, Response,
     Sequencer, View, kind, prefetch, read,
 };
 use tidemark_log::{Entry, Term};
@@ -99,7 +99,7 @@ fn evaluate(request: &Request) -> Result<Response, Refusal> {
     }
     let mut sequencer = Sequencer::new(STATE.applied().index, ENTRY_BYTES_MAX);
     let ticket = sequencer.begin_draft(request);
-    let mut draft = Draft::new(&*STATE, request, ENTRY_BYTES_MAX, &Cancellation::default());
+    let mut draft = Draft::new(&*STATE, request, ENTRY_BYTES_MAX, &Meter::new(Cost::UNLIMITED));
     let index = state.applied().index + 1;
     let adopted = sequencer.adopt(ticket, request, &mut draft, index, usize::MAX);
     let drafted = result(adopted).map(|(effects, reply)| (effects, reply.finish()));

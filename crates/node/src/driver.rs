@@ -142,7 +142,7 @@ impl Driver {
             Event::Call(caller, job) => {
                 let Permit { allowance, cancellation, .. } = &caller.permit;
                 let (allowance, cancellation) = (*allowance, cancellation.clone());
-                self.clerk.handle_call_with(caller, job, allowance, cancellation);
+                self.clerk.handle_call(caller, job, allowance, cancellation);
             }
             Event::Net(NetEvent::Letters(from, letters)) => {
                 for letter in letters {

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidemark_replica::Stall;
 
-use crate::watchdog::Watchdog;
+use crate::watchdog::{Lane, Watchdog};
 
 /// A job that took longer than this went to the disk, and the next ones probably will.
 const SLOW: Duration = Duration::from_micros(100);
@@ -25,7 +25,7 @@ pub(crate) trait Work: Send + Sync + 'static {
     type Job: Send;
     type Output;
 
-    fn run(&self, job: Self::Job) -> Option<Self::Output>;
+    fn run(&self, job: Self::Job, lane: &Lane) -> Option<Self::Output>;
 
     /// Passes on the results of a few jobs, the first of which was submitted at `since`.
     fn deliver(&self, since: Instant, outputs: Vec<Self::Output>);
@@ -172,7 +172,7 @@ impl<W: Work> Shared<W> {
             }
 
             let due = job.is_none_or(|(since, job)| {
-                if let Some(output) = lane.watch(|| self.work.run(job)) {
+                if let Some(output) = lane.watch(|| self.work.run(job, &lane)) {
                     outputs.push(output);
                     oldest.get_or_insert(since);
                 }
@@ -206,7 +206,7 @@ mod tests {
         type Job = ();
         type Output = ();
 
-        fn run(&self, (): ()) -> Option<()> {
+        fn run(&self, (): (), _: &Lane) -> Option<()> {
             panic!("a bug");
         }
 

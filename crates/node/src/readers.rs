@@ -19,13 +19,10 @@ use crate::door::Caller;
 use crate::event::{Event, Inbox};
 use crate::failure::Failure;
 use crate::pool::{Pool, Work};
-use crate::watchdog::{LONG_WORK_TICKS, SHORT_WORK_TICKS, Watchdog};
+use crate::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 
 /// While the state is stalled, a job that has waited this long for a thread is taken back.
 const STALLED_WAIT_MAX: Duration = Duration::from_millis(500);
-/// Costly work lasts as long as its client likes, so its length is no sign of a hung disk. If it
-/// were taken for one, any client could make the leader step down.
-const COSTLY_WORK_TICKS: u64 = u64::MAX;
 /// A range that has to look at more than this is long.
 const SHORT_RANGE_COST_MAX: Cost = Cost { rows: 8192, bytes: 512 << 10 };
 /// A read of a few keys may load the largest value, but not several of them.
@@ -68,20 +65,20 @@ impl Readers {
             ),
             keys: servers("read", many, KEYS_COST_MAX, SHORT_WORK_TICKS),
             short_ranges: servers("read-short", many, SHORT_RANGE_COST_MAX, LONG_WORK_TICKS),
-            long_ranges: servers("read-long", few, Cost::UNLIMITED, COSTLY_WORK_TICKS),
+            long_ranges: servers("read-long", few, Cost::UNLIMITED, LONG_WORK_TICKS),
             drafters: Pool::new(
                 "draft",
                 few,
                 Drafter { store: store.clone(), inbox: inbox.clone() },
                 watchdog,
-                COSTLY_WORK_TICKS,
+                LONG_WORK_TICKS,
             ),
             finishers: Pool::new(
                 "finish-draft",
                 few,
                 Finisher { inbox: inbox.clone() },
                 watchdog,
-                COSTLY_WORK_TICKS,
+                LONG_WORK_TICKS,
             ),
         }
     }
@@ -155,7 +152,7 @@ impl Work for Prefetcher {
     type Job = Evaluation<Caller>;
     type Output = (Evaluation<Caller>, Prefetched);
 
-    fn run(&self, evaluation: Self::Job) -> Option<Self::Output> {
+    fn run(&self, evaluation: Self::Job, _: &Lane) -> Option<Self::Output> {
         let prefetched = evaluation.prefetch(&self.store.view());
         Some((evaluation, prefetched))
     }
@@ -175,12 +172,13 @@ struct Server {
 }
 
 impl Server {
-    fn answer(&self, read: &Read<Caller>) -> Answer {
+    fn answer(&self, read: &Read<Caller>, lane: &Lane) -> Answer {
         let view = self.store.view();
         if view.applied().index < read.at_least {
             return Err(Refusal::StateUnreadable.into());
         }
-        let meter = Meter::new(self.cost_max).until(&read.cancellation);
+        let on_progress = |rows| lane.note_progress(rows);
+        let meter = Meter::new(self.cost_max).until(&read.cancellation).reporting(&on_progress);
         let response = read_within(&view, &read.request, &meter)?;
         match read.origin {
             // The front reserves the memory, and refuses the read if it has none.
@@ -201,8 +199,8 @@ impl Work for Server {
     type Job = Read<Caller>;
     type Output = Event;
 
-    fn run(&self, read: Self::Job) -> Option<Event> {
-        let answer = self.answer(&read);
+    fn run(&self, read: Self::Job, lane: &Lane) -> Option<Event> {
+        let answer = self.answer(&read, lane);
         pass_on(read.origin, answer)
     }
 
@@ -222,8 +220,8 @@ impl Work for Drafter {
     type Output = ();
 
     /// It posts the result at once, since the next job may take long.
-    fn run(&self, drafting: Self::Job) -> Option<()> {
-        let draft = Box::new(drafting.run(&self.store.view()));
+    fn run(&self, drafting: Self::Job, lane: &Lane) -> Option<()> {
+        let draft = Box::new(drafting.run(&self.store.view(), &|rows| lane.note_progress(rows)));
         self.inbox.post(Event::Drafted(drafting, draft));
         None
     }
@@ -246,7 +244,7 @@ impl Work for Finisher {
     type Job = Leftover;
     type Output = Event;
 
-    fn run(&self, leftover: Leftover) -> Option<Event> {
+    fn run(&self, leftover: Leftover, _: &Lane) -> Option<Event> {
         match leftover {
             Leftover::Reply(origin, reply, reserved) => {
                 pass_on(origin, Ok(Done::Encoded(EncodedResponse::new(&reply.finish()), reserved)))

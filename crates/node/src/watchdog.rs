@@ -75,6 +75,17 @@ impl Lane {
         result
     }
 
+    /// Ends one step of a long operation and begins the next, which covers up to `rows` rows.
+    ///
+    /// A client chooses how long its scan is. If length alone counted as a stall, any client could
+    /// make the leader step down. For the same reason a step over a huge run of tombstones, which
+    /// cannot be divided, is not watched.
+    pub fn note_progress(&self, rows: usize) {
+        const WATCHED_ROWS_MAX: usize = 250_000;
+        self.set_busy(false);
+        self.set_busy(rows <= WATCHED_ROWS_MAX);
+    }
+
     /// Says whether an operation is under way. Saying the same again changes nothing.
     pub fn set_busy(&self, busy: bool) {
         let steps = self.steps.load(Relaxed);
@@ -87,6 +98,19 @@ impl Lane {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_long_operation_is_a_stall_only_once_it_stops_making_progress() {
+        let watchdog = Watchdog::default();
+        let lane = watchdog.lane(Stall::Reading, 2);
+        lane.watch(|| {
+            for _ in 0..10 {
+                lane.note_progress(1);
+                assert_eq!(watchdog.tick(), None);
+            }
+            assert_eq!([(); 2].map(|()| watchdog.tick()), [None, Some(Stall::Reading)]);
+        });
+    }
 
     #[test]
     fn one_long_operation_is_a_stall_until_it_ends() {

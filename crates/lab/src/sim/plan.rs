@@ -120,6 +120,8 @@ pub struct Plan {
     pub backlog_bytes_max: usize,
     pub lag_entries_max: u64,
     pub limits: Limits,
+    /// One call in this many is made as a costly one, so that drafts meet every fault and check.
+    pub costly_every: Option<usize>,
     /// The state is flushed whenever it has applied this many entries.
     pub flush_entries: u64,
     /// A relaxed power loss is the worst of this many, since most keep what was written.
@@ -150,6 +152,7 @@ impl Plan {
             backlog_bytes_max: 1 << 20,
             lag_entries_max: 64,
             limits: Self::limits(64, 64),
+            costly_every: None,
             flush_entries: 1 << 30,
             value_bytes_max: 300,
             weather: Weather::FAIR,
@@ -172,6 +175,7 @@ impl Plan {
             backlog_bytes_max: pick(rng, [2 << 10, 1 << 20, 1 << 20]),
             lag_entries_max: pick(rng, [4, 16, 64]),
             limits: Self::limits(pick(rng, [2, 8, 64]), pick(rng, [4, 64, 64])),
+            costly_every: Some(7),
             flush_entries: pick(rng, [1, 8, 32, 1 << 30]),
             keys: pick(rng, [1, 3, 6]),
             value_bytes_max: pick(rng, [16, 600, 1500]),

@@ -5,10 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_ledger::{Draft, Prefetched, Refusal, View, read};
+use tidemark_ledger::{Cancellation, Draft, Prefetched, Refusal, View, read};
 use tidemark_log::{Entry, Index, Position, Step, SteppedLog};
 use tidemark_node::clerk::{
-    Answer, CALL_TICKS_MAX, Clerk, Done, Drafting, Evaluation, Letter, Origin, Read, Task,
+    Allowance, Answer, CALL_TICKS_MAX, Clerk, Done, Drafting, Evaluation, Letter, Origin, Read,
+    Task,
 };
 use tidemark_node::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 use tidemark_replica::{Action, Pledge, Stall};
@@ -49,6 +50,7 @@ pub enum Work {
     Drafted(Drafting<CallId>, Box<Draft>),
     Read(Read<CallId>),
     NotRead(Read<CallId>),
+    NotDrafted(Drafting<CallId>),
     Served(Origin<CallId>, Answer),
     ReadLog(Index, Index),
     LogRead(Index, Vec<Entry>),
@@ -77,7 +79,7 @@ impl Lanes {
         match work {
             Work::State(Chore::Apply) => self.applying.set_busy(hangs),
             Work::State(Chore::Flushed(_)) => self.snapshotting.set_busy(hangs),
-            Work::Prefetch(_) | Work::Read(_) => self.reading.set_busy(hangs),
+            Work::Prefetch(_) | Work::Draft(_) | Work::Read(_) => self.reading.set_busy(hangs),
             _ => {}
         }
     }
@@ -141,7 +143,9 @@ impl World {
             Work::Log(Step::Flush) | Work::FlushTimer => it.flushes_from.max(it.writes_from),
             Work::Log(_) => it.writes_from,
             Work::State(Chore::Apply) => it.applies_from,
-            Work::State(Chore::Flushed(_)) | Work::Prefetch(_) | Work::Read(_) => it.state_io_from,
+            Work::State(Chore::Flushed(_)) | Work::Prefetch(_) | Work::Draft(_) | Work::Read(_) => {
+                it.state_io_from
+            }
             _ => 0,
         };
         let hangs = self.now() < hangs_until;
@@ -152,6 +156,7 @@ impl World {
                 work = match work {
                     Work::Prefetch(evaluation) => Work::NotPrefetched(evaluation),
                     Work::Read(read) => Work::NotRead(read),
+                    Work::Draft(drafting) => Work::NotDrafted(drafting),
                     other => other,
                 };
             }
@@ -185,7 +190,12 @@ impl World {
             }
             Work::Call(id) => {
                 process.open_calls.insert(id, process.ticks);
-                process.clerk.handle_call(id, self.calls.all[id].job.clone());
+                let allowance = Allowance {
+                    costly: self.plan.costly_every.is_some_and(|every| id.is_multiple_of(every)),
+                    ..Allowance::default()
+                };
+                let job = self.calls.all[id].job.clone();
+                process.clerk.handle_call(id, job, allowance, Cancellation::default());
             }
             Work::Link(peer) => self.follow_link(process, peer),
 
@@ -215,7 +225,7 @@ impl World {
             }
             Work::Prefetched(evaluation, rows) => process.clerk.handle_prefetched(evaluation, rows),
             Work::Draft(drafting) => {
-                let draft = Box::new(drafting.run(&process.applier));
+                let draft = Box::new(drafting.run(&process.applier, &|_| ()));
                 self.schedule_with(machine, self.weather.read, Work::Drafted(drafting, draft));
                 return Ok(());
             }
@@ -230,6 +240,7 @@ impl World {
                 return Ok(());
             }
             Work::NotPrefetched(evaluation) => process.clerk.handle_not_prefetched(evaluation),
+            Work::NotDrafted(drafting) => process.clerk.handle_not_drafted(drafting),
             Work::NotRead(read) => process.clerk.handle_not_read(read),
             Work::Served(origin, answer) => process.clerk.answer(origin, answer),
             Work::ReadLog(from, through) => self.read_log(process, from, through),

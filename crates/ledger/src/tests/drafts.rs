@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::requests::Requests;
 use super::{ENTRY_BYTES_MAX, Serial, put};
 use crate::{
-    Cancellation, Draft, DraftTicket, EncodedResponse, MemoryState, Outcome, Refusal, Request,
+    Cost, Draft, DraftTicket, EncodedResponse, MemoryState, Meter, Outcome, Refusal, Request,
     Response, Sequencer, View, prefetch, revision,
 };
 
@@ -36,7 +36,7 @@ impl Leader {
     }
 
     fn draft(&self, request: &Request) -> Draft {
-        Draft::new(&self.state, request, ENTRY_BYTES_MAX, &Cancellation::default())
+        Draft::new(&self.state, request, ENTRY_BYTES_MAX, &Meter::new(Cost::UNLIMITED))
     }
 
     fn adopt(&mut self, ticket: DraftTicket, request: &Request, mut draft: Draft) -> &'static str {

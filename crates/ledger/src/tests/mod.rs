@@ -18,7 +18,7 @@ use tidemark_etcd::pb::{KeyValue, PutRequest, RangeRequest};
 use tidemark_log::{Entry, Index, Term};
 
 use crate::{
-    Cancellation, Draft, MemoryState, Outcome, Refusal, Request, Response, Sequencer, Store,
+    Cost, Draft, MemoryState, Meter, Outcome, Refusal, Request, Response, Sequencer, Store,
     StoreConfig, View, kind, prefetch, read,
 };
 
@@ -64,7 +64,8 @@ impl Serial {
     fn run_as_draft(&mut self, request: &Request) -> Result<Response, Refusal> {
         let mut sequencer = Sequencer::new(self.state.applied().index, ENTRY_BYTES_MAX);
         let ticket = sequencer.begin_draft(request);
-        let mut draft = Draft::new(&self.state, request, ENTRY_BYTES_MAX, &Cancellation::default());
+        let mut draft =
+            Draft::new(&self.state, request, ENTRY_BYTES_MAX, &Meter::new(Cost::UNLIMITED));
         match sequencer.adopt(ticket, request, &mut draft, self.next_index(), usize::MAX) {
             Outcome::Write { effects, response } => {
                 self.append(kind::EFFECTS, effects);

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tidemark_ledger::{Draft, DraftTicket, Outcome, Refusal, Request, View};
+use tidemark_ledger::{Cost, Draft, DraftTicket, Meter, Outcome, Refusal, Request, View};
 
 use super::{Call, Clerk, Done, Job, Limits, Task};
 use crate::failure::Failure;
@@ -24,9 +24,12 @@ pub struct Drafting<T> {
 }
 
 impl<T> Drafting<T> {
-    /// Evaluates the write. This takes long, unless the call is cancelled.
-    pub fn run(&self, view: &impl View) -> Draft {
-        Draft::new(view, request_of(&self.call), self.entry_bytes_max, &self.call.cancellation)
+    /// Evaluates the write. This takes long, unless the call is cancelled. See
+    /// [`Meter::reporting`] for `on_progress`.
+    pub fn run(&self, view: &impl View, on_progress: &dyn Fn(usize)) -> Draft {
+        let meter =
+            Meter::new(Cost::UNLIMITED).until(&self.call.cancellation).reporting(on_progress);
+        Draft::new(view, request_of(&self.call), self.entry_bytes_max, &meter)
     }
 }
 

@@ -243,12 +243,7 @@ impl<T> Clerk<T> {
     }
 
     /// Takes a client's call. The host bounds how many it has open.
-    pub fn handle_call(&mut self, client: T, job: Job) {
-        self.handle_call_with(client, job, Allowance::default(), Cancellation::default());
-    }
-
-    /// Like [`Self::handle_call`], with a chosen allowance and a way to cancel the call.
-    pub fn handle_call_with(
+    pub fn handle_call(
         &mut self,
         client: T,
         job: Job,

@@ -38,6 +38,7 @@ fn a_leader_whose_state_hangs_hands_over_and_its_clients_are_served() {
     };
     let plan = Plan::plain(Strict, 5);
     heals(&plan, story);
+    heals(&Plan { costly_every: Some(1), ..Plan::plain(Strict, 5) }, story);
     breaks(Promise::Liveness, Sabotage::Replica(Rule::StalledStepsAside), &plan, story);
 }
 
