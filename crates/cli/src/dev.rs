@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tidemark_etcd::Client;
-use tidemark_node::config::{Durability, default_runtime_dir};
+use tidemark_server::config::{Durability, default_runtime_dir};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::endpoints::statuses;

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use tidemark_etcd::{CallError, Client, Tls};
-use tidemark_node::api::own;
-use tidemark_node::config::Address;
-use tidemark_node::status::Status;
+use tidemark_server::api::own;
+use tidemark_server::config::Address;
+use tidemark_server::status::Status;
 
 #[derive(clap::Args)]
 #[group(id = "cluster")]

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use tidemark_etcd::{CallError, Client, Code};
-use tidemark_node::api::own;
+use tidemark_server::api::own;
 
 use crate::endpoints::{Endpoints, statuses};
 

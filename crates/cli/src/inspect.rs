@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::ensure;
 use serde_json::{Value, json};
 use tidemark_log::{Inspection, Log, RealDisk, Verdict};
-use tidemark_node::formats::{self, Entries};
+use tidemark_server::formats::{self, Entries};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use tidemark_log::Index;
-use tidemark_node::config::default_runtime_dir;
-use tidemark_node::recover::Recovery;
+use tidemark_server::config::default_runtime_dir;
+use tidemark_server::recover::Recovery;
 
 use crate::progress::Progress;
 

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use tidemark_ledger::{Checkpoint, StoreError};
-use tidemark_node::config::{Config, Settings};
-use tidemark_node::restore::restore;
+use tidemark_server::config::{Config, Settings};
+use tidemark_server::recover::restore::restore;
 
 use crate::progress::Progress;
 

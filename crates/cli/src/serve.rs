@@ -6,9 +6,9 @@ use std::process::Command;
 
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
-use tidemark_node::Exit;
-use tidemark_node::config::{Config, LogFormat, Settings};
-use tidemark_node::formats::{self, Entries};
+use tidemark_server::Exit;
+use tidemark_server::config::{Config, LogFormat, Settings};
+use tidemark_server::formats::{self, Entries};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 const LOG_LINES_QUEUED_MAX: usize = 2048;
@@ -41,7 +41,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // Not the data directory itself, which may be a mount point that holds other things.
     crate::private::close_directory(&config.log_dir());
     crate::private::close_directory(&config.state_dir());
-    let exit = tidemark_node::run(&config);
+    let exit = tidemark_server::run(&config);
     drop(logging);
     match exit? {
         Exit::Stopped => Ok(()),

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use comfy_table::{CellAlignment, Table, presets};
 use serde::Serialize;
 use tidemark_etcd::Client;
-use tidemark_node::status::{MemberStatus, Role, Status};
+use tidemark_server::status::{MemberStatus, Role, Status};
 
 use crate::endpoints::{Endpoints, statuses};
 

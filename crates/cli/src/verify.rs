@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use tidemark_ledger::{Checkpoint, Marker, check_state_format};
 use tidemark_log::{Inspection, Loss, Position, Verdict};
-use tidemark_node::formats::{self, Entries, FormatError};
+use tidemark_server::formats::{self, Entries, FormatError};
 
 use crate::progress::Progress;
 

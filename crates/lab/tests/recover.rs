@@ -15,13 +15,13 @@ use tidemark_ledger::{
     read,
 };
 use tidemark_log::{Entry, Found, Index, Log, Meta, Op, Position, RealDisk, Term, Tier};
-use tidemark_node::config::{Config, Settings};
-use tidemark_node::recover::Recovery;
-use tidemark_node::restore::{refuse_if_unfinished, restore};
 use tidemark_replica::{
     Boot, BootError, Charter, DiskId, Era, Identity, Member, Role, Start, StateFound,
     WINDOW_DEFAULT, boot,
 };
+use tidemark_server::config::{Config, Settings};
+use tidemark_server::recover::Recovery;
+use tidemark_server::recover::restore::{refuse_if_unfinished, restore};
 
 const TERM: Term = Term(3);
 const LAST: Position = Position { term: TERM, index: Index(40) };

@@ -7,8 +7,8 @@ use bytes::BytesMut;
 use tidemark_etcd::Tls;
 use tidemark_etcd::pb::PutRequest;
 use tidemark_ledger::Request;
-use tidemark_node::clerk::{Allowance, Job, Letter};
 use tidemark_replica::DiskId;
+use tidemark_server::clerk::{Allowance, Job, Letter};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 

@@ -3,7 +3,7 @@
 use std::fs;
 
 use serde_json::Value;
-use tidemark_node::config::{Config, Settings};
+use tidemark_server::config::{Config, Settings};
 
 use crate::cluster::Cluster;
 use crate::program::{command, eventually, repository, run};

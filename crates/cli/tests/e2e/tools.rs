@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use tidemark_node::status::Status;
+use tidemark_server::status::Status;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::cluster::{Cluster, Ports};
@@ -58,7 +58,7 @@ async fn dev_runs_a_process_a_node_and_ctrl_c_stops_them_all() {
     for name in ["n1", "n2", "n3"] {
         let pid = fs::read_to_string(dir.path().join(name).with_extension("pid")).unwrap();
         assert!(!Path::new("/proc").join(pid.trim()).exists(), "{name} lives on");
-        let runtime_dir = tidemark_node::config::default_runtime_dir(&dir.path().join(name));
+        let runtime_dir = tidemark_server::config::default_runtime_dir(&dir.path().join(name));
         assert!(!runtime_dir.exists(), "{name} did not stop cleanly");
     }
 }

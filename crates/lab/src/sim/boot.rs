@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidemark_log::{Error, Found, Log, Loss, Step, Verdict};
-use tidemark_node::clerk::{self, Clerk};
 use tidemark_replica::{Boot, Config, Replica, Start, StateFound, boot};
+use tidemark_server::clerk::{self, Clerk};
 
 use super::agenda::{Latency, TICK, Time};
 use super::fault::Stop;

@@ -17,8 +17,8 @@ use tidemark_ledger::{
     Effects, MemoryState, Outcome, Refusal, Request, Response, Sequencer, View, prefetch, read,
 };
 use tidemark_log::{Index, Position};
-use tidemark_node::clerk::{Answer, Done, Job};
-use tidemark_node::failure::Failure;
+use tidemark_server::clerk::{Answer, Done, Job};
+use tidemark_server::failure::Failure;
 
 use super::agenda::Time;
 use super::history::{History, Record};

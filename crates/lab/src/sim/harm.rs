@@ -10,8 +10,8 @@ use bytes::Bytes;
 use fastrand::Rng;
 use tidemark_disk::{DirImage, Disk, Restore};
 use tidemark_log::{Error, FaultDisk, Index, Inspection, Log, Meta, Position, Term, Tier};
-use tidemark_node::clerk::{Letter, Task};
 use tidemark_replica::{DiskId, Identity, Pledge};
+use tidemark_server::clerk::{Letter, Task};
 
 use super::calls::CallId;
 use super::fault::Stop;

@@ -8,8 +8,8 @@ use std::str::FromStr;
 use fastrand::Rng;
 use tidemark_ledger::sabotage;
 use tidemark_log::Tier;
-use tidemark_node::clerk::{self, Limits};
 use tidemark_replica::Rule;
+use tidemark_server::clerk::{self, Limits};
 
 use super::agenda::{Latency, TICK, Time};
 

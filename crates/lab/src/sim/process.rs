@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 
 use tidemark_ledger::{Cancellation, Draft, Prefetched, Refusal, View, read};
 use tidemark_log::{Entry, Index, Position, Step, SteppedLog};
-use tidemark_node::clerk::{
+use tidemark_replica::{Action, Pledge, Stall};
+use tidemark_server::clerk::{
     Allowance, Answer, CALL_TICKS_MAX, Clerk, Done, Drafting, Evaluation, Letter, Origin, Read,
     Task,
 };
-use tidemark_node::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
-use tidemark_replica::{Action, Pledge, Stall};
+use tidemark_server::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 
 use super::agenda::{Latency, TICK, Time};
 use super::calls::CallId;

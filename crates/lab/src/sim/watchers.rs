@@ -9,8 +9,8 @@ use tidemark_etcd::grpc::Deframer;
 use tidemark_etcd::pb::{Event, ResponseHeader, WatchCreateRequest, WatchResponse};
 use tidemark_ledger::Effects;
 use tidemark_log::{Index, Reader};
-use tidemark_node::api::watch::{Feed, Watchers};
 use tidemark_replica::{WatchLimit, WatchRefusal};
+use tidemark_server::api::watch::{Feed, Watchers};
 
 use super::agenda::TICK;
 use super::history::{History, Record};

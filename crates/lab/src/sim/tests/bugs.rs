@@ -3,9 +3,9 @@
 use tidemark_disk::Restore;
 use tidemark_log::Index;
 use tidemark_log::Tier::{Relaxed, Strict};
-use tidemark_node::clerk::Job;
-use tidemark_node::failure::Failure;
 use tidemark_replica::{Change, Pledge, Waiting};
+use tidemark_server::clerk::Job;
+use tidemark_server::failure::Failure;
 
 use super::rules::lazy;
 use super::story::{A_WHILE, LONG, ends_in, heals, is_append, pledge};

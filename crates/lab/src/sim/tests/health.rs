@@ -2,8 +2,8 @@
 
 use tidemark_ledger::Refusal;
 use tidemark_log::Tier::Strict;
-use tidemark_node::failure::Failure;
 use tidemark_replica::{Rule, Space, Waiting};
+use tidemark_server::failure::Failure;
 
 use super::story::{A_WHILE, LONG, Story, breaks, heals};
 use crate::sim::agenda::TICK;

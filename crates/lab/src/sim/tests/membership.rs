@@ -2,8 +2,8 @@
 
 use tidemark_disk::Restore;
 use tidemark_log::Tier::{Relaxed, Strict};
-use tidemark_node::clerk::{Job, Letter};
 use tidemark_replica::{Change, Pledge, Rule};
+use tidemark_server::clerk::{Job, Letter};
 
 use super::story::{A_WHILE, Story, breaks, ends_in, heals, is_append, pledge};
 use crate::sim::agenda::TICK;

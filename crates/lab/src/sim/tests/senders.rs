@@ -5,9 +5,9 @@ use std::rc::Rc;
 
 use tidemark_log::Position;
 use tidemark_log::Tier::Strict;
-use tidemark_node::clerk::Letter;
-use tidemark_node::failure::Failure;
 use tidemark_replica::Replica;
+use tidemark_server::clerk::Letter;
+use tidemark_server::failure::Failure;
 
 use super::story::{A_WHILE, heals};
 use crate::sim::agenda::TICK;

@@ -1,8 +1,8 @@
 //! The words in which stories are told.
 
 use tidemark_log::{Index, Position};
-use tidemark_node::clerk::{Answer, Job, Letter};
 use tidemark_replica::{Pledge, Replica};
+use tidemark_server::clerk::{Answer, Job, Letter};
 
 use crate::sim::agenda::{TICK, Time};
 use crate::sim::calls::{Ask, CallId};

@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use tidemark_log::Tier::Strict;
-use tidemark_node::clerk::Letter;
+use tidemark_server::clerk::Letter;
 
 use super::story::{A_WHILE, LONG, heals};
 use crate::sim::agenda::TICK;

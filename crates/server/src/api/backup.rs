@@ -1,0 +1,92 @@
+//! The sending side of `tidemark backup`: a checkpoint's listing, then its files in that order.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_etcd::grpc;
+use tidemark_ledger::{Checkpoint, Store, StoreError};
+use tokio::time::timeout;
+
+use super::call::{Call, Replies};
+use super::decode;
+use super::own::{BackupPiece, BackupRequest};
+use super::service::Service;
+use crate::api::backend::Backend;
+use crate::failure::Failure;
+
+/// How long this node may take to apply what was acknowledged before the backup was asked for.
+const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(30);
+/// A checkpoint pins files that compaction would free, so a client may not sit on one.
+const SILENCE_MAX: Duration = Duration::from_mins(1);
+
+pub(super) async fn start<B: Backend>(service: &Arc<Service<B>>, mut call: Call<'_>) {
+    let admitted = async {
+        let request: BackupRequest = decode::small(call.request().await?)?;
+        let busy = |_| Failure::Unavailable("this node is sending another backup".to_owned());
+        let turn = Arc::clone(&service.backups).try_acquire_owned().map_err(busy)?;
+        Ok((turn, if request.local { 0 } else { service.latest_revision().await? }))
+    };
+    let (turn, at_least) = match admitted.await {
+        Ok(admitted) => admitted,
+        Err(why) => return call.fail(&why),
+    };
+    let Some((_, mut replies)) = call.into_stream() else { return };
+    let backend = Arc::clone(&service.backend);
+    service.readers.spawn(async move {
+        let outcome = send(&*backend, at_least, &mut replies).await;
+        drop(turn);
+        replies.end(&outcome);
+    });
+}
+
+async fn send(backend: &impl Backend, at_least: u64, replies: &mut Replies) -> Result<(), Failure> {
+    let mut applied = backend.applied();
+    let caught_up = timeout(CATCH_UP_TIME_MAX, applied.wait_for(|applied| *applied >= at_least));
+    let _ = caught_up.await.map(drop);
+    let checkpoint = Arc::new(on_disk(backend, Store::checkpoint).await?);
+    let sent = if checkpoint.listing().progress.position.index.0 >= at_least {
+        send_files(backend, &checkpoint, replies).await
+    } else {
+        Err(Failure::Unavailable("this node is too far behind".to_owned()))
+    };
+    on_disk(backend, move |store| store.release_checkpoint(&checkpoint)).await?;
+    sent
+}
+
+async fn send_files(
+    backend: &impl Backend,
+    checkpoint: &Arc<Checkpoint>,
+    replies: &mut Replies,
+) -> Result<(), Failure> {
+    send_piece(checkpoint.listing().encode().into(), replies).await?;
+    for info in &checkpoint.listing().files {
+        let (checkpoint, info) = (Arc::clone(checkpoint), info.clone());
+        let open = move |_: &Store| checkpoint.touch().and_then(|()| checkpoint.open(&info));
+        let mut file = on_disk(backend, open).await?;
+        loop {
+            let piece;
+            let read = move |_: &Store| Ok((file.next_piece()?.map(Bytes::copy_from_slice), file));
+            (piece, file) = on_disk(backend, read).await?;
+            let Some(piece) = piece else { break };
+            backend.pace().take_async(piece.len()).await;
+            send_piece(piece, replies).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn send_piece(bytes: Bytes, replies: &mut Replies) -> Result<(), Failure> {
+    let silent = |_| Failure::Unavailable("the client does not read".to_owned());
+    let room = timeout(SILENCE_MAX, replies.room()).await.map_err(silent)?;
+    replies.send_batch(grpc::encode(&BackupPiece { bytes }), room)
+}
+
+async fn on_disk<T: Send + 'static>(
+    backend: &impl Backend,
+    work: impl FnOnce(&Store) -> Result<T, StoreError> + Send + 'static,
+) -> Result<T, Failure> {
+    let store = Arc::clone(backend.store());
+    let done = tokio::task::spawn_blocking(move || work(&store).map_err(|why| why.to_string()));
+    done.await.unwrap_or_else(|panic| Err(panic.to_string())).map_err(Failure::Unavailable)
+}

@@ -1,0 +1,270 @@
+//! One gRPC call on an HTTP/2 stream: its messages in, and its messages and status out.
+//!
+//! Every byte that a call holds, in either direction, is charged to its connection's account.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes};
+use h2::server::SendResponse;
+use h2::{RecvStream, SendStream};
+use http::header::CONTENT_TYPE;
+use http::{HeaderMap, HeaderValue};
+use prost::Message;
+use tidemark_etcd::grpc::{self, Deframer};
+use tidemark_etcd::pb::ResponseHeader;
+use tidemark_etcd::{Code, Status};
+use tidemark_ledger::EncodedResponse;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::budget::{Account, Charge};
+use crate::clerk::PART_BYTES_MAX;
+use crate::failure::Failure;
+use crate::observe::metrics::Metrics;
+
+/// What a call costs before its messages: its future, its HTTP/2 state and a small reply.
+const CALL_BYTES: usize = 3 << 10;
+/// A reply up to this size is covered by [`CALL_BYTES`].
+const SMALL_REPLY_BYTES: usize = 512;
+/// A stream has one batch being sent and one waiting, and makes no more until the client reads.
+const BATCHES_UNSENT_MAX: usize = 2;
+
+/// Framed messages on their way out. h2 drops this once it has written them, or given up.
+pub(super) struct Outgoing {
+    frames: Bytes,
+    _charge: Charge,
+    _room: Option<Room>,
+}
+
+impl Buf for Outgoing {
+    fn remaining(&self) -> usize {
+        self.frames.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.frames
+    }
+
+    fn advance(&mut self, bytes: usize) {
+        self.frames.advance(bytes);
+    }
+}
+
+/// A call that has been let in, and not yet answered.
+pub(super) struct Call<'a> {
+    requests: Requests,
+    respond: SendResponse<Outgoing>,
+    charge: Charge,
+    account: &'a Arc<Account>,
+    metrics: &'a Metrics,
+}
+
+impl<'a> Call<'a> {
+    /// Lets a call in, or refuses it if the account cannot pay for one.
+    pub(super) fn admit(
+        body: RecvStream,
+        mut respond: SendResponse<Outgoing>,
+        account: &'a Arc<Account>,
+        metrics: &'a Metrics,
+    ) -> Option<Self> {
+        let charge = account
+            .charge(CALL_BYTES)
+            .inspect_err(|why| refuse(&mut respond, metrics, why))
+            .ok()?;
+        let requests = Requests { body, deframer: Deframer::new(super::REQUEST_BYTES_MAX) };
+        Some(Self { requests, respond, charge, account, metrics })
+    }
+
+    /// The call's only request. Nothing is done for a client that has not finished asking.
+    pub(super) async fn request(&mut self) -> Result<Bytes, Failure> {
+        let request = self.requests.next(&mut self.charge).await?;
+        match (request, self.requests.next(&mut self.charge).await?) {
+            (Some(request), None) => Ok(request),
+            _ => Err(Failure::Invalid("this method takes exactly one message".to_owned())),
+        }
+    }
+
+    /// Waits until the client has cancelled the call.
+    pub(super) async fn cancelled(&mut self) {
+        let _ = poll_fn(|cx| self.respond.poll_reset(cx)).await;
+    }
+
+    /// Answers a call of the `KV` service. A read is refused if there is no memory for its answer.
+    /// A write can no longer be, so room for a large answer was reserved before it was sent.
+    pub(super) fn answer_kv(
+        mut self,
+        header: &ResponseHeader,
+        reply: EncodedResponse,
+        is_write: bool,
+    ) {
+        let bytes = reply.body_len();
+        if is_write {
+            self.charge.overdraw(bytes);
+        } else if bytes > SMALL_REPLY_BYTES
+            && let Err(why) = self.charge.grow(bytes)
+        {
+            return self.fail(&why);
+        }
+        let Ok(mut stream) = self.respond.send_response(head(), false) else { return };
+        let (mut frames, rest) = frame(header, reply);
+        // The charge goes with the last piece, since one buffer may be behind them all.
+        for next in rest {
+            let frames = std::mem::replace(&mut frames, next);
+            let charge = self.account.overdraw(0);
+            let _ = stream.send_data(Outgoing { frames, _charge: charge, _room: None }, false);
+        }
+        let _ = stream.send_data(Outgoing { frames, _charge: self.charge, _room: None }, false);
+        let _ = stream.send_trailers(trailers(&Status::OK));
+    }
+
+    /// Answers a call that may have changed something, and so can no longer be refused.
+    pub(super) fn answer_write(mut self, reply: &impl Message) {
+        self.charge.overdraw(reply.encoded_len());
+        self.send(reply);
+    }
+
+    /// Errors here and below mean that the client has gone, which leaves nothing to do.
+    fn send(mut self, reply: &impl Message) {
+        let Ok(mut stream) = self.respond.send_response(head(), false) else { return };
+        let outgoing = Outgoing { frames: grpc::encode(reply), _charge: self.charge, _room: None };
+        let _ = stream.send_data(outgoing, false);
+        let _ = stream.send_trailers(trailers(&Status::OK));
+    }
+
+    pub(super) fn fail(mut self, why: &Failure) {
+        refuse(&mut self.respond, self.metrics, why);
+    }
+
+    /// Begins an answer of many messages.
+    pub(super) fn into_stream(mut self) -> Option<(Requests, Replies)> {
+        let replies = Replies {
+            stream: self.respond.send_response(head(), false).ok()?,
+            rooms: Arc::new(Semaphore::new(BATCHES_UNSENT_MAX)),
+            account: Arc::clone(self.account),
+            _call: self.charge,
+        };
+        let deframer = Deframer::new(super::decode::SMALL_BYTES_MAX);
+        Some((Requests { deframer, ..self.requests }, replies))
+    }
+}
+
+/// The messages that a client sends in one call.
+pub(super) struct Requests {
+    body: RecvStream,
+    deframer: Deframer,
+}
+
+impl Requests {
+    /// The next message, or `None` after the last. What arrives is added to `charge`. It is safe to
+    /// cancel this and call it again.
+    pub(super) async fn next(&mut self, charge: &mut Charge) -> Result<Option<Bytes>, Failure> {
+        let cut_short = || Failure::Invalid("the request was cut short".to_owned());
+        loop {
+            match self.deframer.pop() {
+                Ok(None) => {}
+                Ok(message) => return Ok(message),
+                Err(status) if status.code == Code::ResourceExhausted => {
+                    return Err(Failure::TooLarge);
+                }
+                Err(status) => return Err(Failure::NotServed(status.message)),
+            }
+            let Some(chunk) = self.body.data().await else {
+                return if self.deframer.is_empty() { Ok(None) } else { Err(cut_short()) };
+            };
+            let chunk = chunk.map_err(|_| Failure::Abandoned)?;
+            let _ = self.body.flow_control().release_capacity(chunk.len());
+            charge.grow(chunk.len())?;
+            self.deframer.push(chunk);
+        }
+    }
+}
+
+/// Leave to send one batch on a stream. It comes back when the batch has been written.
+pub(super) type Room = OwnedSemaphorePermit;
+
+/// The sending side of a call that is answered with many messages.
+pub(super) struct Replies {
+    stream: SendStream<Outgoing>,
+    rooms: Arc<Semaphore>,
+    pub(super) account: Arc<Account>,
+    _call: Charge,
+}
+
+impl Replies {
+    /// Waits until the client has read enough for another batch.
+    pub(super) fn room(&self) -> impl Future<Output = Room> + use<> {
+        let rooms = Arc::clone(&self.rooms);
+        async { rooms.acquire_owned().await.expect("it is never closed") }
+    }
+
+    /// Waits until the client has gone.
+    pub(super) async fn abandoned(&mut self) {
+        let _ = poll_fn(|cx| self.stream.poll_reset(cx)).await;
+    }
+
+    /// Queues the reply to one request, if there is memory for it.
+    pub(super) fn send(&mut self, reply: &impl Message) -> Result<(), Failure> {
+        let charge = self.account.charge(reply.encoded_len() + SMALL_REPLY_BYTES)?;
+        self.queue(Outgoing { frames: grpc::encode(reply), _charge: charge, _room: None })
+    }
+
+    /// Queues framed messages. Ask whether the account [affords](Account::affords) a batch before
+    /// making one.
+    pub(super) fn send_batch(&mut self, frames: Bytes, room: Room) -> Result<(), Failure> {
+        let charge = self.account.overdraw(frames.len());
+        self.queue(Outgoing { frames, _charge: charge, _room: Some(room) })
+    }
+
+    fn queue(&mut self, outgoing: Outgoing) -> Result<(), Failure> {
+        let sent = self.stream.send_data(outgoing, false);
+        sent.map_err(|_| Failure::Unavailable("the client has gone".to_owned()))
+    }
+
+    pub(super) fn end(mut self, outcome: &Result<(), Failure>) {
+        let status = outcome.as_ref().map_or_else(status, |()| Status::OK);
+        let _ = self.stream.send_trailers(trailers(&status));
+    }
+}
+
+/// A reply as one gRPC message: its first piece, and the rest. Only a small body is copied.
+fn frame(header: &ResponseHeader, mut reply: EncodedResponse) -> (Bytes, Vec<Bytes>) {
+    const PREFIX_BYTES: usize = 5;
+    const HEADER_BYTES_MAX: usize = 46;
+    let body_len = reply.body_len();
+    let copied = if body_len <= PART_BYTES_MAX { body_len } else { 0 };
+    let mut first = Vec::with_capacity(PREFIX_BYTES + HEADER_BYTES_MAX + copied);
+    first.put_bytes(0, PREFIX_BYTES);
+    EncodedResponse::encode_header(header, &mut first);
+    let message_len = (first.len() - PREFIX_BYTES + body_len) as u32;
+    first[1..PREFIX_BYTES].copy_from_slice(&message_len.to_be_bytes());
+    if copied == body_len {
+        for piece in reply.body.drain(..) {
+            first.extend_from_slice(&piece);
+        }
+    }
+    (first.into(), reply.body)
+}
+
+/// Sends a status with no headers before it, the only form that gRPC's retry policies act on.
+fn refuse(respond: &mut SendResponse<Outgoing>, metrics: &Metrics, why: &Failure) {
+    metrics.failure(why.cause());
+    let mut head = head();
+    status(why).write_to(head.headers_mut());
+    let _ = respond.send_response(head, true);
+}
+
+fn status(failure: &Failure) -> Status {
+    Status::new(failure.code(), failure.to_string())
+}
+
+fn head() -> http::Response<()> {
+    let mut head = http::Response::new(());
+    head.headers_mut().insert(CONTENT_TYPE, const { HeaderValue::from_static(grpc::CONTENT_TYPE) });
+    head
+}
+
+fn trailers(status: &Status) -> HeaderMap {
+    let mut trailers = HeaderMap::new();
+    status.write_to(&mut trailers);
+    trailers
+}

@@ -1,0 +1,131 @@
+//! One client's HTTP/2 connection.
+//!
+//! Its calls are futures inside its own task, not tasks of their own. One turn reads every request
+//! that has arrived, advances every call that can, and then writes all their replies at once.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::sync::watch;
+use tokio::task::coop::unconstrained;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use super::budget::{Account, Charge};
+use super::call::Call;
+use super::route::{Method, route};
+use super::service::Service;
+use super::session::Session;
+use super::socket::Socket;
+use crate::api::backend::Backend;
+use crate::net::tls::Stream;
+
+/// What a stream takes in h2's tables.
+const STREAM_BYTES: usize = 1536;
+/// Wide enough that a large request never waits for credit, nor a small one behind it. It is not
+/// memory: calls take their bytes as they arrive, or are refused.
+const WINDOW_BYTES: u32 = 4 << 20;
+const HEADER_BYTES_MAX: u32 = 16 << 10;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than the backend takes over any call, with the default election timeout.
+const AUDIT_INTERVAL: Duration = Duration::from_secs(10);
+/// Time for a client that is alive to finish its calls and move to a new connection.
+const EVICTION_NOTICE: Duration = Duration::from_secs(2);
+
+/// Serves until the client leaves. An error is one that an operator may want to hear of.
+/// `on_calls` is run whenever calls have arrived.
+pub(super) async fn serve<B: Backend>(
+    stream: Stream,
+    service: Arc<Service<B>>,
+    account: Arc<Account>,
+    mut stopping: watch::Receiver<bool>,
+    on_calls: impl Fn(),
+) -> Result<(), &'static str> {
+    let streams_max = account.streams_max();
+    let handshake = h2::server::Builder::new()
+        .max_concurrent_streams(streams_max as u32)
+        // After a pause we find many calls that timed out. That is no attack.
+        .max_pending_accept_reset_streams(streams_max)
+        .initial_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES)
+        .max_header_list_size(HEADER_BYTES_MAX)
+        .handshake(Socket::new(stream));
+    let mut connection = match timeout(HANDSHAKE_TIMEOUT, handshake).await {
+        Ok(Ok(connection)) => connection,
+        Ok(Err(why)) if !why.is_io() => return Err("it does not speak gRPC, or expects TLS"),
+        _ => return Ok(()),
+    };
+
+    let session = Session::new(Arc::clone(&account));
+    let mut calls = FuturesUnordered::new();
+    let mut audits = interval(AUDIT_INTERVAL);
+    audits.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut stop = pin!(stopping.wait_for(|stopping| *stopping));
+    let (mut draining, mut evicted) = (false, false);
+    let mut tables = Tables { charge: account.overdraw(0), streams: 0 };
+    let closed = poll_fn(|cx| {
+        if !draining && stop.as_mut().poll(cx).is_ready() {
+            draining = true;
+            connection.graceful_shutdown();
+        }
+        while audits.poll_tick(cx).is_ready() {
+            if evicted {
+                return Poll::Ready(());
+            }
+            if account.fails_audit() {
+                evicted = true;
+                connection.graceful_shutdown();
+                audits.reset_after(EVICTION_NOTICE);
+            }
+        }
+        loop {
+            while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {}
+            let (mut admitted, mut refused) = (0, 0);
+            // This also writes what the calls have queued.
+            while let Poll::Ready(next) = connection.poll_accept(cx) {
+                let Some(Ok((request, respond))) = next else { return Poll::Ready(()) };
+                let (head, body) = request.into_parts();
+                let Some(call) = Call::admit(body, respond, &account, &service.metrics) else {
+                    refused += 1;
+                    continue;
+                };
+                admitted += 1;
+                // Or a batch of replies would use up the turn that tokio gives this task, and
+                // leave none for writing them.
+                calls.push(unconstrained(route(&service, &session, Method::of(&head), call)));
+            }
+            if !tables.grow_to(account.charges() + refused) {
+                evicted = true;
+                return Poll::Ready(());
+            }
+            if admitted == 0 {
+                return Poll::Pending;
+            }
+            on_calls();
+        }
+    });
+    closed.await;
+    if evicted { Err("memory is short, and it holds some that it does not use") } else { Ok(()) }
+}
+
+/// h2's tables, which keep the size that they had when the most streams were open.
+struct Tables {
+    charge: Charge,
+    streams: usize,
+}
+
+impl Tables {
+    /// Says whether the connection may stay. They have grown already, so it cannot be refused.
+    fn grow_to(&mut self, streams: usize) -> bool {
+        if streams <= self.streams {
+            return true;
+        }
+        self.charge.overdraw((streams - self.streams) * STREAM_BYTES);
+        self.streams = streams;
+        !self.charge.is_ruinous()
+    }
+}

@@ -1,0 +1,80 @@
+//! The sockets that a node listens on, bound before anything else so that a mistake costs nothing.
+
+use std::io;
+use std::net::{TcpListener, ToSocketAddrs};
+
+use rustix::net::{AddressFamily, SocketFlags, SocketType};
+
+use crate::config::{Address, Config};
+use crate::net::tls::{ClientTls, TlsError};
+
+/// Thousands of clients reconnect at once when another member dies. The standard library's
+/// backlog of 128 would make most of them wait a second for TCP to try again.
+const BACKLOG: i32 = 4096;
+
+/// Why a node cannot listen. One line that says what to change.
+#[derive(Debug, thiserror::Error)]
+pub enum ListenError {
+    /// The address cannot be resolved or bound.
+    #[error("cannot listen on {flag} {address}: {cause}. {}", advice(cause))]
+    Bind {
+        /// The flag that gave the address.
+        flag: &'static str,
+        /// The address as given.
+        address: Address,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// A certificate or key cannot be used.
+    #[error(transparent)]
+    Tls(#[from] TlsError),
+}
+
+fn advice(cause: &io::Error) -> &'static str {
+    match cause.kind() {
+        io::ErrorKind::AddrInUse => "Stop what is using that port, or choose another",
+        io::ErrorKind::PermissionDenied => "Choose a port above 1023",
+        _ => "Give a name or an address of this machine, or 0.0.0.0",
+    }
+}
+
+/// Binds `address`, which came from `flag`. The socket is non-blocking, as tokio needs.
+pub fn listen(flag: &'static str, address: &Address) -> Result<TcpListener, ListenError> {
+    bind(address).map_err(|cause| ListenError::Bind { flag, address: address.clone(), cause })
+}
+
+fn bind(address: &Address) -> io::Result<TcpListener> {
+    // Trying a name's other addresses would hide a busy port, so there is one choice: IPv4 if any.
+    let resolved = (address.host.as_str(), address.port).to_socket_addrs()?;
+    let chosen =
+        resolved.min_by_key(std::net::SocketAddr::is_ipv6).ok_or(io::ErrorKind::NotFound)?;
+    let family = if chosen.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    let socket = rustix::net::socket_with(family, SocketType::STREAM, flags, None)?;
+    rustix::net::sockopt::set_socket_reuseaddr(&socket, true)?;
+    rustix::net::bind(&socket, &chosen)?;
+    rustix::net::listen(&socket, BACKLOG)?;
+    Ok(socket.into())
+}
+
+/// The front's sockets.
+pub struct Listeners {
+    pub(super) client: TcpListener,
+    pub(super) http: TcpListener,
+    pub(super) tls: ClientTls,
+}
+
+impl Listeners {
+    /// Binds `--listen-client` and `--listen-http`, and reads the certificates for the first.
+    pub fn bind(config: &Config) -> Result<Self, ListenError> {
+        let tls = ClientTls::load(config)?;
+        let client = listen("--listen-client", &config.listen_client)?;
+        let http = listen("--listen-http", &config.listen_http)?;
+        Ok(Self { client, http, tls })
+    }
+
+    /// The credentials that the client port will use.
+    pub fn tls(&self) -> &ClientTls {
+        &self.tls
+    }
+}

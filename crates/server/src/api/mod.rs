@@ -1,0 +1,198 @@
+//! The front: everything that a client or an operator can connect to.
+//!
+//! It runs on threads of its own and reaches the node only through [`Backend`], so nothing that a
+//! client sends, or fails to read, can hold up consensus.
+//!
+//! A request goes through `socket`, `connection`, `call`, `route`, `decode`, `service` and `session`, and its
+//! memory is counted in `budget`. `watch` serves the change feed, `backup` a checkpoint and
+//! `probes` the HTTP port. [`own`] names the methods that etcd does not have.
+
+pub(crate) mod admission;
+pub mod backend;
+mod backup;
+mod budget;
+mod call;
+mod connection;
+mod decode;
+mod listeners;
+pub mod own;
+mod probes;
+mod route;
+mod service;
+mod session;
+mod socket;
+pub mod watch;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use budget::Budget;
+pub use listeners::{ListenError, Listeners, listen};
+use rustix::net::sockopt;
+use rustix::process::{Resource, getrlimit};
+use service::Service;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+
+use crate::api::backend::Backend;
+use crate::config::Config;
+use crate::net::connection_pool::ConnectionPool;
+use crate::net::tls::{ClientTls, warn_if_exposed};
+use crate::observe::metrics::Metrics;
+use crate::worker::Worker;
+
+/// etcd's default `--max-request-bytes`.
+pub const REQUEST_BYTES_MAX: usize = 3 << 19;
+
+/// Most of the cost of a call is in waking a thread, and fewer threads wake less often.
+const THREADS_MAX: usize = 2;
+/// How much of the memory limit it takes to allow one more connection, which idles at about 22 KiB.
+const MEMORY_BYTES_PER_CONNECTION: u64 = 128 << 10;
+/// How long calls under way may take to finish when the front stops.
+const DRAIN_TIME_MAX: Duration = Duration::from_millis(500);
+/// TCP looks for a client that vanished once its connection has been idle for this long.
+const KEEPALIVE_IDLE: Duration = Duration::from_mins(1);
+
+/// The running front. Dropping it closes every connection at once.
+pub struct Front {
+    /// The service's: whatever must end before we do holds a receiver.
+    stopping: tokio::sync::watch::Sender<bool>,
+    _workers: Vec<Worker>,
+}
+
+impl Front {
+    /// Starts to serve.
+    pub fn start<B: Backend>(
+        config: &Config,
+        listeners: Listeners,
+        backend: Arc<B>,
+        metrics: Arc<Metrics>,
+    ) -> io::Result<Self> {
+        warn_if_exposed("--listen-client", listeners.client.local_addr()?, listeners.tls.is_on());
+        let readers = Worker::start("front-readers".to_owned())?;
+        let service = Arc::new(Service::new(config, backend, metrics, readers.handle.clone()));
+        let mut workers = (0..config.threads(THREADS_MAX))
+            .map(|number| Worker::start(format!("front-{number}")))
+            .collect::<io::Result<Vec<_>>>()?;
+        let stopping = service.stopping.clone();
+        let acceptor = Acceptor {
+            service: Arc::clone(&service),
+            tls: listeners.tls,
+            workers: workers.iter().map(|worker| worker.handle.clone()).collect(),
+            connections_max: connections_max(config),
+            budget: Budget::new(config.memory_limit_bytes as usize / 8),
+        };
+        workers.push(readers);
+        // A supervisor restarts a node whose probe is late, so no client may share their thread.
+        let probes = Worker::start("probes".to_owned())?;
+        {
+            let _entered = probes.handle.enter();
+            tokio::spawn(probes::serve(TcpListener::from_std(listeners.http)?, service));
+        }
+        workers.push(probes);
+        let _entered = workers[0].handle.enter();
+        tokio::spawn(acceptor.admit(TcpListener::from_std(listeners.client)?));
+        Ok(Self { stopping, _workers: workers })
+    }
+
+    /// Tells clients to go elsewhere, and blocks until the calls under way are answered, or for
+    /// half a second. The backend should keep serving until this returns.
+    pub fn stop(self) {
+        self.stopping.send_replace(true);
+        let started = Instant::now();
+        while !self.stopping.is_closed() && started.elapsed() < DRAIN_TIME_MAX {
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    }
+}
+
+/// Clients get no more than three quarters of the file descriptors: the log must never lack one.
+fn connections_max(config: &Config) -> usize {
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (config.memory_limit_bytes / MEMORY_BYTES_PER_CONNECTION).min(descriptors / 4 * 3) as usize
+}
+
+/// Accepts clients and deals them out to the workers. A connection and all its calls stay on one,
+/// so they share no lock with another core, and the replies of one commit leave in one write.
+struct Acceptor<B> {
+    service: Arc<Service<B>>,
+    tls: ClientTls,
+    workers: Vec<Handle>,
+    connections_max: usize,
+    budget: Arc<Budget>,
+}
+
+impl<B: Backend> Acceptor<B> {
+    async fn admit(self, listener: TcpListener) {
+        let mut stopping = self.service.stopping.subscribe();
+        // A connection can be displaced by a newer one until it makes its first call.
+        let pool = ConnectionPool::new(self.connections_max);
+        for worker in self.workers.iter().cycle() {
+            let (socket, from) = tokio::select! {
+                accepted = accept(&listener) => accepted,
+                _ = stopping.wait_for(|stopping| *stopping) => return,
+            };
+            let Some(slot) = pool.admit(from.ip()) else {
+                warn_of(from, "too many connections: raise --memory-limit and the open-file limit");
+                continue;
+            };
+            // A socket belongs to the runtime that registered it, so it travels unregistered.
+            let Ok(socket) = socket.into_std() else { continue };
+            let (service, tls) = (Arc::clone(&self.service), self.tls.clone());
+            let (account, stopping) = (self.budget.open_account(), service.stopping.subscribe());
+            worker.spawn(async move {
+                let serve = Box::pin(async {
+                    match async { tls.accept(tuned(socket)?).await }.await {
+                        Ok(stream) => {
+                            connection::serve(stream, service, account, stopping, || slot.pin())
+                                .await
+                                .unwrap_or_else(|why| warn_of(from, why));
+                        }
+                        // Load balancers connect and hang up all day.
+                        Err(why) if why.kind() == io::ErrorKind::UnexpectedEof => {}
+                        Err(why) => warn_of(from, why),
+                    }
+                });
+                if slot.hold(serve).await.is_none() {
+                    warn_of(from, "there are too many connections, and this one has made no call");
+                }
+            });
+        }
+    }
+}
+
+fn tuned(socket: std::net::TcpStream) -> io::Result<TcpStream> {
+    socket.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(&socket, true)?;
+    sockopt::set_tcp_keepidle(&socket, KEEPALIVE_IDLE)?;
+    TcpStream::from_std(socket)
+}
+
+/// Waits out errors, which mean that descriptors or memory are short for now.
+pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    // Give the connection before this one its turn. Otherwise a full backlog would be accepted in
+    // one go, and displace connections whose requests had arrived but were never read.
+    tokio::task::yield_now().await;
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(why) => tracing::warn!(%why, "cannot accept a connection"),
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Logs a refused connection, but not so often that a stranger could fill the disk.
+fn warn_of(from: SocketAddr, why: impl std::fmt::Display) {
+    const WARNINGS_PER_MINUTE_MAX: u32 = 30;
+    static MINUTE: parking_lot::Mutex<Option<(Instant, u32)>> = parking_lot::Mutex::new(None);
+    let mut minute = MINUTE.lock();
+    minute.take_if(|(began, _)| began.elapsed() > Duration::from_mins(1));
+    let (_, warnings) = minute.get_or_insert_with(|| (Instant::now(), 0));
+    if *warnings < WARNINGS_PER_MINUTE_MAX {
+        *warnings += 1;
+        tracing::warn!(%from, %why, "refused a client");
+    }
+}

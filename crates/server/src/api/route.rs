@@ -1,0 +1,127 @@
+//! From a call's path to the method that answers it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::request::Parts;
+use prost::Message;
+use tidemark_etcd::method;
+use tidemark_ledger::Request;
+
+use super::call::Call;
+use super::service::{Service, not_served};
+use super::session::{Progress, Session, parse_timeout};
+use super::{decode, own};
+use crate::api::backend::Backend;
+use crate::failure::Failure;
+
+type Decode = fn(bytes::Bytes) -> Result<Request, Failure>;
+
+/// All that we keep of a request's headers.
+pub(super) enum Method {
+    Kv { decode: Decode, timeout: Option<Duration> },
+    Other(Other),
+}
+
+pub(super) enum Other {
+    Watch { needs_leader: bool },
+    Backup,
+    Status,
+    OwnStatus,
+    Init,
+    Alarm,
+    MoveLeader,
+    MemberList,
+    MemberAdd,
+    MemberPromote,
+    MemberRemove,
+    Refused(Failure),
+}
+
+impl Method {
+    pub(super) fn of(head: &Parts) -> Self {
+        let kv = |decode: Decode| Self::Kv {
+            decode,
+            timeout: head.headers.get("grpc-timeout").and_then(parse_timeout),
+        };
+        Self::Other(match head.uri.path() {
+            method::PUT => return kv(|bytes| decode::flat(bytes).map(Request::Put)),
+            method::TXN => return kv(|bytes| decode::txn(bytes).map(Request::Txn)),
+            method::RANGE => return kv(|bytes| decode::flat(bytes).map(Request::Range)),
+            method::DELETE_RANGE => {
+                return kv(|bytes| decode::flat(bytes).map(Request::DeleteRange));
+            }
+            method::WATCH => Other::Watch {
+                needs_leader: head.headers.get("hasleader").is_some_and(|value| value == "true"),
+            },
+            own::BACKUP => Other::Backup,
+            method::STATUS => Other::Status,
+            own::STATUS => Other::OwnStatus,
+            own::INIT => Other::Init,
+            method::ALARM => Other::Alarm,
+            method::MOVE_LEADER => Other::MoveLeader,
+            method::MEMBER_LIST => Other::MemberList,
+            method::MEMBER_ADD => Other::MemberAdd,
+            method::MEMBER_PROMOTE => Other::MemberPromote,
+            method::MEMBER_REMOVE => Other::MemberRemove,
+            path => Other::Refused(not_served(path)),
+        })
+    }
+}
+
+pub(super) async fn route<B: Backend>(
+    service: &Arc<Service<B>>,
+    session: &Session,
+    method: Method,
+    mut call: Call<'_>,
+) {
+    let (decode, timeout) = match method {
+        Method::Kv { decode, timeout } => (decode, timeout.unwrap_or(service.call_timeout)),
+        // Boxed, so that the future of every put is not as large as the largest of these.
+        Method::Other(other) => return Box::pin(route_other(service, other, call)).await,
+    };
+    let request = match call.request().await.and_then(decode) {
+        Ok(request) => request,
+        Err(why) => return call.fail(&why),
+    };
+    let is_write = !request.is_read_only();
+    let progress = Progress::default();
+    let outcome = tokio::select! {
+        biased;
+        () = call.cancelled() => Err(Failure::Abandoned),
+        outcome = service.kv(session, request, &progress) => outcome,
+        () = tokio::time::sleep(timeout) => Err(progress.timed_out(is_write)),
+    };
+    match outcome {
+        Ok(reply) => call.answer_kv(&service.backend.header(reply.revision), reply, is_write),
+        Err(why) => call.fail(&why),
+    }
+}
+
+async fn route_other<B: Backend>(service: &Arc<Service<B>>, method: Other, call: Call<'_>) {
+    match method {
+        Other::Watch { needs_leader } => super::watch::start(service, call, needs_leader),
+        Other::Backup => super::backup::start(service, call).await,
+        Other::Status => unary(call, |own::Empty {}| async { Ok(service.status()) }).await,
+        Other::OwnStatus => unary(call, |own::Empty {}| async { Ok(service.own_status()) }).await,
+        Other::Init => unary(call, |request| service.init(request)).await,
+        Other::Alarm => unary(call, |request| async move { service.alarm(request) }).await,
+        Other::MoveLeader => unary(call, |request| service.move_leader(request)).await,
+        Other::MemberList => unary(call, |request| service.member_list(request)).await,
+        Other::MemberAdd => unary(call, |request| service.member_add(request)).await,
+        Other::MemberPromote => unary(call, |request| service.member_promote(request)).await,
+        Other::MemberRemove => unary(call, |request| service.member_remove(request)).await,
+        Other::Refused(why) => call.fail(&why),
+    }
+}
+
+async fn unary<Q: Message + Default, A: Message, F: Future<Output = Result<A, Failure>>>(
+    mut call: Call<'_>,
+    answer: impl FnOnce(Q) -> F,
+) {
+    let request = call.request().await.and_then(decode::small);
+    match async { answer(request?).await }.await {
+        Ok(reply) => call.answer_write(&reply),
+        Err(why) => call.fail(&why),
+    }
+}

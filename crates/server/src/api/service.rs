@@ -1,0 +1,270 @@
+//! What each unary method means, apart from how it travels.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tidemark_etcd::pb;
+use tidemark_etcd::pb::alarm_request::AlarmAction;
+use tidemark_ledger::{EncodedResponse, Request};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, watch};
+
+use super::own;
+use super::session::{Progress, Session};
+use super::watch::{Feed, Relay};
+use crate::api::admission::mismatch;
+use crate::api::backend::{Admin, Backend, Permit};
+use crate::clerk::Done;
+use crate::config::Config;
+use crate::failure::Failure;
+use crate::observe::metrics::{Metrics, Stage};
+use crate::status::{MemberStatus, Role, Status};
+
+/// Clients choose what to send by the server's version, so we give that of the API that we follow.
+const API_VERSION: &str = "3.5.0";
+
+pub(super) struct Service<B> {
+    pub(super) backend: Arc<B>,
+    pub(super) metrics: Arc<Metrics>,
+    pub(super) feed: Feed,
+    pub(super) relay: Relay,
+    /// One backup is sent at a time.
+    pub(super) backups: Arc<Semaphore>,
+    /// The thread for watches and backups, which read files, and so may block.
+    pub(super) readers: Handle,
+    /// Each connection and stream holds a receiver until it ends.
+    pub(super) stopping: watch::Sender<bool>,
+    /// The deadline of a call that names none.
+    pub(super) call_timeout: Duration,
+    unreserved_reply_bytes: usize,
+    client_scheme: &'static str,
+    peer_scheme: &'static str,
+}
+
+impl<B: Backend> Service<B> {
+    pub(super) fn new(
+        config: &Config,
+        backend: Arc<B>,
+        metrics: Arc<Metrics>,
+        readers: Handle,
+    ) -> Self {
+        let scheme = |tls: bool| if tls { "https" } else { "http" };
+        Self {
+            backend,
+            metrics,
+            feed: Feed::new(config.memory_limit_bytes as usize / 128),
+            relay: Relay::default(),
+            backups: Arc::new(Semaphore::new(1)),
+            readers,
+            stopping: watch::Sender::new(false),
+            call_timeout: config.call_timeout(),
+            unreserved_reply_bytes: config.unreserved_reply_bytes(),
+            client_scheme: scheme(config.client_tls.is_some()),
+            peer_scheme: scheme(config.peer_tls.is_some()),
+        }
+    }
+
+    pub(super) async fn kv(
+        &self,
+        session: &Session,
+        request: Request,
+        progress: &Progress,
+    ) -> Result<EncodedResponse, Failure> {
+        request.validate()?;
+        let stage = if request.is_read_only() { Stage::Read } else { Stage::Write };
+        let started = Instant::now();
+        let (request, reply_bytes) = (Arc::new(request), self.unreserved_reply_bytes);
+        let done = session.serve(&*self.backend, request, reply_bytes, progress).await?;
+        self.metrics.stage(stage, started.elapsed());
+        encoded(done)
+    }
+
+    /// A revision that covers every write acknowledged so far. Any linearizable read gives one.
+    pub(super) async fn latest_revision(&self) -> Result<u64, Failure> {
+        let key = Bytes::from_static(b"\0");
+        let read = pb::RangeRequest { key, count_only: true, ..Default::default() };
+        let done = self.backend.kv(Arc::new(Request::Range(read)), Permit::default()).await?;
+        Ok(encoded(done)?.revision.cast_unsigned())
+    }
+
+    pub(super) fn status(&self) -> pb::StatusResponse {
+        let status = self.backend.status();
+        // These are etcd's words, which scripts look for.
+        let alarms = alarmed(&status).map(|id| format!("memberID:{id} alarm:NOSPACE "));
+        let errors = status.waiting.iter().cloned().chain(alarms).collect();
+        pb::StatusResponse {
+            header: Some(header(&status)),
+            version: API_VERSION.to_owned(),
+            db_size: status.state_bytes.cast_signed(),
+            db_size_in_use: status.state_bytes.cast_signed(),
+            leader: status.leader.unwrap_or(0),
+            raft_index: status.committed_index,
+            raft_term: status.term,
+            raft_applied_index: status.applied_index,
+            is_learner: matches!(status.role, Role::Learner | Role::Joining),
+            errors,
+        }
+    }
+
+    pub(super) fn own_status(&self) -> own::StatusReply {
+        own::StatusReply { json: self.backend.status().to_json().into() }
+    }
+
+    pub(super) async fn init(&self, request: own::InitRequest) -> Result<own::InitReply, Failure> {
+        if request.cluster_id == 0 {
+            return Err(Failure::Invalid("a cluster's id cannot be zero".to_owned()));
+        }
+        match self.backend.admin(Admin::Init(request.cluster_id)).await {
+            Ok(_) => Ok(own::InitReply { waiting: None }),
+            Err(Failure::Unavailable(why)) => Ok(own::InitReply { waiting: Some(why) }),
+            Err(failure) => Err(failure),
+        }
+    }
+
+    /// Lists the members whose disks are nearly full. An alarm ends by itself once there is room,
+    /// and not before, so a request to disarm succeeds and disarms nothing.
+    pub(super) fn alarm(&self, request: pb::AlarmRequest) -> Result<pb::AlarmResponse, Failure> {
+        let status = self.backend.status();
+        let alarm = |member_id| pb::AlarmMember { member_id, alarm: pb::AlarmType::Nospace.into() };
+        let alarms = match request.action() {
+            AlarmAction::Get if request.alarm() != pb::AlarmType::Corrupt => {
+                alarmed(&status).map(alarm).collect()
+            }
+            AlarmAction::Get | AlarmAction::Deactivate => Vec::new(),
+            AlarmAction::Activate => {
+                return Err(Failure::NotServed("alarms cannot be raised".to_owned()));
+            }
+        };
+        Ok(pb::AlarmResponse { header: Some(header(&status)), alarms })
+    }
+
+    pub(super) async fn move_leader(
+        &self,
+        request: pb::MoveLeaderRequest,
+    ) -> Result<pb::MoveLeaderResponse, Failure> {
+        self.backend.admin(Admin::MoveLeader(request.target_id)).await?;
+        Ok(pb::MoveLeaderResponse { header: Some(self.header()) })
+    }
+
+    pub(super) async fn member_list(
+        &self,
+        request: pb::MemberListRequest,
+    ) -> Result<pb::MemberListResponse, Failure> {
+        if request.linearizable {
+            self.latest_revision().await?;
+        }
+        let status = self.backend.status();
+        if status.members.is_empty() {
+            return Err(Failure::Unavailable("this node has not joined a cluster yet".to_owned()));
+        }
+        let members = self.members(&status.members);
+        Ok(pb::MemberListResponse { header: Some(header(&status)), members })
+    }
+
+    pub(super) async fn member_add(
+        &self,
+        request: pb::MemberAddRequest,
+    ) -> Result<pb::MemberAddResponse, Failure> {
+        let [url] = request.peer_urls.as_slice() else {
+            return Err(Failure::Invalid("give exactly one peer URL".to_owned()));
+        };
+        let peer_address: crate::config::Address = url.parse().map_err(Failure::Invalid)?;
+        if peer_address.is_unspecified() || peer_address.port == 0 {
+            return Err(Failure::Invalid(format!("nobody can dial {peer_address}")));
+        }
+        let address = peer_address.to_string();
+        let add = Admin::AddMember { peer_address, learner: request.is_learner };
+        let members = self.backend.admin(add).await?;
+        let added =
+            members.iter().find(|member| member.peer_address == address).ok_or_else(|| {
+                Failure::OutcomeUnknown("the new member is not in this node's list".to_owned())
+            })?;
+        Ok(pb::MemberAddResponse {
+            header: Some(self.header()),
+            member: Some(self.member(added)),
+            members: self.members(&members),
+        })
+    }
+
+    pub(super) async fn member_promote(
+        &self,
+        request: pb::MemberPromoteRequest,
+    ) -> Result<pb::MemberPromoteResponse, Failure> {
+        let members = self.members(&self.backend.admin(Admin::Promote(request.id)).await?);
+        Ok(pb::MemberPromoteResponse { header: Some(self.header()), members })
+    }
+
+    pub(super) async fn member_remove(
+        &self,
+        request: pb::MemberRemoveRequest,
+    ) -> Result<pb::MemberRemoveResponse, Failure> {
+        let members = self.members(&self.backend.admin(Admin::Remove(request.id)).await?);
+        Ok(pb::MemberRemoveResponse { header: Some(self.header()), members })
+    }
+
+    fn header(&self) -> pb::ResponseHeader {
+        header(&self.backend.status())
+    }
+
+    fn members(&self, members: &[MemberStatus]) -> Vec<pb::Member> {
+        members.iter().map(|member| self.member(member)).collect()
+    }
+
+    fn member(&self, member: &MemberStatus) -> pb::Member {
+        let urls = |scheme, address: &str| {
+            (!address.is_empty()).then(|| format!("{scheme}://{address}")).into_iter().collect()
+        };
+        pb::Member {
+            id: member.id,
+            name: member.name.clone(),
+            peer_urls: urls(self.peer_scheme, &member.peer_address),
+            client_urls: urls(self.client_scheme, &member.client_address),
+            is_learner: member.learner,
+        }
+    }
+}
+
+/// The ids of the members that have raised the `NOSPACE` alarm.
+fn alarmed(status: &Status) -> impl Iterator<Item = u64> {
+    status.members.iter().filter(|member| member.nospace_alarm).map(|member| member.id)
+}
+
+fn encoded(done: Done) -> Result<EncodedResponse, Failure> {
+    match done {
+        Done::Kv(response) => Ok(EncodedResponse::new(&response)),
+        Done::Encoded(reply, _) => Ok(reply),
+        Done::Drafted(..) | Done::Members(_) => Err(mismatch()),
+    }
+}
+
+/// The header of a reply that shows this node's applied state.
+pub(super) fn header(status: &Status) -> pb::ResponseHeader {
+    pb::ResponseHeader {
+        cluster_id: status.cluster_id,
+        member_id: status.member_id,
+        revision: status.applied_index.cast_signed(),
+        raft_term: status.term,
+    }
+}
+
+/// The error for a method that Tidemark does not have, with what to use instead.
+pub(super) fn not_served(path: &str) -> Failure {
+    let (service, method) = path.rsplit_once('/').unwrap_or_default();
+    let why = match (service.trim_start_matches("/etcdserverpb."), method) {
+        ("Lease", _) => "leases are not served",
+        ("Auth", _) => "users and roles are not served: use client certificates",
+        ("KV", "Compact") => "Compact is not served: only the current revision is kept anyway",
+        ("Cluster", "MemberUpdate") => "MemberUpdate is not served: remove the member and add it",
+        ("Maintenance", "Snapshot") => "Snapshot is not served: use `tidemark backup`",
+        ("Maintenance", "Defragment") => "Defragment is not served: space is reclaimed unasked",
+        ("Maintenance", "Hash" | "HashKV") => {
+            "hashes are not served: members compare theirs unasked"
+        }
+        (service, _) if service.starts_with("/v3") => {
+            "locks and elections need leases, which are not served"
+        }
+        _ => "this method is not served: see docs/etcd-api.md",
+    };
+    Failure::NotServed(why.to_owned())
+}

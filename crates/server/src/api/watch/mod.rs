@@ -1,0 +1,189 @@
+//! etcd's Watch, served from the log.
+//!
+//! A watcher is only a cursor. Nothing is pushed to it and nothing queues for it: when its client
+//! has room, its stream reads on from the cursor. So a slow watcher costs a commit nothing and holds
+//! two batches at most, and one that falls behind the retained log is told "compacted".
+//!
+//! The replica decides how far the log may be read, and whether this node serves watchers at all:
+//! see [`WatchLimit`]. [`Feed`] and [`Watchers`] use no socket and no clock, and the simulator
+//! runs them too.
+//!
+//! Every stream runs on one thread, which bounds the CPU and the disk that watchers can take.
+
+mod feed;
+mod progress;
+mod relay;
+#[cfg(test)]
+mod tests;
+mod watchers;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tidemark_etcd::pb;
+use tidemark_etcd::pb::watch_request::RequestUnion;
+use tidemark_replica::WatchLimit;
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+
+pub use self::feed::{Changes, Feed, Read};
+use self::progress::{Confirmations, Due};
+pub(super) use self::relay::Relay;
+pub use self::watchers::Watchers;
+use super::budget::Charge;
+use super::call::{Call, Replies, Requests, Room};
+use super::decode;
+use super::service::{Service, header};
+use crate::api::backend::Backend;
+use crate::failure::Failure;
+
+/// How often a quiet watcher that asked for it is told how far it has come.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+/// A client that asked for it is sent away when there has been no leader for this long.
+const LEADERLESS_TIME_MAX: Duration = Duration::from_secs(2);
+const TICK: Duration = Duration::from_secs(1);
+/// The pause when memory is short.
+const RETRY_PAUSE: Duration = Duration::from_millis(5);
+
+/// Hands a call to the thread that reads files.
+pub(super) fn start<B: Backend>(service: &Arc<Service<B>>, call: Call<'_>, needs_leader: bool) {
+    let access = relay::access(*service.backend.watch_limit().borrow());
+    if let Err(refusal) = access {
+        return call.fail(&refusal);
+    }
+    let Some((requests, replies)) = call.into_stream() else { return };
+    let mut stream = Stream {
+        service: Arc::clone(service),
+        header: header(&service.backend.status()),
+        watchers: Watchers::default(),
+        confirmations: Confirmations::default(),
+        replies,
+        needs_leader,
+    };
+    let mut stopping = service.stopping.subscribe();
+    service.readers.spawn(async move {
+        let outcome = tokio::select! {
+            outcome = stream.run(requests) => outcome,
+            _ = stopping.wait_for(|stopping| *stopping) => Err(relay::shutting_down()),
+        };
+        stream.replies.end(&outcome);
+    });
+}
+
+/// One call of `Watch`, which carries any number of watchers.
+struct Stream<B> {
+    service: Arc<Service<B>>,
+    header: pb::ResponseHeader,
+    watchers: Watchers<Charge>,
+    confirmations: Confirmations,
+    replies: Replies,
+    needs_leader: bool,
+}
+
+impl<B: Backend> Stream<B> {
+    async fn run(&mut self, mut requests: Requests) -> Result<(), Failure> {
+        let mut access = self.service.relay.subscribe(&*self.service.backend);
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut leader_seen, mut progress_due) = (Instant::now(), Instant::now());
+        // `None` once the client has no more to ask. It still listens.
+        let mut arriving = Some(self.replies.account.overdraw(0));
+        loop {
+            self.confirmations.start_if_due(&self.service);
+            let (room, wanted) = (self.replies.room(), self.watchers.wanted_index());
+            let work = async {
+                let has_work = |limit: &WatchLimit| limit.position().index.0 >= wanted;
+                access.wait_for(|access| access.as_ref().ok().is_none_or(has_work)).await.ok()?;
+                Some(room.await)
+            };
+            tokio::select! {
+                Some(request) = async { Some(requests.next(arriving.as_mut()?).await) } => {
+                    arriving = None;
+                    if let Some(request) = request? {
+                        arriving = Some(self.replies.account.overdraw(0));
+                        self.handle(decode::small(request)?).await?;
+                    }
+                }
+                Some(room) = work => {
+                    let limit = access.borrow().clone()?;
+                    self.deliver(limit, room).await?;
+                }
+                (due, revision) = self.confirmations.next() => {
+                    if due.requested {
+                        self.watchers.owe_progress(revision);
+                    }
+                    if due.periodic {
+                        self.watchers.owe_periodic_progress(revision);
+                    }
+                }
+                _ = ticks.tick() => {
+                    self.header = header(&self.service.backend.status());
+                    let limit = access.borrow().clone()?;
+                    if limit.has_leader() {
+                        leader_seen = Instant::now();
+                    } else if self.needs_leader && leader_seen.elapsed() > LEADERLESS_TIME_MAX {
+                        return Err(Failure::NoLeader);
+                    }
+                    if progress_due.elapsed() >= PROGRESS_INTERVAL {
+                        progress_due = Instant::now();
+                        let periodic = self.watchers.wants_periodic_progress();
+                        self.confirmations.add(Due { periodic, requested: false });
+                    }
+                }
+                () = self.replies.abandoned() => return Ok(()),
+            }
+        }
+    }
+
+    async fn handle(&mut self, request: pb::WatchRequest) -> Result<(), Failure> {
+        let reply = match request.request_union {
+            Some(RequestUnion::CreateRequest(create)) => {
+                let now = Self::now(&self.service, create.start_revision == 0).await;
+                let header = pb::ResponseHeader { revision: now.cast_signed(), ..self.header };
+                let charge = |bytes| self.replies.account.charge(bytes);
+                Some(self.watchers.create(&create, header, charge))
+            }
+            Some(RequestUnion::CancelRequest(cancel)) => {
+                self.watchers.cancel(cancel.watch_id, self.header)
+            }
+            Some(RequestUnion::ProgressRequest(_)) => {
+                self.confirmations.add(Due { requested: true, periodic: false });
+                None
+            }
+            None => None,
+        };
+        reply.map_or(Ok(()), |reply| self.replies.send(&reply))
+    }
+
+    /// A write is acknowledged before it is applied here, and a watch that starts "now" should not
+    /// show it. Without a majority we settle for what is applied, which shows more and skips nothing.
+    async fn now(service: &Service<B>, exact: bool) -> u64 {
+        let applied = *service.backend.applied().borrow();
+        if !exact {
+            return applied;
+        }
+        match timeout(TICK, service.latest_revision()).await {
+            Ok(Ok(revision)) => applied.max(revision),
+            _ => applied,
+        }
+    }
+
+    async fn deliver(&mut self, limit: WatchLimit, room: Room) -> Result<(), Failure> {
+        if !self.replies.account.affords(watchers::BATCH_BYTES) {
+            sleep(RETRY_PAUSE).await;
+            return Ok(());
+        }
+        let (mut frames, mut old_bytes) = (Vec::new(), 0);
+        let Service { backend, feed, .. } = &*self.service;
+        let read = |from| feed.read(backend.log(), from, limit, &mut old_bytes);
+        self.watchers.advance(limit.position().index.0, self.header, read, &mut frames)?;
+        if !frames.is_empty() {
+            self.replies.send_batch(Bytes::from(frames), room)?;
+        }
+        if old_bytes > 0 {
+            backend.pace().take_async(old_bytes).await;
+        }
+        tokio::task::yield_now().await;
+        Ok(())
+    }
+}

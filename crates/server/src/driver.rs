@@ -1,0 +1,291 @@
+//! The one thread that runs the clerk and the replica, with the sockets to the other members.
+//!
+//! It never waits for the disk. It takes every event that is waiting, polls once, and hands each
+//! task to the thread that does it, so batches grow with the load and no timer is involved.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidemark_log::{Log, Notice, Op, Tier};
+use tidemark_replica::{Action, Stall, WatchLimit, WatchRefusal};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::MissedTickBehavior;
+
+use crate::api::admission::Caller;
+use crate::api::backend::Permit;
+use crate::clerk::{Clerk, Task};
+use crate::event::Event;
+use crate::observe::metrics::{Metrics, Stage};
+use crate::observe::reporter::Publisher;
+use crate::observe::stage_timer::Stopwatch;
+use crate::peer::catch_up::CatchUp;
+use crate::peer::{Links, NetEvent, RosterPublisher};
+use crate::run::{Exit, NodeError};
+use crate::watchdog::Watchdog;
+use crate::workers::apply::{Applier, Report};
+use crate::workers::readers::Readers;
+use crate::workers::snapshot_barrier::Gate;
+use crate::workers::space::SpaceMonitor;
+
+/// Under overload, the most events that one round takes before it sends what they caused.
+const EVENTS_PER_ROUND_MAX: usize = 1024;
+
+pub(crate) struct Driver {
+    pub clerk: Clerk<Caller>,
+    pub log: Arc<Log>,
+    pub applier: Arc<Applier>,
+    pub gate: Arc<Gate>,
+    pub links: Links,
+    pub roster: RosterPublisher,
+    pub readers: Readers,
+    pub catch_up: CatchUp,
+    pub publisher: Publisher,
+    pub stopwatch: Stopwatch,
+    pub watchdog: Watchdog,
+    pub space: Arc<SpaceMonitor>,
+    pub metrics: Arc<Metrics>,
+    pub applied: watch::Sender<u64>,
+    pub watch_limit: watch::Sender<Result<WatchLimit, WatchRefusal>>,
+    /// Empty between rounds, and kept for its memory.
+    pub tasks: Vec<Task<Caller>>,
+    /// Who waits for this node to stop leading.
+    pub retiring: Option<oneshot::Sender<()>>,
+}
+
+/// Breaks with why the driver ends.
+type Flow = ControlFlow<Result<Exit, NodeError>>;
+
+impl Driver {
+    pub async fn run(
+        mut self,
+        mut inbox: mpsc::UnboundedReceiver<Event>,
+        tick: Duration,
+    ) -> Result<Exit, NodeError> {
+        let mut ticks = tokio::time::interval(tick);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut events = Vec::new();
+        loop {
+            let ticked = tokio::select! {
+                biased;
+                _ = ticks.tick() => true,
+                _ = inbox.recv_many(&mut events, EVENTS_PER_ROUND_MAX) => false,
+            };
+            if let Break(ended) = self.turn(ticked, &mut events) {
+                return ended;
+            }
+            // Let the sockets write what this round queued, and read what has arrived.
+            if !inbox.is_empty() {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn turn(&mut self, ticked: bool, events: &mut Vec<Event>) -> Flow {
+        let now = Instant::now();
+        for event in events.drain(..) {
+            self.handle(event, now)?;
+        }
+        if ticked {
+            self.check_health(now);
+            self.clerk.tick();
+            self.links.connect_to(self.clerk.replica().addresses());
+            self.publisher.tick(self.clerk.replica());
+            let is_regrowing = self.clerk.replica().identity().membership.voters_min > 0;
+            self.catch_up.pace.set_suspended(is_regrowing);
+        }
+
+        let mut tasks = std::mem::take(&mut self.tasks);
+        self.clerk.poll(&mut tasks);
+        self.roster.update(self.clerk.replica());
+        for task in tasks.drain(..) {
+            self.perform(task, now)?;
+        }
+        self.tasks = tasks;
+        self.readers.submit(now);
+
+        let replica = self.clerk.replica();
+        self.gate.open_through(replica.settled());
+        let limit = replica.watch_limit();
+        self.watch_limit.send_if_modified(|known| std::mem::replace(known, limit) != limit);
+        self.publisher.watch_elections(replica);
+        let succeeded = !replica.is_leader() && replica.leader().is_some();
+        drop(self.retiring.take_if(|_| succeeded));
+        Continue(())
+    }
+
+    /// Tells the replica whether the disk is doing its work, without touching the disk.
+    fn check_health(&mut self, now: Instant) {
+        let stall = self.space.is_exhausted().then_some(Stall::Exhausted).or(self.watchdog.tick());
+        self.clerk.replica_mut().set_space(self.space.latest().space);
+        self.clerk.replica_mut().set_stall(stall);
+        if stall.is_some() {
+            self.readers.return_waiting(&mut self.clerk, now);
+        }
+    }
+
+    /// Ends the node, unless the log or the state only lacks disk space or file descriptors. Then
+    /// the node goes on as if that part hung, which is safe because it acknowledges nothing more.
+    fn handle_failure(&self, error: NodeError) -> Flow {
+        if !error.is_shortage() {
+            return Break(Err(error));
+        }
+        if !self.space.is_exhausted() {
+            tracing::error!("{error}. This node will resume by itself once there is room");
+            self.space.note_exhausted();
+        }
+        Continue(())
+    }
+
+    fn handle(&mut self, event: Event, now: Instant) -> Flow {
+        match event {
+            Event::Call(caller, job) => {
+                let Permit { allowance, cancellation, .. } = &caller.permit;
+                let (allowance, cancellation) = (*allowance, cancellation.clone());
+                self.clerk.handle_call(caller, job, allowance, cancellation);
+            }
+            Event::Net(NetEvent::Letters(from, letters)) => {
+                for letter in letters {
+                    // The membership may have changed since the letter was read. The connection
+                    // sees that too, and closes.
+                    if self.roster.update(self.clerk.replica()).check_name(&from).is_err() {
+                        break;
+                    }
+                    self.stopwatch.received(&letter, now);
+                    self.clerk.handle_letter(&from.name, letter);
+                }
+            }
+            Event::Net(NetEvent::Up(name)) => self.clerk.handle_link_up(&name),
+            Event::Net(NetEvent::Down(name)) => self.clerk.handle_link_down(&name),
+            Event::Net(NetEvent::InboundOpened(name)) => self.links.hurry(&name),
+            Event::Net(NetEvent::InboundClosed(name)) => self.clerk.handle_letters_lost(&name),
+            Event::Log(Notice::Failed(error)) => self.handle_failure(error.into())?,
+            Event::Log(notice) => {
+                if let (Notice::Synced { ticket } | Notice::Durable { ticket }, Tier::Strict)
+                | (Notice::Written { ticket }, Tier::Relaxed) = (&notice, self.log.config().tier)
+                {
+                    self.stopwatch.appended(*ticket, now);
+                }
+                self.clerk.replica_mut().handle_notice(&notice);
+            }
+            Event::State(report) => self.handle_report(report, now)?,
+            Event::Prefetched(since, results) => {
+                self.metrics.stage(Stage::Evaluate, now.saturating_duration_since(since));
+                for (evaluation, prefetched) in results {
+                    self.clerk.handle_prefetched(evaluation, prefetched);
+                }
+            }
+            Event::Served(origin, answer) => self.clerk.answer(origin, answer),
+            Event::Drafted(drafting, draft) => self.clerk.handle_drafted(drafting, draft),
+            Event::LogRead(from, entries) => {
+                self.clerk.replica_mut().handle_log_read(from, entries);
+            }
+            Event::Rot(through) => {
+                self.metrics.corruptions.inc();
+                self.clerk.replica_mut().handle_rot(through);
+            }
+            Event::Fetched(staged) => {
+                if self.clerk.replica_mut().handle_fetched(staged.progress().position.index) {
+                    self.applier.install(staged);
+                }
+            }
+            Event::FetchFailed => self.clerk.replica_mut().handle_fetch_ended(false),
+            Event::FlushWanted => self.clerk.replica_mut().flush_log(),
+            Event::HandOver(done) => {
+                self.retiring = self.clerk.replica_mut().hand_over(None).then_some(done);
+            }
+            Event::RoomFound => {
+                tracing::warn!("there is room again; reopening the log and the state");
+                return Break(Ok(Exit::Restart));
+            }
+            Event::Stop => return Break(Ok(Exit::Stopped)),
+        }
+        Continue(())
+    }
+
+    fn handle_report(&mut self, report: Report, now: Instant) -> Flow {
+        let replica = self.clerk.replica_mut();
+        match report {
+            Report::Applied(progress) => {
+                replica.handle_applied(progress.position.index, progress.hash);
+                self.stopwatch.applied(progress.position.index, now);
+                self.applied.send_replace(progress.position.index.0);
+            }
+            Report::Hash(progress) => replica.handle_hash(progress.position.index, progress.hash),
+            Report::Flushed(position) => replica.handle_state_flushed(position.index),
+            Report::Pressure(pressure) => self.clerk.set_pressure(pressure),
+            Report::Blocked { need, rot } => {
+                if rot {
+                    replica.handle_rot(need);
+                }
+                replica.handle_apply_blocked(need);
+            }
+            Report::Installed { position, membership } => {
+                replica.handle_installed(position, membership.as_ref().map(|it| &it.payload[..]));
+                replica.handle_fetch_ended(true);
+            }
+            Report::NotInstalled => replica.handle_fetch_ended(false),
+            Report::Damaged(error) => {
+                tracing::error!("{error}");
+                self.metrics.corruptions.inc();
+                replica.handle_state_damaged();
+            }
+            Report::Failed(error) => self.handle_failure(error.into())?,
+        }
+        Continue(())
+    }
+
+    fn perform(&mut self, task: Task<Caller>, now: Instant) -> Flow {
+        match task {
+            Task::Send(to, letter) => {
+                self.stopwatch.sent(&letter, now);
+                self.links.send(&to, letter);
+            }
+            Task::Answer(caller, answer) => caller.answer(answer),
+            Task::Prefetch(evaluation) => self.readers.prefetch(evaluation),
+            Task::Read(read) => self.readers.serve(read),
+            Task::Draft(drafting) => self.readers.draft(drafting),
+            Task::Encode(origin, reply, reserved) => self.readers.encode(origin, reply, reserved),
+            Task::Discard(draft) => self.readers.discard(draft),
+            Task::Replica(action) => self.act(action, now)?,
+        }
+        Continue(())
+    }
+
+    fn act(&mut self, action: Action, now: Instant) -> Flow {
+        match action {
+            Action::Log(op) => {
+                let last = if let Op::Append(entries) = &op {
+                    entries.last().map(|it| it.index)
+                } else {
+                    None
+                };
+                let ticket = match self.log.submit(op) {
+                    Ok(ticket) => ticket,
+                    Err(error) => return self.handle_failure(error.into()),
+                };
+                if last.is_some() {
+                    self.stopwatch.appending(
+                        ticket,
+                        last.filter(|_| self.clerk.replica().is_leader()),
+                        now,
+                    );
+                }
+            }
+            Action::Apply { through, entries } => {
+                self.stopwatch.committed(through, now);
+                self.applier.apply(through, entries);
+            }
+            Action::ReadLog { from, through } => self.catch_up.read_log(from, through),
+            Action::FlushState => self.applier.flush(),
+            Action::FetchState { from, disk, at_least } => {
+                let address = self.clerk.replica().addresses().remove(&from).unwrap_or_default();
+                self.catch_up.fetch((from, address, disk), at_least);
+            }
+            Action::Restart => return Break(Ok(Exit::Restart)),
+            Action::Quit(why) => return Break(Err(NodeError::Refused(why))),
+            Action::Send(..) => unreachable!("the clerk turns these into letters"),
+        }
+        Continue(())
+    }
+}

@@ -1,0 +1,86 @@
+//! The errors that clients see.
+//!
+//! Each says whether a write certainly did not happen or may have, twice over: a write that may
+//! have happened has the code `UNKNOWN` and the words "outcome unknown", and nothing else has.
+//!
+//! The two codes that seem to fit better are both resent by stock clients. gRPC's retry policies
+//! resend on `UNAVAILABLE`. etcd's Go client takes `DEADLINE_EXCEEDED` or
+//! `CANCELLED` from a server for a timeout of one attempt, and resends even a write.
+
+use tidemark_etcd::Code;
+use tidemark_ledger::Refusal;
+
+use crate::observe::metrics::Cause;
+
+/// Why a request did not succeed. Its `Display` text is the gRPC message.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// The ledger turned the request down.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// Turned away at the door, because a queue is full.
+    #[error("tidemark: too many requests; not applied. Try again after a pause")]
+    Overloaded,
+    /// The reply would have this many bytes, which is more than was reserved for it. The client's
+    /// node reserves that much and tries again, so a client sees this only if the reply keeps growing.
+    #[error("tidemark: the reply outgrew the memory reserved for it; not applied. Try again")]
+    ReplyTooLarge(usize),
+    /// The request never reached a log, for the reason given: there is no leader, say. This is
+    /// also the failure of a read that timed out.
+    #[error("tidemark: {0}; not applied. Try again, or try another member")]
+    Unavailable(String),
+    /// The write may be in a log, and so may be committed now or later. The text says why we
+    /// cannot tell.
+    #[error("tidemark: {0}; outcome unknown. Read before you write again")]
+    OutcomeUnknown(String),
+    /// A change to the cluster that is unsafe or makes no sense, with the reason.
+    #[error("tidemark: {0}; not applied")]
+    Rejected(String),
+    /// A change to the cluster names a member that it does not have.
+    #[error("etcdserver: member not found")]
+    NoSuchMember,
+    /// Ends a watch whose client asked to be told of this, in the words that it looks for.
+    #[error("etcdserver: no leader")]
+    NoLeader,
+    /// The request cannot be decoded, or asks for the impossible.
+    #[error("tidemark: {0}; not applied")]
+    Invalid(String),
+    /// The client cancelled the call, so nobody hears this.
+    #[error("tidemark: the call was cancelled; not applied")]
+    Abandoned,
+    /// The request is over the limit of 1.5 MiB.
+    #[error("etcdserver: request is too large")]
+    TooLarge,
+    /// A part of etcd's API that Tidemark does not have.
+    #[error("tidemark: {0}; not applied")]
+    NotServed(String),
+}
+
+impl Failure {
+    /// Its gRPC status code.
+    pub fn code(&self) -> Code {
+        match self {
+            Self::Refused(refusal) => Code::from_number(refusal.grpc_code().into()),
+            Self::Overloaded | Self::ReplyTooLarge(_) => Code::ResourceExhausted,
+            Self::Unavailable(_) | Self::NoLeader => Code::Unavailable,
+            Self::OutcomeUnknown(_) => Code::Unknown,
+            Self::Rejected(_) => Code::FailedPrecondition,
+            Self::NoSuchMember => Code::NotFound,
+            Self::Invalid(_) | Self::Abandoned | Self::TooLarge => Code::InvalidArgument,
+            Self::NotServed(_) => Code::Unimplemented,
+        }
+    }
+
+    /// How it is counted in the metrics.
+    pub fn cause(&self) -> Cause {
+        match self {
+            Self::Overloaded | Self::ReplyTooLarge(_) => Cause::Overloaded,
+            Self::Unavailable(_) | Self::NoLeader => Cause::Unavailable,
+            Self::Refused(refusal) if refusal.is_transient() => Cause::Unavailable,
+            Self::Refused(Refusal::NoSpace) => Cause::NoSpace,
+            Self::OutcomeUnknown(_) => Cause::OutcomeUnknown,
+            Self::Abandoned => Cause::Abandoned,
+            _ => Cause::Invalid,
+        }
+    }
+}

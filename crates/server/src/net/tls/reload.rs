@@ -1,0 +1,153 @@
+//! Replaces certificates and authorities while the node runs, and warns before they expire.
+//!
+//! The files are read every second. That works however they are replaced: written in place,
+//! renamed over, or reached through a symbolic link that moves, as in a Kubernetes secret.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use tokio::signal::unix::Signal;
+
+use super::{ClientTls, Credentials, PeerTls, Shared, TlsError};
+use crate::config::TlsFiles;
+use crate::observe::metrics::Metrics;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// `deploy/alerts.yml` opens a ticket equally early.
+const EXPIRY_NOTICE: Duration = Duration::from_hours(14 * 24);
+const EXPIRY_WARNING_GAP: Duration = Duration::from_hours(1);
+
+/// Keeps all of a node's credentials in step with their files.
+pub(crate) struct Reloader {
+    watched: Vec<Watched>,
+    metrics: Arc<Metrics>,
+}
+
+impl Reloader {
+    pub fn new(client: &ClientTls, peer: &PeerTls, metrics: Arc<Metrics>) -> Self {
+        let sides = [
+            (&client.0, ["cert-file", "client-ca-file"]),
+            (&peer.0, ["peer-cert-file", "peer-ca-file"]),
+        ];
+        let watched = sides.into_iter().filter_map(|(shared, flags)| {
+            let shared = shared.clone()?;
+            let last_read = shared.borrow().contents.clone();
+            Some(Watched { shared, flags, last_read, failure: None, warned_at: None })
+        });
+        let mut reloader = Self { watched: watched.collect(), metrics };
+        reloader.report();
+        reloader
+    }
+
+    /// Looks at the files every second, and reloads them at once on each `hangup`.
+    pub async fn run(mut self, mut hangup: Signal) {
+        loop {
+            let is_asked = tokio::time::timeout(POLL_INTERVAL, hangup.recv()).await.is_ok();
+            if is_asked {
+                tracing::info!("SIGHUP: reading the certificates again, if there are any");
+            }
+            if self.watched.is_empty() {
+                continue;
+            }
+            // The files may be on a disk that hangs.
+            let polled = tokio::task::spawn_blocking(move || {
+                self.watched.iter_mut().for_each(|watched| watched.poll(is_asked));
+                self.report();
+                self
+            });
+            let Ok(this) = polled.await else { return };
+            self = this;
+        }
+    }
+
+    fn report(&mut self) {
+        let has_failed = self.watched.iter().any(|watched| watched.failure.is_some());
+        self.metrics.certificate_reload_failed.set(has_failed.into());
+        for watched in &mut self.watched {
+            watched.report_expiry(&self.metrics);
+        }
+    }
+}
+
+/// The credentials for clients, or those for members.
+struct Watched {
+    shared: Shared,
+    /// The flags that name the certificate and the authorities, as labels for the metric.
+    flags: [&'static str; 2],
+    last_read: FileContents,
+    /// Why the files as they are now cannot be used.
+    failure: Option<String>,
+    warned_at: Option<Instant>,
+}
+
+impl Watched {
+    /// Unless the operator asked, it waits until the files read the same twice. So it does not load
+    /// a list of authorities that is half written, or a new certificate before its key.
+    fn poll(&mut self, is_asked: bool) {
+        let current = self.shared.borrow().clone();
+        let contents = FileContents::read(&current.files);
+        let is_stable = contents == self.last_read;
+        self.last_read = contents;
+        if self.last_read == current.contents {
+            self.failure = None;
+        } else if is_stable || is_asked {
+            self.adopt(current.reload(), is_asked);
+        }
+    }
+
+    fn adopt(&mut self, reloaded: Result<Credentials, TlsError>, is_asked: bool) {
+        match reloaded {
+            Ok(credentials) => {
+                let path = credentials.files.cert.display().to_string();
+                self.shared.send_replace(Arc::new(credentials));
+                self.failure = None;
+                self.warned_at = None;
+                tracing::info!("reloaded the certificates: {path}, its key and its authorities");
+            }
+            Err(error) => {
+                let failure = Some(error.to_string());
+                if is_asked || failure != self.failure {
+                    tracing::error!("{error}; keeping the certificates that are in use");
+                }
+                self.failure = failure;
+            }
+        }
+    }
+
+    fn report_expiry(&mut self, metrics: &Metrics) {
+        let current = self.shared.borrow().clone();
+        let paths = [Some(&current.files.cert), current.files.ca.as_ref()];
+        let validities = [current.validity, current.authorities_validity];
+        let may_warn = self.warned_at.is_none_or(|at| at.elapsed() >= EXPIRY_WARNING_GAP);
+        for ((flag, path), validity) in self.flags.into_iter().zip(paths).zip(validities) {
+            let (Some(path), Some(validity)) = (path, validity) else { continue };
+            let seconds = validity.until.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+            metrics.certificate_expiry.get_or_create(&[("file", flag)]).set(seconds.cast_signed());
+            if may_warn && validity.until < SystemTime::now() + EXPIRY_NOTICE {
+                self.warned_at = Some(Instant::now());
+                tracing::warn!(
+                    "a certificate in {} {}. Replace the file; no restart is needed",
+                    path.display(),
+                    describe_expiry(validity.until)
+                );
+            }
+        }
+    }
+}
+
+pub(super) fn describe_expiry(until: SystemTime) -> String {
+    let verb = if until < SystemTime::now() { "expired" } else { "expires" };
+    format!("{verb} on {}", humantime::format_rfc3339_seconds(until))
+}
+
+/// The bytes of the certificate, the key and the authorities. A file that cannot be read has none.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct FileContents([Option<Vec<u8>>; 3]);
+
+impl FileContents {
+    pub fn read(files: &TlsFiles) -> Self {
+        let paths: [Option<&Path>; 3] = [Some(&files.cert), Some(&files.key), files.ca.as_deref()];
+        Self(paths.map(|path| std::fs::read(path?).ok()))
+    }
+}

@@ -1,0 +1,6 @@
+//! What a node tells its operator: its status and its metrics.
+
+pub mod metrics;
+pub(crate) mod reporter;
+pub(crate) mod set_aside;
+pub(crate) mod stage_timer;

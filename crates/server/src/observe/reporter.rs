@@ -1,0 +1,149 @@
+//! Turns the replica's view into the [`Status`] that others read, and says in the log what the
+//! node is waiting for.
+
+use std::sync::Arc;
+
+use tidemark_ledger::Store;
+use tidemark_replica::{DiskId, ELECTION_TICKS, Member, Replica, Role as Seat};
+
+use crate::api::admission::Door;
+use crate::config::Durability;
+use crate::observe::metrics::Metrics;
+use crate::observe::set_aside::SetAside;
+use crate::peer::transfer::Transfer;
+use crate::status::{MemberStatus, PossibleLoss, Role, Status, TransferStatus};
+use crate::workers::space::SpaceMonitor;
+
+/// A wait is worth a line once it has outlasted an election, and again every 30 seconds or so.
+const FIRST_MENTION_TICKS: u64 = 4 * ELECTION_TICKS;
+const MENTION_TICKS: u64 = 100 * ELECTION_TICKS;
+
+pub(crate) struct Publisher {
+    pub name: String,
+    pub tier: Durability,
+    pub door: Arc<Door>,
+    pub store: Arc<Store>,
+    pub transfer: Arc<Transfer>,
+    pub metrics: Arc<Metrics>,
+    pub set_aside: SetAside,
+    pub space: Arc<SpaceMonitor>,
+    pub seen: Seen,
+}
+
+/// What was true at the last look.
+#[derive(Default)]
+pub(crate) struct Seen {
+    leader: Option<(u64, DiskId)>,
+    campaign: u64,
+    waiting: Option<String>,
+    waiting_ticks: u64,
+}
+
+impl MemberStatus {
+    pub(crate) fn of(member: &Member, lag_entries: Option<u64>) -> Self {
+        Self {
+            id: member.public_id().0,
+            name: member.name.to_string(),
+            peer_address: member.peer_address.clone(),
+            client_address: member.client_address.clone(),
+            learner: member.role != Seat::Voter,
+            lag_entries,
+            nospace_alarm: false,
+        }
+    }
+}
+
+impl Publisher {
+    /// Publishes at once if the leader has changed: a client may ask right after an election.
+    pub fn watch_elections(&mut self, replica: &Replica) {
+        let term = replica.term().0;
+        if replica.is_candidate() && std::mem::replace(&mut self.seen.campaign, term) != term {
+            self.metrics.elections.inc();
+        }
+        if let Some(leader) = replica.leader()
+            && self.seen.leader.replace((term, leader.disk)) != Some((term, leader.disk))
+        {
+            tracing::info!(term, "{} is the leader", leader.name);
+            self.metrics.leader_changes.inc();
+            self.publish(replica);
+        }
+    }
+
+    pub fn tick(&mut self, replica: &Replica) {
+        let waiting = self.publish(replica);
+        if waiting != self.seen.waiting {
+            (self.seen.waiting, self.seen.waiting_ticks) = (waiting, 0);
+        }
+        self.seen.waiting_ticks += 1;
+        if let Some(why) = &self.seen.waiting
+            && self.seen.waiting_ticks % MENTION_TICKS == FIRST_MENTION_TICKS
+        {
+            tracing::warn!("waiting: {why}");
+        }
+    }
+
+    /// Returns what the node is waiting for.
+    pub fn publish(&self, replica: &Replica) -> Option<String> {
+        let (identity, progress) = (replica.identity(), replica.progress());
+        let (membership, state) = (&identity.membership, self.store.stats());
+        let me = membership.member(identity.disk);
+        let role = match me {
+            _ if replica.is_leader() => Role::Leader,
+            _ if replica.is_candidate() => Role::Candidate,
+            Some(me) if replica.may_answer() && me.role == Seat::Voter => Role::Follower,
+            Some(_) if replica.may_answer() => Role::Learner,
+            _ => Role::Joining,
+        };
+        let disk = self.space.latest();
+        let waiting = replica.waiting().map(|waiting| waiting.to_string());
+        let set_aside = self.set_aside.latest();
+        let dispute = replica.dispute().map(|dispute| dispute.to_string());
+        let warnings = dispute.clone().filter(|_| dispute != waiting).into_iter();
+        self.door.publish(Status {
+            name: self.name.clone(),
+            member_id: me.map_or(identity.disk, Member::public_id).0,
+            cluster_id: membership.charter.map_or(0, |charter| charter.cluster_id),
+            tier: self.tier,
+            role,
+            leader: replica.leader().map(|leader| leader.public_id().0),
+            term: progress.flushed_term.0,
+            first_index: progress.trimmed.0 + 1,
+            written_index: progress.written.0,
+            durable_index: progress.durable.0,
+            committed_index: progress.committed.0,
+            applied_index: progress.applied.0,
+            tidemark_index: progress.tidemark.0,
+            state_flushed_index: progress.state_flushed.0,
+            state_flush_ms: state.flush_time.as_millis() as u64,
+            state_bytes: state.disk_bytes,
+            members: membership
+                .members
+                .iter()
+                .map(|it| MemberStatus {
+                    nospace_alarm: replica.space_of(it).is_some_and(|it| !it.has_room_for_puts()),
+                    ..MemberStatus::of(it, replica.lag(it))
+                })
+                .collect(),
+            doubt: identity.doubt.is_some(),
+            transfer: self.transfer.progress().fetching.map(|fetching| TransferStatus {
+                from: (membership.member(DiskId(fetching.donor)))
+                    .map_or(fetching.donor, |it| it.public_id().0),
+                bytes_done: fetching.done_bytes,
+                bytes_total: fetching.total_bytes,
+            }),
+            possible_loss: (identity.loss)
+                .map(|loss| PossibleLoss { first_index: loss.from.0, last_index: loss.through.0 }),
+            recovery_disputed: dispute.is_some(),
+            set_aside_bytes: set_aside.bytes(),
+            warnings: warnings.chain(set_aside.warning()).chain(disk.warning()).collect(),
+            disk_free_bytes: disk.free_bytes,
+            disk_reserve_bytes: disk.reserve_bytes,
+            nospace_alarm: !disk.space.has_room_for_puts(),
+            puts_refused: replica.refuses_puts(),
+            state_stalled: replica.stall().is_some(),
+            ready: waiting.is_none(),
+            waiting: waiting.clone(),
+        });
+        waiting
+    }
+}

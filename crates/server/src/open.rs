@@ -1,0 +1,89 @@
+//! From a data directory, in whatever condition, to an open log, an open state and a replica.
+
+use std::sync::Arc;
+
+use tidemark_ledger::{FlushGate, Store};
+use tidemark_log::{Found, Log, RealDisk};
+use tidemark_replica::{Boot, Replica, StateFound, boot};
+
+use crate::config::Config;
+use crate::event::{Event, Inbox};
+use crate::run::NodeError;
+
+pub(crate) struct Opened {
+    pub log: Log,
+    pub store: Arc<Store>,
+    pub replica: Replica,
+}
+
+/// Every step leaves the disk so that a crash, and then this again, gets to the same place.
+pub(crate) fn open(config: &Config, gate: &FlushGate, inbox: Inbox) -> Result<Opened, NodeError> {
+    crate::recover::restore::refuse_if_unfinished(&config.data_dir)?;
+    let mut found = examine(&config.for_log())?;
+    let mut store = open_state(config, gate)?;
+    let replica_config = config.for_replica(fastrand::u64(..));
+    let start = loop {
+        match boot(&replica_config, &found, state_found(&store)?)? {
+            Boot::Start(start) => break *start,
+            Boot::DiscardState => store = set_state_aside(store, config, gate)?,
+            Boot::Wipe => {
+                store = set_state_aside(store, config, gate)?;
+                drop(found);
+                Log::set_aside(Arc::new(RealDisk), config.for_log())?;
+                found = examine(&config.for_log())?;
+            }
+        }
+    };
+
+    let terms = found.terms.clone();
+    let log = found.accept(start.meta(), move |notice| inbox.post(Event::Log(notice)))?;
+    store.borrow_from(log.reader());
+    let progress = store.progress();
+    tracing::info!(
+        id = %start.identity.disk,
+        first = terms.base().index.0 + 1,
+        last = terms.last().index.0,
+        applied = progress.position.index.0,
+        "opened {}",
+        config.data_dir.display()
+    );
+    let mut replica = Replica::new(replica_config, start, terms);
+    replica.handle_applied(progress.position.index, progress.hash);
+    Ok(Opened { log, store: Arc::new(store), replica })
+}
+
+fn open_state(config: &Config, gate: &FlushGate) -> Result<Store, NodeError> {
+    let (store, damage) =
+        Store::open_or_discard(&config.state_dir(), config.for_store(), gate.clone())?;
+    if let Some(damage) = damage {
+        tracing::error!("{damage}");
+    }
+    Ok(store)
+}
+
+/// Returns an empty state. The old one may be the only copy of some writes, so it is kept.
+fn set_state_aside(store: Store, config: &Config, gate: &FlushGate) -> Result<Store, NodeError> {
+    if store.progress().position.index.0 == 0 {
+        return Ok(store);
+    }
+    store.set_aside()?;
+    open_state(config, gate)
+}
+
+/// A log with no readable vote is set aside: the node comes back as an empty disk does (rule 7).
+pub(crate) fn examine(config: &tidemark_log::Config) -> Result<Found, tidemark_log::Error> {
+    let examine = || Log::examine(Arc::new(RealDisk), config.clone());
+    match examine() {
+        Err(error @ tidemark_log::Error::MetaLost { .. }) => {
+            tracing::error!("{error}; doing that now");
+            Log::set_aside(Arc::new(RealDisk), config.clone())?;
+            examine()
+        }
+        found => found,
+    }
+}
+
+pub(crate) fn state_found(store: &Store) -> Result<StateFound, NodeError> {
+    let membership = store.membership()?.map(|membership| membership.payload);
+    Ok(StateFound { applied: store.progress().position, membership })
+}

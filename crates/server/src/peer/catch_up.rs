@@ -1,0 +1,90 @@
+//! The slow work of catching up, on both sides: old entries for a follower, and the state's
+//! transfer. It runs on the background runtime, under the pace, and never on the driver's thread.
+
+use std::io;
+use std::sync::Arc;
+
+use tidemark_log::{Index, Reader};
+use tidemark_replica::{DiskId, Name};
+use tokio::runtime::Handle;
+
+use crate::event::{Event, Inbox};
+use crate::net::tls::Stream;
+use crate::peer::transfer::{Transfer, TransferError};
+use crate::peer::{Greeter, Peer, Purpose};
+use crate::workers::throttle::Pace;
+
+/// One append's worth. Live entries wait behind it, on the sender's thread and on the disk.
+const READ_BYTES_MAX: usize = 128 << 10;
+
+#[derive(Clone)]
+pub(crate) struct CatchUp {
+    pub runtime: Handle,
+    pub inbox: Inbox,
+    pub greeter: Greeter,
+    pub log: Reader,
+    pub pace: Arc<Pace>,
+    pub transfer: Arc<Transfer>,
+}
+
+impl CatchUp {
+    pub fn read_log(&self, from: Index, through: Index) {
+        let (log, pace, inbox) = (self.log.bulk(), self.pace.clone(), self.inbox.clone());
+        self.runtime.spawn_blocking(move || {
+            // Many tiny entries are bounded by their number, as an append is.
+            let through = through.min(from + READ_BYTES_MAX as u64 / 64);
+            let entries = log.entries(from, through, READ_BYTES_MAX).unwrap_or_else(|error| {
+                if let tidemark_log::Error::Damaged { through, .. } = error {
+                    tracing::error!("{error}");
+                    inbox.post(Event::Rot(through));
+                }
+                Vec::new()
+            });
+            pace.take(entries.iter().map(|entry| entry.payload.len()).sum());
+            inbox.post(Event::LogRead(from, entries));
+        });
+    }
+
+    /// Pulls a checkpoint, and tells the driver how that went.
+    pub fn fetch(&self, donor: (Name, String, DiskId), at_least: Index) {
+        let this = self.clone();
+        self.runtime.spawn(async move {
+            let (name, address, disk) = donor;
+            tracing::info!("fetching the state from {name}, as of index {at_least} or later");
+            let fetched = async {
+                let (stream, found) = this.greeter.dial(&name, &address, Purpose::Transfer).await?;
+                if found.disk != disk {
+                    return Err(TransferError::Declined("it has another disk now".to_owned()));
+                }
+                // Whatever a donor sends after its removal must not become our state.
+                tokio::select! {
+                    biased;
+                    refusal = this.greeter.not_a_member(&name, disk) => Err(refusal.into()),
+                    fetched = this.transfer.fetch(stream, disk.0, at_least) => fetched,
+                }
+            };
+            match fetched.await {
+                Ok(staged) => this.inbox.post(Event::Fetched(staged)),
+                Err(error) => {
+                    tracing::warn!("cannot fetch the state from {name}: {error}");
+                    this.inbox.post(Event::FetchFailed);
+                }
+            }
+        });
+    }
+
+    /// Serves a peer's fetch, for as long as that peer is a member.
+    pub async fn donate(&self, stream: Stream, peer: &Peer) -> io::Result<()> {
+        let serve = async {
+            tracing::info!("sending the state to {}", peer.name);
+            if let Err(error) = self.transfer.serve(stream).await {
+                tracing::warn!("stopped sending the state: {error}");
+            }
+        };
+        tokio::select! {
+            biased;
+            refusal = self.greeter.not_a_member(&peer.name, peer.disk) => Err(refusal),
+            () = serve => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! How a connection between members begins.
+//!
+//! The dialler sends a magic number, and one byte for the purpose. Then comes TLS, if it is on, and
+//! then a hello each way. Each side checks that it can read the formats which the other announces.
+//! Whether the two belong to one cluster is for their replicas to find out.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::{BufMut, BytesMut};
+use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
+use tidemark_formats::Announcement;
+use tidemark_replica::{DiskId, Name};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::frame::{self, Frames, invalid};
+use super::occupants::{Occupants, ProcessId};
+use super::roster::{Peer, SharedRoster};
+use crate::config::Address;
+use crate::net::tls::{PeerCertificate, PeerTls, Stream};
+
+/// This does not change with the protocol's version, which the hello carries.
+const MAGIC: [u8; 8] = *b"TIDEMK\x00\x02";
+/// Sent by builds of protocol version 1, whose hello announced no versions.
+const MAGIC_OF_VERSION_1: [u8; 8] = *b"TIDEMK\x00\x01";
+const HELLO_BYTES_MAX: usize = 16 << 10;
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Control,
+    Bulk,
+    Transfer,
+}
+
+/// The first message each way. It is a JSON object, so that any two builds can read each other's:
+/// a field that the receiver does not know is ignored. Give a new field `#[serde(default)]`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub name: Name,
+    pub disk: DiskId,
+    #[serde(default)]
+    pub process: ProcessId,
+    formats: Announcement,
+}
+
+/// This node's side of every handshake.
+#[derive(Clone)]
+pub(crate) struct Greeter {
+    pub name: Name,
+    pub disk: DiskId,
+    pub occupants: Occupants,
+    pub tls: PeerTls,
+    pub roster: SharedRoster,
+    /// How long a peer may be silent when it owes a reply or a TCP acknowledgement.
+    pub patience: Duration,
+}
+
+impl Greeter {
+    /// Connects to `name` at `address`, and returns the hello of whoever answers there.
+    pub async fn dial(
+        &self,
+        name: &Name,
+        address: &str,
+        purpose: Purpose,
+    ) -> io::Result<(Stream, Hello)> {
+        let address: Address = address.parse().map_err(invalid)?;
+        self.in_time(async {
+            let mut socket = TcpStream::connect((address.host.as_str(), address.port)).await?;
+            self.tune(&socket, purpose)?;
+            socket.write_all(&[&MAGIC[..], &[purpose as u8]].concat()).await?;
+            let mut stream = self.tls.connect(&address.host, socket).await?;
+            self.say_hello(&mut stream).await?;
+            let hello = hear_hello(&mut stream).await?;
+            hello.formats.check_compatible().map_err(invalid)?;
+            if hello.name != *name {
+                let found = hello.name;
+                return Err(invalid(format!("{found} answers there: check --initial-cluster")));
+            }
+            self.identify(&stream, &hello)?;
+            Ok((stream, hello))
+        })
+        .await
+    }
+
+    /// Reads what an accepted connection is for. It is still a plain socket, so it can be moved
+    /// to the runtime that will serve it.
+    pub async fn purpose_of(&self, socket: &mut TcpStream) -> io::Result<Purpose> {
+        let mut preface = [0; MAGIC.len() + 1];
+        self.in_time(socket.read_exact(&mut preface)).await?;
+        if preface.starts_with(&MAGIC_OF_VERSION_1) {
+            return Err(invalid(
+                "it has version 1 of the peer protocol, which is too old for this build: \
+                 run the same release of Tidemark on every member",
+            ));
+        }
+        let purposes = [Purpose::Control, Purpose::Bulk, Purpose::Transfer];
+        let purpose = purposes.into_iter().find(|it| *it as u8 == preface[MAGIC.len()]);
+        let purpose = purpose.filter(|_| preface.starts_with(&MAGIC)).ok_or_else(|| {
+            invalid("it does not speak Tidemark's peer protocol; is it a client?")
+        })?;
+        self.tune(socket, purpose)?;
+        Ok(purpose)
+    }
+
+    /// Finishes the handshake of an accepted connection.
+    pub async fn greet(&self, socket: TcpStream) -> io::Result<(Stream, Peer)> {
+        self.in_time(async {
+            let mut stream = self.tls.accept(socket).await?;
+            let hello = hear_hello(&mut stream).await?;
+            // Before our hello, or a copy would take itself for connected and dial again at once.
+            self.occupants.admit(&hello.name, hello.process)?;
+            // Even a peer whose formats we refuse gets our hello, so that it too can say what is wrong.
+            self.say_hello(&mut stream).await?;
+            hello.formats.check_compatible().map_err(invalid)?;
+            let peer = self.identify(&stream, &hello)?;
+            Ok((stream, peer))
+        })
+        .await
+    }
+
+    /// Accepts the name in a hello only if the certificate on that connection may use it.
+    fn identify(&self, stream: &Stream, hello: &Hello) -> io::Result<Peer> {
+        let peer =
+            Peer::new(hello.name.clone(), hello.disk, hello.process, PeerCertificate::of(stream));
+        self.roster.borrow().check_name(&peer)?;
+        Ok(peer)
+    }
+
+    /// Completes, with the reason, once a peer may no longer use the name that it gave.
+    pub async fn distrusted(&self, peer: &Peer) -> io::Error {
+        let mut roster = self.roster.clone();
+        let name_is_refused = async {
+            loop {
+                if let Err(refusal) = roster.borrow_and_update().check_name(peer) {
+                    return refusal;
+                }
+                if roster.changed().await.is_err() {
+                    // The driver has stopped.
+                    return io::ErrorKind::BrokenPipe.into();
+                }
+            }
+        };
+        tokio::select! {
+            refusal = name_is_refused => refusal,
+            refusal = self.tls.distrusted(peer.certificate.as_ref()) => refusal,
+        }
+    }
+
+    /// Completes once `name` is not a member with this disk, which may be at once.
+    pub async fn not_a_member(&self, name: &Name, disk: DiskId) -> io::Error {
+        let _ = self.roster.clone().wait_for(|roster| !roster.has_member(name, disk)).await;
+        io::Error::new(io::ErrorKind::PermissionDenied, format!("{name} is not a member"))
+    }
+
+    async fn say_hello(&self, stream: &mut Stream) -> io::Result<()> {
+        let hello = Hello {
+            name: self.name.clone(),
+            disk: self.disk,
+            process: self.occupants.own(),
+            formats: Announcement::ours(),
+        };
+        let mut bytes = BytesMut::new();
+        frame::put(&mut bytes, |out| {
+            serde_json::to_writer(out.writer(), &hello).expect("writing to memory cannot fail");
+        });
+        stream.write_all(&bytes).await?;
+        stream.flush().await
+    }
+
+    async fn in_time<T>(&self, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        timeout(self.patience, step).await?
+    }
+
+    fn tune(&self, socket: &TcpStream, purpose: Purpose) -> io::Result<()> {
+        socket.set_nodelay(true)?;
+        if purpose == Purpose::Transfer {
+            return Ok(());
+        }
+        // Across a partition TCP backs off for minutes. A new connection heals at once.
+        let probe = self.patience.max(Duration::from_secs(5));
+        SockRef::from(socket).set_tcp_user_timeout(Some(self.patience))?;
+        SockRef::from(socket)
+            .set_tcp_keepalive(&TcpKeepalive::new().with_time(probe).with_interval(probe))
+    }
+}
+
+/// Each side sends nothing more until it has the other's hello, so no later byte is swallowed.
+async fn hear_hello(stream: &mut Stream) -> io::Result<Hello> {
+    let mut frames = Frames::new(HELLO_BYTES_MAX);
+    loop {
+        if let Some(body) = frames.take()? {
+            return serde_json::from_slice(&body).map_err(invalid);
+        }
+        frames.fill(stream).await?;
+    }
+}

@@ -1,0 +1,169 @@
+//! Connections that other nodes dialled.
+//!
+//! Anybody can connect, so connections are accepted and their handshakes are computed on a thread
+//! of their own, where a flood takes no time from consensus. Each then moves to the thread that
+//! serves it. There is a [`ConnectionPool`] for each stage, so connections that stop at one stage
+//! cannot displace those that have passed it.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidemark_replica::Name;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+
+use super::frame::{Frames, LETTER_BYTES_MAX, invalid};
+use super::{Greeter, NetEvent, Peer, Purpose};
+use crate::clerk::Letter;
+use crate::event::{Event, Inbox};
+use crate::net::connection_pool::ConnectionPool;
+use crate::net::tls::Stream;
+use crate::peer::catch_up::CatchUp;
+
+/// The size of each pool. The largest cluster needs 30 connections, and a few for transfers.
+const CONNECTIONS_MAX: usize = 256;
+const COMPLAINT_GAP: Duration = Duration::from_secs(5);
+
+/// Accepts the connections of peers, and serves them for as long as they are trusted.
+pub(crate) struct PeerListener {
+    greeter: Greeter,
+    inbox: Inbox,
+    driver: Handle,
+    catch_up: CatchUp,
+    /// Connections that have sent nothing yet.
+    silent: ConnectionPool<IpAddr>,
+    /// Connections that have begun the handshake.
+    handshaking: ConnectionPool<IpAddr>,
+    /// Connections from the names that the roster lists.
+    listed: ConnectionPool<Name>,
+    /// Connections from other names, such as that of a member that is being added.
+    unlisted: ConnectionPool<Name>,
+    complained: Mutex<Option<Instant>>,
+}
+
+impl PeerListener {
+    /// Messages are read on the `driver`'s runtime, and state transfers are served by `catch_up`.
+    pub fn new(driver: Handle, catch_up: CatchUp) -> Self {
+        Self {
+            greeter: catch_up.greeter.clone(),
+            inbox: catch_up.inbox.clone(),
+            driver,
+            catch_up,
+            silent: ConnectionPool::small(CONNECTIONS_MAX),
+            handshaking: ConnectionPool::small(CONNECTIONS_MAX),
+            listed: ConnectionPool::new(CONNECTIONS_MAX / 4),
+            unlisted: ConnectionPool::small(CONNECTIONS_MAX / 4),
+            complained: Mutex::new(None),
+        }
+    }
+
+    /// Accepts connections for ever.
+    pub async fn run(self, listener: TcpListener) {
+        let this = Arc::new(self);
+        loop {
+            let (socket, from) = crate::api::accept(&listener).await;
+            let this = this.clone();
+            tokio::spawn(async move {
+                if let Err(error) = this.admit(socket, from).await {
+                    this.complain(from, &error);
+                }
+            });
+        }
+    }
+
+    async fn admit(self: &Arc<Self>, mut socket: TcpStream, from: SocketAddr) -> io::Result<()> {
+        let purpose = hold(&self.silent, from.ip(), self.greeter.purpose_of(&mut socket)).await?;
+        let runtime = match purpose {
+            Purpose::Control | Purpose::Bulk => &self.driver,
+            Purpose::Transfer => &self.catch_up.runtime,
+        };
+        // A socket belongs to the runtime that registered it, and cannot be moved from under TLS.
+        let socket = {
+            let _entered = runtime.enter();
+            TcpStream::from_std(socket.into_std()?)?
+        };
+        let handshake = Box::pin(self.greeter.greet(socket));
+        let (stream, peer) = hold(&self.handshaking, from.ip(), handshake).await?;
+        let this = self.clone();
+        runtime.spawn(async move {
+            if let Err(error) = this.serve(stream, Arc::new(peer), purpose).await {
+                this.complain(from, &error);
+            }
+        });
+        Ok(())
+    }
+
+    async fn serve(&self, stream: Stream, peer: Arc<Peer>, purpose: Purpose) -> io::Result<()> {
+        if purpose == Purpose::Transfer {
+            return self.while_trusted(&peer, self.catch_up.donate(stream, &peer)).await;
+        }
+        self.inbox.post(Event::Net(NetEvent::InboundOpened(peer.name.clone())));
+        let ended = self.while_trusted(&peer, self.read_letters(stream, &peer)).await;
+        self.inbox.post(Event::Net(NetEvent::InboundClosed(peer.name.clone())));
+        ended
+    }
+
+    /// Runs `work` until the membership or the trusted authorities change in a way that would have
+    /// made the peer's handshake fail.
+    async fn while_trusted(
+        &self,
+        peer: &Peer,
+        work: impl Future<Output = io::Result<()>>,
+    ) -> io::Result<()> {
+        let is_listed = self.greeter.roster.borrow().lists(&peer.name);
+        let pool = if is_listed { &self.listed } else { &self.unlisted };
+        tokio::select! {
+            biased;
+            ended = hold(pool, peer.name.clone(), work) => ended,
+            refusal = self.greeter.distrusted(peer) => Err(refusal),
+        }
+    }
+
+    async fn read_letters(&self, mut stream: Stream, peer: &Arc<Peer>) -> io::Result<()> {
+        let mut caller = self.greeter.occupants.check(&peer.name, peer.process);
+        let mut frames = Frames::new(LETTER_BYTES_MAX);
+        loop {
+            frames.fill(&mut stream).await?;
+            caller.admit(self.greeter.patience).await?;
+            let mut letters = Vec::new();
+            while let Some(body) = frames.take()? {
+                let letter = Letter::decode(body).map_err(invalid)?;
+                if let Letter::Replica(message) = &letter
+                    && let Some(address) = message.claimed_address()
+                {
+                    self.greeter.roster.borrow().check_claimed_address(peer, address)?;
+                }
+                letters.push(letter);
+            }
+            if !letters.is_empty() {
+                self.inbox.post(Event::Net(NetEvent::Letters(peer.clone(), letters)));
+            }
+        }
+    }
+
+    /// A peer that stops is no news here; one that is refused is, but not many times a second.
+    fn complain(&self, from: SocketAddr, error: &io::Error) {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, TimedOut, UnexpectedEof};
+        let mut complained = self.complained.lock();
+        if !matches!(error.kind(), BrokenPipe | ConnectionReset | TimedOut | UnexpectedEof)
+            && complained.is_none_or(|at| at.elapsed() > COMPLAINT_GAP)
+        {
+            *complained = Some(Instant::now());
+            tracing::warn!("refused a peer connection from {from}: {error}");
+        }
+    }
+}
+
+/// Runs `work` in a slot of `pool`, and fails if a newer connection takes that slot.
+async fn hold<S: Ord + Clone, T>(
+    pool: &ConnectionPool<S>,
+    source: S,
+    work: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let slot = pool.admit(source).expect("no slot in a peer's pool is pinned");
+    let crowded_out = || Err(io::Error::other("too many connections are open to the peer port"));
+    slot.hold(work).await.unwrap_or_else(crowded_out)
+}

@@ -1,0 +1,278 @@
+use std::pin::pin;
+use std::task::{Context, Waker};
+
+use tidemark_etcd::pb::PutRequest;
+use tidemark_ledger::Request;
+use tidemark_replica::DiskId;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::{sleep, timeout};
+
+use super::*;
+use crate::clerk::Job;
+use crate::fixture::PATIENCE;
+use crate::net::tls::PeerTls;
+use crate::peer::Occupants;
+use crate::peer::frame::{Frames, LETTER_BYTES_MAX};
+
+/// No rate suits either thread, so a connection moves after every write.
+const RESTLESS: Weighing = Weighing { period: Duration::ZERO, light: 0.0..0.0, heavy: 0.0..0.0 };
+/// A connection moves after its first write, and stays.
+const ONE_WAY: Weighing = Weighing { heavy: 0.0..f64::INFINITY, ..RESTLESS };
+const LARGE_BYTES: usize = 256 << 10;
+/// So many large letters are more than the sockets hold, and so are written in parts.
+const FLOOD: usize = 64;
+
+fn greeter(name: &str) -> Greeter {
+    let (_, roster) = tokio::sync::watch::channel(Arc::default());
+    Greeter {
+        name: name.into(),
+        disk: DiskId(1),
+        tls: PeerTls::default(),
+        roster,
+        occupants: Occupants::new(),
+        patience: 2 * PATIENCE,
+    }
+}
+
+/// The request of letter `id`, which no other letter has.
+fn put(id: u64, bytes: usize) -> Request {
+    let mut value = vec![0; bytes];
+    fastrand::Rng::with_seed(id).fill(&mut value);
+    Request::Put(PutRequest { key: "k".into(), value: value.into(), ..PutRequest::default() })
+}
+
+async fn soon<T>(step: impl Future<Output = T>) -> T {
+    timeout(PATIENCE, step).await.expect("it never happened")
+}
+
+/// A node's links, and the listener of their one peer.
+struct Pair {
+    links: Links,
+    events: UnboundedReceiver<Event>,
+    listener: TcpListener,
+    /// The size of each letter that was sent. Its place here is its id.
+    sent: Vec<usize>,
+}
+
+/// The peer's end of one connection.
+struct Peer {
+    control: Stream,
+    bulk: Stream,
+    frames: Frames,
+    /// The letter that must come next.
+    next: usize,
+}
+
+impl Pair {
+    fn new(weighing: &'static Weighing, queue_bytes_max: usize) -> Self {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(128 << 10).unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let (listener, (inbox, events)) = (socket.listen(8).unwrap(), Inbox::new());
+        let sender = Worker::start("sender".into()).unwrap();
+        let mut links = Links::new(greeter("us"), inbox, queue_bytes_max, Some(sender));
+        links.weighing = weighing;
+        links.connect_to([("peer".into(), listener.local_addr().unwrap().to_string())].into());
+        Self { links, events, listener, sent: Vec::new() }
+    }
+
+    async fn accept(&mut self) -> Peer {
+        let accept = async |purpose| {
+            let (peer, (mut socket, _)) = (greeter("peer"), self.listener.accept().await.unwrap());
+            assert_eq!(peer.purpose_of(&mut socket).await.unwrap(), purpose);
+            peer.greet(socket).await.unwrap().0
+        };
+        let control = soon(accept(Purpose::Control)).await;
+        let bulk = soon(accept(Purpose::Bulk)).await;
+        assert!(matches!(soon(self.events.recv()).await, Some(Event::Net(NetEvent::Up(_)))));
+        Peer { control, bulk, frames: Frames::new(LETTER_BYTES_MAX), next: self.sent.len() }
+    }
+
+    async fn hear_down(&mut self) {
+        assert!(matches!(soon(self.events.recv()).await, Some(Event::Net(NetEvent::Down(_)))));
+    }
+
+    fn send(&mut self, count: usize, bytes: usize) {
+        for _ in 0..count {
+            let id = self.sent.len() as u64;
+            let job = Job::Kv(Arc::new(put(id, bytes)));
+            self.links.send(
+                &"peer".into(),
+                Letter::Forward {
+                    id,
+                    to: DiskId(1),
+                    job,
+                    allowance: crate::clerk::Allowance::default(),
+                },
+            );
+            self.sent.push(bytes);
+        }
+    }
+
+    fn is_away(&self) -> bool {
+        self.links.sender.as_ref().unwrap().handle.metrics().num_alive_tasks() > 0
+    }
+
+    fn queued(&self) -> usize {
+        let queue = self.links.by_name["peer"].lanes[1].queue.lock();
+        queue.as_ref().map_or(0, |queue| queue.letters.len())
+    }
+
+    async fn until(&self, holds: impl Fn(&Self) -> bool) {
+        soon(async {
+            while !holds(self) {
+                sleep(Duration::from_millis(1)).await;
+            }
+        })
+        .await;
+    }
+
+    /// Leaves the pump on the sender's thread, in the middle of a write.
+    async fn flood_from_afar(&mut self) {
+        self.send(1, 1);
+        self.until(Self::is_away).await;
+        self.send(FLOOD, LARGE_BYTES);
+        self.until(|it| it.queued() < FLOOD).await;
+    }
+}
+
+impl Peer {
+    /// Reads until `count` letters in all have come, or the connection ends.
+    async fn read(&mut self, sent: &[usize], count: usize) -> io::Result<()> {
+        while self.next < count {
+            let Some(body) = self.frames.take().unwrap() else {
+                soon(self.frames.fill(&mut self.bulk)).await?;
+                continue;
+            };
+            let Ok(Letter::Forward { id, job: Job::Kv(request), .. }) = Letter::decode(body) else {
+                panic!("letter {} is not one that was sent", self.next)
+            };
+            assert_eq!(id, self.next as u64);
+            assert!(*request == put(id, sent[self.next]), "letter {id} was changed");
+            self.next += 1;
+        }
+        Ok(())
+    }
+
+    async fn read_all(&mut self, pair: &Pair) -> io::Result<()> {
+        self.read(&pair.sent, pair.sent.len()).await
+    }
+
+    /// Panics unless the connection ends, with no gap before that.
+    async fn read_to_end(&mut self, pair: &Pair) {
+        self.read(&pair.sent, usize::MAX).await.unwrap_err();
+    }
+}
+
+#[tokio::test]
+async fn a_connection_moves_away_while_it_is_heavy_and_back_when_it_is_light() {
+    // Rates so low that large letters exceed them on any machine.
+    const LOW: Weighing = Weighing { light: 0.0..2e4, heavy: 1e4..f64::INFINITY, ..WEIGHING };
+    let mut pair = Pair::new(&LOW, usize::MAX);
+    let mut peer = pair.accept().await;
+    for (bytes, away) in [(LARGE_BYTES, true), (1, false)].repeat(3) {
+        soon(async {
+            while pair.is_away() != away {
+                pair.send(1, bytes);
+                peer.read_all(&pair).await.unwrap();
+                sleep(LOW.period).await;
+            }
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn letters_stay_whole_and_in_order_however_often_their_connection_moves() {
+    let (mut pair, mut rng) = (Pair::new(&RESTLESS, usize::MAX), fastrand::Rng::with_seed(1));
+    let mut peer = pair.accept().await;
+    for away in [true, false, true, false] {
+        pair.send(1, 1);
+        peer.read_all(&pair).await.unwrap();
+        pair.until(|it| it.is_away() == away).await;
+    }
+    for round in 0..3000 {
+        if round % 500 == 0 {
+            pair.send(FLOOD, LARGE_BYTES);
+        }
+        pair.send(rng.usize(1..4), rng.usize(..2000));
+        // The peer is often behind, so letters are queued during writes and during moves.
+        match rng.u8(..3) {
+            0 => peer.read_all(&pair).await.unwrap(),
+            1 => peer.read(&pair.sent, peer.next + 1).await.unwrap(),
+            _ => tokio::task::yield_now().await,
+        }
+    }
+    peer.read_all(&pair).await.unwrap();
+    assert!(pair.events.is_empty());
+}
+
+#[tokio::test]
+async fn a_peer_that_closes_either_lane_is_dialled_again_and_sent_nothing_old() {
+    let mut pair = Pair::new(&ONE_WAY, usize::MAX);
+    let mut peer = pair.accept().await;
+    for closes_bulk in [true, false].repeat(2) {
+        pair.flood_from_afar().await;
+        pair.send(1, 1);
+        let open = if closes_bulk {
+            drop(peer.bulk);
+            peer.control
+        } else {
+            drop(peer.control);
+            peer.bulk
+        };
+        pair.hear_down().await;
+        pair.until(|it| !it.is_away()).await;
+        drop(open);
+
+        pair.send(1, 1);
+        peer = pair.accept().await;
+        pair.send(1, 1);
+        peer.read_all(&pair).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_peer_that_lets_its_queue_fill_loses_the_connection_and_sees_no_gap() {
+    let mut pair = Pair::new(&ONE_WAY, 2 * FLOOD * LARGE_BYTES);
+    let mut peer = pair.accept().await;
+    pair.flood_from_afar().await;
+    pair.send(4 * FLOOD, LARGE_BYTES);
+    peer.read(&pair.sent, 2).await.unwrap();
+    pair.send(1, 1);
+    peer.read_to_end(&pair).await;
+    pair.hear_down().await;
+
+    let mut peer = pair.accept().await;
+    pair.send(1, 1);
+    peer.read_all(&pair).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_removed_member_leaves_nothing_on_the_senders_thread() {
+    let mut pair = Pair::new(&ONE_WAY, usize::MAX);
+    let mut peer = pair.accept().await;
+    pair.flood_from_afar().await;
+    pair.links.connect_to(BTreeMap::new());
+    pair.hear_down().await;
+    pair.until(|it| !it.is_away()).await;
+    peer.read_to_end(&pair).await;
+}
+
+/// Only the first letter in a queue calls the pump, so a lost call would silence the lane.
+#[tokio::test]
+async fn the_pump_of_an_old_connection_passes_on_a_call_for_the_new_one() {
+    let peer = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let stream = TcpStream::connect(peer.local_addr().unwrap()).await.unwrap();
+    let lane = Arc::<Lane>::default();
+    *lane.queue.lock() = Some(Queue::default());
+    let old = Pump { lane: lane.clone(), connection: 0, stream: Stream::Left(stream) };
+    let (mut old, mut context) = (pin!(old.run(None)), Context::from_waker(Waker::noop()));
+    assert!(old.as_mut().poll(&mut context).is_pending());
+
+    *lane.queue.lock() = Some(Queue { connection: 1, ..Queue::default() });
+    lane.wake.notify_one();
+    assert!(old.poll(&mut context).is_ready());
+    assert!(pin!(lane.wake.notified()).poll(&mut context).is_ready());
+}

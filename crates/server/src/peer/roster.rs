@@ -1,0 +1,227 @@
+//! Binds a peer's name to its certificate.
+//!
+//! A connection carries the name that the peer gave in its hello, and the replica decides by that
+//! name what the peer may say. The [`Roster`] is what this node knows of each name, as of one
+//! membership. The driver keeps it current, and the connections check themselves against it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use tidemark_log::Position;
+use tidemark_replica::{Charter, DiskId, Era, Name, Replica};
+use tokio::sync::watch;
+
+use super::occupants::ProcessId;
+use crate::config::Address;
+use crate::net::tls::PeerCertificate;
+
+/// The other end of a connection.
+#[derive(Debug)]
+pub(crate) struct Peer {
+    pub name: Name,
+    pub disk: DiskId,
+    pub process: ProcessId,
+    /// `None` in plain text, where a name has to be taken on trust.
+    pub certificate: Option<PeerCertificate>,
+    /// The version of the last roster that it passed, so that it is checked once for each.
+    passed_version: AtomicU64,
+}
+
+impl Peer {
+    pub fn new(
+        name: Name,
+        disk: DiskId,
+        process: ProcessId,
+        certificate: Option<PeerCertificate>,
+    ) -> Self {
+        Self { name, disk, process, certificate, passed_version: AtomicU64::new(u64::MAX) }
+    }
+}
+
+/// The names that a node knows.
+#[derive(Debug, Default)]
+pub(crate) struct Roster {
+    /// Rises with each change.
+    version: u64,
+    /// The peer addresses of the members, and of the names in `--initial-cluster`.
+    addresses: BTreeMap<Name, String>,
+    /// Those names, and the names of former members.
+    known_names: BTreeSet<Name>,
+    members: BTreeMap<DiskId, Name>,
+}
+
+impl Roster {
+    fn of(replica: &Replica, version: u64) -> Self {
+        let members = replica.identity().membership.members.iter();
+        Self {
+            version,
+            addresses: replica.listed_addresses(),
+            known_names: replica.known_names(),
+            members: members.map(|member| (member.disk, member.name.clone())).collect(),
+        }
+    }
+
+    /// Whether the name is a member's, or is in `--initial-cluster`.
+    pub fn lists(&self, name: &Name) -> bool {
+        self.addresses.contains_key(name)
+    }
+
+    /// Whether this disk is a member under this name.
+    pub fn has_member(&self, name: &Name, disk: DiskId) -> bool {
+        self.members.get(&disk) == Some(name)
+    }
+
+    /// A peer may use a name only if its certificate is valid for the host of that name's address.
+    /// If the certificate also carries the names of members, it may use only one of those.
+    ///
+    /// The authority signs for every member, past and present. Without this rule, a removed member
+    /// could give a present member's name, and have all of that member's power. A name that has no
+    /// address passes the first test, since the replica believes nothing that it says.
+    pub fn check_name(&self, peer: &Peer) -> io::Result<()> {
+        let Peer { name, certificate: Some(certificate), passed_version, .. } = peer else {
+            return Ok(());
+        };
+        if passed_version.load(Relaxed) == self.version {
+            return Ok(());
+        }
+        if let Some(address) = self.addresses.get(name) {
+            check_host(name, certificate, address)?;
+        }
+        if !certificate.carries_name(name)
+            && let Some(owner) = self.known_names.iter().find(|it| certificate.carries_name(it))
+        {
+            return Err(refusal(name, &format!("that name: it was issued to {owner}")));
+        }
+        passed_version.store(self.version, Relaxed);
+        Ok(())
+    }
+
+    /// A peer that is not a member may give only an address that its certificate is valid for.
+    ///
+    /// The seat of a newly added member goes to the node that gives the seat's address. Without
+    /// this rule, a removed member could claim that seat before its owner does.
+    pub fn check_claimed_address(&self, peer: &Peer, address: &str) -> io::Result<()> {
+        match &peer.certificate {
+            Some(certificate) if !self.members.values().any(|name| *name == peer.name) => {
+                check_host(&peer.name, certificate, address)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn check_host(name: &Name, certificate: &PeerCertificate, address: &str) -> io::Result<()> {
+    if address.parse::<Address>().is_ok_and(|address| certificate.is_valid_for(&address.host)) {
+        return Ok(());
+    }
+    Err(refusal(name, &format!("the host of {address}")))
+}
+
+fn refusal(name: &Name, what: &str) -> io::Error {
+    let message = format!("it calls itself {name}, but its certificate is not valid for {what}");
+    io::Error::new(io::ErrorKind::PermissionDenied, message)
+}
+
+/// The latest roster, for any thread.
+pub(crate) type SharedRoster = watch::Receiver<Arc<Roster>>;
+
+/// The driver's side of the roster.
+pub(crate) struct RosterPublisher {
+    current: Arc<Roster>,
+    /// Identifies the membership that `current` was made from.
+    made_from: (Option<Charter>, Era, Position),
+    shared: watch::Sender<Arc<Roster>>,
+}
+
+impl RosterPublisher {
+    pub fn new(replica: &Replica) -> Self {
+        let current = Arc::new(Roster::of(replica, 0));
+        let shared = watch::Sender::new(current.clone());
+        Self { current, made_from: membership_id(replica), shared }
+    }
+
+    pub fn subscribe(&self) -> SharedRoster {
+        self.shared.subscribe()
+    }
+
+    /// Returns the roster for the replica's present membership, and publishes it if it is new.
+    pub fn update(&mut self, replica: &Replica) -> &Roster {
+        if self.made_from != membership_id(replica) {
+            self.made_from = membership_id(replica);
+            self.current = Arc::new(Roster::of(replica, self.current.version + 1));
+            self.shared.send_replace(self.current.clone());
+        }
+        &self.current
+    }
+}
+
+fn membership_id(replica: &Replica) -> (Option<Charter>, Era, Position) {
+    let membership = &replica.identity().membership;
+    (membership.charter, membership.era, membership.position)
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{CertificateParams, DnType, KeyPair};
+
+    use super::*;
+
+    fn peer(name: &str, common_name: &str, alternative_names: &[&str]) -> Peer {
+        let names: Vec<_> = alternative_names.iter().map(ToString::to_string).collect();
+        let mut params = CertificateParams::new(names).unwrap();
+        params.distinguished_name.push(DnType::CommonName, common_name);
+        let certificate = params.self_signed(&KeyPair::generate().unwrap()).unwrap();
+        let certificate = PeerCertificate::new(vec![certificate.der().clone()]);
+        Peer::new(name.into(), DiskId(1), ProcessId::default(), certificate)
+    }
+
+    /// `n1` and `n2` share a host with `n4`, which was removed.
+    fn roster() -> Roster {
+        let seats = [("n1", "a.example:1"), ("n2", "a.example:2"), ("n3", "[::1]:1")];
+        Roster {
+            version: 0,
+            addresses: seats.map(|(name, address)| (name.into(), address.to_owned())).into(),
+            known_names: ["n1", "n2", "n3", "n4"].map(Name::from).into(),
+            members: (1..).map(DiskId).zip(seats.map(|(name, _)| name.into())).collect(),
+        }
+    }
+
+    #[test]
+    fn a_name_needs_a_certificate_for_its_host_that_was_not_issued_to_another_member() {
+        for (name, common_name, alternative_names, is_allowed) in [
+            ("n1", "any", &["a.example"][..], true),
+            ("n1", "any", &["*.other.example", "a.example", "a"], true),
+            ("n3", "any", &["::1"], true),
+            ("n3", "any", &["a.example"], false),
+            ("n3", "n3", &["n3"], false),
+            ("n1", "any", &["a.example", "n1"], true),
+            ("n1", "any", &["a.example", "n1", "n2"], true),
+            ("n1", "any", &["a.example", "n2"], false),
+            ("n1", "n1", &["a.example"], true),
+            ("n1", "n4", &["a.example"], false),
+            ("new", "any", &["b.example"], true),
+            ("new", "any", &["a.example", "n4"], false),
+        ] {
+            let outcome = roster().check_name(&peer(name, common_name, alternative_names));
+            assert_eq!(outcome.is_ok(), is_allowed, "{name} {common_name} {alternative_names:?}");
+        }
+    }
+
+    #[test]
+    fn a_name_that_was_taken_before_its_member_joined_is_checked_again() {
+        let (mut roster, squatter) = (roster(), peer("n5", "any", &["b.example"]));
+        roster.check_name(&squatter).unwrap();
+        roster.addresses.insert("n5".into(), "c.example:1".to_owned());
+        roster.version += 1;
+        roster.check_name(&squatter).unwrap_err();
+    }
+
+    #[test]
+    fn an_outsider_cannot_claim_the_address_of_another_host() {
+        let removed = peer("n4", "any", &["a.example"]);
+        roster().check_claimed_address(&removed, "a.example:4").unwrap();
+        roster().check_claimed_address(&removed, "c.example:1").unwrap_err();
+    }
+}

@@ -1,0 +1,160 @@
+//! Copies a peer's state to a node that the log can no longer help.
+//!
+//! The node in need pulls, from any peer, over a connection of its own. It spools the live log
+//! meanwhile, so one checkpoint is enough however long the copy takes.
+//!
+//! - On the receiver, [`Transfer::fetch`] gives a [`Staged`](tidemark_ledger::Staged) checkpoint
+//!   for [`Applier::install`](crate::workers::apply::Applier::install). After an error, try again: what
+//!   arrived is kept, also across a restart, as long as the donor is the same. So turn to
+//!   another peer only if that one declines or stays away.
+//!   Run one fetch at a time. Dropping the future is safe.
+//! - On the donor, hand the connection to [`Transfer::serve`]. If one of its own files is rotten,
+//!   its applier reports `Damaged`.
+//! - On every node, spawn [`Transfer::expire`].
+//!
+//! Both ends are paced, hold two pieces in memory, and keep their disk work off the runtime.
+
+mod fetch;
+mod serve;
+#[cfg(test)]
+mod tests;
+mod wire;
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidemark_ledger::{Store, StoreError};
+use tidemark_log::Index;
+use tokio::sync::Semaphore;
+
+use crate::workers::throttle::Pace;
+
+/// How many peers a donor serves at once, and how many checkpoints it keeps for them.
+const RECEIVERS_MAX: usize = 4;
+
+/// The patience of both ends.
+#[derive(Clone, Copy, Debug)]
+pub struct TransferConfig {
+    /// How long a donor waits to have applied the index asked for, before it declines.
+    pub catch_up_wait: Duration,
+    /// A peer that neither sends nor reads for this long is given up.
+    pub silence_max: Duration,
+    /// How long the files of an interrupted transfer are kept, on either end.
+    pub expiry: Duration,
+}
+
+impl Default for TransferConfig {
+    fn default() -> Self {
+        Self {
+            catch_up_wait: Duration::from_secs(2),
+            silence_max: Duration::from_secs(10),
+            expiry: Duration::from_mins(5),
+        }
+    }
+}
+
+/// Why a transfer stopped. None of these harms the state of either end.
+#[derive(Debug, thiserror::Error)]
+pub enum TransferError {
+    /// The donor cannot help now. Ask another.
+    #[error("the donor declined: {0}")]
+    Declined(String),
+    /// The connection broke.
+    #[error("the connection failed: {0}")]
+    Connection(#[from] io::Error),
+    /// The peer is paused or cut off.
+    #[error("the peer fell silent")]
+    Silent,
+    /// The peer does not follow the protocol.
+    #[error("the peer sent {0}")]
+    Protocol(&'static str),
+    /// The rest of the checkpoint would fill this node's disk.
+    #[error("this node's disk has no room for the {bytes} bytes still to come: make room")]
+    NoRoom {
+        /// What has yet to arrive.
+        bytes: u64,
+    },
+    /// This end's disk failed, or what was read or received does not match its checksum.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// What transfers have done since the node started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TransferProgress {
+    /// The fetch that is running, if one is past its listing.
+    pub fetching: Option<Fetching>,
+    /// Bytes of files received.
+    pub received_bytes: u64,
+    /// Bytes of files sent.
+    pub sent_bytes: u64,
+}
+
+/// How far a fetch has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fetching {
+    /// The donor's disk id.
+    pub donor: u64,
+    /// The checkpoint's index.
+    pub index: Index,
+    /// What is here, including what an earlier try left.
+    pub done_bytes: u64,
+    /// The checkpoint's size.
+    pub total_bytes: u64,
+}
+
+/// Both ends of state transfer for one node.
+pub struct Transfer {
+    store: Arc<Store>,
+    pace: Arc<Pace>,
+    config: TransferConfig,
+    receivers: Semaphore,
+    progress: Mutex<TransferProgress>,
+    last_fetch: Mutex<Instant>,
+}
+
+impl Transfer {
+    /// Starts nothing.
+    pub fn new(store: Arc<Store>, pace: Arc<Pace>, config: TransferConfig) -> Self {
+        let (receivers, last_fetch) = (Semaphore::new(RECEIVERS_MAX), Mutex::new(Instant::now()));
+        Self { store, pace, config, receivers, progress: Mutex::default(), last_fetch }
+    }
+
+    /// The counters.
+    pub fn progress(&self) -> TransferProgress {
+        *self.progress.lock()
+    }
+
+    /// Deletes what abandoned transfers left on either end. It never returns.
+    pub async fn expire(&self) {
+        let expiry = self.config.expiry;
+        loop {
+            let patience = if self.store.is_short_of_room() { expiry / 10 } else { expiry };
+            let fetch_is_stale = self.last_fetch.lock().elapsed() > patience;
+            let expired = self.on_disk(move |store| {
+                store.expire_checkpoints(expiry, RECEIVERS_MAX)?;
+                if fetch_is_stale && store.unfinished_transfer().is_some() {
+                    store.abandon_transfer()?;
+                }
+                Ok(())
+            });
+            match expired.await {
+                Ok(()) | Err(TransferError::Store(StoreError::Busy { .. })) => {}
+                Err(error) => tracing::warn!(%error, "cannot clear away an abandoned transfer"),
+            }
+            tokio::time::sleep(expiry / 10).await;
+        }
+    }
+
+    /// Starts `task` at once, so that the caller can use the connection before it awaits the result.
+    fn on_disk<T: Send + 'static>(
+        &self,
+        task: impl FnOnce(&Store) -> Result<T, StoreError> + Send + 'static,
+    ) -> impl Future<Output = Result<T, TransferError>> {
+        let store = self.store.clone();
+        let running = tokio::task::spawn_blocking(move || task(&store));
+        async move { Ok(running.await.map_err(io::Error::other)??) }
+    }
+}

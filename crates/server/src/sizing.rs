@@ -1,0 +1,162 @@
+//! How the memory limit and the other settings become each part's bounds.
+//!
+//! The shares of the limit: the state 1/2, the front's bodies 1/8, open calls 1/16, the leader's
+//! queue and each connection's 1/32, and 1/64 each for the log's recent entries, its backlog, the
+//! overlay and the applier's queue. Several of those hold the same bytes.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tidemark_ledger::{Store, StoreConfig};
+use tidemark_log::Tier;
+use tidemark_replica::{ELECTION_TICKS, WINDOW_DEFAULT};
+
+use crate::api::admission;
+use crate::clerk::{Limits, PART_BYTES_MAX, SMALL_REPLY_BYTES_MAX};
+use crate::config::{Config, Durability};
+use crate::workers::apply::ApplyConfig;
+use crate::workers::scrub::ScrubConfig;
+use crate::workers::throttle::{Pace, PaceConfig};
+
+/// A cluster redials a silent member at least this often at the default election timeout, even if
+/// that member's machine was off and never refused a connection.
+const LISTEN_BEFORE_INIT: Duration = Duration::from_millis(1500);
+const MIB: usize = 1 << 20;
+
+/// The effects of the largest request, with room for their framing. It is the same on every node,
+/// and fits the smallest segment that one may have.
+const ENTRY_BYTES_MAX: usize = 2 * MIB - (64 << 10);
+
+impl From<Durability> for Tier {
+    fn from(durability: Durability) -> Self {
+        match durability {
+            Durability::Strict => Self::Strict,
+            Durability::Relaxed => Self::Relaxed,
+        }
+    }
+}
+
+impl Config {
+    /// One queue's share of the memory limit. The largest entry must fit.
+    pub(crate) fn queue_bytes_max(&self) -> usize {
+        (self.memory_limit_bytes as usize / 64).max(2 * MIB)
+    }
+
+    pub(crate) fn tick(&self) -> Duration {
+        self.election_timeout / ELECTION_TICKS as u32
+    }
+
+    /// For single keys and short ranges, enough cold reads at once to keep a fast disk busy. For long
+    /// ranges, which can hold 40 MiB each, a few. They are started only when needed.
+    pub(crate) fn reader_threads(&self) -> [usize; 2] {
+        let one_for_each = |bytes: usize| (self.memory_limit_bytes as usize / bytes).max(1);
+        [one_for_each(16 * MIB).min(32), one_for_each(512 * MIB).min(8)]
+    }
+
+    /// The size of reply that a write may have without a reservation. If every open write had one,
+    /// they would take an eighth of the limit.
+    pub(crate) fn unreserved_reply_bytes(&self) -> usize {
+        let bytes = self.memory_limit_bytes as usize / 8 / admission::WRITES_MAX;
+        bytes.clamp(SMALL_REPLY_BYTES_MAX, PART_BYTES_MAX)
+    }
+
+    /// The deadline of a call that names none: a minute, at the default election timeout.
+    pub(crate) fn call_timeout(&self) -> Duration {
+        200 * self.election_timeout
+    }
+
+    pub(crate) fn for_log(&self) -> tidemark_log::Config {
+        let mut config = tidemark_log::Config::new(self.log_dir(), &self.runtime_dir);
+        config.tier = self.durability.into();
+        config.segment_size = self.segment_bytes;
+        // The state keeps most segments of a busy log, so zeroes would double what is written.
+        config.prepare_bytes_per_second = 32 * MIB as u64;
+        config.spent_dir =
+            self.state_shares_the_log_disk().then(|| Store::spent_dir(&self.state_dir()));
+        // Entries usually commit before they are marked, and an fsync for the mark alone would
+        // hold up the next batch. The replica asks for one at once when a commit needs it.
+        config.mark_delay = std::time::Duration::from_millis(2);
+        config
+    }
+
+    /// If it does not, the log has no use for the state's spent files. It must not even look for
+    /// them, or a hung disk under the state would hang the log as well.
+    fn state_shares_the_log_disk(&self) -> bool {
+        let device = |dir: PathBuf| dir.ancestors().find_map(|it| Some(it.metadata().ok()?.dev()));
+        device(self.state_dir()) == device(self.log_dir())
+    }
+
+    pub(crate) fn for_store(&self) -> StoreConfig {
+        let config = StoreConfig::with_memory(self.memory_limit_bytes as usize / 2);
+        // Whoever keeps little log has little disk.
+        let garbage_bytes_min = config.garbage_bytes_min.min(self.log_retain_bytes);
+        StoreConfig { garbage_bytes_min, ..config }
+    }
+
+    pub(crate) fn for_replica(&self, seed: u64) -> tidemark_replica::Config {
+        let initial_cluster = (self.initial_cluster.iter())
+            .map(|member| (member.name.as_str().into(), member.peer_address.to_string()));
+        tidemark_replica::Config {
+            name: self.name.as_str().into(),
+            initial_cluster: initial_cluster.collect(),
+            client_address: self.advertise_client.to_string(),
+            tier: self.durability.into(),
+            join: self.join,
+            listen_ticks: (LISTEN_BEFORE_INIT * ELECTION_TICKS as u32)
+                .div_duration_f64(self.election_timeout)
+                .ceil() as u64,
+            window: WINDOW_DEFAULT,
+            retain_bytes: self.log_retain_bytes,
+            pin_bytes_max: self.log_retain_bytes.max(64 * MIB as u64),
+            recent_bytes_max: self.memory_limit_bytes as usize / 64,
+            backlog_bytes_max: self.queue_bytes_max(),
+            lag_entries_max: 10_000,
+            seed,
+            without: None,
+        }
+    }
+
+    pub(crate) fn for_clerk(&self) -> Limits {
+        Limits {
+            queue_max: 5 * admission::WRITES_MAX,
+            queue_bytes_max: 2 * self.queue_bytes_max(),
+            window_max: 2048,
+            unapplied_max: 8192,
+            overlay_bytes_max: self.queue_bytes_max(),
+            entry_bytes_max: ENTRY_BYTES_MAX,
+            drafts_max: self.reader_threads()[1],
+            // Both kinds together fill half of a link's queue, so replies never overflow one.
+            reply_bytes_max: self.queue_bytes_max() / 2,
+        }
+    }
+
+    pub(crate) fn for_applier(&self) -> ApplyConfig {
+        // Replicas apply the same entries. With one limit they would flush and compact at the same
+        // moments, and no majority would be undisturbed.
+        let most = ApplyConfig::default().flush_after_bytes;
+        let most = most - fastrand::usize(..most / 3);
+        ApplyConfig {
+            queue_bytes_max: self.queue_bytes_max(),
+            // Unflushed log cannot be trimmed, so a node that retains little flushes sooner.
+            flush_after_bytes: (self.log_retain_bytes as usize).clamp(4 * MIB, most),
+        }
+    }
+
+    pub(crate) fn for_scrub(&self) -> Option<ScrubConfig> {
+        let bytes_per_sec = self.scrub_bytes_per_second;
+        (bytes_per_sec > 0).then(|| ScrubConfig { bytes_per_sec, ..ScrubConfig::default() })
+    }
+
+    pub(crate) fn pace(&self) -> Pace {
+        let (ceiling, default) = (self.background_bytes_per_second, PaceConfig::default());
+        if ceiling == 0 {
+            return Pace::off();
+        }
+        Pace::new(PaceConfig {
+            floor_bytes_per_sec: default.floor_bytes_per_sec.min(ceiling),
+            ceiling_bytes_per_sec: ceiling,
+            ..default
+        })
+    }
+}

@@ -1,0 +1,179 @@
+//! The thread that applies committed entries to the state.
+//!
+//! No method of [`Applier`] but [`stop`](Applier::stop) blocks, and its queue is bounded: when
+//! applying lags, queued entries are dropped, and read back from the log when their turn comes.
+//! Replay after a restart is that same path.
+//!
+//! The caller's duties:
+//! - Name an index in [`Applier::apply`] only when it is committed, and the log has carried out
+//!   any cut at or below it. Until then a read could return the entry that was replaced.
+//! - Let the gate open or shut before stopping the applier: the last flush passes through it.
+
+#[cfg(test)]
+mod tests;
+mod worker;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use parking_lot::{Condvar, Mutex};
+use tidemark_ledger::{Membership, Progress, Staged, Store, StoreError};
+use tidemark_log::{Entry, Index, Position, Reader};
+
+use self::worker::Worker;
+use crate::watchdog::Watchdog;
+use crate::workers::throttle::Pace;
+
+/// The applier's bounds.
+#[derive(Clone, Copy, Debug)]
+pub struct ApplyConfig {
+    /// Entries that wait in memory.
+    pub queue_bytes_max: usize,
+    /// A flush starts once this much log has been applied since the last, unless RocksDB has
+    /// started one by then. The log can be trimmed only as far as the state is flushed.
+    pub flush_after_bytes: usize,
+}
+
+impl Default for ApplyConfig {
+    fn default() -> Self {
+        Self { queue_bytes_max: 64 << 20, flush_after_bytes: 256 << 20 }
+    }
+}
+
+/// News from the applier, on its thread, in the order in which things happened.
+#[derive(Clone, Debug)]
+pub enum Report {
+    /// Every view taken from now on shows this.
+    Applied(Progress),
+    /// The hash at a milestone, for replicas to compare. It comes before the `Applied` that
+    /// covers it.
+    Hash(Progress),
+    /// The state is durable up to here.
+    Flushed(Position),
+    /// The store's pressure has changed by a step, or has returned to 0.
+    Pressure(f32),
+    /// The log cannot give the next entry. Applying goes on after an install, and until then
+    /// this is repeated every second.
+    Blocked {
+        /// The index that a checkpoint must reach to get past the gap.
+        need: Index,
+        /// Whether the entries up to there are unreadable, rather than trimmed.
+        rot: bool,
+    },
+    /// A checkpoint is the state, and is durable. `Applied` follows.
+    Installed {
+        /// What it has applied.
+        position: Position,
+        /// The latest membership entry among that.
+        membership: Option<Membership>,
+    },
+    /// A checkpoint was dropped, because the state is already further on, or for the
+    /// `Damaged` or `Failed` that follows.
+    NotInstalled,
+    /// The state has failed a checksum. Nothing is applied until it is replaced.
+    Damaged(StoreError),
+    /// The disk is full or failing. Nothing is applied any more.
+    Failed(StoreError),
+}
+
+enum Command {
+    Flush,
+    Install(Staged),
+    Stop,
+}
+
+#[derive(Default)]
+struct Queue {
+    through: Index,
+    /// In ascending order, perhaps with gaps.
+    entries: VecDeque<Entry>,
+    bytes: usize,
+    commands: VecDeque<Command>,
+}
+
+impl Queue {
+    fn pop_if(&mut self, wanted: impl FnOnce(&mut Entry) -> bool) -> Option<Entry> {
+        self.entries.pop_front_if(wanted).inspect(|entry| self.bytes -= weight(entry))
+    }
+}
+
+fn weight(entry: &Entry) -> usize {
+    size_of::<Entry>() + entry.payload.len()
+}
+
+#[derive(Default)]
+struct Mailbox {
+    queue: Mutex<Queue>,
+    bell: Condvar,
+}
+
+/// The handle on the apply thread. Dropping it is [`stop`](Self::stop).
+pub struct Applier {
+    mailbox: Arc<Mailbox>,
+    queue_bytes_max: usize,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Applier {
+    /// Starts the thread. It applies nothing until it is told what is committed.
+    pub fn start(
+        store: Arc<Store>,
+        log: &Reader,
+        pace: Arc<Pace>,
+        config: ApplyConfig,
+        watchdog: &Watchdog,
+        report: impl FnMut(Report) + Send + 'static,
+    ) -> io::Result<Self> {
+        let mailbox = Arc::new(Mailbox::default());
+        let worker =
+            Worker::new(mailbox.clone(), store, log.clone(), pace, config, watchdog, report);
+        let thread = thread::Builder::new().name("apply".into()).spawn(|| worker.run())?;
+        Ok(Self { mailbox, queue_bytes_max: config.queue_bytes_max, thread: Some(thread) })
+    }
+
+    /// Applies the log up to `through`. `entries` is whatever part of the newly committed range
+    /// is still in memory, in order. The rest is read from the log, once it is written there.
+    pub fn apply(&self, through: Index, entries: Vec<Entry>) {
+        self.post(|queue| {
+            queue.through = queue.through.max(through);
+            queue.bytes += entries.iter().map(weight).sum::<usize>();
+            queue.entries.extend(entries);
+            // The oldest go, since they are the surest to be written.
+            while queue.bytes > self.queue_bytes_max {
+                queue.pop_if(|_| true);
+            }
+        });
+    }
+
+    /// Starts a flush of what is applied. [`Report::Flushed`] follows if that is anything new.
+    pub fn flush(&self) {
+        self.post(|queue| {
+            if !matches!(queue.commands.back(), Some(Command::Flush)) {
+                queue.commands.push_back(Command::Flush);
+            }
+        });
+    }
+
+    /// Makes a checkpoint the state, unless it is older. [`Report::Installed`] or
+    /// [`Report::NotInstalled`] follows.
+    pub fn install(&self, staged: Staged) {
+        self.post(|queue| queue.commands.push_back(Command::Install(staged)));
+    }
+
+    /// Flushes what is applied, leaves the rest to the next start, and waits for the thread.
+    pub fn stop(self) {}
+
+    fn post(&self, change: impl FnOnce(&mut Queue)) {
+        change(&mut self.mailbox.queue.lock());
+        self.mailbox.bell.notify_one();
+    }
+}
+
+impl Drop for Applier {
+    fn drop(&mut self) {
+        self.post(|queue| queue.commands.push_back(Command::Stop));
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}

@@ -1,0 +1,280 @@
+//! The apply thread's loop.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidemark_ledger::{Staged, Store, StoreError, StoreStats};
+use tidemark_log::{Entry, Error, Index, Reader};
+use tidemark_replica::Stall;
+
+use super::{ApplyConfig, Command, Mailbox, Report, weight};
+use crate::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
+use crate::workers::throttle::Pace;
+
+/// One write to RocksDB. Larger ones are no faster, and keep reads waiting for longer.
+const BATCH_BYTES_MAX: usize = 1 << 20;
+/// Entries without a payload weigh nothing in a read of the log.
+const BATCH_ENTRIES_MAX: u64 = 8192;
+/// How often the store is polled while it has work, and while it has none.
+const POLL_BUSY: Duration = Duration::from_millis(10);
+const POLL_IDLE: Duration = Duration::from_millis(250);
+/// When to look again for an entry that is not written yet, and for one that is gone.
+const RETRY_UNWRITTEN: Duration = Duration::from_millis(1);
+const RETRY_BLOCKED: Duration = Duration::from_secs(1);
+/// On a disk that is short of room, flushes come this often: only a flush lets space be freed.
+const SHORT_FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+const PRESSURE_STEP: f32 = 0.02;
+
+enum Work {
+    Command(Command),
+    Entries(Vec<Entry>),
+    Read { through: Index },
+    Poll,
+}
+
+pub(super) struct Worker<R> {
+    mailbox: Arc<Mailbox>,
+    store: Arc<Store>,
+    log: Reader,
+    pace: Arc<Pace>,
+    config: ApplyConfig,
+    report: R,
+    step_lane: Lane,
+    flush_lane: Lane,
+    applied: Index,
+    /// What was last reported.
+    stats: StoreStats,
+    unflushed_bytes: usize,
+    /// The index that the last flush which we started will reach.
+    flushing: Index,
+    flush_began: Instant,
+    poll_at: Instant,
+    read_at: Instant,
+    /// The store has failed, and that has been reported.
+    halted: bool,
+}
+
+impl<R: FnMut(Report)> Worker<R> {
+    pub fn new(
+        mailbox: Arc<Mailbox>,
+        store: Arc<Store>,
+        log: Reader,
+        pace: Arc<Pace>,
+        config: ApplyConfig,
+        watchdog: &Watchdog,
+        report: R,
+    ) -> Self {
+        let (applied, stats, now) =
+            (store.progress().position.index, store.stats(), Instant::now());
+        Self {
+            mailbox,
+            store,
+            log,
+            pace,
+            config,
+            report,
+            step_lane: watchdog.lane(Stall::Applying, SHORT_WORK_TICKS),
+            flush_lane: watchdog.lane(Stall::Snapshotting, LONG_WORK_TICKS),
+            applied,
+            stats,
+            unflushed_bytes: 0,
+            flushing: Index(0),
+            flush_began: now,
+            poll_at: now,
+            read_at: now,
+            halted: false,
+        }
+    }
+
+    pub fn run(mut self) {
+        // A node that silently stopped applying would go on acknowledging, and serve nothing.
+        if catch_unwind(AssertUnwindSafe(|| while self.step() {})).is_err() {
+            let (path, detail) = (PathBuf::from("memory"), "the apply thread panicked".into());
+            (self.report)(Report::Failed(StoreError::Io { path, detail }));
+        }
+    }
+
+    /// Returns whether to go on.
+    fn step(&mut self) -> bool {
+        let work = self.next_work();
+        let stop = matches!(work, Work::Command(Command::Stop));
+        // An install takes as long as the state is large, and the node does not serve meanwhile.
+        self.step_lane.set_busy(!matches!(work, Work::Command(Command::Install(_))));
+        let result = match work {
+            Work::Entries(entries) => self.apply(&entries),
+            Work::Read { through } => self.read(through),
+            Work::Poll => self.poll(),
+            Work::Command(Command::Install(staged)) => self.install(staged),
+            Work::Command(Command::Flush | Command::Stop) if self.halted => Ok(()),
+            Work::Command(Command::Flush) => self.flush(),
+            Work::Command(Command::Stop) => self.store.flush_and_wait().and_then(|_| self.poll()),
+        };
+        if let Err(error) = result {
+            self.halted = true;
+            let report = if error.is_damage() { Report::Damaged } else { Report::Failed };
+            (self.report)(report(error));
+        }
+        self.step_lane.set_busy(false);
+        self.flush_lane.set_busy(self.is_flushing() && !self.halted);
+        !stop
+    }
+
+    fn next_work(&mut self) -> Work {
+        let mut queue = self.mailbox.queue.lock();
+        loop {
+            if let Some(command) = queue.commands.pop_front() {
+                return Work::Command(command);
+            }
+            if self.halted {
+                self.mailbox.bell.wait(&mut queue);
+                continue;
+            }
+            let now = Instant::now();
+            if now >= self.poll_at {
+                return Work::Poll;
+            }
+
+            while queue.pop_if(|entry| entry.index <= self.applied).is_some() {}
+            let (mut batch, mut bytes, mut next) = (Vec::new(), 0, self.applied + 1);
+            while bytes < BATCH_BYTES_MAX
+                && let Some(entry) = queue.pop_if(|entry| entry.index == next)
+            {
+                (bytes, next) = (bytes + weight(&entry), next + 1);
+                batch.push(entry);
+            }
+            if !batch.is_empty() {
+                return Work::Entries(batch);
+            }
+
+            let through = queue.entries.front().map_or(queue.through, |first| first.index - 1);
+            let mut wake_at = self.poll_at;
+            if through > self.applied {
+                if now >= self.read_at {
+                    return Work::Read { through };
+                }
+                wake_at = wake_at.min(self.read_at);
+            }
+            self.mailbox.bell.wait_until(&mut queue, wake_at);
+        }
+    }
+
+    fn read(&mut self, through: Index) -> Result<(), StoreError> {
+        let through = through.min(self.applied + BATCH_ENTRIES_MAX);
+        let wait = match self.log.entries(self.applied + 1, through, BATCH_BYTES_MAX) {
+            Ok(entries) => {
+                // Only half counts: applying must gain on a log that arrives at the full budget.
+                let bytes: usize = entries.iter().map(weight).sum();
+                self.read_at = Instant::now() + self.pace.reserve(bytes / 2);
+                return self.apply(&entries);
+            }
+            Err(Error::NotThere { .. }) => RETRY_UNWRITTEN,
+            Err(Error::Trimmed { base, .. }) => self.block(base.index, false),
+            Err(Error::Damaged { through, .. }) => self.block(through, true),
+            Err(error) => {
+                tracing::warn!(%error, "cannot read the log to apply it; trying again");
+                RETRY_BLOCKED
+            }
+        };
+        self.read_at = Instant::now() + wait;
+        Ok(())
+    }
+
+    fn block(&mut self, need: Index, rot: bool) -> Duration {
+        (self.report)(Report::Blocked { need, rot });
+        RETRY_BLOCKED
+    }
+
+    fn apply(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
+        for milestone in self.store.apply(entries)? {
+            (self.report)(Report::Hash(milestone));
+        }
+        self.report_applied();
+        self.poll_at = self.poll_at.min(Instant::now() + POLL_BUSY);
+
+        self.unflushed_bytes += entries.iter().map(weight).sum::<usize>();
+        Ok(())
+    }
+
+    fn report_applied(&mut self) {
+        let progress = self.store.progress();
+        self.applied = progress.position.index;
+        (self.report)(Report::Applied(progress));
+    }
+
+    fn is_flushing(&self) -> bool {
+        self.flushing > self.stats.flushed.index
+    }
+
+    /// A flush copies the values that are in no sealed segment yet, so it waits a little for a
+    /// moment when those are few.
+    fn is_flush_due(&self) -> bool {
+        if self.store.is_short_of_room() {
+            if !self.store.has_room_for(self.stats.flush_room_bytes) {
+                return false;
+            }
+            if self.flush_began.elapsed() >= SHORT_FLUSH_INTERVAL {
+                return true;
+            }
+        }
+        let (stats, limit) = (&self.stats, self.config.flush_after_bytes as u64);
+        let bytes = stats.replaced_bytes.max(self.unflushed_bytes as u64);
+        let is_cheap = stats.held_bytes <= limit / 32;
+        (is_cheap && (bytes >= limit || stats.memtable_filling)) || bytes >= limit + limit / 2
+    }
+
+    fn flush(&mut self) -> Result<(), StoreError> {
+        if self.applied > self.flushing.max(self.stats.flushed.index) {
+            self.store.flush()?;
+            self.flush_began = Instant::now();
+            (self.flushing, self.unflushed_bytes) = (self.applied, 0);
+            self.poll_at = self.poll_at.min(Instant::now() + POLL_BUSY);
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self) -> Result<(), StoreError> {
+        let (before, mut stats) = (self.stats, self.store.poll()?);
+        if stats.flushed != before.flushed {
+            if !self.is_flushing() {
+                // RocksDB filled a memtable. Little has been applied since it sealed that one.
+                self.unflushed_bytes = 0;
+            }
+            self.flush_lane.set_busy(false);
+            (self.report)(Report::Flushed(stats.flushed));
+        }
+        let relieved = before.pressure > 0.0 && stats.pressure == 0.0;
+        if relieved || (stats.pressure - before.pressure).abs() >= PRESSURE_STEP {
+            (self.report)(Report::Pressure(stats.pressure));
+        } else {
+            stats.pressure = before.pressure;
+        }
+        self.pace.charge(stats.compacted_bytes.saturating_sub(before.compacted_bytes));
+        self.stats = stats;
+
+        // One at a time: a slow disk is not helped by a queue of small flushes.
+        if self.is_flush_due() && !self.is_flushing() {
+            self.flush()?;
+        }
+        let busy = self.is_flushing() || stats.pressure > 0.0;
+        self.poll_at = Instant::now() + if busy { POLL_BUSY } else { POLL_IDLE };
+        Ok(())
+    }
+
+    fn install(&mut self, staged: Staged) -> Result<(), StoreError> {
+        let installed = self.store.install(staged);
+        if !matches!(installed, Ok(true)) {
+            // Also after a failure: no other fetch begins until this one is known to be over.
+            (self.report)(Report::NotInstalled);
+            return installed.map(drop);
+        }
+        let (position, membership) = (self.store.flushed(), self.store.membership()?);
+        self.stats = StoreStats { pressure: self.stats.pressure, ..self.store.stats() };
+        (self.flushing, self.unflushed_bytes, self.halted) = (Index(0), 0, false);
+        self.read_at = Instant::now();
+        (self.report)(Report::Installed { position, membership });
+        self.report_applied();
+        Ok(())
+    }
+}

@@ -1,0 +1,279 @@
+//! Reads of the state: for a write to be judged against, and for a client.
+//!
+//! Single keys get many threads, since they may all be waiting for the disk. So do short ranges,
+//! on threads of their own. All of those stop when they have used a small allowance. Costly reads
+//! and writes get few threads, so that they can neither hold up the rest nor fill the memory, and
+//! stop when their caller has gone.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidemark_ledger::{
+    Cost, Draft, DraftReply, EncodedResponse, Meter, Prefetched, Refusal, Store, View, read_within,
+};
+
+use crate::api::admission::Caller;
+use crate::clerk::{
+    Answer, Clerk, Done, Drafting, Evaluation, Origin, Read, ReplyMemory, Reservation,
+};
+use crate::event::{Event, Inbox};
+use crate::failure::Failure;
+use crate::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
+use crate::workers::pool::{Pool, Work};
+
+/// While the state is stalled, a job that has waited this long for a thread is taken back.
+const STALLED_WAIT_MAX: Duration = Duration::from_millis(500);
+/// A range that has to look at more than this is long.
+const SHORT_RANGE_COST_MAX: Cost = Cost { rows: 8192, bytes: 512 << 10 };
+/// A read of a few keys may load the largest value, but not several of them.
+const KEYS_COST_MAX: Cost = Cost { rows: 8192, bytes: 2 << 20 };
+
+pub(crate) struct Readers {
+    /// Narrow, then wide.
+    prefetchers: [Pool<Prefetcher>; 2],
+    keys: Pool<Server>,
+    short_ranges: Pool<Server>,
+    long_ranges: Pool<Server>,
+    drafters: Pool<Drafter>,
+    finishers: Pool<Finisher>,
+}
+
+impl Readers {
+    pub fn new(
+        threads_max: [usize; 2],
+        store: &Arc<Store>,
+        inbox: &Inbox,
+        watchdog: &Watchdog,
+        replies: &ReplyMemory,
+    ) -> Self {
+        let prefetcher = || Prefetcher { store: store.clone(), inbox: inbox.clone() };
+        let servers = |name, threads_max, cost_max, ticks_max| {
+            let server = Server {
+                store: store.clone(),
+                inbox: inbox.clone(),
+                replies: replies.clone(),
+                cost_max,
+            };
+            Pool::new(name, threads_max, server, watchdog, ticks_max)
+        };
+        let [many, few] = threads_max;
+        Self {
+            prefetchers: [(many, SHORT_WORK_TICKS), (few, LONG_WORK_TICKS)].map(
+                |(threads, ticks_max)| {
+                    Pool::new("prefetch", threads, prefetcher(), watchdog, ticks_max)
+                },
+            ),
+            keys: servers("read", many, KEYS_COST_MAX, SHORT_WORK_TICKS),
+            short_ranges: servers("read-short", many, SHORT_RANGE_COST_MAX, LONG_WORK_TICKS),
+            long_ranges: servers("read-long", few, Cost::UNLIMITED, LONG_WORK_TICKS),
+            drafters: Pool::new(
+                "draft",
+                few,
+                Drafter { store: store.clone(), inbox: inbox.clone() },
+                watchdog,
+                LONG_WORK_TICKS,
+            ),
+            finishers: Pool::new(
+                "finish-draft",
+                few,
+                Finisher { inbox: inbox.clone() },
+                watchdog,
+                LONG_WORK_TICKS,
+            ),
+        }
+    }
+
+    /// Even a row that is in memory is read on another thread. Any read may take RocksDB's mutex,
+    /// which RocksDB sometimes holds across I/O, and the driver must never wait for the disk.
+    pub fn prefetch(&mut self, evaluation: Evaluation<Caller>) {
+        self.prefetchers[usize::from(evaluation.request().is_wide())].gather(evaluation);
+    }
+
+    pub fn serve(&mut self, read: Read<Caller>) {
+        let pool = match (read.allowance.costly, read.request.is_wide()) {
+            (true, _) => &mut self.long_ranges,
+            (false, true) => &mut self.short_ranges,
+            (false, false) => &mut self.keys,
+        };
+        pool.gather(read);
+    }
+
+    pub fn draft(&mut self, drafting: Drafting<Caller>) {
+        self.drafters.gather(drafting);
+    }
+
+    pub fn encode(
+        &mut self,
+        origin: Origin<Caller>,
+        reply: Box<DraftReply>,
+        reserved: Reservation,
+    ) {
+        self.finishers.gather(Leftover::Reply(origin, reply, reserved));
+    }
+
+    pub fn discard(&mut self, draft: Box<Draft>) {
+        self.finishers.gather(Leftover::Draft(draft));
+    }
+
+    /// Gives the clerk back the jobs that are queued behind hung reads, to be served elsewhere.
+    pub fn return_waiting(&mut self, clerk: &mut Clerk<Caller>, now: Instant) {
+        let Some(time) = now.checked_sub(STALLED_WAIT_MAX) else { return };
+        for pool in &mut self.prefetchers {
+            pool.take_waiting_since(time)
+                .into_iter()
+                .for_each(|it| clerk.handle_not_prefetched(it));
+        }
+        for drafting in self.drafters.take_waiting_since(time) {
+            clerk.handle_not_drafted(drafting);
+        }
+        for pool in [&mut self.keys, &mut self.short_ranges, &mut self.long_ranges] {
+            pool.take_waiting_since(time).into_iter().for_each(|it| clerk.handle_not_read(it));
+        }
+    }
+
+    /// Starts everything that has been given since the last call.
+    pub fn submit(&mut self, now: Instant) {
+        self.prefetchers.iter_mut().for_each(|pool| pool.submit(now));
+        for pool in [&mut self.keys, &mut self.short_ranges, &mut self.long_ranges] {
+            pool.submit(now);
+        }
+        self.drafters.submit(now);
+        self.finishers.submit(now);
+    }
+}
+
+/// Reads what a write will be judged against.
+struct Prefetcher {
+    store: Arc<Store>,
+    inbox: Inbox,
+}
+
+impl Work for Prefetcher {
+    type Job = Evaluation<Caller>;
+    type Output = (Evaluation<Caller>, Prefetched);
+
+    fn run(&self, evaluation: Self::Job, _: &Lane) -> Option<Self::Output> {
+        let prefetched = evaluation.prefetch(&self.store.view());
+        Some((evaluation, prefetched))
+    }
+
+    fn deliver(&self, since: Instant, outputs: Vec<Self::Output>) {
+        self.inbox.post(Event::Prefetched(since, outputs));
+    }
+}
+
+/// Serves clients' reads.
+struct Server {
+    store: Arc<Store>,
+    inbox: Inbox,
+    replies: ReplyMemory,
+    /// A read that needs more fails as too costly.
+    cost_max: Cost,
+}
+
+impl Server {
+    fn answer(&self, read: &Read<Caller>, lane: &Lane) -> Answer {
+        let view = self.store.view();
+        if view.applied().index < read.at_least {
+            return Err(Refusal::StateUnreadable.into());
+        }
+        let on_progress = |rows| lane.note_progress(rows);
+        let meter = Meter::new(self.cost_max).until(&read.cancellation).reporting(&on_progress);
+        let response = read_within(&view, &read.request, &meter)?;
+        match read.origin {
+            // The front reserves the memory, and refuses the read if it has none.
+            Origin::Client(_) if read.allowance.costly => {
+                Ok(Done::Encoded(EncodedResponse::new(&response), Reservation::default()))
+            }
+            Origin::Client(_) => Ok(Done::Kv(response)),
+            Origin::Peer(..) => match response.encoded_len() {
+                bytes if bytes > read.allowance.reply_bytes => Err(Failure::ReplyTooLarge(bytes)),
+                bytes if !self.replies.has_room_for(bytes) => Err(Failure::Overloaded),
+                _ => Ok(self.replies.encode(&response)),
+            },
+        }
+    }
+}
+
+impl Work for Server {
+    type Job = Read<Caller>;
+    type Output = Event;
+
+    fn run(&self, read: Self::Job, lane: &Lane) -> Option<Event> {
+        let answer = self.answer(&read, lane);
+        pass_on(read.origin, answer)
+    }
+
+    fn deliver(&self, _since: Instant, events: Vec<Event>) {
+        post_all(&self.inbox, events);
+    }
+}
+
+/// Evaluates costly writes.
+struct Drafter {
+    store: Arc<Store>,
+    inbox: Inbox,
+}
+
+impl Work for Drafter {
+    type Job = Drafting<Caller>;
+    type Output = ();
+
+    /// It posts the result at once, since the next job may take long.
+    fn run(&self, drafting: Self::Job, lane: &Lane) -> Option<()> {
+        let draft = Box::new(drafting.run(&self.store.view(), &|rows| lane.note_progress(rows)));
+        self.inbox.post(Event::Drafted(drafting, draft));
+        None
+    }
+
+    fn deliver(&self, _since: Instant, _outputs: Vec<()>) {}
+}
+
+/// What remains to be done for a draft after the sequencer has judged it.
+enum Leftover {
+    Reply(Origin<Caller>, Box<DraftReply>, Reservation),
+    Draft(Box<Draft>),
+}
+
+/// Encodes drafts' replies and frees their memory. Both take too long for the driver.
+struct Finisher {
+    inbox: Inbox,
+}
+
+impl Work for Finisher {
+    type Job = Leftover;
+    type Output = Event;
+
+    fn run(&self, leftover: Leftover, _: &Lane) -> Option<Event> {
+        match leftover {
+            Leftover::Reply(origin, reply, reserved) => {
+                pass_on(origin, Ok(Done::Encoded(EncodedResponse::new(&reply.finish()), reserved)))
+            }
+            Leftover::Draft(draft) => {
+                drop(draft);
+                None
+            }
+        }
+    }
+
+    fn deliver(&self, _since: Instant, events: Vec<Event>) {
+        post_all(&self.inbox, events);
+    }
+}
+
+/// Answers a client of this node at once. A peer's answer has to go through the driver.
+fn pass_on(origin: Origin<Caller>, answer: Answer) -> Option<Event> {
+    match origin {
+        Origin::Client(caller) => {
+            caller.answer(answer);
+            None
+        }
+        origin @ Origin::Peer(..) => Some(Event::Served(origin, answer)),
+    }
+}
+
+fn post_all(inbox: &Inbox, events: Vec<Event>) {
+    for event in events {
+        inbox.post(event);
+    }
+}

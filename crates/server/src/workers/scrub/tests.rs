@@ -1,0 +1,68 @@
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use tidemark_log::Index;
+
+use super::{Part, Passes, Schedule, ScrubConfig, Scrubber};
+use crate::fixture::{Home, PATIENCE, append, eventually, flip, history};
+use crate::workers::throttle::Pace;
+
+#[test]
+fn rot_that_no_read_would_touch_is_found_in_the_log_and_the_state() {
+    let (home, entries) = (Home::new(), history(400, 100));
+    let (store, log, (found, rot)) = (home.store(), home.log(), mpsc::channel());
+    append(&log, &entries);
+    store.apply(&entries).unwrap();
+    store.flush_and_wait().unwrap();
+    let config = ScrubConfig { bytes_per_sec: 1 << 30, rest: Duration::from_millis(1) };
+    let found = move |through| _ = found.send(through);
+    let _scrubber =
+        Scrubber::start(store.clone(), log.reader(), Arc::new(Pace::off()), config, found).unwrap();
+
+    assert!(rot.recv_timeout(Duration::from_millis(200)).is_err() && store.poll().is_ok());
+
+    // Two stretches: the first must not hide the second.
+    home.rot_entry(&entries[5]);
+    home.rot_entry(&entries[200]);
+    while rot.recv_timeout(PATIENCE).unwrap() < entries[200].index {}
+    let first = rot.recv_timeout(PATIENCE).unwrap();
+    assert!((entries[5].index..entries[200].index).contains(&first));
+
+    flip(&home.files(&["db-", ".values"])[0], 100);
+    eventually("the state's rot", || store.poll().is_err_and(|error| error.is_damage()));
+}
+
+/// Each step once counted as a whole piece, so a pass over many files fell far short of its rate.
+#[test]
+fn a_pass_over_the_state_counts_the_bytes_that_it_reads() {
+    let home = Home::new();
+    let (store, log) = (home.store(), home.log());
+    for entries in history(400, 1000).chunks(100) {
+        store.apply(entries).unwrap();
+        store.flush_and_wait().unwrap();
+    }
+    let log_rot = |_| panic!("the log is empty");
+    let mut passes = Passes { store, log: log.reader(), log_rot, log_next: Index(0), state: None };
+    let counted: usize = std::iter::from_fn(|| passes.state_step()).sum();
+    let files = [".sst", ".values", ".slots"].map(|kind| home.files(&["db-", kind])).concat();
+    let bytes: u64 = files.iter().map(|file| file.metadata().unwrap().len()).sum();
+    assert_eq!(counted as u64, bytes);
+}
+
+/// Under load the log's pass never ends. The two once shared a rate, and reading came on top.
+#[test]
+fn the_state_gets_its_whole_rate_beside_an_endless_log_on_a_slow_disk() {
+    const PIECE: usize = 256 << 10;
+    let config = ScrubConfig { bytes_per_sec: 8 << 20, rest: Duration::from_secs(30) };
+    let mut now = Instant::now();
+    let (mut schedule, end) = (Schedule::new(config, now), now + Duration::from_secs(130));
+    let mut read = [0; 2];
+    while now < end {
+        let (part, due) = schedule.next();
+        now = now.max(due) + Duration::from_millis(15);
+        schedule.advance(part, Some(PIECE), now);
+        read[part as usize] += PIECE;
+    }
+    let mib = [Part::Log, Part::State].map(|part| read[part as usize] >> 20);
+    assert!(mib[0].abs_diff(400) <= 1 && mib[1].abs_diff(800) <= 1, "{mib:?}");
+}
