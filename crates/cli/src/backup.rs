@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tidemark_etcd::{Answers, Client};
-use tidemark_ledger::{Checkpoint, Listing};
 use tidemark_server::api::own::{self, BackupPiece, BackupRequest};
 use tidemark_server::status::Role;
+use tidemark_store::{Checkpoint, Listing};
 
 use crate::endpoints::{Endpoints, statuses};
 use crate::progress::Progress;

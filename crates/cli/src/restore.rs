@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use tidemark_ledger::{Checkpoint, StoreError};
 use tidemark_server::config::{Config, Settings};
 use tidemark_server::recover::restore::restore;
+use tidemark_store::{Checkpoint, StoreError};
 
 use crate::progress::Progress;
 

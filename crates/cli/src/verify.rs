@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use tidemark_ledger::{Checkpoint, Marker, check_state_format};
 use tidemark_log::{Inspection, Loss, Position, Verdict};
 use tidemark_server::formats::{self, Entries, FormatError};
+use tidemark_store::{Checkpoint, Marker, check_state_format};
 
 use crate::progress::Progress;
 
@@ -78,9 +78,9 @@ fn check_log(log: &Inspection) -> Result<Vec<String>, FormatError> {
     Ok(faults)
 }
 
-fn check_state(dir: &Path) -> Result<Position, tidemark_ledger::StoreError> {
+fn check_state(dir: &Path) -> Result<Position, tidemark_store::StoreError> {
     let mut progress = Progress::start("verifying the state", None);
-    Ok(tidemark_ledger::verify_state(&dir.join("state"), |bytes| progress.advance(bytes))?.position)
+    Ok(tidemark_store::verify_state(&dir.join("state"), |bytes| progress.advance(bytes))?.position)
 }
 
 /// The log must go on from where the state ends. A state ahead of the log counts as a snapshot.

@@ -5,19 +5,28 @@
 //! - [`Client`]: one connection to one node. It never retries, and its [`CallError`] tells whether
 //!   a write may have happened.
 
+#[cfg(feature = "client")]
 mod answers;
+#[cfg(feature = "client")]
 mod client;
+#[cfg(feature = "client")]
 mod connection;
+#[cfg(feature = "client")]
 mod error;
 pub mod grpc;
 pub mod method;
 mod status;
+#[cfg(feature = "client")]
 mod tls;
 
+#[cfg(feature = "client")]
 pub use answers::Answers;
+#[cfg(feature = "client")]
 pub use client::Client;
+#[cfg(feature = "client")]
 pub use error::CallError;
 pub use status::{Code, NOT_APPLIED, OUTCOME_UNKNOWN, Status};
+#[cfg(feature = "client")]
 pub use tls::{Tls, TlsError};
 
 /// The messages, under etcd's names. Every `bytes` field is a [`bytes::Bytes`], so decoding from

@@ -9,11 +9,8 @@ use std::sync::Arc;
 use tempfile::TempDir;
 use tidemark_disk::FaultDisk;
 use tidemark_etcd::pb::{KeyValue, PutRequest, RangeRequest};
+use tidemark_kv::{MemoryState, Outcome, Request, Response, Sequencer, View, kind, prefetch, read};
 use tidemark_lab::mount::{Mount, can_mount};
-use tidemark_ledger::{
-    MemoryState, Outcome, Request, Response, Sequencer, Store, StoreConfig, View, kind, prefetch,
-    read,
-};
 use tidemark_log::{Entry, Found, Index, Log, Meta, Op, Position, RealDisk, Term, Tier};
 use tidemark_replica::{
     Boot, BootError, Charter, DiskId, Era, Identity, Member, Role, Start, StateFound,
@@ -22,6 +19,7 @@ use tidemark_replica::{
 use tidemark_server::config::{Config, Settings};
 use tidemark_server::recover::Recovery;
 use tidemark_server::recover::restore::{refuse_if_unfinished, restore};
+use tidemark_store::{Store, StoreConfig};
 
 const TERM: Term = Term(3);
 const LAST: Position = Position { term: TERM, index: Index(40) };

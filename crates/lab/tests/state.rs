@@ -10,12 +10,10 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use tidemark_disk::{Disk, Fault, FaultDisk};
 use tidemark_etcd::pb::{PutRequest, RangeRequest};
+use tidemark_kv::{MemoryState, Outcome, Request, Sequencer, View, kind, prefetch, read};
 use tidemark_lab::mount::{Mount, Passage, can_mount};
-use tidemark_ledger::{
-    Checkpoint, MemoryState, Outcome, Request, Sequencer, Staged, Store, StoreConfig, StoreError,
-    View, kind, prefetch, read, verify_state,
-};
 use tidemark_log::{Config, Entry, Index, Log, Notice, Op, RealDisk, SteppedLog, Term, Verdict};
+use tidemark_store::{Checkpoint, Staged, Store, StoreConfig, StoreError, verify_state};
 
 const ENTRIES: usize = 200;
 const CHECKPOINT_AT: usize = 180;

@@ -16,10 +16,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::{Bytes, BytesMut};
 use prost::encoding::bytes::encode as encode_field;
 use tidemark_etcd::pb::PutRequest;
-use tidemark_ledger::{
-    Cost, Draft, EncodedResponse, MemoryState, Meter, Outcome, Refusal, Request, Response,
-    Sequencer, View, kind, prefetch, read,
-};
+use tidemark_kv::{Cost, Draft, EncodedResponse, MemoryState, Meter, Outcome, Refusal, Request, Response, Sequencer, View, kind, prefetch, read};
 use tidemark_log::{Entry, Term};
 use tidemark_server::clerk::{Allowance, Done, Job, Letter};
 use tidemark_server::failure;

@@ -5,8 +5,9 @@
 
 use std::time::Instant;
 
-use tidemark_ledger::{Draft, Prefetched, Staged};
+use tidemark_kv::{Draft, Prefetched};
 use tidemark_log::{Entry, Index, Notice};
+use tidemark_store::Staged;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::api::admission::Caller;

@@ -8,7 +8,7 @@
 //! `CANCELLED` from a server for a timeout of one attempt, and resends even a write.
 
 use tidemark_etcd::Code;
-use tidemark_ledger::Refusal;
+use tidemark_kv::Refusal;
 
 use crate::observe::metrics::Cause;
 

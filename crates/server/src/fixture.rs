@@ -8,10 +8,9 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tidemark_etcd::pb::{PutRequest, RangeRequest};
-use tidemark_ledger::{
-    MemoryState, Outcome, Request, Sequencer, Store, StoreConfig, View, kind, prefetch, read,
-};
+use tidemark_kv::{MemoryState, Outcome, Request, Sequencer, View, kind, prefetch, read};
 use tidemark_log::{Config, Entry, Index, Log, RealDisk, Term};
+use tidemark_store::{Store, StoreConfig};
 
 /// Only turns a hang into a failure.
 pub const PATIENCE: Duration = Duration::from_mins(2);

@@ -9,9 +9,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidemark_formats::UnknownFormat;
-use tidemark_ledger::{Effects, StoreError, UnreadableEffects, check_state_format, kind};
+use tidemark_kv::{Effects, UnreadableEffects, kind};
 use tidemark_log::{Entry, Index, Inspection, Log, RealDisk};
 use tidemark_replica::{Identity, Membership};
+use tidemark_store::{StoreError, check_state_format};
 
 /// [`Entries::Newest`] reads back from the end of the log, this many entries at a time, until it
 /// reaches either of the two limits.

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use tidemark_ledger::{FlushGate, Store};
 use tidemark_log::{Found, Log, RealDisk};
 use tidemark_replica::{Boot, Replica, StateFound, boot};
+use tidemark_store::{FlushGate, Store};
 
 use crate::config::Config;
 use crate::event::{Event, Inbox};

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use tidemark_ledger::{FlushGate, Store, StoreError};
 use tidemark_log::Log;
 use tidemark_replica::{BootError, Replica};
+use tidemark_store::{FlushGate, Store, StoreError};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};

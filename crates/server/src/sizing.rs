@@ -8,9 +8,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tidemark_ledger::{Store, StoreConfig};
 use tidemark_log::Tier;
 use tidemark_replica::{ELECTION_TICKS, WINDOW_DEFAULT};
+use tidemark_store::{Store, StoreConfig};
 
 use crate::api::admission;
 use crate::clerk::{Limits, PART_BYTES_MAX, SMALL_REPLY_BYTES_MAX};

@@ -69,7 +69,7 @@ async fn a_request_may_have_one_and_a_half_mebibytes_and_no_more() {
 #[tokio::test]
 async fn a_range_too_large_to_return_says_to_set_a_limit() {
     let mut cluster = Cluster::start(1, "").await;
-    cluster.write(tidemark_ledger::RESPONSE_BYTES_MAX / (1 << 20) + 1, 1 << 20).await;
+    cluster.write(tidemark_kv::RESPONSE_BYTES_MAX / (1 << 20) + 1, 1 << 20).await;
     let mut client = cluster.nodes[0].connect().await;
     let all = GetOptions::new().with_prefix();
     let error = client.get("key/", Some(all.clone())).await.unwrap_err();

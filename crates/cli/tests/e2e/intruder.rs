@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use tidemark_etcd::Tls;
 use tidemark_etcd::pb::PutRequest;
-use tidemark_ledger::Request;
+use tidemark_kv::Request;
 use tidemark_replica::DiskId;
 use tidemark_server::clerk::{Allowance, Job, Letter};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};

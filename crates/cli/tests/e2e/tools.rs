@@ -173,7 +173,7 @@ async fn inspect_shows_the_same_entries_on_every_node_and_changes_nothing() {
     let all: Vec<Value> = lines.lines().map(|line| line.parse().unwrap()).collect();
     assert_eq!(whole["last_index"], all.len());
     let later = &all[before.written_index as usize..];
-    assert!(later.iter().all(|it| it["kind"] == tidemark_ledger::kind::MEMBERSHIP), "{later:?}");
+    assert!(later.iter().all(|it| it["kind"] == tidemark_kv::kind::MEMBERSHIP), "{later:?}");
     assert_eq!((&whole["term"], &whole["vote"]), (&before.term.into(), &before.member_id.into()));
 
     let tail = Path::new(whole["tail"]["path"].as_str().unwrap());

@@ -13,7 +13,7 @@ use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{
     Compare, DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest,
 };
-use tidemark_ledger::{
+use tidemark_kv::{
     Effects, MemoryState, Outcome, Refusal, Request, Response, Sequencer, View, prefetch, read,
 };
 use tidemark_log::{Index, Position};

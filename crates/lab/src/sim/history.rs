@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_ledger::{Effects, MemoryState};
+use tidemark_kv::{Effects, MemoryState};
 use tidemark_log::{Entry, Index, Position, Term, Tier};
 use tidemark_replica::{DiskId, Kind, Loss, Member, Membership};
 

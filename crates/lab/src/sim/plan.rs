@@ -6,7 +6,7 @@
 use std::str::FromStr;
 
 use fastrand::Rng;
-use tidemark_ledger::sabotage;
+use tidemark_kv::sabotage;
 use tidemark_log::Tier;
 use tidemark_replica::Rule;
 use tidemark_server::clerk::{self, Limits};

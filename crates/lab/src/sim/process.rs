@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_ledger::{Cancellation, Draft, Prefetched, Refusal, View, read};
+use tidemark_kv::{Cancellation, Draft, Prefetched, Refusal, View, read};
 use tidemark_log::{Entry, Index, Position, Step, SteppedLog};
 use tidemark_replica::{Action, Pledge, Stall};
 use tidemark_server::clerk::{

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tidemark_ledger::{Keys, MemoryState, Meta, Progress, Refusal, Span, View, Visitor};
+use tidemark_kv::{Keys, MemoryState, Meta, Progress, Refusal, Span, View, Visitor};
 use tidemark_log::{Entry, Error, Index, Position};
 use tidemark_replica::{DiskId, Kind};
 

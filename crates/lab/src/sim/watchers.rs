@@ -7,7 +7,7 @@ use fastrand::Rng;
 use prost::Message;
 use tidemark_etcd::grpc::Deframer;
 use tidemark_etcd::pb::{Event, ResponseHeader, WatchCreateRequest, WatchResponse};
-use tidemark_ledger::Effects;
+use tidemark_kv::Effects;
 use tidemark_log::{Index, Reader};
 use tidemark_replica::{WatchLimit, WatchRefusal};
 use tidemark_server::api::watch::{Feed, Watchers};

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_etcd::pb::ResponseHeader;
-use tidemark_ledger::{Request, Store};
+use tidemark_kv::Request;
 use tidemark_log::Reader;
 use tidemark_replica::{Change, DiskId, WatchLimit, WatchRefusal};
+use tidemark_store::Store;
 use tokio::sync::{oneshot, watch};
 
 use crate::api::backend::{Admin, Backend, Permit};

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use tidemark_etcd::pb::ResponseHeader;
-use tidemark_ledger::{Cancellation, Request, Store};
+use tidemark_kv::{Cancellation, Request};
 use tidemark_log::Reader;
 use tidemark_replica::{WatchLimit, WatchRefusal};
+use tidemark_store::Store;
 use tokio::sync::{OwnedSemaphorePermit, watch};
 
 use crate::clerk::{Allowance, Done};

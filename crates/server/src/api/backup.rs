@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_etcd::grpc;
-use tidemark_ledger::{Checkpoint, Store, StoreError};
+use tidemark_store::{Checkpoint, Store, StoreError};
 use tokio::time::timeout;
 
 use super::call::{Call, Replies};

@@ -14,7 +14,7 @@ use prost::Message;
 use tidemark_etcd::grpc::{self, Deframer};
 use tidemark_etcd::pb::ResponseHeader;
 use tidemark_etcd::{Code, Status};
-use tidemark_ledger::EncodedResponse;
+use tidemark_kv::EncodedResponse;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::budget::{Account, Charge};

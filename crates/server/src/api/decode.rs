@@ -7,7 +7,7 @@ use bytes::Bytes;
 use prost::Message;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use tidemark_etcd::pb::TxnRequest;
-use tidemark_ledger::Refusal;
+use tidemark_kv::Refusal;
 
 use crate::failure::Failure;
 

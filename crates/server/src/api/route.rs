@@ -6,7 +6,7 @@ use std::time::Duration;
 use http::request::Parts;
 use prost::Message;
 use tidemark_etcd::method;
-use tidemark_ledger::Request;
+use tidemark_kv::Request;
 
 use super::call::Call;
 use super::service::{Service, not_served};

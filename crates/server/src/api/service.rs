@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tidemark_etcd::pb;
 use tidemark_etcd::pb::alarm_request::AlarmAction;
-use tidemark_ledger::{EncodedResponse, Request};
+use tidemark_kv::{EncodedResponse, Request};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tidemark_ledger::{Cost, Draft, DraftTicket, Meter, Outcome, Refusal, Request, View};
+use tidemark_kv::{Cost, Draft, DraftTicket, Meter, Outcome, Refusal, Request, View};
 
 use super::{Call, Clerk, Done, Job, Limits, Task};
 use crate::failure::Failure;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
-use tidemark_ledger::{EncodedResponse, Refusal, Request};
+use tidemark_kv::{EncodedResponse, Refusal, Request};
 use tidemark_log::Position;
 use tidemark_replica::{Change, DiskId, Membership, Message, WireError};
 

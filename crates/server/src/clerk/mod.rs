@@ -26,7 +26,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_ledger::{
+use tidemark_kv::{
     Cancellation, Draft, DraftReply, EncodedResponse, Refusal, Request, Response, sabotage,
 };
 use tidemark_log::Index;

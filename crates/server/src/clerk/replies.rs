@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use tidemark_ledger::{EncodedResponse, Response};
+use tidemark_kv::{EncodedResponse, Response};
 use tidemark_replica::Name;
 
 use super::{Done, Letter};

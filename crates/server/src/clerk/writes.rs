@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use tidemark_ledger::{
+use tidemark_kv::{
     Cost, Meter, Prefetched, ReadTicket, Refusal, Request, Sequencer, View, prefetch_within,
 };
 use tidemark_log::{Position, Term};

@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use tidemark_ledger::Store;
 use tidemark_replica::{DiskId, ELECTION_TICKS, Member, Replica, Role as Seat};
+use tidemark_store::Store;
 
 use crate::api::admission::Door;
 use crate::config::Durability;

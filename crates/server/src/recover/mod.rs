@@ -19,12 +19,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use tidemark_ledger::{Store, StoreConfig, StoreError, verify_state};
 use tidemark_log::{Found, Index, Log, Meta, Position, Reader, RealDisk, Term};
 use tidemark_replica::{
     Charter, DiskId, Era, Identity, Loss, Member, Membership, Name, Renewal, Role, WINDOW_DEFAULT,
     doubt_of,
 };
+use tidemark_store::{Store, StoreConfig, StoreError, verify_state};
 
 use crate::NodeError;
 use crate::config::Config;

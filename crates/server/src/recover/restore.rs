@@ -12,8 +12,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidemark_ledger::{Checkpoint, Store, StoreConfig, StoreError};
 use tidemark_log::Index;
+use tidemark_store::{Checkpoint, Store, StoreConfig, StoreError};
 
 use crate::NodeError;
 use crate::config::Config;

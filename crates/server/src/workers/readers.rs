@@ -8,9 +8,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidemark_ledger::{
-    Cost, Draft, DraftReply, EncodedResponse, Meter, Prefetched, Refusal, Store, View, read_within,
+use tidemark_kv::{
+    Cost, Draft, DraftReply, EncodedResponse, Meter, Prefetched, Refusal, View, read_within,
 };
+use tidemark_store::Store;
 
 use crate::api::admission::Caller;
 use crate::clerk::{

@@ -1,6 +1,6 @@
 //! A node whose state hangs, or whose disk is nearly full, leaves the work to the others.
 
-use tidemark_ledger::Refusal;
+use tidemark_kv::Refusal;
 use tidemark_log::Tier::Strict;
 use tidemark_replica::{Rule, Space, Waiting};
 use tidemark_server::failure::Failure;

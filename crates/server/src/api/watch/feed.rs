@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_etcd::pb::Event;
-use tidemark_ledger::Effects;
+use tidemark_kv::Effects;
 use tidemark_log::{Error, Index, Reader};
 use tidemark_replica::WatchLimit;
 

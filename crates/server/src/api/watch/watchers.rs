@@ -10,7 +10,7 @@ use tidemark_etcd::grpc;
 use tidemark_etcd::pb::event::EventType;
 use tidemark_etcd::pb::watch_create_request::FilterType;
 use tidemark_etcd::pb::{Event, ResponseHeader, WatchCreateRequest, WatchResponse};
-use tidemark_ledger::Span;
+use tidemark_kv::Span;
 
 use super::feed::{Changes, Read};
 use crate::failure::Failure;

@@ -2,7 +2,7 @@ use std::pin::pin;
 use std::task::{Context, Waker};
 
 use tidemark_etcd::pb::PutRequest;
-use tidemark_ledger::Request;
+use tidemark_kv::Request;
 use tidemark_replica::DiskId;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::mpsc::UnboundedReceiver;

@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use tidemark_ledger::{IncomingFile, Listing, Staged};
 use tidemark_log::Index;
+use tidemark_store::{IncomingFile, Listing, Staged};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::wire::{Kind, Wire};

@@ -3,7 +3,7 @@
 //! The node in need pulls, from any peer, over a connection of its own. It spools the live log
 //! meanwhile, so one checkpoint is enough however long the copy takes.
 //!
-//! - On the receiver, [`Transfer::fetch`] gives a [`Staged`](tidemark_ledger::Staged) checkpoint
+//! - On the receiver, [`Transfer::fetch`] gives a [`Staged`](tidemark_store::Staged) checkpoint
 //!   for [`Applier::install`](crate::workers::apply::Applier::install). After an error, try again: what
 //!   arrived is kept, also across a restart, as long as the donor is the same. So turn to
 //!   another peer only if that one declines or stays away.
@@ -25,8 +25,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidemark_ledger::{Store, StoreError};
 use tidemark_log::Index;
+use tidemark_store::{Store, StoreError};
 use tokio::sync::Semaphore;
 
 use crate::workers::throttle::Pace;

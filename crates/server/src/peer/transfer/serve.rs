@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_ledger::{CheckedFile, Checkpoint, FileInfo};
 use tidemark_log::Index;
+use tidemark_store::{CheckedFile, Checkpoint, FileInfo};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, sleep};
 

@@ -19,7 +19,7 @@ use std::io;
 use std::pin::pin;
 use std::time::Duration;
 
-use tidemark_ledger::PIECE_BYTES;
+use tidemark_store::PIECE_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf, split};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 

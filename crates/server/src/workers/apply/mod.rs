@@ -19,8 +19,9 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use parking_lot::{Condvar, Mutex};
-use tidemark_ledger::{Membership, Progress, Staged, Store, StoreError};
+use tidemark_kv::{Membership, Progress};
 use tidemark_log::{Entry, Index, Position, Reader};
+use tidemark_store::{Staged, Store, StoreError};
 
 use self::worker::Worker;
 use crate::watchdog::Watchdog;

@@ -1,7 +1,8 @@
 use std::sync::{Arc, mpsc};
 
-use tidemark_ledger::{HASH_INTERVAL, Staged, Store, kind};
+use tidemark_kv::{HASH_INTERVAL, kind};
 use tidemark_log::{Entry, Index, Log};
+use tidemark_store::{Staged, Store};
 
 use super::{Applier, ApplyConfig, Report};
 use crate::fixture::{Home, PATIENCE, append, assert_applied, eventually, flip, history};

@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidemark_ledger::{Staged, Store, StoreError, StoreStats};
 use tidemark_log::{Entry, Error, Index, Reader};
 use tidemark_replica::Stall;
+use tidemark_store::{Staged, Store, StoreError, StoreStats};
 
 use super::{ApplyConfig, Command, Mailbox, Report, weight};
 use crate::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};

@@ -14,8 +14,8 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use tidemark_ledger::{PIECE_BYTES, Scrub, Store};
 use tidemark_log::{Error, Index, Reader};
+use tidemark_store::{PIECE_BYTES, Scrub, Store};
 
 use crate::workers::throttle::Pace;
 

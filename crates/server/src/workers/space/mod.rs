@@ -22,9 +22,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidemark_ledger::Store;
 use tidemark_log::Log;
 use tidemark_replica::Space;
+use tidemark_store::Store;
 
 pub(crate) use self::ballast::Ballast;
 use self::budget::Budget;

@@ -3,8 +3,8 @@ mod slow_disk;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_ledger::{Staged, Store};
 use tidemark_log::{Entry, Index};
+use tidemark_store::{Staged, Store};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, duplex, split};
 
 use super::{Transfer, TransferConfig, TransferError};

@@ -3,8 +3,8 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use tidemark_ledger::{PIECE_BYTES, Staged};
 use tidemark_log::Index;
+use tidemark_store::{PIECE_BYTES, Staged};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, copy_bidirectional, duplex};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;

@@ -1,0 +1,151 @@
+//! Counts the work that a request causes, and stops it when it has cost too much or its caller has
+//! gone.
+//!
+//! A request does not show how many keys its ranges hold. So every scan and every evaluation
+//! charges a [`Meter`] row by row, and ends with the meter's refusal.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::Bytes;
+
+use crate::range::ROW_OVERHEAD_BYTES;
+use crate::{Keys, Meta, Refusal, Span, Visitor};
+
+/// An amount of work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cost {
+    /// Lookups made, rows visited, and tombstones stepped over.
+    pub rows: usize,
+    /// The bytes of the keys and values that were looked at.
+    pub bytes: usize,
+}
+
+impl Cost {
+    /// More than any request can use.
+    pub const UNLIMITED: Self = Self { rows: usize::MAX, bytes: usize::MAX };
+
+    /// What one evaluation may cost on the thread that orders writes: about a millisecond. The
+    /// largest value fits, so that a write to a few keys always does.
+    pub const SEQUENCER_MAX: Self = Self { rows: 2048, bytes: 4 << 20 };
+
+    pub(crate) fn is_within(self, limit: Self) -> bool {
+        self.rows <= limit.rows && self.bytes <= limit.bytes
+    }
+}
+
+/// Tells the threads that work on a request that nobody waits for it any more. Clones share the
+/// flag.
+#[derive(Clone, Debug, Default)]
+pub struct Cancellation(Arc<AtomicBool>);
+
+impl Cancellation {
+    /// Makes every meter of this request refuse its next charge.
+    pub fn cancel(&self) {
+        self.0.store(true, Relaxed);
+    }
+
+    /// Whether [`Self::cancel`] has been called.
+    pub fn is_cancelled(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+}
+
+/// The work that one attempt at a request has done, and the most that it may do.
+pub struct Meter<'a> {
+    used: Cell<Cost>,
+    limit: Cost,
+    cancellation: Option<&'a Cancellation>,
+    on_progress: Option<&'a dyn Fn(usize)>,
+}
+
+impl<'a> Meter<'a> {
+    /// A meter that refuses with [`Refusal::TooCostly`] beyond `limit`.
+    pub fn new(limit: Cost) -> Self {
+        Self { used: Cell::default(), limit, cancellation: None, on_progress: None }
+    }
+
+    /// Makes it also refuse, with [`Refusal::Cancelled`], once the request is cancelled.
+    #[must_use]
+    pub fn until(self, cancellation: &'a Cancellation) -> Self {
+        Self { cancellation: Some(cancellation), ..self }
+    }
+
+    /// Makes it call `on_progress` at each charge, with the number of rows that the next step of
+    /// the work may take. That tells long work from work that hangs.
+    #[must_use]
+    pub fn reporting(self, on_progress: &'a dyn Fn(usize)) -> Self {
+        Self { on_progress: Some(on_progress), ..self }
+    }
+
+    /// A meter like this one, on which nothing has been used.
+    pub(crate) fn fresh(&self) -> Self {
+        Self { used: Cell::default(), ..*self }
+    }
+
+    pub(crate) fn used(&self) -> Cost {
+        self.used.get()
+    }
+
+    /// Adds work to what has been used, and refuses if the request must stop.
+    pub fn charge(&self, rows: usize, bytes: usize) -> Result<(), Refusal> {
+        if self.cancellation.is_some_and(Cancellation::is_cancelled) {
+            return Err(Refusal::Cancelled);
+        }
+        if let Some(on_progress) = self.on_progress {
+            on_progress(rows);
+        }
+        self.used.update(|used| Cost {
+            rows: used.rows.saturating_add(rows),
+            bytes: used.bytes.saturating_add(bytes),
+        });
+        if self.used().is_within(self.limit) { Ok(()) } else { Err(Refusal::TooCostly) }
+    }
+}
+
+/// Keys whose every use is charged to a meter.
+pub(crate) struct Metered<'a, K> {
+    pub keys: K,
+    pub meter: &'a Meter<'a>,
+}
+
+impl<K: Keys> Keys for Metered<'_, K> {
+    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        self.meter.charge(1, 0)?;
+        self.keys.scan_charging_skips(span, self.meter, &mut |row| {
+            let value_len = row.value.map_or(0, <[u8]>::len);
+            self.meter.charge(1, ROW_OVERHEAD_BYTES + row.key.len() + value_len)?;
+            visit(row)
+        })
+    }
+
+    fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
+        self.meter.charge(0, meta.value_len)?;
+        self.keys.value(key, meta)
+    }
+
+    fn values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
+        self.meter.charge(0, rows.iter().map(|(_, meta)| meta.value_len).sum())?;
+        self.keys.values(rows)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn either_limit_or_a_cancellation_stops_the_work() {
+        let limit = Cost { rows: 2, bytes: 10 };
+        assert_eq!(Meter::new(limit).charge(2, 10), Ok(()));
+        assert_eq!(Meter::new(limit).charge(3, 0), Err(Refusal::TooCostly));
+        assert_eq!(Meter::new(limit).charge(0, 11), Err(Refusal::TooCostly));
+
+        let cancellation = Cancellation::default();
+        let meter = Meter::new(Cost::UNLIMITED).until(&cancellation);
+        assert_eq!(meter.charge(1, 1), Ok(()));
+        cancellation.cancel();
+        assert_eq!(meter.charge(1, 1), Err(Refusal::Cancelled));
+    }
+}

@@ -1,0 +1,43 @@
+//! How far a state has come, and a hash of the way there.
+
+use bytes::Bytes;
+use tidemark_log::{Entry, Index, Position};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Replicas compare their hashes at every index that is a multiple of this.
+pub const HASH_INTERVAL: u64 = 4096;
+
+/// The last entry applied, with a running hash of it and all before it. Two replicas with the
+/// same hash at an index applied the same entries, however they batched, restarted or caught up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The last entry applied.
+    pub position: Position,
+    /// The hash of every entry's index, term, kind and payload up to there.
+    pub hash: u64,
+}
+
+impl Progress {
+    /// Takes in the next entry.
+    pub fn advance(&mut self, entry: &Entry) {
+        assert_eq!(entry.index.0, self.position.index.0 + 1, "entries are applied without gaps");
+        let head =
+            [self.hash, entry.index.0, entry.term.0, entry.kind.into()].map(u64::to_le_bytes);
+        self.hash = xxh3_64_with_seed(&entry.payload, xxh3_64(head.as_flattened()));
+        self.position = Position { term: entry.term, index: entry.index };
+    }
+
+    /// Whether replicas compare their hashes here.
+    pub fn is_milestone(&self) -> bool {
+        self.position.index.0.is_multiple_of(HASH_INTERVAL)
+    }
+}
+
+/// The latest membership entry that a state has applied.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Membership {
+    /// The entry's index.
+    pub index: Index,
+    /// The entry's payload.
+    pub payload: Bytes,
+}

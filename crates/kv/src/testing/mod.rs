@@ -1,0 +1,91 @@
+//! A serial model and a generator of requests, for the tests of this crate and of the store.
+
+mod requests;
+
+use bytes::Bytes;
+use tidemark_etcd::pb::{KeyValue, PutRequest, RangeRequest};
+use tidemark_log::{Entry, Index, Term};
+
+pub use self::requests::Requests;
+use crate::{
+    Cost, Draft, MemoryState, Meter, Outcome, Refusal, Request, Response, Sequencer, View, kind,
+    prefetch, read,
+};
+
+/// The largest entry that the model writes.
+pub const ENTRY_BYTES_MAX: usize = 2 << 20;
+
+/// Applies each write before it looks at the next request, so it never has an overlay.
+#[derive(Default)]
+pub struct Serial {
+    /// The state after every entry of `log`.
+    pub state: MemoryState,
+    /// Every entry so far, from index 1.
+    pub log: Vec<Entry>,
+}
+
+impl Serial {
+    /// The index that the next entry will take.
+    pub fn next_index(&self) -> Index {
+        Index(self.log.len() as u64 + 1)
+    }
+
+    /// Appends an entry to the log and applies it.
+    pub fn append(&mut self, kind: u8, payload: Bytes) {
+        let entry = Entry { index: self.next_index(), term: Term(1), kind, payload };
+        self.state.apply(std::slice::from_ref(&entry)).unwrap();
+        self.log.push(entry);
+    }
+
+    /// Answers `request`, and applies it if it writes.
+    pub fn run(&mut self, request: &Request) -> Result<Response, Refusal> {
+        request.validate()?;
+        if request.is_read_only() {
+            return read(&self.state, request);
+        }
+        let mut sequencer = Sequencer::new(self.state.applied().index, ENTRY_BYTES_MAX);
+        let (ticket, prefetched) = (sequencer.begin(), prefetch(&self.state, request));
+        match sequencer.evaluate(ticket, request, prefetched, self.next_index()) {
+            Outcome::Write { effects, response } => {
+                self.append(kind::EFFECTS, effects);
+                Ok(response)
+            }
+            Outcome::Read { response, .. } => Ok(response),
+            Outcome::Refused { refusal: Refusal::TooCostly, .. } => self.run_as_draft(request),
+            Outcome::Refused { refusal, .. } => Err(refusal),
+            Outcome::ReplyTooLarge { .. } => unreachable!("no limit was set"),
+        }
+    }
+
+    fn run_as_draft(&mut self, request: &Request) -> Result<Response, Refusal> {
+        let mut sequencer = Sequencer::new(self.state.applied().index, ENTRY_BYTES_MAX);
+        let ticket = sequencer.begin_draft(request);
+        let mut draft =
+            Draft::new(&self.state, request, ENTRY_BYTES_MAX, &Meter::new(Cost::UNLIMITED));
+        match sequencer.adopt(ticket, request, &mut draft, self.next_index(), usize::MAX) {
+            Outcome::Write { effects, response } => {
+                self.append(kind::EFFECTS, effects);
+                Ok(response.finish())
+            }
+            Outcome::Read { response, .. } => Ok(response.finish()),
+            Outcome::Refused { refusal, .. } => Err(refusal),
+            Outcome::ReplyTooLarge { .. } => unreachable!("no limit was set"),
+        }
+    }
+}
+
+/// A request that puts one key.
+pub fn put(key: impl Into<Bytes>, value: impl Into<Bytes>) -> Request {
+    Request::Put(PutRequest { key: key.into(), value: value.into(), ..PutRequest::default() })
+}
+
+/// A range over all keys.
+pub fn everything() -> RangeRequest {
+    RangeRequest { key: "\0".into(), range_end: "\0".into(), ..RangeRequest::default() }
+}
+
+/// Every key of `view`, with its value.
+pub fn contents(view: &impl View) -> Result<Vec<KeyValue>, Refusal> {
+    let Response::Range(range) = read(view, &Request::Range(everything()))? else { unreachable!() };
+    Ok(range.kvs)
+}

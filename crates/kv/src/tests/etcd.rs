@@ -1,0 +1,103 @@
+//! The evaluation against a real etcd. With one entry for each write, even the revisions agree.
+
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_etcd::pb::TxnRequest;
+use tidemark_etcd::pb::request_op::Request as Op;
+use tidemark_etcd::{CallError, Client};
+
+use crate::request::ops;
+use crate::testing::{Requests, Serial, everything};
+use crate::{Request, Response, View, kind, revision};
+
+struct Etcd {
+    process: Child,
+    client: Client,
+    _data: tempfile::TempDir,
+}
+
+impl Etcd {
+    async fn start() -> Self {
+        let host = format!("127.{}.{}.1", fastrand::u8(1..255), fastrand::u8(..));
+        let free = [(); 2].map(|()| TcpListener::bind((&*host, 0)).unwrap());
+        let [address, peer] = free.map(|listener| listener.local_addr().unwrap());
+        let data = tempfile::tempdir().unwrap();
+        let process = Command::new("etcd")
+            .arg(format!("--data-dir={}", data.path().display()))
+            .arg(format!("--listen-client-urls=http://{address}"))
+            .arg(format!("--advertise-client-urls=http://{address}"))
+            .arg(format!("--listen-peer-urls=http://{peer}"))
+            .arg("--unsafe-no-fsync")
+            .stderr(Stdio::null())
+            .spawn()
+            .expect("etcd is installed by scripts/setup");
+        let client = Client::new(&address.to_string()).with_timeout(Duration::from_mins(1));
+        let etcd = Self { process, client, _data: data };
+        for _ in 0..1200 {
+            if etcd.call(&Request::Range(everything())).await.is_ok() {
+                return etcd;
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        panic!("etcd did not start");
+    }
+
+    async fn call(&self, request: &Request) -> Result<Response, CallError> {
+        use tidemark_etcd::method::{DELETE_RANGE, PUT, RANGE, TXN};
+        let mut response = match request {
+            Request::Range(range) => Response::Range(self.client.call(RANGE, range).await?),
+            Request::Put(put) => Response::Put(self.client.call(PUT, put).await?),
+            Request::DeleteRange(delete) => {
+                Response::DeleteRange(self.client.call(DELETE_RANGE, delete).await?)
+            }
+            Request::Txn(txn) => Response::Txn(self.client.call(TXN, txn).await?),
+        };
+        response.stamp(0, 0, 0);
+        Ok(response)
+    }
+}
+
+impl Drop for Etcd {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+fn any_op(txn: &TxnRequest, matches: fn(&Op) -> bool) -> bool {
+    ops(&txn.success).chain(ops(&txn.failure)).any(|op| match op {
+        Op::RequestTxn(inner) => any_op(inner, matches),
+        op => matches(op),
+    })
+}
+
+/// etcd panics if a transaction deletes a key and then wants to keep its value or lease.
+fn could_crash_etcd(request: &Request) -> bool {
+    let Request::Txn(txn) = request else { return false };
+    any_op(txn, |op| matches!(op, Op::RequestDeleteRange(delete) if delete.range_end == "\0"))
+        && any_op(
+            txn,
+            |op| matches!(op, Op::RequestPut(put) if put.ignore_value || put.ignore_lease),
+        )
+}
+
+#[tokio::test]
+async fn answers_and_errors_are_etcds() {
+    let etcd = Etcd::start().await;
+    let (mut ours, mut requests) = (Serial::default(), Requests::new(1));
+    ours.append(kind::EMPTY, Bytes::new());
+    for number in 0..20_000 {
+        let request = requests.next(revision(ours.state.applied().index));
+        if could_crash_etcd(&request) {
+            continue;
+        }
+        let expected = etcd.call(&request).await.map_err(|error| match error {
+            CallError::Status(status) => (status.code as u8, status.message),
+            other => panic!("request {number}: {other}\n{request:?}"),
+        });
+        let got = ours.run(&request).map_err(|refusal| (refusal.grpc_code(), refusal.to_string()));
+        assert_eq!(got, expected, "request {number}: {request:?}");
+    }
+}

@@ -1,0 +1,6 @@
+//! Tests of evaluation and sequencing as a whole, against the serial model and against etcd.
+
+mod drafts;
+mod etcd;
+mod limits;
+mod overlay;

@@ -1,0 +1,101 @@
+//! What can go wrong with the state, sorted by what is to be done about it.
+
+use std::fmt::Display;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use rust_rocksdb::ErrorKind;
+use tidemark_formats::UnknownFormat;
+use tidemark_kv::UnreadableEffects;
+
+/// A failure of the state on disk.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message describes its fields")]
+pub enum StoreError {
+    /// The bytes are wrong or gone. The disk may be fine: discard or replace the state.
+    #[error(
+        "the state in {path} is damaged ({detail}); it has to be rebuilt from the log or a peer"
+    )]
+    Damaged { path: PathBuf, detail: String },
+    /// The disk is full. What was flushed is intact.
+    #[error("there is no room for the state in {path} ({detail}); free some space")]
+    Full { path: PathBuf, detail: String },
+    /// The disk or the system refused. Discarding the state would not help.
+    #[error("the state in {path} cannot be read or written ({detail}); check the disk and restart")]
+    Io { path: PathBuf, detail: String },
+    /// Another process has the state open, or another transfer is filling it.
+    #[error("the state in {path} is in use by something else; stop that first")]
+    Busy { path: PathBuf },
+    /// The files are intact, in a version that this build cannot read.
+    #[error(transparent)]
+    Format(#[from] UnknownFormat),
+    /// A committed entry is beyond this version.
+    #[error(transparent)]
+    Effects(#[from] UnreadableEffects),
+}
+
+impl StoreError {
+    /// Whether a fresh copy of the state is the cure.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Damaged { .. })
+    }
+
+    /// Whether the cause is a lack of disk space or of file descriptors, either of which may pass.
+    pub fn is_shortage(&self) -> bool {
+        match self {
+            Self::Full { .. } => true,
+            Self::Io { detail, .. } => detail.contains("Too many open files"),
+            _ => false,
+        }
+    }
+
+    pub(super) fn damaged(path: &Path, detail: impl Display) -> Self {
+        Self::Damaged { path: path.to_owned(), detail: detail.to_string() }
+    }
+
+    pub(super) fn io(path: &Path, error: &io::Error) -> Self {
+        use io::ErrorKind::{NotADirectory, NotFound, QuotaExceeded, StorageFull, UnexpectedEof};
+        let (path, detail) = (path.to_owned(), error.to_string());
+        match error.kind() {
+            NotFound | NotADirectory | UnexpectedEof => Self::Damaged { path, detail },
+            StorageFull | QuotaExceeded => Self::Full { path, detail },
+            _ => Self::Io { path, detail },
+        }
+    }
+
+    /// RocksDB's C interface gives only a message, so that is what we go by.
+    pub(super) fn rocks(path: &Path, error: &rust_rocksdb::Error) -> Self {
+        let (path, detail) = (path.to_owned(), error.to_string());
+        let says = |text| detail.contains(text);
+        match error.kind() {
+            // Our options never change, so a complaint about a format is about bad bytes too.
+            ErrorKind::Corruption
+            | ErrorKind::NotFound
+            | ErrorKind::InvalidArgument
+            | ErrorKind::NotSupported => Self::Damaged { path, detail },
+            _ if says("No such file or directory") => Self::Damaged { path, detail },
+            _ if says("No space left") || says("quota exceeded") => Self::Full { path, detail },
+            _ if says("lock hold by") || (says("While lock file") && says("unavailable")) => {
+                Self::Busy { path }
+            }
+            _ => Self::Io { path, detail },
+        }
+    }
+}
+
+/// Says where a failure happened.
+pub(super) trait At<T> {
+    fn at(self, path: &Path) -> Result<T, StoreError>;
+}
+
+impl<T> At<T> for io::Result<T> {
+    fn at(self, path: &Path) -> Result<T, StoreError> {
+        self.map_err(|error| StoreError::io(path, &error))
+    }
+}
+
+impl<T> At<T> for Result<T, rust_rocksdb::Error> {
+    fn at(self, path: &Path) -> Result<T, StoreError> {
+        self.map_err(|error| StoreError::rocks(path, &error))
+    }
+}

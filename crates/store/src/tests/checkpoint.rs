@@ -1,0 +1,163 @@
+//! Checkpoints from one store into another, without a network.
+
+use std::fs;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tidemark_kv::kind;
+
+use super::{History, Serial, copy, eventually, files, files_named, open};
+use crate::{Checkpoint, FileInfo, Incoming, Listing, PIECE_BYTES, Staged, Store};
+
+fn receive_file(checkpoint: &Checkpoint, incoming: &Incoming, number: usize) {
+    let mut from = checkpoint.open(&incoming.listing().files[number]).unwrap();
+    let mut to = incoming.create(number).unwrap();
+    while let Some(piece) = from.next_piece().unwrap() {
+        to.write(piece).unwrap();
+    }
+    to.finish().unwrap();
+}
+
+pub(super) fn receive(checkpoint: &Checkpoint, store: &Store) -> Staged {
+    let incoming = store.receive(checkpoint.listing().clone()).unwrap();
+    for &number in incoming.missing() {
+        receive_file(checkpoint, &incoming, number);
+    }
+    store.stage(incoming).unwrap()
+}
+
+#[test]
+fn a_checkpoint_holds_unflushed_writes_and_never_takes_a_state_back() {
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (donor, receiver) = (open(dirs[0].path()), open(dirs[1].path()));
+    let (mut model, mut rng) = (Serial::default(), Rng::with_seed(1));
+    model.append(kind::MEMBERSHIP, "members".into());
+    model.fill(&mut rng, 99);
+    donor.apply(&model.log).unwrap();
+    let old = donor.checkpoint().unwrap();
+    donor.apply(&model.fill(&mut rng, 3000)).unwrap();
+
+    assert_eq!(receiver.install(receive(&donor.checkpoint().unwrap(), &receiver)), Ok(true));
+    assert_eq!((model.assert_prefix(&receiver), receiver.flushed().index.0), (3100, 3100));
+    assert_eq!(receive(&old, &receiver).progress().position.index.0, 100);
+    assert_eq!(receiver.install(receive(&old, &receiver)), Ok(false));
+
+    receiver.apply(&model.fill(&mut rng, 100)).unwrap();
+    receiver.flush_and_wait().unwrap();
+    drop(receiver);
+    assert_eq!(model.assert_prefix(&open(dirs[1].path())), 3200);
+}
+
+#[test]
+fn a_crash_around_the_commit_point_leaves_the_old_state_or_the_new() {
+    let dirs = [(); 4].map(|()| tempfile::tempdir().unwrap());
+    let [donor, receiver, before, after] = dirs.each_ref().map(tempfile::TempDir::path);
+    let (mut model, donor, store) = (Serial::default(), open(donor), open(receiver));
+    donor.apply(&model.fill(&mut Rng::with_seed(2), 200)).unwrap();
+    store.apply(&model.log[..50]).unwrap();
+    store.flush_and_wait().unwrap();
+    let checkpoint = donor.checkpoint().unwrap();
+    drop((receive(&checkpoint, &store), store));
+
+    copy(receiver, before);
+    let store = open(before);
+    assert_eq!(model.assert_prefix(&store), 50);
+    assert!(store.receive(checkpoint.listing().clone()).unwrap().missing().is_empty());
+
+    copy(receiver, after);
+    fs::rename(after.join("incoming/files"), after.join("db-2-ab")).unwrap();
+    let store = open(after);
+    assert_eq!(model.assert_prefix(&store), 200);
+    eventually("the old database goes", || files_named(after, "CURRENT").len() == 1);
+}
+
+#[test]
+fn files_are_kept_for_the_same_database_only() {
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (donor, receiver) = (open(dirs[0].path()), open(dirs[1].path()));
+    let (mut model, mut rng) = (Serial::default(), Rng::with_seed(3));
+    donor.apply(&model.fill(&mut rng, 100)).unwrap();
+    drop(receive(&donor.checkpoint().unwrap(), &receiver));
+
+    donor.apply(&model.fill(&mut rng, 100)).unwrap();
+    let newer = donor.checkpoint().unwrap();
+    let missing = |listing| receiver.receive(listing).unwrap().missing().len();
+    // The second flush's table, values and slots, and the longer MANIFEST and list of values.
+    assert_eq!((missing(newer.listing().clone()), newer.listing().files.len()), (5, 9));
+    assert_eq!(missing(Listing { source: 7, ..newer.listing().clone() }), 9);
+
+    assert_eq!(receiver.install(receive(&newer, &receiver)), Ok(true));
+    assert_eq!(model.assert_prefix(&receiver), 200);
+}
+
+#[test]
+fn files_that_are_not_what_was_announced_are_never_staged() {
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (donor, receiver) = (open(dirs[0].path()), open(dirs[1].path()));
+    donor.apply(&Serial::default().fill(&mut Rng::with_seed(4), 100)).unwrap();
+    let checkpoint = donor.checkpoint().unwrap();
+
+    let mut boastful = checkpoint.listing().clone();
+    boastful.progress.position.index.0 += 1;
+    let mut listings = vec![boastful];
+    for left_out in 0..checkpoint.listing().files.len() {
+        listings.push(checkpoint.listing().clone());
+        listings[left_out + 1].files.remove(left_out);
+    }
+    for listing in listings {
+        let incoming = receiver.receive(listing.clone()).unwrap();
+        for &number in incoming.missing() {
+            receive_file(&checkpoint, &incoming, number);
+        }
+        assert!(receiver.stage(incoming).unwrap_err().is_damage(), "{listing:?}");
+        assert_eq!(receiver.unfinished_transfer(), None);
+    }
+}
+
+#[test]
+fn a_listing_cannot_name_a_path_outside_its_directory() {
+    let listing = |names: &[&str]| {
+        let files =
+            names.iter().map(|&name| FileInfo { name: name.into(), size: 1, crc: 2 }).collect();
+        Listing { id: 1, source: 2, progress: crate::Progress::default(), files }
+    };
+    let decode = |bytes: &[u8]| Listing::decode(bytes, std::path::Path::new("a test")).ok();
+    let good = listing(&["000012.sst", "000013.values", "MANIFEST-000005", "CURRENT"]);
+    assert_eq!(decode(&good.encode()), Some(good));
+    for name in
+        ["", "..", "../1.sst", "/1.sst", "MANIFEST-../x", "1.sst/", ".sst", "1.log", "CURRENT"]
+    {
+        assert_eq!(decode(&listing(&["CURRENT", name]).encode()), None, "{name}");
+    }
+}
+
+#[test]
+fn a_checkpoint_outlives_a_restart_but_not_its_expiry() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    store.apply(&Serial::default().fill(&mut Rng::with_seed(5), 100)).unwrap();
+    let listing = store.checkpoint().unwrap().listing().clone();
+    drop(store);
+
+    let store = open(dir.path());
+    assert_eq!(store.expire_checkpoints(Duration::from_hours(1), 4), Ok(1));
+    assert_eq!(store.find_checkpoint(listing.id).unwrap().listing(), &listing);
+    assert_eq!(store.expire_checkpoints(Duration::ZERO, 4), Ok(0));
+    assert!(store.find_checkpoint(listing.id).is_none());
+    eventually("its links go", || files(&dir.path().join("trash")).is_empty());
+}
+
+/// `/dev/null` takes every write and refuses every flush, so the first error is the first flush.
+#[test]
+fn a_file_that_is_received_is_first_flushed_after_8_mib() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    let files = vec![FileInfo { name: "1.values".into(), size: 16 << 20, crc: 0 }];
+    let listing = Listing { id: 1, source: 1, progress: store.progress(), files };
+    let incoming = store.receive(listing).unwrap();
+    std::os::unix::fs::symlink("/dev/null", dir.path().join("incoming/part")).unwrap();
+
+    let (mut file, piece) = (incoming.create(0).unwrap(), vec![0; PIECE_BYTES]);
+    let flushed_at = (1..=64).find(|_| file.write(&piece).is_err());
+    assert_eq!(flushed_at, Some((8 << 20) / PIECE_BYTES));
+}

@@ -1,0 +1,218 @@
+//! Whatever happens to the state's files, it is right at the position it claims or reported.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use tempfile::TempDir;
+use tidemark_etcd::pb::RangeRequest;
+use tidemark_kv::{Refusal, Request, prefetch, read};
+
+use super::{History, Serial, contents, copy, everything, files, files_named, flip, open, put};
+use crate::{Store, StoreConfig, StoreError, verify_state};
+
+/// A stopped state of three flushes, too few for a compaction.
+fn stopped_state() -> (Serial, TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut model, mut rng, store) = (Serial::default(), Rng::with_seed(1), open(dir.path()));
+    for _ in 0..3 {
+        store.apply(&model.fill(&mut rng, 100)).unwrap();
+        store.flush_and_wait().unwrap();
+    }
+    (model, dir)
+}
+
+fn scrub(store: &Store) -> Result<u64, StoreError> {
+    let (mut scrub, mut total) = (store.scrub()?, 0);
+    while let Some(bytes) = scrub.step()? {
+        total += bytes as u64;
+    }
+    Ok(total)
+}
+
+/// The index at which a harmed copy of the state is sound, or `None` if the harm is reported.
+fn after(model: &Serial, state: &Path, file: &Path, harm: impl FnOnce(&Path)) -> Option<u64> {
+    let dir = tempfile::tempdir().unwrap();
+    copy(state, dir.path());
+    harm(&dir.path().join(file.strip_prefix(state).unwrap()));
+    let (store, damage) =
+        Store::open_or_discard(dir.path(), StoreConfig::small(), Arc::new(|_| true)).unwrap();
+    if damage.is_some() {
+        assert_eq!(model.assert_prefix(&store), 0);
+        assert!(!files(&dir.path().join("damaged")).is_empty(), "the damaged files are kept");
+        return None;
+    }
+    let index = match contents(&store.view()) {
+        Ok(_) => Some(model.assert_prefix(&store)),
+        Err(refusal) => {
+            assert_eq!(refusal, Refusal::StateUnreadable);
+            assert!(store.poll().unwrap_err().is_damage(), "{:?}", store.poll());
+            None
+        }
+    };
+    scrub(&store).inspect_err(|error| assert!(error.is_damage(), "{error}")).ok().and(index)
+}
+
+#[test]
+fn damage_to_the_empty_replacement_does_not_displace_the_damaged_state_that_was_kept() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || Store::open_or_discard(dir.path(), StoreConfig::small(), Arc::new(|_| true));
+    drop(open().unwrap());
+    for damage in ["first", "second"] {
+        let mut databases = fs::read_dir(dir.path()).unwrap().map(|it| it.unwrap().path());
+        let live = databases.find(|it| it.join("CURRENT").exists() && !it.ends_with("damaged"));
+        fs::write(live.unwrap().join("CURRENT"), damage).unwrap();
+        assert!(open().unwrap().1.is_some());
+    }
+    assert_eq!(fs::read_to_string(dir.path().join("damaged/CURRENT")).unwrap(), "first");
+}
+
+fn cut(file: &Path, length: u64) {
+    fs::File::options().write(true).open(file).unwrap().set_len(length).unwrap();
+}
+
+#[test]
+fn a_missing_short_or_rotten_file_is_reported() {
+    let (model, dir) = stopped_state();
+    let mut rng = Rng::with_seed(2);
+    for file in files(dir.path()) {
+        let (name, length) =
+            (file.file_name().unwrap().to_str().unwrap(), file.metadata().unwrap().len());
+        let holds_data = [".sst", ".values", ".slots", "VALUES"].iter().any(|it| name.contains(it));
+        let essential = holds_data || name == "CURRENT" || name.starts_with("MANIFEST");
+        let removed = after(&model, dir.path(), &file, |file| fs::remove_file(file).unwrap());
+        assert_eq!(removed, (!essential).then_some(300), "{name}");
+        if length == 0 {
+            continue;
+        }
+        for offset in [0, length - 1, rng.u64(..length), rng.u64(..length)] {
+            let flipped = after(&model, dir.path(), &file, |file| flip(file, offset));
+            let short = after(&model, dir.path(), &file, |file| cut(file, offset));
+            assert!(!holds_data || (flipped, short) == (None, None), "{name} at {offset}");
+        }
+    }
+}
+
+#[test]
+fn a_state_that_lost_its_newest_flushes_is_sound_at_an_older_position() {
+    let (model, dir) = stopped_state();
+    let [manifest] = &files_named(dir.path(), "MANIFEST")[..] else { panic!() };
+    let lengths = (0..manifest.metadata().unwrap().len()).step_by(13);
+    let mut outcomes: Vec<_> = lengths
+        .map(|length| after(&model, dir.path(), manifest, |file| cut(file, length)))
+        .collect();
+    outcomes.dedup();
+    // The last record is RocksDB's own bookkeeping, so a cut within it loses no flush.
+    assert_eq!(outcomes, [None, Some(0), Some(100), Some(200), Some(300)]);
+}
+
+#[test]
+fn a_lost_sector_in_the_manifests_last_write_costs_that_flush_and_an_earlier_one_is_damage() {
+    let (model, dir) = stopped_state();
+    let [manifest] = &files_named(dir.path(), "MANIFEST")[..] else { panic!() };
+    let length = manifest.metadata().unwrap().len() as usize;
+    let zero = |at: usize| {
+        after(&model, dir.path(), manifest, |file| {
+            let mut bytes = fs::read(file).unwrap();
+            bytes[at..at + 50].fill(0);
+            fs::write(file, bytes).unwrap();
+        })
+    };
+    assert_eq!(
+        [zero(length - 50), zero(length - 150), zero(length / 4)],
+        [Some(200), Some(200), None]
+    );
+}
+
+#[test]
+fn verifying_a_stopped_state_finds_rot_and_changes_nothing() {
+    let (model, dir) = stopped_state();
+    let read_all = || files(dir.path()).into_iter().map(|file| (fs::read(&file).unwrap(), file));
+    let before: Vec<_> = read_all().collect();
+    assert_eq!(verify_state(dir.path(), |_| {}), Ok(model.state.progress()));
+    assert!(read_all().eq(before));
+    flip(&files_named(dir.path(), ".values")[1], 5000);
+    assert!(verify_state(dir.path(), |_| {}).unwrap_err().is_damage());
+}
+
+#[test]
+fn a_deleted_directory_is_an_empty_state() {
+    let (model, dir) = stopped_state();
+    fs::remove_dir_all(dir.path()).unwrap();
+    assert_eq!(model.assert_prefix(&open(dir.path())), 0);
+}
+
+#[test]
+fn puts_and_counts_never_read_a_large_value() {
+    let (model, dir) = stopped_state();
+    for values in files_named(dir.path(), ".values") {
+        fs::write(&values, vec![0; values.metadata().unwrap().len() as usize]).unwrap();
+    }
+    let store = open(dir.path());
+    for kv in contents(&model.state).unwrap() {
+        assert!(prefetch(&store.view(), &put(kv.key, "new")).refusal().is_none());
+    }
+    let keys = Request::Range(RangeRequest { keys_only: true, ..everything() });
+    assert_eq!(read(&store.view(), &keys), read(&model.state, &keys));
+    assert_eq!(contents(&store.view()), Err(Refusal::StateUnreadable));
+}
+
+#[test]
+fn the_scrub_reads_every_byte_and_blames_nobody_for_compaction() {
+    let (mut model, dir) = stopped_state();
+    let (store, mut rng) = (open(dir.path()), Rng::with_seed(3));
+    let data = [".sst", ".values", ".slots"].map(|kind| files_named(dir.path(), kind)).concat();
+    assert_eq!(scrub(&store), Ok(data.iter().map(|file| file.metadata().unwrap().len()).sum()));
+
+    // Enough flushes for the MANIFEST's records to cross its 32 KiB blocks.
+    let mut pass = store.scrub().unwrap();
+    for _ in 0..250 {
+        store.apply(&model.fill(&mut rng, 50)).unwrap();
+        store.flush_and_wait().unwrap();
+        scrub(&store).unwrap();
+    }
+    assert!(data.iter().any(|file| !file.exists()));
+    while pass.step().unwrap().is_some() {}
+    assert!(files_named(dir.path(), "MANIFEST")[0].metadata().unwrap().len() > 32 << 10);
+    store.poll().unwrap();
+}
+
+#[test]
+fn passes_that_are_always_cut_short_still_come_to_every_file() {
+    let (_, state) = stopped_state();
+    for file in [".values", ".slots"].map(|kind| files_named(state.path(), kind)).concat() {
+        let dir = tempfile::tempdir().unwrap();
+        copy(state.path(), dir.path());
+        flip(&dir.path().join(file.strip_prefix(state.path()).unwrap()), 100);
+        let store = open(dir.path());
+        let finds_rot = |_| {
+            let mut pass = store.scrub().unwrap();
+            (0..3).any(|_| pass.step().is_err())
+        };
+        assert!((0..500).any(finds_rot), "{file:?}");
+    }
+}
+
+#[test]
+fn a_directory_deleted_under_a_running_state_is_rebuilt_either_way() {
+    let (model, donor) = stopped_state();
+    let checkpoint = open(donor.path()).checkpoint().unwrap();
+    for from_a_peer in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("state");
+        let store = open(&path);
+        store.apply(&model.log[..100]).unwrap();
+        fs::remove_dir_all(&path).unwrap();
+        assert!(store.flush_and_wait().unwrap_err().is_damage());
+        if from_a_peer {
+            assert_eq!(store.install(super::checkpoint::receive(&checkpoint, &store)), Ok(true));
+        } else {
+            store.discard().unwrap();
+            store.apply(&model.log).unwrap();
+        }
+        store.checkpoint().unwrap();
+        drop(store);
+        assert_eq!(model.assert_prefix(&open(&path)), 300);
+    }
+}

@@ -1,0 +1,207 @@
+//! Values that live in the log's segments, and the collection of those that were replaced.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use fastrand::Rng;
+use tidemark_etcd::pb::DeleteRangeRequest;
+use tidemark_kv::Request;
+use tidemark_log::{Config, Entry, Log, RealDisk};
+
+use super::{History, Serial, contents, copy, eventually, files_named, flip, open};
+use crate::{Store, StoreConfig, verify_state};
+
+fn open_log(dir: &Path) -> Log {
+    let mut config = Config::new(dir.join("log"), dir.join("run"));
+    config.segment_size = 256 << 10;
+    let found = Log::examine(Arc::new(RealDisk), config).unwrap();
+    let meta = found.meta.clone();
+    found.accept(meta, |_| {}).unwrap()
+}
+
+/// A log with `logged`, and a state that borrows from it and has flushed `applied`.
+fn node(dir: &Path, logged: &[Entry], applied: &[Entry]) -> (Log, Store) {
+    let (log, store) = (open_log(dir), open(&dir.join("state")));
+    store.borrow_from(log.reader());
+    log.append(logged.to_vec()).unwrap();
+    let late = logged[logged.len() - 400].index;
+    eventually("sealing", || log.reader().sealed(late).is_some());
+    for batch in applied.chunks(50) {
+        store.apply(batch).unwrap();
+    }
+    store.flush_and_wait().unwrap();
+    (log, store)
+}
+
+fn shelves(state: &Path) -> Vec<PathBuf> {
+    let in_use = |path: &PathBuf| path.to_str().unwrap().contains("/db-");
+    files_named(state, ".values").into_iter().filter(in_use).collect()
+}
+
+fn bytes(files: &[PathBuf], links: u64) -> u64 {
+    let files = files.iter().filter_map(|path| path.metadata().ok());
+    files.filter(|file| file.nlink() == links).map(|file| file.len()).sum()
+}
+
+#[test]
+fn the_values_of_sealed_segments_are_not_written_again_and_outlive_the_log() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    model.fill(&mut Rng::with_seed(1), 1500);
+    let (log, store) = node(dir.path(), &model.log, &model.log);
+    let files = shelves(dir.path());
+    assert!(bytes(&files, 2) > 2 * bytes(&files, 1), "{files:?}");
+    assert_eq!(model.assert_prefix(&store), 1500);
+
+    drop((log, store));
+    fs::remove_dir_all(dir.path().join("log")).unwrap();
+    assert_eq!(verify_state(&dir.path().join("state"), |_| {}), Ok(model.state.progress()));
+    assert_eq!(model.assert_prefix(&open(&dir.path().join("state"))), 1500);
+}
+
+#[test]
+fn a_range_reads_values_that_were_written_together_together() {
+    let reads = || -> usize {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.lines().find_map(|line| line.strip_prefix("syscr: ")).unwrap().parse().unwrap()
+    };
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    model.fill(&mut Rng::with_seed(9), 1500);
+    let (_log, store) = node(dir.path(), &model.log, &model.log);
+    let before = reads();
+    let keys = contents(&store.view()).unwrap().len();
+    let reads = reads() - before;
+    assert!(reads < keys / 5, "{reads} reads for {keys} keys");
+}
+
+#[test]
+fn a_segment_that_differs_from_what_was_applied_is_not_borrowed() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    model.fill(&mut Rng::with_seed(2), 1500);
+    let other = |entry: &Entry| Entry { payload: vec![7; entry.payload.len()].into(), ..*entry };
+    let logged: Vec<_> = model.log.iter().map(other).collect();
+    let (_log, store) = node(dir.path(), &logged, &model.log);
+    assert_eq!((bytes(&shelves(dir.path()), 2), model.assert_prefix(&store)), (0, 1500));
+}
+
+#[test]
+fn the_values_of_a_log_on_another_file_system_are_copied() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
+    std::os::unix::fs::symlink(elsewhere.path(), dir.path().join("state")).unwrap();
+    model.fill(&mut Rng::with_seed(8), 1500);
+    drop(node(dir.path(), &model.log, &model.log));
+    assert_eq!(verify_state(elsewhere.path(), |_| {}), Ok(model.state.progress()));
+    assert_eq!(model.assert_prefix(&open(elsewhere.path())), 1500);
+}
+
+#[test]
+fn rot_in_a_borrowed_segment_is_damage_to_the_state() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    model.fill(&mut Rng::with_seed(3), 1000);
+    drop(node(dir.path(), &model.log, &model.log));
+    let mut segments = files_named(&dir.path().join("log"), ".seg").into_iter();
+    flip(&segments.find(|it| it.metadata().unwrap().nlink() == 2).unwrap(), 100_000);
+    assert!(verify_state(&dir.path().join("state"), |_| {}).unwrap_err().is_damage());
+}
+
+/// A thousand keys hold 1.5 MB.
+#[test]
+fn space_and_files_level_off_and_all_is_given_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let config = StoreConfig { garbage_bytes_min: 0, ..StoreConfig::small() };
+    let store = Store::open(dir.path(), config, Arc::new(|_| true)).unwrap();
+    let (mut model, mut rng) = (Serial::default(), Rng::with_seed(4));
+    for round in 0..200 {
+        store.apply(&model.fill(&mut rng, if round % 4 == 0 { 400 } else { 5 })).unwrap();
+        store.flush_and_wait().unwrap();
+    }
+    eventually("collection", || {
+        let files = shelves(dir.path());
+        files.len() < 24 && bytes(&files, 1) < 3_300_000
+    });
+    model.assert_prefix(&store);
+
+    let all = DeleteRangeRequest { key: "\0".into(), range_end: "\0".into(), prev_kv: false };
+    model.run(&Request::DeleteRange(all)).unwrap();
+    store.apply(&model.log[model.log.len() - 1..]).unwrap();
+    store.flush_and_wait().unwrap();
+    eventually("the last file", || shelves(dir.path()).is_empty());
+}
+
+#[test]
+fn a_value_stays_while_a_view_or_the_flushed_rows_name_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut model, mut rng, store) = (Serial::default(), Rng::with_seed(5), open(dir.path()));
+    store.apply(&model.fill(&mut rng, 300)).unwrap();
+    store.flush_and_wait().unwrap();
+    let (view, expected, first) = (store.view(), contents(&model.state), shelves(dir.path()));
+    for _ in 0..10 {
+        store.apply(&model.fill(&mut rng, 1000)).unwrap();
+        store.flush_and_wait().unwrap();
+    }
+    assert!(contents(&view) == expected);
+
+    // Collection now runs while the flushed values are replaced in memory only.
+    drop(view);
+    store.apply(&model.fill(&mut rng, 1)).unwrap();
+    store.flush().unwrap();
+    store.apply(&model.fill(&mut rng, 4500)).unwrap();
+    let is_flushed = || store.poll().unwrap().flushed.index.0 >= 10_301;
+    eventually("collection", || is_flushed() && !first[0].exists());
+    drop(store);
+    assert!(model.assert_prefix(&open(dir.path())) >= 10_301);
+}
+
+#[test]
+fn garbage_that_a_view_or_a_restart_put_off_goes_without_another_flush() {
+    for restart in [false, true] {
+        let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+        let mut store = open(dir.path());
+        store.apply(&model.fill(&mut Rng::with_seed(7), 300)).unwrap();
+        let view = store.view();
+        let all = DeleteRangeRequest { key: "\0".into(), range_end: "\0".into(), prev_kv: false };
+        model.run(&Request::DeleteRange(all)).unwrap();
+        store.apply(&model.log[300..]).unwrap();
+        store.flush_and_wait().unwrap();
+        // Long enough for the collector to find that it may take nothing.
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        store.poll().unwrap();
+        assert!(!shelves(dir.path()).is_empty());
+        if restart {
+            drop((store, view));
+            store = open(dir.path());
+        } else {
+            drop(view);
+        }
+        eventually("collection", || store.poll().is_ok() && shelves(dir.path()).is_empty());
+    }
+}
+
+#[test]
+fn rows_and_values_of_different_ages_are_damage() {
+    let [old, new] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (mut model, mut rng, store) = (Serial::default(), Rng::with_seed(6), open(new.path()));
+    store.apply(&model.fill(&mut rng, 10)).unwrap();
+    store.flush_and_wait().unwrap();
+    copy(new.path(), old.path());
+    let first = shelves(new.path());
+    store.apply(&model.fill(&mut rng, 8000)).unwrap();
+    store.flush_and_wait().unwrap();
+    eventually("collection", || !first[0].exists());
+    drop(store);
+
+    for (rows, values) in [(&old, &new), (&new, &old)] {
+        let mixed = tempfile::tempdir().unwrap();
+        copy(rows.path(), mixed.path());
+        let database = files_named(mixed.path(), "CURRENT")[0].with_file_name("");
+        for file in
+            ["VALUES", ".values", ".slots"].map(|it| files_named(values.path(), it)).concat()
+        {
+            fs::copy(&file, database.join(file.file_name().unwrap())).unwrap();
+        }
+        let opened = Store::open(mixed.path(), StoreConfig::small(), Arc::new(|_| true));
+        assert!(opened.is_err_and(|error| error.is_damage()));
+    }
+}

@@ -1,0 +1,70 @@
+//! Where a value is. A `.slots` file is an array of these, sorted by id.
+//!
+//! ```text
+//! index u64 | ordinal u32 | offset u32 | length u32 | check u32
+//! ```
+//!
+//! `check` covers the id as well as the value, so a rotten slot cannot lead to another value.
+
+use bytes::{Buf, BufMut};
+use tidemark_kv::ValueId;
+use tidemark_log::Index;
+
+use crate::file::crc32c;
+
+pub(super) const SLOT_BYTES: usize = 24;
+/// A read costs about as much as this many bytes more, so a shorter gap is read through.
+pub(super) const GAP_BYTES_MAX: u64 = 16 << 10;
+const RUN_BYTES_MAX: u64 = 128 << 10;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Slot {
+    pub id: ValueId,
+    pub offset: u32,
+    pub len: u32,
+    check: u32,
+}
+
+impl Slot {
+    pub fn new(id: ValueId, offset: u32, value: &[u8]) -> Self {
+        Self { id, offset, len: value.len() as u32, check: check(id, value) }
+    }
+
+    pub fn decode(bytes: &[u8; SLOT_BYTES]) -> Self {
+        let mut bytes = &bytes[..];
+        let id = ValueId { index: Index(bytes.get_u64_le()), ordinal: bytes.get_u32_le() };
+        Self { id, offset: bytes.get_u32_le(), len: bytes.get_u32_le(), check: bytes.get_u32_le() }
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.put_u64_le(self.id.index.0);
+        for number in [self.id.ordinal, self.offset, self.len, self.check] {
+            out.put_u32_le(number);
+        }
+    }
+
+    pub fn end(&self) -> u64 {
+        u64::from(self.offset) + u64::from(self.len)
+    }
+
+    pub fn matches(&self, value: &[u8]) -> bool {
+        value.len() == self.len as usize && check(self.id, value) == self.check
+    }
+}
+
+/// Splits `slots` into runs whose values follow each other closely enough to be read together.
+pub(super) fn runs(mut slots: &[Slot]) -> impl Iterator<Item = &[Slot]> {
+    std::iter::from_fn(move || {
+        let start = u64::from(slots.first()?.offset);
+        let is_near = |[one, next]: &&[Slot; 2]| {
+            (one.end()..=one.end() + GAP_BYTES_MAX).contains(&next.offset.into())
+                && next.end() <= start + RUN_BYTES_MAX
+        };
+        slots.split_off(..=slots.array_windows().take_while(is_near).count())
+    })
+}
+
+fn check(id: ValueId, value: &[u8]) -> u32 {
+    let id = u128::from(id.index.0) << 32 | u128::from(id.ordinal);
+    crc32c(value) ^ crc32c(&id.to_le_bytes())
+}

@@ -1,0 +1,178 @@
+//! A RocksDB snapshot as a [`View`].
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rust_rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions, Snapshot};
+use tidemark_kv::{
+    Cost, Keys, Membership, Meta, Meter, Progress, Refusal, Row, Span, View, Visitor,
+};
+use tidemark_log::Position;
+
+use super::StoreError;
+use super::database::Database;
+use super::error::At;
+use super::layout::{self, ROW, prefixed};
+use super::values::Wanted;
+
+/// A scan may step over this many tombstones and old versions between two rows without charge.
+const FREE_SKIPS_MAX: usize = 64;
+/// Stepping over this many of them costs about as much as visiting one row.
+const SKIPS_PER_ROW: usize = 4;
+
+self_cell::self_cell!(
+    struct Pinned {
+        owner: Arc<Database>,
+        #[covariant]
+        dependent: Snapshot,
+    }
+);
+
+/// The state at one applied position. It stays readable after the store has moved on or been
+/// replaced, and keeps old versions alive meanwhile, so hold it for a request and no longer.
+///
+/// A read that fails is refused as [`Refusal::StateUnreadable`], and the cause comes out of
+/// [`Store::poll`](super::Store::poll).
+#[derive(Clone)]
+pub struct StoreView(Arc<Inner>);
+
+struct Inner {
+    options: ReadOptions,
+    pinned: Pinned,
+    progress: Progress,
+}
+
+impl Drop for Inner {
+    fn drop(&mut self) {
+        self.pinned.borrow_owner().values.unpin(self.progress.position.index);
+    }
+}
+
+impl StoreView {
+    /// The caller is the only writer, and `progress` is what it wrote last.
+    pub(super) fn new(database: Arc<Database>, progress: Progress) -> Self {
+        database.values.pin(progress.position.index);
+        let pinned = Pinned::new(database, |database| database.db.snapshot());
+        let mut options = ReadOptions::default();
+        options.set_snapshot(pinned.borrow_dependent());
+        Self(Arc::new(Inner { options, pinned, progress }))
+    }
+
+    /// The last entry applied and the running hash.
+    pub fn progress(&self) -> Progress {
+        self.0.progress
+    }
+
+    /// The latest membership entry applied.
+    pub fn membership(&self) -> Result<Option<Membership>, StoreError> {
+        let bytes = self.get(layout::MEMBERSHIP_KEY)?;
+        let decode = |bytes: &[u8]| layout::decode_membership(bytes).ok_or_else(|| self.garbled());
+        bytes.as_deref().map(decode).transpose()
+    }
+
+    pub(super) fn database(&self) -> &Arc<Database> {
+        self.0.pinned.borrow_owner()
+    }
+
+    fn get(&self, key: &[u8]) -> Result<Option<DBPinnableSlice<'_>>, StoreError> {
+        let database = self.database();
+        let found = database.db.get_pinned_opt(key, &self.0.options);
+        found.at(&database.path).map_err(|error| database.fail_read(error))
+    }
+
+    fn row<'a>(&self, key: &'a [u8], bytes: &'a [u8]) -> Result<Row<'a>, StoreError> {
+        layout::decode_row(key, bytes).ok_or_else(|| self.garbled())
+    }
+
+    fn garbled(&self) -> StoreError {
+        let database = self.database();
+        database.fail(StoreError::damaged(&database.path, "a record is garbled or incomplete"))
+    }
+}
+
+impl From<StoreError> for Refusal {
+    fn from(_: StoreError) -> Self {
+        Self::StateUnreadable
+    }
+}
+
+impl Keys for StoreView {
+    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        self.scan_charging_skips(span, &Meter::new(Cost::UNLIMITED), visit)
+    }
+
+    /// RocksDB steps over any number of tombstones in one call. It can be told to give up after
+    /// some, but does not say where it was. So a long run is tried again from its start with a
+    /// higher limit each time, and the meter is charged before each attempt.
+    fn scan_charging_skips(
+        &self,
+        span: Span<'_>,
+        meter: &Meter<'_>,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), Refusal> {
+        let end = match span {
+            Span::Key(key) => {
+                let Some(bytes) = self.get(&prefixed(ROW, key))? else { return Ok(()) };
+                return visit(self.row(key, &bytes)?);
+            }
+            Span::Between(_, end) => prefixed(ROW, end),
+            Span::From(_) => vec![ROW + 1],
+        };
+        let mut unvisited = prefixed(ROW, span.start());
+        let mut skips_max = FREE_SKIPS_MAX;
+        'attempts: loop {
+            let mut options = ReadOptions::default();
+            options.set_iterate_upper_bound(end.clone());
+            options.set_max_skippable_internal_keys(skips_max as u64);
+            let mut rows = self.0.pinned.borrow_dependent().raw_iterator_opt(options);
+            rows.seek(&unvisited);
+            while let Some((key, bytes)) = rows.item() {
+                visit(self.row(&key[1..], bytes)?)?;
+                unvisited.clear();
+                unvisited.extend_from_slice(key);
+                unvisited.push(0);
+                // The higher limit was paid for one run only.
+                if skips_max > FREE_SKIPS_MAX {
+                    skips_max = FREE_SKIPS_MAX;
+                    continue 'attempts;
+                }
+                rows.next();
+            }
+            // A damaged block ends the iteration just as the last key does.
+            let (database, status) = (self.database(), rows.status());
+            if !status.as_ref().is_err_and(|error| error.kind() == ErrorKind::Incomplete) {
+                return Ok(status.at(&database.path).map_err(|error| database.fail_read(error))?);
+            }
+            skips_max = skips_max.saturating_mul(4);
+            meter.charge(skips_max / SKIPS_PER_ROW, 0)?;
+        }
+    }
+
+    fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
+        if layout::is_apart(meta.value_len) {
+            return Ok(self.values(&[(key, meta)])?.remove(0));
+        }
+        let bytes = self.get(&prefixed(ROW, key))?.ok_or(Refusal::KeyNotFound)?;
+        Ok(Bytes::copy_from_slice(self.row(key, &bytes)?.value.ok_or_else(|| self.garbled())?))
+    }
+
+    fn values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
+        let (mut values, mut wanted) = (vec![Bytes::new(); rows.len()], Vec::new());
+        for (&(key, meta), value) in rows.iter().zip(&mut values) {
+            if layout::is_apart(meta.value_len) {
+                wanted.push(Wanted { id: meta.value_id(), len: meta.value_len, value });
+            } else {
+                *value = self.value(key, meta)?;
+            }
+        }
+        let database = self.database();
+        database.values.read(&mut wanted).map_err(|error| database.fail_read(error))?;
+        Ok(values)
+    }
+}
+
+impl View for StoreView {
+    fn applied(&self) -> Position {
+        self.0.progress.position
+    }
+}
