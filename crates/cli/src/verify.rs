@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use tidemark_log::{Inspection, Loss, Position, Verdict};
 use tidemark_server::formats::{self, Entries, FormatError};
-use tidemark_store::{Checkpoint, Marker, check_state_format};
+use tidemark_store::{Checkpoint, FormatFileStatus, check_state_format};
 
 use crate::progress::Progress;
 
@@ -28,7 +28,7 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
     // What is in an unknown format cannot be verified, and must not be called damaged.
     formats::check_data_dir(dir, Entries::Newest)?;
     let mut faults = Vec::new();
-    if check_state_format(&dir.join("state")) == Ok(Marker::Damaged) {
+    if check_state_format(&dir.join("state")) == Ok(FormatFileStatus::Damaged) {
         faults.push("the state's FORMAT file fails its checksum".to_owned());
     }
     let log = crate::inspect::log_of(dir).map_err(|why| faults.push(why.to_string())).ok();

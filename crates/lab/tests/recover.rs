@@ -59,7 +59,7 @@ impl Machine {
         log.settle();
         let store = machine.store();
         store.apply(&entries[..APPLIED]).unwrap();
-        store.flush_and_wait().unwrap();
+        store.snapshot_and_wait().unwrap();
         drop((log, store));
         machine
     }
@@ -311,7 +311,7 @@ fn an_interrupted_restore_leaves_nothing_or_a_refusal_or_everything_and_can_be_r
     let (source, (entries, ledger)) = (tempfile::tempdir().unwrap(), history(LAST.index));
     let store = Store::open(source.path(), StoreConfig::small(), Arc::new(|_| true)).unwrap();
     store.apply(&entries).unwrap();
-    store.flush_and_wait().unwrap();
+    store.snapshot_and_wait().unwrap();
     let backup = store.checkpoint().unwrap();
 
     let assert_restored = |machine: &Machine| {

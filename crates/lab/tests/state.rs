@@ -13,7 +13,7 @@ use tidemark_etcd::pb::{PutRequest, RangeRequest};
 use tidemark_kv::{MemoryState, Outcome, Request, Sequencer, View, kind, prefetch, read};
 use tidemark_lab::mount::{Mount, Passage, can_mount};
 use tidemark_log::{Config, Entry, Index, Log, Notice, Op, RealDisk, SteppedLog, Term, Verdict};
-use tidemark_store::{Checkpoint, Staged, Store, StoreConfig, StoreError, verify_state};
+use tidemark_store::{Checkpoint, StagedCheckpoint, Store, StoreConfig, StoreError, verify_state};
 
 const ENTRIES: usize = 200;
 const CHECKPOINT_AT: usize = 180;
@@ -69,10 +69,10 @@ impl World {
 
     fn flush_through(&self, store: &Store, index: usize) -> Result<(), StoreError> {
         store.apply(&self.log[store.progress().position.index.0 as usize..index])?;
-        store.flush_and_wait().map(drop)
+        store.snapshot_and_wait().map(drop)
     }
 
-    fn receive(&self, store: &Store) -> Result<Staged, StoreError> {
+    fn receive(&self, store: &Store) -> Result<StagedCheckpoint, StoreError> {
         let incoming = store.receive(self.checkpoint.listing().clone())?;
         for &number in incoming.missing() {
             let mut from = self.checkpoint.open(&incoming.listing().files[number])?;
@@ -172,7 +172,7 @@ impl World {
             settle(log, Op::Append(batch.to_vec()));
             store.apply(batch).unwrap();
         }
-        store.flush_and_wait().unwrap();
+        store.snapshot_and_wait().unwrap();
         settle(log, Op::Trim { through: Index(last as u64), retain_bytes: 0 });
     }
 
@@ -274,7 +274,7 @@ fn a_power_cut_at_any_file_operation_spares_the_files_that_the_log_and_the_state
     // Only a file of over 2 MiB is left for the log.
     let mut log = open_log(dir.path(), runtime_dir.path(), 2200 << 10).unwrap();
     let store = open(&dir.path().join("state")).unwrap();
-    store.borrow_from(log.reader());
+    store.share_segments_of(log.reader());
     let (disk, mut cuts) = (mount.disk(), Vec::new());
     disk.record_forks(true);
     for round in 0..ROUNDS {

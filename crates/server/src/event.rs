@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use tidemark_kv::{Draft, Prefetched};
 use tidemark_log::{Entry, Index, Notice};
-use tidemark_store::Staged;
+use tidemark_store::StagedCheckpoint;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::api::admission::Caller;
@@ -31,7 +31,7 @@ pub(crate) enum Event {
     /// The log is unreadable up to that index.
     Rot(Index),
     /// A peer's checkpoint is here. Dropping it keeps its files for the next fetch.
-    Fetched(Staged),
+    Fetched(StagedCheckpoint),
     FetchFailed,
     /// The state is waiting for the log to be durable.
     FlushWanted,

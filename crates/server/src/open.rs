@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidemark_log::{Found, Log, RealDisk};
 use tidemark_replica::{Boot, Replica, StateFound, boot};
-use tidemark_store::{FlushGate, Store};
+use tidemark_store::{SnapshotGuard, Store};
 
 use crate::config::Config;
 use crate::event::{Event, Inbox};
@@ -17,7 +17,11 @@ pub(crate) struct Opened {
 }
 
 /// Every step leaves the disk so that a crash, and then this again, gets to the same place.
-pub(crate) fn open(config: &Config, gate: &FlushGate, inbox: Inbox) -> Result<Opened, NodeError> {
+pub(crate) fn open(
+    config: &Config,
+    gate: &SnapshotGuard,
+    inbox: Inbox,
+) -> Result<Opened, NodeError> {
     crate::recover::restore::refuse_if_unfinished(&config.data_dir)?;
     let mut found = examine(&config.for_log())?;
     let mut store = open_state(config, gate)?;
@@ -37,7 +41,7 @@ pub(crate) fn open(config: &Config, gate: &FlushGate, inbox: Inbox) -> Result<Op
 
     let terms = found.terms.clone();
     let log = found.accept(start.meta(), move |notice| inbox.post(Event::Log(notice)))?;
-    store.borrow_from(log.reader());
+    store.share_segments_of(log.reader());
     let progress = store.progress();
     tracing::info!(
         id = %start.identity.disk,
@@ -52,7 +56,7 @@ pub(crate) fn open(config: &Config, gate: &FlushGate, inbox: Inbox) -> Result<Op
     Ok(Opened { log, store: Arc::new(store), replica })
 }
 
-fn open_state(config: &Config, gate: &FlushGate) -> Result<Store, NodeError> {
+fn open_state(config: &Config, gate: &SnapshotGuard) -> Result<Store, NodeError> {
     let (store, damage) =
         Store::open_or_discard(&config.state_dir(), config.for_store(), gate.clone())?;
     if let Some(damage) = damage {
@@ -62,7 +66,11 @@ fn open_state(config: &Config, gate: &FlushGate) -> Result<Store, NodeError> {
 }
 
 /// Returns an empty state. The old one may be the only copy of some writes, so it is kept.
-fn set_state_aside(store: Store, config: &Config, gate: &FlushGate) -> Result<Store, NodeError> {
+fn set_state_aside(
+    store: Store,
+    config: &Config,
+    gate: &SnapshotGuard,
+) -> Result<Store, NodeError> {
     if store.progress().position.index.0 == 0 {
         return Ok(store);
     }

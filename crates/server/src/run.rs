@@ -6,7 +6,7 @@ use std::{io, thread};
 
 use tidemark_log::Log;
 use tidemark_replica::{BootError, Replica};
-use tidemark_store::{FlushGate, Store, StoreError};
+use tidemark_store::{SnapshotGuard, Store, StoreError};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
@@ -179,7 +179,7 @@ impl Disks {
     ) -> Result<(Self, Arc<Store>, Replica), NodeError> {
         let gate = Arc::new(Gate::new(inbox.clone()));
         let flush_gate = gate.clone();
-        let flush_gate: FlushGate = Arc::new(move |index| flush_gate.pass(index));
+        let flush_gate: SnapshotGuard = Arc::new(move |index| flush_gate.pass(index));
         let Opened { log, store, replica } = open(config, &flush_gate, inbox.clone())?;
 
         let reports = inbox.clone();

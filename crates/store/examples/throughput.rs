@@ -159,7 +159,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     drop(committed);
     let (applying, pressure) = applier.join().map_err(|_| "the applier panicked")??;
     let per_sec = index.0 as f64 / began.elapsed().as_secs_f64();
-    store.flush_and_wait()?;
+    store.snapshot_and_wait()?;
 
     let of_log = |bytes: f64| bytes / log_bytes as f64;
     println!(

@@ -106,7 +106,7 @@ impl StoreConfig {
     }
 
     /// The most that one compaction of tables of this size writes. RocksDB takes up to 25 files.
-    pub(super) fn compaction_room_bytes(&self, table_bytes: u64) -> u64 {
+    pub(super) fn compaction_space_bytes(&self, table_bytes: u64) -> u64 {
         table_bytes.min(25 * self.table_file_bytes())
     }
 

@@ -26,7 +26,7 @@ use super::{StoreError, layout};
 /// Is called before a flush makes entries up to the given index durable in the state, on one of
 /// RocksDB's threads. It may block until the log is durable that far; applying goes on meanwhile,
 /// as long as there are memtables. If it returns `false`, nothing is flushed again.
-pub type FlushGate = Arc<dyn Fn(Index) -> bool + Send + Sync>;
+pub type SnapshotGuard = Arc<dyn Fn(Index) -> bool + Send + Sync>;
 
 pub(super) struct Database {
     pub db: Arc<DB>,
@@ -82,7 +82,7 @@ impl Database {
         path: PathBuf,
         source: u64,
         mut options: Options,
-        gate: FlushGate,
+        gate: SnapshotGuard,
         setting: Arc<Setting>,
     ) -> Result<Self, StoreError> {
         let signals = Arc::new(Signals::default());
@@ -183,7 +183,7 @@ pub(super) fn flushed_progress(db: &DB, path: &Path) -> Result<Progress, StoreEr
 struct Listener {
     path: PathBuf,
     signals: Arc<Signals>,
-    gate: FlushGate,
+    gate: SnapshotGuard,
 }
 
 impl EventListener for Listener {

@@ -54,13 +54,13 @@ pub struct Incoming {
 
 /// A complete checkpoint, checked and durable, for [`Store::install`].
 #[derive(Debug)]
-pub struct Staged {
+pub struct StagedCheckpoint {
     pub(super) files: PathBuf,
     progress: Progress,
     _claim: Arc<Claim>,
 }
 
-impl Staged {
+impl StagedCheckpoint {
     /// What the checkpoint has applied.
     pub fn progress(&self) -> Progress {
         self.progress
@@ -117,7 +117,7 @@ impl Store {
 
     /// Makes sure that the files received are a database, and the one that was promised. If they
     /// are not, they are deleted, so that the next try starts afresh.
-    pub fn stage(&self, incoming: Incoming) -> Result<Staged, StoreError> {
+    pub fn stage(&self, incoming: Incoming) -> Result<StagedCheckpoint, StoreError> {
         let Incoming { path, listing, claim, .. } = incoming;
         let files = path.join(FILES);
         let checked = self.progress_of(&files).and_then(|progress| {
@@ -129,7 +129,7 @@ impl Store {
         if checked.as_ref().is_err_and(StoreError::is_damage) {
             self.throw_away(&path)?;
         }
-        Ok(Staged { files, progress: checked?, _claim: claim })
+        Ok(StagedCheckpoint { files, progress: checked?, _claim: claim })
     }
 
     fn claim(&self) -> Result<Arc<Claim>, StoreError> {

@@ -3,7 +3,7 @@
 //! Invariants:
 //! - The progress is in the same atomic write as the effects, and flushes keep the order of
 //!   writes. So whatever survives a crash is the state at some index, and says which.
-//! - Nothing is flushed before the [`FlushGate`] has passed an index at least that high, and
+//! - Nothing is flushed before the [`SnapshotGuard`] has passed an index at least that high, and
 //!   the values that it names are durable.
 //! - A state that is unreadable or incomplete is reported, never taken for a smaller one.
 //! - After the first failure a database takes no more writes. Installing or discarding replaces it.
@@ -42,30 +42,30 @@ use tidemark_log::{Entry, Position, Reader};
 pub use self::checkpoint::Checkpoint;
 use self::config::Backlog;
 pub use self::config::StoreConfig;
-pub use self::database::FlushGate;
+pub use self::database::SnapshotGuard;
 use self::database::{Database, flushed_progress};
 use self::directory::{Directory, Generation};
 use self::errand::Errand;
 use self::error::At;
 pub use self::error::StoreError;
 pub use self::file::{CheckedFile, FileInfo, PIECE_BYTES};
-pub use self::incoming::{Incoming, IncomingFile, Staged};
+pub use self::incoming::{Incoming, IncomingFile, StagedCheckpoint};
 use self::janitor::Janitor;
 use self::layout::Batch;
 pub use self::listing::Listing;
 use self::room::Room;
 pub use self::scrub::{Scrub, verify_state};
 use self::values::{Held, Setting};
-pub use self::version::{Marker, check_state_format};
+pub use self::version::{FormatFileStatus, check_state_format};
 pub use self::view::StoreView;
 
 /// How the state is doing, as of the last [`Store::poll`].
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct StoreStats {
     /// What would survive a crash. The log is needed from the next entry on.
-    pub flushed: Position,
+    pub snapshot: Position,
     /// How long the last flush took, its wait for the log included.
-    pub flush_time: std::time::Duration,
+    pub snapshot_time: std::time::Duration,
     /// 0 while flushes and compaction keep up, rising evenly to 1 shortly before RocksDB would
     /// stall the apply thread. Slow the clients by this much.
     pub pressure: f32,
@@ -78,13 +78,13 @@ pub struct StoreStats {
     /// What compaction and the collection of garbage have written since this database was opened.
     pub compacted_bytes: u64,
     /// Values that a flush would have to copy now. It is least just after a segment is sealed.
-    pub held_bytes: u64,
+    pub buffered_blob_bytes: u64,
     /// Values that were replaced since the last flush, and stay on disk until the next.
     pub replaced_bytes: u64,
     /// The free space that a flush would need now.
-    pub flush_room_bytes: u64,
+    pub snapshot_space_bytes: u64,
     /// The free space that the largest compaction would need.
-    pub compaction_room_bytes: u64,
+    pub compaction_space_bytes: u64,
     /// Whether RocksDB will soon flush by itself, at a moment that may cost more.
     pub memtable_filling: bool,
 }
@@ -107,7 +107,7 @@ pub struct Store {
     directory: Directory,
     config: StoreConfig,
     cache: Cache,
-    gate: FlushGate,
+    gate: SnapshotGuard,
     janitor: Arc<Janitor>,
     setting: Arc<Setting>,
 }
@@ -122,10 +122,10 @@ impl Drop for Store {
 
 impl Store {
     /// Opens the state in `path`, a node's `DIR/state`. If there is none, it is empty at index 0.
-    pub fn open(path: &Path, config: StoreConfig, gate: FlushGate) -> Result<Self, StoreError> {
+    pub fn open(path: &Path, config: StoreConfig, gate: SnapshotGuard) -> Result<Self, StoreError> {
         let marker = check_state_format(path)?;
         let (directory, cache) = (Directory::create(path)?, config.cache());
-        if marker != Marker::Intact {
+        if marker != FormatFileStatus::Intact {
             version::write_marker(path)?;
         }
         let mut generations = directory.generations()?;
@@ -151,7 +151,7 @@ impl Store {
             shelver,
             collector,
             compactor,
-            stats: Mutex::new(StoreStats { flushed: view.applied(), ..StoreStats::default() }),
+            stats: Mutex::new(StoreStats { snapshot: view.applied(), ..StoreStats::default() }),
             view: RwLock::new(view),
             writer: Mutex::default(),
             outgoing: Mutex::default(),
@@ -172,7 +172,7 @@ impl Store {
     }
 
     /// Lets the state keep segments of the log that it applies, where it would copy their values.
-    pub fn borrow_from(&self, log: Reader) {
+    pub fn share_segments_of(&self, log: Reader) {
         self.setting.log.get_or_init(|| log);
     }
 
@@ -183,7 +183,7 @@ impl Store {
     pub fn open_or_discard(
         path: &Path,
         config: StoreConfig,
-        gate: FlushGate,
+        gate: SnapshotGuard,
     ) -> Result<(Self, Option<StoreError>), StoreError> {
         let damage = match Self::open(path, config.clone(), gate.clone()) {
             Err(error) if error.is_damage() => error,
@@ -216,8 +216,8 @@ impl Store {
     }
 
     /// What would survive a crash, as of the last [`Self::poll`].
-    pub fn flushed(&self) -> Position {
-        self.stats().flushed
+    pub fn snapshot_position(&self) -> Position {
+        self.stats().snapshot
     }
 
     /// The figures of the last [`Self::poll`]. This never waits for the disk.
@@ -240,7 +240,7 @@ impl Store {
         before.position.index = index - 1;
         let entry = Entry { index, term, kind: kind::MEMBERSHIP, payload: membership };
         self.write(&mut self.writer.lock(), before, &[entry])?;
-        self.flush_and_wait().map(drop)
+        self.snapshot_and_wait().map(drop)
     }
 
     fn write(
@@ -283,17 +283,17 @@ impl Store {
     }
 
     /// Starts a flush of everything applied. [`Self::poll`] shows when it is done.
-    pub fn flush(&self) -> Result<(), StoreError> {
+    pub fn start_snapshot(&self) -> Result<(), StoreError> {
         self.database().flush(false)
     }
 
     /// Flushes everything applied, and returns its position once it is durable.
-    pub fn flush_and_wait(&self) -> Result<Position, StoreError> {
+    pub fn snapshot_and_wait(&self) -> Result<Position, StoreError> {
         let database = self.database();
         database.flush(true)?;
         // RocksDB may wake us before it tells the listener.
         database.signals.flushed.store(true, Ordering::Release);
-        Ok(self.poll()?.flushed)
+        Ok(self.poll()?.snapshot)
     }
 
     /// Refreshes the figures, or returns the first failure that any thread has met.
@@ -301,7 +301,7 @@ impl Store {
         let _not_replaced_meanwhile = self.writer.lock();
         let database = self.database();
         database.check()?;
-        let mut flushed = self.flushed();
+        let mut flushed = self.snapshot_position();
         if database.signals.flushed.swap(false, Ordering::Acquire) {
             let progress = flushed_progress(&database.db, &database.path);
             flushed = progress.map_err(|error| database.fail(error))?.position;
@@ -324,25 +324,25 @@ impl Store {
         };
         let active_bytes = number("rocksdb.cur-size-active-mem-table");
         let mut stats = StoreStats {
-            flushed,
-            flush_time: database.signals.flush_times.lock().1,
+            snapshot: flushed,
+            snapshot_time: database.signals.flush_times.lock().1,
             pressure: self.config.pressure(backlog),
             memory_bytes: backlog.memtable_bytes + held_bytes + self.cache.get_usage() as u64,
             compaction_debt_bytes: backlog.debt_bytes,
             compacted_bytes: database.signals.compacted_bytes.load(Ordering::Relaxed),
-            held_bytes,
+            buffered_blob_bytes: held_bytes,
             replaced_bytes,
-            flush_room_bytes: held_bytes + backlog.memtable_bytes,
+            snapshot_space_bytes: held_bytes + backlog.memtable_bytes,
             memtable_filling: active_bytes > self.config.memtable_bytes() as u64 / 2,
             ..self.stats()
         };
         // Adding up the files takes time in proportion to the state, so it is not done every time.
         let before = self.stats();
-        let changed = (before.flushed, before.compacted_bytes) != (flushed, stats.compacted_bytes);
+        let changed = (before.snapshot, before.compacted_bytes) != (flushed, stats.compacted_bytes);
         if changed || before.disk_bytes == 0 {
             let table_bytes = number("rocksdb.live-sst-files-size");
             stats.disk_bytes = table_bytes + database.values.disk_bytes();
-            stats.compaction_room_bytes = self.config.compaction_room_bytes(table_bytes);
+            stats.compaction_space_bytes = self.config.compaction_space_bytes(table_bytes);
         }
         if changed {
             self.janitor.hold(&database);
@@ -354,7 +354,7 @@ impl Store {
     /// Makes `staged` the state, unless that would go backwards. Says whether it did.
     ///
     /// A checkpoint at the same index replaces only a database that has failed.
-    pub fn install(&self, staged: Staged) -> Result<bool, StoreError> {
+    pub fn install(&self, staged: StagedCheckpoint) -> Result<bool, StoreError> {
         let _writer = self.writer.lock();
         let (offered, applied) = (staged.progress().position.index, self.progress().position.index);
         let wanted = offered > applied || (offered == applied && self.database().check().is_err());
@@ -387,7 +387,7 @@ impl Store {
         let opened = committed
             .and_then(|live| open_generation(live, &self.setting, &self.cache, &self.gate));
         let view = opened.inspect_err(|error| drop(old.fail(error.clone())))?;
-        *self.stats.lock() = StoreStats { flushed: view.applied(), ..StoreStats::default() };
+        *self.stats.lock() = StoreStats { snapshot: view.applied(), ..StoreStats::default() };
         self.janitor.hold(view.database());
         self.publish(view);
         self.janitor.retire(old);
@@ -431,7 +431,7 @@ fn open_generation(
     Generation { path, source, .. }: Generation,
     setting: &Arc<Setting>,
     cache: &Cache,
-    gate: &FlushGate,
+    gate: &SnapshotGuard,
 ) -> Result<StoreView, StoreError> {
     let options = setting.config.write_options(cache).at(&path)?;
     let database = Database::open(path, source, options, gate.clone(), setting.clone())?;

@@ -46,27 +46,27 @@ impl Room {
 impl Store {
     /// Says how much of the disk is free, and whether that is so little that space must be given
     /// back. This never waits for the disk.
-    pub fn set_room(&self, free_bytes: u64, is_short: bool) {
+    pub fn set_free_space(&self, free_bytes: u64, is_short: bool) {
         self.setting.room.free_bytes.store(free_bytes, Relaxed);
         self.setting.room.is_short.store(is_short, Relaxed);
     }
 
     /// Whether the host has said that space must be given back.
-    pub fn is_short_of_room(&self) -> bool {
+    pub fn is_short_of_space(&self) -> bool {
         self.setting.room.is_short()
     }
 
     /// Whether this many bytes could be written, by the host's last measurement.
-    pub fn has_room_for(&self, bytes: u64) -> bool {
+    pub fn has_space_for(&self, bytes: u64) -> bool {
         self.setting.room.fits(bytes)
     }
 
     /// Holds compactions back while they would not fit. If room is short, also deletes leftovers
     /// and starts to give back the space of deleted keys. Call it about once a second.
-    pub fn manage_room(&self) -> Result<(), StoreError> {
+    pub fn manage_space(&self) -> Result<(), StoreError> {
         let database = self.database();
-        database.pause_compactions(!self.has_room_for(self.stats().compaction_room_bytes));
-        if !self.is_short_of_room() {
+        database.pause_compactions(!self.has_space_for(self.stats().compaction_space_bytes));
+        if !self.is_short_of_space() {
             return Ok(());
         }
         self.collector.ask(&database);
@@ -93,7 +93,7 @@ pub(super) fn compact_tombstones(database: &Database) -> Result<(), StoreError> 
         rows.saturating_sub(2 * tombstones) as f64 / (rows - tombstones).max(1) as f64;
     let setting = database.values.setting();
     let needed_bytes =
-        setting.config.compaction_room_bytes((bytes as f64 * surviving_share) as u64);
+        setting.config.compaction_space_bytes((bytes as f64 * surviving_share) as u64);
     if !setting.room.fits(needed_bytes) {
         return Ok(());
     }

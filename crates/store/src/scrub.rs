@@ -34,7 +34,7 @@ impl Store {
 
     /// Checks the state's own link to a `file` that a checkpoint could not read, if it still has
     /// one. Rot comes out of [`Store::poll`].
-    pub fn suspect(&self, file: &FileInfo) {
+    pub fn check_file(&self, file: &FileInfo) {
         let database = Arc::downgrade(&self.database());
         let mut scrub = Scrub { database, files: vec![file.clone()], current: None };
         while let Ok(Some(_)) = scrub.step() {}

@@ -27,7 +27,7 @@ const PREFIX: &str = "tidemark state ";
 
 /// The condition of the file that names the state's version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Marker {
+pub enum FormatFileStatus {
     /// It names a version that this build reads.
     Intact,
     /// It is not there. Opening the state writes it.
@@ -40,12 +40,12 @@ pub enum Marker {
 ///
 /// Without this, such a state would fail to open, be taken for a damaged one and be replaced.
 /// An upgrade or a rollback of all members at once would then leave no copy of it.
-pub fn check_state_format(path: &Path) -> Result<Marker, StoreError> {
+pub fn check_state_format(path: &Path) -> Result<FormatFileStatus, StoreError> {
     let file = path.join(MARKER);
     let marker = match fs::read(&file).map(|bytes| decode(&bytes)) {
-        Ok(Some(version)) => STATE.check(version, path).map(|()| Marker::Intact)?,
-        Ok(None) => Marker::Damaged,
-        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Marker::Missing,
+        Ok(Some(version)) => STATE.check(version, path).map(|()| FormatFileStatus::Intact)?,
+        Ok(None) => FormatFileStatus::Damaged,
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => FormatFileStatus::Missing,
         Err(error) => return Err(StoreError::io(&file, &error)),
     };
     let live = Directory(path.to_owned()).generations().unwrap_or_default().pop();
@@ -115,10 +115,10 @@ mod tests {
     fn a_damaged_or_missing_marker_is_written_again_and_the_state_kept() {
         let dir = tempfile::tempdir().unwrap();
         let (path, file) = (dir.path(), dir.path().join(MARKER));
-        for expected in [Marker::Missing, Marker::Damaged] {
+        for expected in [FormatFileStatus::Missing, FormatFileStatus::Damaged] {
             assert_eq!(check_state_format(path), Ok(expected));
             assert_eq!(open(path), Ok(None));
-            assert_eq!(check_state_format(path), Ok(Marker::Intact));
+            assert_eq!(check_state_format(path), Ok(FormatFileStatus::Intact));
             fs::write(&file, "tidemark state 3 crc32c 00000000\n").unwrap();
         }
     }

@@ -114,7 +114,7 @@ impl Publisher {
             applied_index: progress.applied.0,
             tidemark_index: progress.tidemark.0,
             state_flushed_index: progress.state_flushed.0,
-            state_flush_ms: state.flush_time.as_millis() as u64,
+            state_flush_ms: state.snapshot_time.as_millis() as u64,
             state_bytes: state.disk_bytes,
             members: membership
                 .members

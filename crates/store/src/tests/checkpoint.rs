@@ -7,7 +7,7 @@ use fastrand::Rng;
 use tidemark_kv::kind;
 
 use super::{History, Serial, copy, eventually, files, files_named, open};
-use crate::{Checkpoint, FileInfo, Incoming, Listing, PIECE_BYTES, Staged, Store};
+use crate::{Checkpoint, FileInfo, Incoming, Listing, PIECE_BYTES, StagedCheckpoint, Store};
 
 fn receive_file(checkpoint: &Checkpoint, incoming: &Incoming, number: usize) {
     let mut from = checkpoint.open(&incoming.listing().files[number]).unwrap();
@@ -18,7 +18,7 @@ fn receive_file(checkpoint: &Checkpoint, incoming: &Incoming, number: usize) {
     to.finish().unwrap();
 }
 
-pub(super) fn receive(checkpoint: &Checkpoint, store: &Store) -> Staged {
+pub(super) fn receive(checkpoint: &Checkpoint, store: &Store) -> StagedCheckpoint {
     let incoming = store.receive(checkpoint.listing().clone()).unwrap();
     for &number in incoming.missing() {
         receive_file(checkpoint, &incoming, number);
@@ -38,12 +38,15 @@ fn a_checkpoint_holds_unflushed_writes_and_never_takes_a_state_back() {
     donor.apply(&model.fill(&mut rng, 3000)).unwrap();
 
     assert_eq!(receiver.install(receive(&donor.checkpoint().unwrap(), &receiver)), Ok(true));
-    assert_eq!((model.assert_prefix(&receiver), receiver.flushed().index.0), (3100, 3100));
+    assert_eq!(
+        (model.assert_prefix(&receiver), receiver.snapshot_position().index.0),
+        (3100, 3100)
+    );
     assert_eq!(receive(&old, &receiver).progress().position.index.0, 100);
     assert_eq!(receiver.install(receive(&old, &receiver)), Ok(false));
 
     receiver.apply(&model.fill(&mut rng, 100)).unwrap();
-    receiver.flush_and_wait().unwrap();
+    receiver.snapshot_and_wait().unwrap();
     drop(receiver);
     assert_eq!(model.assert_prefix(&open(dirs[1].path())), 3200);
 }
@@ -55,7 +58,7 @@ fn a_crash_around_the_commit_point_leaves_the_old_state_or_the_new() {
     let (mut model, donor, store) = (Serial::default(), open(donor), open(receiver));
     donor.apply(&model.fill(&mut Rng::with_seed(2), 200)).unwrap();
     store.apply(&model.log[..50]).unwrap();
-    store.flush_and_wait().unwrap();
+    store.snapshot_and_wait().unwrap();
     let checkpoint = donor.checkpoint().unwrap();
     drop((receive(&checkpoint, &store), store));
 

@@ -18,7 +18,7 @@ fn stopped_state() -> (Serial, TempDir) {
     let (mut model, mut rng, store) = (Serial::default(), Rng::with_seed(1), open(dir.path()));
     for _ in 0..3 {
         store.apply(&model.fill(&mut rng, 100)).unwrap();
-        store.flush_and_wait().unwrap();
+        store.snapshot_and_wait().unwrap();
     }
     (model, dir)
 }
@@ -169,7 +169,7 @@ fn the_scrub_reads_every_byte_and_blames_nobody_for_compaction() {
     let mut pass = store.scrub().unwrap();
     for _ in 0..250 {
         store.apply(&model.fill(&mut rng, 50)).unwrap();
-        store.flush_and_wait().unwrap();
+        store.snapshot_and_wait().unwrap();
         scrub(&store).unwrap();
     }
     assert!(data.iter().any(|file| !file.exists()));
@@ -204,7 +204,7 @@ fn a_directory_deleted_under_a_running_state_is_rebuilt_either_way() {
         let store = open(&path);
         store.apply(&model.log[..100]).unwrap();
         fs::remove_dir_all(&path).unwrap();
-        assert!(store.flush_and_wait().unwrap_err().is_damage());
+        assert!(store.snapshot_and_wait().unwrap_err().is_damage());
         if from_a_peer {
             assert_eq!(store.install(super::checkpoint::receive(&checkpoint, &store)), Ok(true));
         } else {

@@ -33,7 +33,7 @@ fn rocksdb_and_memory_give_the_same_answers_across_flushes_and_restarts() {
             assert_eq!(read(&store.view(), &request), answer);
         }
         if round % 1500 == 1499 {
-            store.flush_and_wait().unwrap();
+            store.snapshot_and_wait().unwrap();
         }
         if round % 4000 == 3999 {
             drop(store);
@@ -42,7 +42,7 @@ fn rocksdb_and_memory_give_the_same_answers_across_flushes_and_restarts() {
         }
     }
     model.assert_prefix(&store);
-    assert!(store.flushed().index > Index(0), "nothing was ever flushed");
+    assert!(store.snapshot_position().index > Index(0), "nothing was ever flushed");
     assert!(milestones.len() >= 2);
     for milestone in milestones {
         assert_eq!(milestone.position.index.0 % HASH_INTERVAL, 0);
@@ -95,9 +95,9 @@ fn a_killed_process_leaves_a_consistent_state_no_older_than_it_said() {
             store.apply(batch).unwrap();
             // Rows alone would seldom fill a memtable.
             if batch[0].index.0 % 700 < 20 {
-                store.flush().unwrap();
+                store.start_snapshot().unwrap();
             }
-            println!("flushed {}", store.poll().unwrap().flushed.index.0);
+            println!("flushed {}", store.poll().unwrap().snapshot.index.0);
         }
         return;
     }
@@ -125,7 +125,7 @@ fn a_flush_that_rocksdb_starts_by_itself_has_its_values() {
     let (mut model, mut rng, store) = (Serial::default(), Rng::with_seed(11), open(dir.path()));
     eventually("a full memtable", || {
         store.apply(&model.fill(&mut rng, 100)).unwrap();
-        store.poll().unwrap().flushed.index > Index(0)
+        store.poll().unwrap().snapshot.index > Index(0)
     });
     drop(store);
     assert!(model.assert_prefix(&open(dir.path())) > 0);
@@ -141,17 +141,17 @@ fn the_gate_holds_a_flush_while_applying_goes_on() {
     let (mut model, mut rng) = (Serial::default(), Rng::with_seed(7));
 
     store.apply(&model.fill(&mut rng, 10)).unwrap();
-    store.flush().unwrap();
+    store.start_snapshot().unwrap();
     assert_eq!(asked.recv(), Ok(Index(10)));
     store.apply(&model.fill(&mut rng, 10)).unwrap();
-    assert_eq!(store.poll().unwrap().flushed.index, Index(0));
+    assert_eq!(store.poll().unwrap().snapshot.index, Index(0));
     assert!(files_named(dir.path(), ".sst").is_empty());
 
     // Sealed while the gate is shut, this memtable must not slip through with the first.
-    store.flush().unwrap();
+    store.start_snapshot().unwrap();
     answer.send(true).unwrap();
     assert_eq!(asked.recv(), Ok(Index(20)));
-    eventually("the first flush", || store.poll().unwrap().flushed.index == Index(10));
+    eventually("the first flush", || store.poll().unwrap().snapshot.index == Index(10));
 
     answer.send(false).unwrap();
     eventually("the refusal", || store.poll().is_err());
@@ -171,7 +171,7 @@ fn listing_the_files_never_keeps_a_flush_from_its_values() {
     store.apply(&Serial::default().fill(&mut Rng::with_seed(12), 1)).unwrap();
     // A scan that outlives its memtable leaves a purge, which waits behind the flush.
     let scanned = store.view().scan(Span::From(b"\0"), &mut |_| {
-        store.flush().unwrap();
+        store.start_snapshot().unwrap();
         asked.recv().unwrap();
         Ok(())
     });
@@ -214,10 +214,10 @@ fn a_view_stays_the_same_while_the_state_moves_on_or_is_discarded() {
     store.apply(&model.fill(&mut rng, 500)).unwrap();
     let (view, expected) = (store.view(), contents(&model.state));
     store.apply(&model.fill(&mut rng, 5000)).unwrap();
-    store.flush_and_wait().unwrap();
+    store.snapshot_and_wait().unwrap();
     store.discard().unwrap();
 
-    assert_eq!((model.assert_prefix(&store), store.flushed().index), (0, Index(0)));
+    assert_eq!((model.assert_prefix(&store), store.snapshot_position().index), (0, Index(0)));
     assert!(contents(&view) == expected);
     drop(view);
     eventually("the old files go", || files_named(dir.path(), ".sst").is_empty());

@@ -24,14 +24,14 @@ fn open_log(dir: &Path) -> Log {
 /// A log with `logged`, and a state that borrows from it and has flushed `applied`.
 fn node(dir: &Path, logged: &[Entry], applied: &[Entry]) -> (Log, Store) {
     let (log, store) = (open_log(dir), open(&dir.join("state")));
-    store.borrow_from(log.reader());
+    store.share_segments_of(log.reader());
     log.append(logged.to_vec()).unwrap();
     let late = logged[logged.len() - 400].index;
     eventually("sealing", || log.reader().sealed(late).is_some());
     for batch in applied.chunks(50) {
         store.apply(batch).unwrap();
     }
-    store.flush_and_wait().unwrap();
+    store.snapshot_and_wait().unwrap();
     (log, store)
 }
 
@@ -115,7 +115,7 @@ fn space_and_files_level_off_and_all_is_given_back() {
     let (mut model, mut rng) = (Serial::default(), Rng::with_seed(4));
     for round in 0..200 {
         store.apply(&model.fill(&mut rng, if round % 4 == 0 { 400 } else { 5 })).unwrap();
-        store.flush_and_wait().unwrap();
+        store.snapshot_and_wait().unwrap();
     }
     eventually("collection", || {
         let files = shelves(dir.path());
@@ -126,7 +126,7 @@ fn space_and_files_level_off_and_all_is_given_back() {
     let all = DeleteRangeRequest { key: "\0".into(), range_end: "\0".into(), prev_kv: false };
     model.run(&Request::DeleteRange(all)).unwrap();
     store.apply(&model.log[model.log.len() - 1..]).unwrap();
-    store.flush_and_wait().unwrap();
+    store.snapshot_and_wait().unwrap();
     eventually("the last file", || shelves(dir.path()).is_empty());
 }
 
@@ -135,20 +135,20 @@ fn a_value_stays_while_a_view_or_the_flushed_rows_name_it() {
     let dir = tempfile::tempdir().unwrap();
     let (mut model, mut rng, store) = (Serial::default(), Rng::with_seed(5), open(dir.path()));
     store.apply(&model.fill(&mut rng, 300)).unwrap();
-    store.flush_and_wait().unwrap();
+    store.snapshot_and_wait().unwrap();
     let (view, expected, first) = (store.view(), contents(&model.state), shelves(dir.path()));
     for _ in 0..10 {
         store.apply(&model.fill(&mut rng, 1000)).unwrap();
-        store.flush_and_wait().unwrap();
+        store.snapshot_and_wait().unwrap();
     }
     assert!(contents(&view) == expected);
 
     // Collection now runs while the flushed values are replaced in memory only.
     drop(view);
     store.apply(&model.fill(&mut rng, 1)).unwrap();
-    store.flush().unwrap();
+    store.start_snapshot().unwrap();
     store.apply(&model.fill(&mut rng, 4500)).unwrap();
-    let is_flushed = || store.poll().unwrap().flushed.index.0 >= 10_301;
+    let is_flushed = || store.poll().unwrap().snapshot.index.0 >= 10_301;
     eventually("collection", || is_flushed() && !first[0].exists());
     drop(store);
     assert!(model.assert_prefix(&open(dir.path())) >= 10_301);
@@ -164,7 +164,7 @@ fn garbage_that_a_view_or_a_restart_put_off_goes_without_another_flush() {
         let all = DeleteRangeRequest { key: "\0".into(), range_end: "\0".into(), prev_kv: false };
         model.run(&Request::DeleteRange(all)).unwrap();
         store.apply(&model.log[300..]).unwrap();
-        store.flush_and_wait().unwrap();
+        store.snapshot_and_wait().unwrap();
         // Long enough for the collector to find that it may take nothing.
         std::thread::sleep(std::time::Duration::from_millis(100));
         store.poll().unwrap();
@@ -184,11 +184,11 @@ fn rows_and_values_of_different_ages_are_damage() {
     let [old, new] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let (mut model, mut rng, store) = (Serial::default(), Rng::with_seed(6), open(new.path()));
     store.apply(&model.fill(&mut rng, 10)).unwrap();
-    store.flush_and_wait().unwrap();
+    store.snapshot_and_wait().unwrap();
     copy(new.path(), old.path());
     let first = shelves(new.path());
     store.apply(&model.fill(&mut rng, 8000)).unwrap();
-    store.flush_and_wait().unwrap();
+    store.snapshot_and_wait().unwrap();
     eventually("collection", || !first[0].exists());
     drop(store);
 

@@ -99,12 +99,12 @@ fn choose(
     records: &[Record],
     put_off: &HashSet<u64>,
     config: &StoreConfig,
-    is_short_of_room: bool,
+    is_short_of_space: bool,
 ) -> Option<Job> {
     let live: u64 = records.iter().map(Record::live_bytes).sum();
     let garbage = records.iter().map(|it| it.value_bytes).sum::<u64>() - live;
     let allowed = config.garbage_bytes_max(live);
-    let (share_max, hurry) = if is_short_of_room {
+    let (share_max, hurry) = if is_short_of_space {
         (0.9, true)
     } else {
         (if garbage > allowed { 0.8 } else { 0.125 }, garbage > 2 * allowed)
@@ -118,7 +118,7 @@ fn choose(
         let kept_bytes_max = (emptiest.value_bytes as f64 * (share_max + 0.05)) as u64;
         return Some(Job { run: at..at + 1, kept_bytes_max, hurry });
     }
-    if is_short_of_room {
+    if is_short_of_space {
         return None;
     }
     let bytes_max = config.shelf_bytes_max();

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use tidemark_log::Index;
-use tidemark_store::{IncomingFile, Listing, Staged};
+use tidemark_store::{IncomingFile, Listing, StagedCheckpoint};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::wire::{Kind, Wire};
@@ -21,7 +21,7 @@ impl Transfer {
         stream: impl AsyncRead + AsyncWrite + Unpin,
         donor: u64,
         at_least: Index,
-    ) -> Result<Staged, TransferError> {
+    ) -> Result<StagedCheckpoint, TransferError> {
         let _running = Running(self);
         let mut wire = Wire::new(stream, self.config.silence_max);
         let listing = self.ask(&mut wire, at_least).await?;
@@ -34,7 +34,7 @@ impl Transfer {
             wanted[number / 8] |= 1 << (number % 8);
             done_bytes = done_bytes.saturating_sub(listing.files[number].size);
         }
-        if !self.store.has_room_for(total_bytes - done_bytes) {
+        if !self.store.has_space_for(total_bytes - done_bytes) {
             drop((wire, incoming));
             tokio::time::sleep(NO_ROOM_PAUSE).await;
             return Err(TransferError::NoRoom { bytes: total_bytes - done_bytes });

@@ -3,7 +3,7 @@
 //! The node in need pulls, from any peer, over a connection of its own. It spools the live log
 //! meanwhile, so one checkpoint is enough however long the copy takes.
 //!
-//! - On the receiver, [`Transfer::fetch`] gives a [`Staged`](tidemark_store::Staged) checkpoint
+//! - On the receiver, [`Transfer::fetch`] gives a [`StagedCheckpoint`](tidemark_store::StagedCheckpoint) checkpoint
 //!   for [`Applier::install`](crate::workers::apply::Applier::install). After an error, try again: what
 //!   arrived is kept, also across a restart, as long as the donor is the same. So turn to
 //!   another peer only if that one declines or stays away.
@@ -131,7 +131,7 @@ impl Transfer {
     pub async fn expire(&self) {
         let expiry = self.config.expiry;
         loop {
-            let patience = if self.store.is_short_of_room() { expiry / 10 } else { expiry };
+            let patience = if self.store.is_short_of_space() { expiry / 10 } else { expiry };
             let fetch_is_stale = self.last_fetch.lock().elapsed() > patience;
             let expired = self.on_disk(move |store| {
                 store.expire_checkpoints(expiry, RECEIVERS_MAX)?;

@@ -57,7 +57,7 @@ impl Transfer {
             if let Err(TransferError::Store(_)) = &sent {
                 let (checkpoint, file) = (checkpoint.clone(), file.clone());
                 let dropped = self.on_disk(move |store| {
-                    store.suspect(&file);
+                    store.check_file(&file);
                     store.release_checkpoint(&checkpoint)
                 });
                 dropped.await?;

@@ -21,7 +21,7 @@ use std::thread::{self, JoinHandle};
 use parking_lot::{Condvar, Mutex};
 use tidemark_kv::{Membership, Progress};
 use tidemark_log::{Entry, Index, Position, Reader};
-use tidemark_store::{Staged, Store, StoreError};
+use tidemark_store::{StagedCheckpoint, Store, StoreError};
 
 use self::worker::Worker;
 use crate::watchdog::Watchdog;
@@ -81,7 +81,7 @@ pub enum Report {
 
 enum Command {
     Flush,
-    Install(Staged),
+    Install(StagedCheckpoint),
     Stop,
 }
 
@@ -159,7 +159,7 @@ impl Applier {
 
     /// Makes a checkpoint the state, unless it is older. [`Report::Installed`] or
     /// [`Report::NotInstalled`] follows.
-    pub fn install(&self, staged: Staged) {
+    pub fn install(&self, staged: StagedCheckpoint) {
         self.post(|queue| queue.commands.push_back(Command::Install(staged)));
     }
 

@@ -2,7 +2,7 @@ use std::sync::{Arc, mpsc};
 
 use tidemark_kv::{HASH_INTERVAL, kind};
 use tidemark_log::{Entry, Index, Log};
-use tidemark_store::{Staged, Store};
+use tidemark_store::{StagedCheckpoint, Store};
 
 use super::{Applier, ApplyConfig, Report};
 use crate::fixture::{Home, PATIENCE, append, assert_applied, eventually, flip, history};
@@ -49,7 +49,7 @@ impl Node {
     }
 
     /// A checkpoint of a peer that has applied `entries`.
-    fn staged(&self, entries: &[Entry]) -> Staged {
+    fn staged(&self, entries: &[Entry]) -> StagedCheckpoint {
         let home = Home::new();
         let peer = home.store();
         peer.apply(entries).unwrap();
@@ -168,7 +168,7 @@ fn a_damaged_state_is_reported_and_replaced_by_a_checkpoint() {
     node.applier.apply(Index(80), Vec::new());
     node.until_applied(80);
 
-    node.store.flush_and_wait().unwrap();
+    node.store.snapshot_and_wait().unwrap();
     eventually("one database", || node.home.files(&["db-", "CURRENT"]).len() == 1);
     flip(&node.home.files(&["db-", ".values"])[0], 100);
     let mut scrub = node.store.scrub().unwrap();

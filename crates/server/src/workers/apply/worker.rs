@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use tidemark_log::{Entry, Error, Index, Reader};
 use tidemark_replica::Stall;
-use tidemark_store::{Staged, Store, StoreError, StoreStats};
+use tidemark_store::{StagedCheckpoint, Store, StoreError, StoreStats};
 
 use super::{ApplyConfig, Command, Mailbox, Report, weight};
 use crate::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
@@ -109,7 +109,9 @@ impl<R: FnMut(Report)> Worker<R> {
             Work::Command(Command::Install(staged)) => self.install(staged),
             Work::Command(Command::Flush | Command::Stop) if self.halted => Ok(()),
             Work::Command(Command::Flush) => self.flush(),
-            Work::Command(Command::Stop) => self.store.flush_and_wait().and_then(|_| self.poll()),
+            Work::Command(Command::Stop) => {
+                self.store.snapshot_and_wait().and_then(|_| self.poll())
+            }
         };
         if let Err(error) = result {
             self.halted = true;
@@ -204,14 +206,14 @@ impl<R: FnMut(Report)> Worker<R> {
     }
 
     fn is_flushing(&self) -> bool {
-        self.flushing > self.stats.flushed.index
+        self.flushing > self.stats.snapshot.index
     }
 
     /// A flush copies the values that are in no sealed segment yet, so it waits a little for a
     /// moment when those are few.
     fn is_flush_due(&self) -> bool {
-        if self.store.is_short_of_room() {
-            if !self.store.has_room_for(self.stats.flush_room_bytes) {
+        if self.store.is_short_of_space() {
+            if !self.store.has_space_for(self.stats.snapshot_space_bytes) {
                 return false;
             }
             if self.flush_began.elapsed() >= SHORT_FLUSH_INTERVAL {
@@ -220,13 +222,13 @@ impl<R: FnMut(Report)> Worker<R> {
         }
         let (stats, limit) = (&self.stats, self.config.flush_after_bytes as u64);
         let bytes = stats.replaced_bytes.max(self.unflushed_bytes as u64);
-        let is_cheap = stats.held_bytes <= limit / 32;
+        let is_cheap = stats.buffered_blob_bytes <= limit / 32;
         (is_cheap && (bytes >= limit || stats.memtable_filling)) || bytes >= limit + limit / 2
     }
 
     fn flush(&mut self) -> Result<(), StoreError> {
-        if self.applied > self.flushing.max(self.stats.flushed.index) {
-            self.store.flush()?;
+        if self.applied > self.flushing.max(self.stats.snapshot.index) {
+            self.store.start_snapshot()?;
             self.flush_began = Instant::now();
             (self.flushing, self.unflushed_bytes) = (self.applied, 0);
             self.poll_at = self.poll_at.min(Instant::now() + POLL_BUSY);
@@ -236,13 +238,13 @@ impl<R: FnMut(Report)> Worker<R> {
 
     fn poll(&mut self) -> Result<(), StoreError> {
         let (before, mut stats) = (self.stats, self.store.poll()?);
-        if stats.flushed != before.flushed {
+        if stats.snapshot != before.snapshot {
             if !self.is_flushing() {
                 // RocksDB filled a memtable. Little has been applied since it sealed that one.
                 self.unflushed_bytes = 0;
             }
             self.flush_lane.set_busy(false);
-            (self.report)(Report::Flushed(stats.flushed));
+            (self.report)(Report::Flushed(stats.snapshot));
         }
         let relieved = before.pressure > 0.0 && stats.pressure == 0.0;
         if relieved || (stats.pressure - before.pressure).abs() >= PRESSURE_STEP {
@@ -262,14 +264,14 @@ impl<R: FnMut(Report)> Worker<R> {
         Ok(())
     }
 
-    fn install(&mut self, staged: Staged) -> Result<(), StoreError> {
+    fn install(&mut self, staged: StagedCheckpoint) -> Result<(), StoreError> {
         let installed = self.store.install(staged);
         if !matches!(installed, Ok(true)) {
             // Also after a failure: no other fetch begins until this one is known to be over.
             (self.report)(Report::NotInstalled);
             return installed.map(drop);
         }
-        let (position, membership) = (self.store.flushed(), self.store.membership()?);
+        let (position, membership) = (self.store.snapshot_position(), self.store.membership()?);
         self.stats = StoreStats { pressure: self.stats.pressure, ..self.store.stats() };
         (self.flushing, self.unflushed_bytes, self.halted) = (Index(0), 0, false);
         self.read_at = Instant::now();

@@ -13,7 +13,7 @@ fn rot_that_no_read_would_touch_is_found_in_the_log_and_the_state() {
     let (store, log, (found, rot)) = (home.store(), home.log(), mpsc::channel());
     append(&log, &entries);
     store.apply(&entries).unwrap();
-    store.flush_and_wait().unwrap();
+    store.snapshot_and_wait().unwrap();
     let config = ScrubConfig { bytes_per_sec: 1 << 30, rest: Duration::from_millis(1) };
     let found = move |through| _ = found.send(through);
     let _scrubber =
@@ -39,7 +39,7 @@ fn a_pass_over_the_state_counts_the_bytes_that_it_reads() {
     let (store, log) = (home.store(), home.log());
     for entries in history(400, 1000).chunks(100) {
         store.apply(entries).unwrap();
-        store.flush_and_wait().unwrap();
+        store.snapshot_and_wait().unwrap();
     }
     let log_rot = |_| panic!("the log is empty");
     let mut passes = Passes { store, log: log.reader(), log_rot, log_next: Index(0), state: None };

@@ -141,7 +141,7 @@ impl Worker {
         }
         if Instant::now() >= self.reclaim_at {
             self.reclaim_at = Instant::now() + RECLAIM_INTERVAL;
-            if let Some(Err(error)) = self.store.upgrade().map(|store| store.manage_room()) {
+            if let Some(Err(error)) = self.store.upgrade().map(|store| store.manage_space()) {
                 tracing::debug!(%error, "cannot give space back yet");
             }
         }
@@ -157,7 +157,7 @@ impl Worker {
         let Some(store) = self.store.upgrade() else { return };
         let (config, stats) = (&self.config, store.stats());
         let budget = Budget::new(config.disk_reserve_bytes, config.segment_bytes, disk_bytes)
-            .with_compaction(stats.compaction_room_bytes);
+            .with_compaction(stats.compaction_space_bytes);
 
         let missing_bytes = self.ballast.missing_bytes(budget.ballast_bytes());
         let before = monitor.latest().space;
@@ -168,7 +168,7 @@ impl Worker {
         // Space comes back only after a snapshot, so there must be room for one. The last eighth
         // of the ballast is for a restart.
         if space == Space::Critical
-            && free_bytes < WORKING_BYTES + stats.flush_room_bytes
+            && free_bytes < WORKING_BYTES + stats.snapshot_space_bytes
             && self.ballast.bytes() > budget.ballast_bytes() / 8
         {
             self.ballast.release_half();
@@ -178,7 +178,7 @@ impl Worker {
         if space != Space::Ample {
             self.short_until = Instant::now() + RECLAIM_AFTERWARDS;
         }
-        store.set_room(free_bytes, Instant::now() < self.short_until);
+        store.set_free_space(free_bytes, Instant::now() < self.short_until);
         let reading = Reading { space, free_bytes, reserve_bytes: budget.reserve_bytes() };
         *monitor.latest.lock() = reading;
         if space != before {

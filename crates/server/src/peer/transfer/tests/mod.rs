@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_log::{Entry, Index};
-use tidemark_store::{Staged, Store};
+use tidemark_store::{StagedCheckpoint, Store};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, duplex, split};
 
 use super::{Transfer, TransferConfig, TransferError};
@@ -47,7 +47,7 @@ impl Node {
         donor: &Self,
         at_least: u64,
         bytes_max: u64,
-    ) -> Result<Staged, TransferError> {
+    ) -> Result<StagedCheckpoint, TransferError> {
         let ((ours, near), (theirs, far)) = (duplex(64 << 10), duplex(64 << 10));
         let network = async {
             let ((mut asks, mut to_us), (answers, mut to_them)) = (split(near), split(far));
@@ -101,7 +101,7 @@ async fn a_transfer_finishes_though_both_ends_crash_again_and_again() {
         }
         (donor, receiver) = (donor.restart(PATIENT), receiver.restart(PATIENT));
         donor.store.apply(&entries[donor.store.progress().position.index.0 as usize..]).unwrap();
-        donor.store.flush_and_wait().unwrap();
+        donor.store.snapshot_and_wait().unwrap();
     };
     assert!(tries > 3);
     assert_eq!(receiver.store.install(staged), Ok(true));
@@ -135,7 +135,7 @@ async fn files_of_the_same_name_from_another_donor_are_not_reused() {
 async fn a_rotten_file_is_not_installed_and_its_donor_learns_of_it() {
     for kind in [".sst", ".values", ".slots", "MANIFEST"] {
         let (donor, receiver) = (Node::with(&history(200, 1000)), Node::with(&[]));
-        donor.store.flush_and_wait().unwrap();
+        donor.store.snapshot_and_wait().unwrap();
         flip(&donor.home.files(&["db-", kind])[0], 60);
         let refused = receiver.pull(&donor, 1, u64::MAX).await;
         assert!(matches!(refused, Err(TransferError::Declined(_))), "{kind}: {refused:?}");

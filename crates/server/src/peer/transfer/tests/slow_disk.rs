@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use tidemark_log::Index;
-use tidemark_store::{PIECE_BYTES, Staged};
+use tidemark_store::{PIECE_BYTES, StagedCheckpoint};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, copy_bidirectional, duplex};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
@@ -52,7 +52,7 @@ struct Relay {
     to_donor: DuplexStream,
     to_receiver: DuplexStream,
     served: JoinHandle<Result<(), TransferError>>,
-    fetched: JoinHandle<Result<Staged, TransferError>>,
+    fetched: JoinHandle<Result<StagedCheckpoint, TransferError>>,
 }
 
 impl Relay {
@@ -117,7 +117,7 @@ impl Relay {
 
 fn nodes(config: TransferConfig) -> [Arc<Node>; 2] {
     let donor = Node::with(&history(1000, 1000));
-    donor.store.flush_and_wait().unwrap();
+    donor.store.snapshot_and_wait().unwrap();
     [donor, Node::with(&[])].map(|node| Arc::new(node.restart(config)))
 }
 
