@@ -2,7 +2,6 @@
 //!
 //! Each subcommand of `tidemark-lab` is a module with an `Args` and a `run`:
 //!
-//! - [`sim`] runs the real replica and log on a virtual network and clock.
 //! - [`faults`] plays stories on real processes, and [`fleet`] does so on many clusters at once.
 //! - [`scenario`] times a cluster, and [`logbench`] the log alone.
 //!
@@ -19,5 +18,4 @@ pub mod logbench;
 pub mod mount;
 pub mod runtime;
 pub mod scenario;
-pub mod sim;
 pub mod trial;

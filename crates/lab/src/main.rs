@@ -1,7 +1,7 @@
 //! The `tidemark-lab` binary: parses the command line and hands over to one module.
 
 use clap::{Parser, Subcommand};
-use tidemark_lab::{faults, fleet, logbench, scenario, sim};
+use tidemark_lab::{faults, fleet, logbench, scenario};
 
 /// Fault runs, simulations and benchmarks for Tidemark.
 #[derive(Parser)]
@@ -17,7 +17,6 @@ enum Command {
     Faults(faults::Args),
     Fleet(fleet::Args),
     Logbench(logbench::Args),
-    Sim(sim::Args),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -26,6 +25,5 @@ fn main() -> anyhow::Result<()> {
         Command::Faults(args) => faults::run(&args),
         Command::Fleet(args) => fleet::run(&args),
         Command::Logbench(args) => logbench::run(&args),
-        Command::Sim(args) => sim::run(&args),
     }
 }

@@ -57,8 +57,8 @@ pub fn crash(error: impl fmt::Display) -> Violation {
 
 macro_rules! broken {
     ($promise:ident, $($what:tt)+) => {
-        Err($crate::sim::violation::Violation {
-            promise: $crate::sim::violation::Promise::$promise,
+        Err($crate::violation::Violation {
+            promise: $crate::violation::Promise::$promise,
             what: format!($($what)+),
         })
     };
@@ -68,7 +68,7 @@ macro_rules! require {
     ($condition:expr, $promise:ident, $($what:tt)+) => {
         let holds: bool = $condition;
         if !holds {
-            return $crate::sim::violation::broken!($promise, $($what)+);
+            return $crate::violation::broken!($promise, $($what)+);
         }
     };
 }

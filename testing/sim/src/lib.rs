@@ -42,6 +42,8 @@ use self::plan::Sabotage;
 use self::run::{digest, simulate_traced};
 use self::sight::Sight;
 use self::soak::Soak;
+#[cfg(test)]
+use crate as sim;
 
 /// Runs the real replica, log and ledger under seeded faults, on a virtual network and clock.
 #[derive(clap::Args)]
@@ -121,5 +123,5 @@ fn tell(seed: u64, args: &Args) -> anyhow::Result<()> {
     println!("{}", digest(&lines));
     let Some(violation) = run.violation else { return Ok(()) };
     let without = args.without.map_or(String::new(), |it| format!(" --without {}", it.name()));
-    bail!("{violation}\nReplay it with: tidemark-lab sim --seed {seed}{without} --detail")
+    bail!("{violation}\nReplay it with: tidemark-sim --seed {seed}{without} --detail")
 }

@@ -70,13 +70,13 @@ pub fn note(level: Level, what: fmt::Arguments<'_>) {
 
 macro_rules! story {
     ($($what:tt)+) => {
-        $crate::sim::trace::note($crate::sim::trace::Level::Story, format_args!($($what)+))
+        $crate::trace::note($crate::trace::Level::Story, format_args!($($what)+))
     };
 }
 
 macro_rules! detail {
     ($($what:tt)+) => {
-        $crate::sim::trace::note($crate::sim::trace::Level::Detail, format_args!($($what)+))
+        $crate::trace::note($crate::trace::Level::Detail, format_args!($($what)+))
     };
 }
 
