@@ -14,7 +14,8 @@ lint:
 # REQUIRE_FUSE=1, that is a failure.
 test: lint
 	@export TIDEMARK_NOT_RUN=$$(mktemp) && trap 'rm -f "$$TIDEMARK_NOT_RUN"' EXIT && \
-	(set -x && cargo test --release --workspace --locked) && \
+	(set -x && cargo test --release --workspace --locked && \
+		cargo test --release --workspace --locked --lib --features tidemark-lab/mutants sim::) && \
 	if [ -s "$$TIDEMARK_NOT_RUN" ]; then \
 		echo && cat "$$TIDEMARK_NOT_RUN" && echo && \
 		echo "WARNING: INCOMPLETE. What ran has passed, but POWER CUTS WERE NOT TESTED under the state or the server." && \

@@ -19,6 +19,8 @@ use std::io::Write;
 use clap::{Parser, Subcommand};
 use tidemark_bench::{bench, floor, sweep};
 
+const _: () = assert!(!tidemark_mutant::ENABLED, "the server must not be built with mutants");
+
 /// A replicated ledger that stock etcd v3 clients can use.
 #[derive(Parser)]
 #[command(version, args_override_self = true)]

@@ -140,7 +140,6 @@ impl Machine {
             backlog_bytes_max: 0,
             lag_entries_max: 0,
             seed: 0,
-            without: None,
         };
         let membership = store.membership().unwrap().map(|it| it.payload);
         match boot(&config, &found, StateFound { applied: store.progress().position, membership }) {

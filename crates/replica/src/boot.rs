@@ -16,7 +16,7 @@ use bytes::Bytes;
 use tidemark_log::{Found, Meta, Position, Term, Tier, Verdict};
 
 use crate::election::end_of;
-use crate::{Config, DiskId, Identity, Membership, Name, Renewal, Rule};
+use crate::{Config, DiskId, Identity, Membership, Mutant, Name, Renewal};
 
 /// What the host found in the state directory.
 #[derive(Clone, Debug, Default)]
@@ -80,7 +80,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     } else {
         Identity::decode(host)?
     };
-    let copied = found.copied.as_ref().filter(|_| config.keeps(Rule::CopySign));
+    let copied = found.copied.as_ref().filter(|_| crate::lacks(Mutant::IgnoreCopiedFiles));
 
     if identity.name != config.name && copied.is_none() {
         return Err(BootError::OtherName(identity.name));
@@ -134,10 +134,10 @@ pub fn doubt_of(found: &Found, tier: Tier) -> Option<Position> {
 }
 
 fn note_verdict(config: &Config, found: &Found, identity: &mut Identity) {
-    if !config.keeps(Rule::KeepDoubt) {
+    if !crate::lacks(Mutant::ForgetDoubt) {
         identity.doubt = None;
     }
-    if !config.keeps(Rule::KeepIntent) {
+    if !crate::lacks(Mutant::ForgetIntent) {
         identity.intent = None;
     }
     // It stays under a new id too, because `recover --adopt` may give the old one back.
@@ -150,13 +150,13 @@ fn note_verdict(config: &Config, found: &Found, identity: &mut Identity) {
         }
         Verdict::PossiblyLost { reason, flushed_mark, .. } => {
             tracing::warn!("in doubt: {reason}. This node's vote is limited until it catches up");
-            if !config.keeps(Rule::UnknownMark) {
+            if !crate::lacks(Mutant::TrustStaleMark) {
                 mark = Some(*flushed_mark);
             }
         }
     }
     // An id that has never been a member has acknowledged nothing, but the one before it may have.
-    if identity.seated && config.keeps(Rule::EnterDoubt) {
+    if identity.seated && crate::lacks(Mutant::NeverDoubt) {
         identity.doubt = identity.doubt.max(mark);
     } else if let Some(former) = &mut identity.former {
         former.doubt = former.doubt.max(mark);

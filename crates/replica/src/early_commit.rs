@@ -11,18 +11,18 @@
 
 use tidemark_log::{Index, Position};
 
-use crate::{Config, Rule};
+use crate::Mutant;
 
 /// How many voters must have synced an entry for it to commit early. With one or two voters there
 /// are never that many, and every entry waits for the mark.
-pub(crate) fn quorum(config: &Config, voters: usize) -> usize {
+pub(crate) fn quorum(voters: usize) -> usize {
     let majority = voters / 2 + 1;
     match design() {
         "A" => return usize::MAX,
         "B" => return majority,
         _ => {}
     }
-    if config.keeps(Rule::EarlyQuorum) { majority + 1 } else { majority }
+    if crate::lacks(Mutant::EarlyCommitByMajority) { majority + 1 } else { majority }
 }
 
 /// The design under comparison: A (always a second fsync), B (never one) or C (the hybrid).
@@ -32,8 +32,8 @@ fn design() -> &'static str {
 }
 
 /// The highest index that enough voters have synced, given the index that each has.
-pub(crate) fn synced_by_quorum(config: &Config, mut synced: Vec<Index>) -> Option<Index> {
-    let quorum = quorum(config, synced.len());
+pub(crate) fn synced_by_quorum(mut synced: Vec<Index>) -> Option<Index> {
+    let quorum = quorum(synced.len());
     synced.sort_unstable();
     synced.into_iter().nth_back(quorum - 1)
 }
@@ -66,7 +66,7 @@ impl Testimony {
 ///
 /// Once no voter may hold such an entry, there is nobody left to wait for. The intents are then
 /// taken for torn writes, since otherwise every copy was damaged within one fsync of a power cut.
-pub(crate) fn must_wait(config: &Config, testimonies: &[Testimony]) -> bool {
+pub(crate) fn must_wait(testimonies: &[Testimony]) -> bool {
     let count = |wanted| testimonies.iter().filter(|it| **it == wanted).count();
     let (lost, unheard) = (count(Testimony::MayHaveLost), count(Testimony::MayHold));
     let may_have_committed = match design() {
@@ -75,15 +75,13 @@ pub(crate) fn must_wait(config: &Config, testimonies: &[Testimony]) -> bool {
         _ => lost + unheard > testimonies.len() / 2 + 1,
     };
     may_have_committed
-        && (unheard > 0 || !config.keeps(Rule::TornIfNobodyHolds))
-        && config.keeps(Rule::AwaitEarlyCommit)
+        && (unheard > 0 || !crate::lacks(Mutant::AwaitTornWrite))
+        && crate::lacks(Mutant::IgnoreEarlyCommit)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::election::tests::config;
-    use tidemark_log::Tier;
 
     /// One letter for each voter: `n`ever synced, may have `l`ost, and `-` for may hold.
     fn waits(testimonies: &str) -> bool {
@@ -92,14 +90,13 @@ mod tests {
             'l' => Testimony::MayHaveLost,
             _ => Testimony::MayHold,
         };
-        must_wait(&config(Tier::Strict), &testimonies.chars().map(testimony).collect::<Vec<_>>())
+        must_wait(&testimonies.chars().map(testimony).collect::<Vec<_>>())
     }
 
     #[test]
     fn an_entry_commits_early_with_one_voter_more_than_a_majority() {
-        let reached = |synced: &[u64]| {
-            synced_by_quorum(&config(Tier::Strict), synced.iter().copied().map(Index).collect())
-        };
+        let reached =
+            |synced: &[u64]| synced_by_quorum(synced.iter().copied().map(Index).collect());
         assert_eq!(reached(&[9, 5, 7, 8, 6]), Some(Index(6)));
         assert_eq!(reached(&[9, 5, 7, 8]), Some(Index(5)));
         assert_eq!(reached(&[9, 5, 7]), Some(Index(5)));

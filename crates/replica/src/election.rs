@@ -5,7 +5,7 @@
 
 use tidemark_log::{Index, Position, Term, Tier};
 
-use crate::{Config, Rule};
+use crate::{Config, Mutant};
 
 /// The mark of a node that may have acknowledged anything in `term`.
 pub(crate) fn end_of(term: Term) -> Position {
@@ -59,9 +59,10 @@ pub(crate) fn judge(config: &Config, last: Position, ballots: &[Ballot]) -> Outc
         // unflushed writes that the tier allows.
         Tier::Relaxed
             if sure + in_doubt >= majority
-                && (sure + in_doubt + gone == ballots.len() || !config.keeps(Rule::Unanimity))
+                && (sure + in_doubt + gone == ballots.len()
+                    || !crate::lacks(Mutant::NoUnanimity))
                 && (above + gone < fewest_holders(ballots.len())
-                    || !config.keeps(Rule::MajorityOfMarks)) =>
+                    || !crate::lacks(Mutant::IgnoreMarksAbove)) =>
         {
             Outcome::WonInDoubt
         }
@@ -96,7 +97,6 @@ pub(crate) mod tests {
             backlog_bytes_max: 0,
             lag_entries_max: 0,
             seed: 0,
-            without: None,
         }
     }
 

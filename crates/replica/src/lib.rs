@@ -49,7 +49,7 @@ mod wire;
 
 pub use action::{Action, Kind};
 pub use boot::{Boot, BootError, Start, StateFound, boot, doubt_of};
-pub use config::{Config, ELECTION_TICKS, Rule, WINDOW_DEFAULT};
+pub use config::{Config, ELECTION_TICKS, WINDOW_DEFAULT};
 pub use health::{Space, Stall};
 pub use identity::{DiskId, Former, Identity, Loss, Name, Renewal};
 pub use init::InitError;
@@ -59,3 +59,6 @@ pub use replica::{Change, ChangeError, Progress, Replica, Round, WatchLimit, Wat
 pub use succession::Refusal;
 pub use waiting::{Dispute, Waiting};
 pub use wire::WireError;
+
+use config::lacks;
+use tidemark_mutant::Mutant;

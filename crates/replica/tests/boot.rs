@@ -32,7 +32,6 @@ fn config(tier: Tier) -> Config {
         backlog_bytes_max: 0,
         lag_entries_max: 0,
         seed: 1,
-        without: None,
     }
 }
 

@@ -113,7 +113,6 @@ impl Config {
             backlog_bytes_max: self.queue_bytes_max(),
             lag_entries_max: 10_000,
             seed,
-            without: None,
         }
     }
 

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use tidemark_log::{Error, Found, Log, Loss, Step, Verdict};
+use tidemark_mutant::Mutant;
 use tidemark_replica::{Boot, Config, Replica, Start, StateFound, boot};
 use tidemark_server::clerk::{self, Clerk};
 
 use super::agenda::{Latency, TICK, Time};
 use super::fault::Stop;
 use super::machine::{CommandLine, log_config, name_of};
-use super::plan::Sabotage;
 use super::process::{Process, Work};
 use super::sight::Sight;
 use super::state::{Applier, State};
@@ -99,12 +99,27 @@ impl World {
         let (seed, stored) = (config.seed, it.stored.clone());
         let mut replica = Replica::new(config, start, terms);
         replica.handle_applied(stored.position().index, stored.memory.progress().hash);
-        let without = match self.plan.without {
-            Some(Sabotage::Clerk(rule)) => Some(rule),
-            Some(Sabotage::Ledger(rule)) => Some(clerk::Rule::Overlay(rule)),
+        let mutant = match self.plan.mutant {
+            Some(Mutant::EvaluateBeforeFirstEntry) => Some(clerk::Rule::ApplyFirstEntry),
+            Some(Mutant::KeepOverlayAcrossTerms) => Some(clerk::Rule::OverlayDiesWithTerm),
+            Some(Mutant::IgnoreEntryTerm) => Some(clerk::Rule::MatchTerm),
+            Some(Mutant::AnswerFromUncommitted) => Some(clerk::Rule::SawCommitted),
+            Some(Mutant::SkipLeadershipCheck) => Some(clerk::Rule::ConfirmLeadership),
+            Some(Mutant::IgnoreOverlay) => {
+                Some(clerk::Rule::Overlay(tidemark_kv::sabotage::Rule::OverlayIsConsulted))
+            }
+            Some(Mutant::PruneUnderRead) => {
+                Some(clerk::Rule::Overlay(tidemark_kv::sabotage::Rule::OutstandingReadsPinOverlay))
+            }
+            Some(Mutant::PruneLaterWrites) => {
+                Some(clerk::Rule::Overlay(tidemark_kv::sabotage::Rule::PruningSparesLaterWrites))
+            }
+            Some(Mutant::AcceptForeignTicket) => {
+                Some(clerk::Rule::Overlay(tidemark_kv::sabotage::Rule::TicketDiesWithTerm))
+            }
             _ => None,
         };
-        let clerk = Clerk::new(replica, self.plan.limits, seed, without);
+        let clerk = Clerk::new(replica, self.plan.limits, seed, mutant);
         Ok(Ok(Process::new(machine, clerk, log, Applier::new(stored))))
     }
 
@@ -175,10 +190,6 @@ impl World {
             backlog_bytes_max: plan.backlog_bytes_max,
             lag_entries_max: plan.lag_entries_max,
             seed: self.rng.u64(..),
-            without: match plan.without {
-                Some(Sabotage::Replica(rule)) => Some(rule),
-                _ => None,
-            },
         }
     }
 

@@ -10,13 +10,14 @@ use bytes::Bytes;
 use fastrand::Rng;
 use tidemark_disk::{DirImage, Disk, Restore};
 use tidemark_log::{Error, FaultDisk, Index, Inspection, Log, Meta, Position, Term, Tier};
+use tidemark_mutant::Mutant;
 use tidemark_replica::{DiskId, Identity, Pledge};
 use tidemark_server::clerk::{Letter, Task};
 
 use super::calls::CallId;
 use super::fault::Stop;
 use super::machine::{LOG_DIR, RUNTIME_DIR, log_config, number_of};
-use super::plan::{Sabotage, pick};
+use super::plan::pick;
 use super::process::Process;
 use super::sight::Sight;
 use super::state::State;
@@ -262,7 +263,7 @@ impl World {
         (it.stored, it.rollback) = (State::default(), None);
         it.saved.clear();
         it.disk.delete(Path::new(LOG_DIR))?;
-        if let Some(old) = old.filter(|_| self.plan.without == Some(Sabotage::NewId)) {
+        if let Some(old) = old.filter(|_| self.plan.mutant == Some(Mutant::ReuseDiskId)) {
             let meta = Meta { host: old.encode(), ..Meta::default() };
             let found = Log::examine(Arc::new(it.disk.clone()), log_config(&self.plan));
             let _ = found.and_then(|found| found.accept_stepped(meta)?.close());

@@ -38,7 +38,8 @@ use std::time::Instant;
 
 use anyhow::bail;
 
-use self::plan::Sabotage;
+use tidemark_mutant::Mutant;
+
 use self::run::{digest, simulate_traced};
 use self::sight::Sight;
 use self::soak::Soak;
@@ -57,12 +58,12 @@ pub struct Args {
     /// Tell a single seed with every letter, call and write.
     #[arg(long)]
     detail: bool,
-    /// Break this rule, to see what comes of it.
-    #[arg(long, value_name = "RULE")]
-    without: Option<Sabotage>,
-    /// Break each rule in turn, and count the seeds that notice.
-    #[arg(long, conflicts_with = "without")]
-    without_each: bool,
+    /// Activate this deliberate bug, to see what comes of it. Needs a build with `--features mutants`.
+    #[arg(long, value_name = "NAME")]
+    mutant: Option<Mutant>,
+    /// Activate each mutant in turn, and count the seeds that notice.
+    #[arg(long, conflicts_with = "mutant")]
+    each_mutant: bool,
     /// Stop after this many seeds have failed.
     #[arg(long, default_value_t = 10)]
     failures_max: usize,
@@ -76,18 +77,13 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let seeds = args.seed..args.seed + args.seeds;
     let threads =
         args.threads.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
-    if args.without_each {
-        for sabotage in Sabotage::all() {
-            let soak = Soak::run(seeds.clone(), Some(sabotage), threads, args.failures_max, |_| {});
+    if args.each_mutant {
+        for mutant in Mutant::ALL.iter().copied() {
+            let soak = Soak::run(seeds.clone(), Some(mutant), threads, args.failures_max, |_| {});
             let first =
                 soak.failures.first_key_value().map(|(seed, it)| format!("seed {seed}: {it}"));
             let first = first.as_deref().and_then(|it| it.lines().next()).unwrap_or_default();
-            println!(
-                "{:27} {:3} of {:6}  {first}",
-                sabotage.name(),
-                soak.failures.len(),
-                soak.runs
-            );
+            println!("{:27} {:3} of {:6}  {first}", mutant.name(), soak.failures.len(), soak.runs);
         }
         return Ok(());
     }
@@ -96,7 +92,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
 
     let began = Instant::now();
-    let soak = Soak::run(seeds, args.without, threads, args.failures_max, |soak| {
+    let soak = Soak::run(seeds, args.mutant, threads, args.failures_max, |soak| {
         if soak.runs.is_multiple_of(args.seeds.div_ceil(20).max(1000)) {
             let failed: Vec<_> = soak.failures.keys().collect();
             eprintln!("{} of {} seeds; failed: {failed:?}", soak.runs, args.seeds);
@@ -114,7 +110,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 fn tell(seed: u64, args: &Args) -> anyhow::Result<()> {
-    let (run, mut lines) = simulate_traced(seed, args.without);
+    let (run, mut lines) = simulate_traced(seed, args.mutant);
     if args.detail {
         for line in &mut lines {
             line.level = trace::Level::Story;
@@ -122,6 +118,6 @@ fn tell(seed: u64, args: &Args) -> anyhow::Result<()> {
     }
     println!("{}", digest(&lines));
     let Some(violation) = run.violation else { return Ok(()) };
-    let without = args.without.map_or(String::new(), |it| format!(" --without {}", it.name()));
-    bail!("{violation}\nReplay it with: tidemark-sim --seed {seed}{without} --detail")
+    let mutant = args.mutant.map_or(String::new(), |it| format!(" --mutant {}", it.name()));
+    bail!("{violation}\nReplay it with: tidemark-sim --seed {seed}{mutant} --detail")
 }

@@ -3,58 +3,12 @@
 //! Each seed gets a cluster of its own shape and speed. Limits are tiny, so that what takes a
 //! server gigabytes takes a run a few dozen entries.
 
-use std::str::FromStr;
-
 use fastrand::Rng;
-use tidemark_kv::sabotage;
 use tidemark_log::Tier;
-use tidemark_replica::Rule;
-use tidemark_server::clerk::{self, Limits};
+use tidemark_mutant::Mutant;
+use tidemark_server::clerk::Limits;
 
 use super::agenda::{Latency, TICK, Time};
-
-/// A rule to break on purpose, to show that the checks would notice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Sabotage {
-    /// A clause of the rules of doubt.
-    Replica(Rule),
-    /// A rule by which answers are held back.
-    Clerk(clerk::Rule),
-    /// A rule of the overlay.
-    Ledger(sabotage::Rule),
-    /// Rule 7: an empty disk comes back under the id of the one that it replaces.
-    NewId,
-}
-
-impl Sabotage {
-    /// Every rule that can be broken.
-    pub fn all() -> impl Iterator<Item = Self> {
-        (Rule::ALL.map(Self::Replica).into_iter())
-            .chain([Self::NewId])
-            .chain(clerk::Rule::ALL.map(Self::Clerk))
-            .chain(sabotage::Rule::ALL.map(Self::Ledger))
-    }
-
-    /// The rule's name in the code.
-    pub fn name(self) -> String {
-        match self {
-            Self::Replica(rule) => format!("{rule:?}"),
-            Self::Clerk(rule) => format!("{rule:?}"),
-            Self::Ledger(rule) => format!("{rule:?}"),
-            Self::NewId => "NewId".to_owned(),
-        }
-    }
-}
-
-impl FromStr for Sabotage {
-    type Err = String;
-
-    fn from_str(name: &str) -> Result<Self, String> {
-        Self::all().find(|it| it.name().eq_ignore_ascii_case(name)).ok_or_else(|| {
-            format!("choose one of {}", Self::all().map(Self::name).collect::<Vec<_>>().join(", "))
-        })
-    }
-}
 
 /// How long things take, and how the network misbehaves apart from partitions.
 #[derive(Clone, Copy, Debug)]
@@ -105,7 +59,7 @@ impl Weather {
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub seed: u64,
-    pub without: Option<Sabotage>,
+    pub mutant: Option<Mutant>,
     pub tier: Tier,
     /// The initial members. They are the first machines.
     pub founders: usize,
@@ -160,11 +114,11 @@ impl Plan {
         }
     }
 
-    pub fn draw(seed: u64, without: Option<Sabotage>) -> Self {
+    pub fn draw(seed: u64, mutant: Option<Mutant>) -> Self {
         let rng = &mut Rng::with_seed(seed);
         Self {
             seed,
-            without,
+            mutant,
             tier: pick(rng, [Tier::Strict, Tier::Relaxed]),
             founders: pick(rng, [1, 3, 3, 3, 3, 3, 3, 5, 5, 5]),
             spares: pick(rng, [0, 0, 0, 1, 2]),

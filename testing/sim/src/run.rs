@@ -4,8 +4,10 @@ use std::cell::RefCell;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 
+use tidemark_mutant::Mutant;
+
 use super::nemesis::Nemesis;
-use super::plan::{Plan, Sabotage};
+use super::plan::Plan;
 use super::sight::{Sight, Tally};
 use super::trace::{self, Level, Line, story};
 use super::violation::{Checked, Violation, broken};
@@ -28,8 +30,9 @@ pub struct Run {
 }
 
 /// Runs one seed.
-pub fn simulate(seed: u64, without: Option<Sabotage>) -> Run {
-    let mut world = World::new(Plan::draw(seed, without));
+pub fn simulate(seed: u64, mutant: Option<Mutant>) -> Run {
+    let _activation = tidemark_mutant::activate(mutant);
+    let mut world = World::new(Plan::draw(seed, mutant));
     story!("{:?}", world.plan);
     let violation = guarded(|| {
         let mut nemesis = Nemesis::new(seed);
@@ -49,8 +52,8 @@ pub fn simulate(seed: u64, without: Option<Sabotage>) -> Run {
 }
 
 /// Runs one seed, and tells what happened.
-pub fn simulate_traced(seed: u64, without: Option<Sabotage>) -> (Run, Vec<Line>) {
-    trace::record(|| simulate(seed, without))
+pub fn simulate_traced(seed: u64, mutant: Option<Mutant>) -> (Run, Vec<Line>) {
+    trace::record(|| simulate(seed, mutant))
 }
 
 /// The story, and then the last moments in detail.

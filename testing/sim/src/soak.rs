@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
-use super::plan::Sabotage;
+use tidemark_mutant::Mutant;
+
 use super::run::simulate;
 use super::sight::Tally;
 use super::violation::Violation;
@@ -28,7 +29,7 @@ impl Soak {
     /// Runs the seeds in order, until they are done or `failures_max` have failed.
     pub fn run(
         seeds: Range<u64>,
-        without: Option<Sabotage>,
+        mutant: Option<Mutant>,
         threads: usize,
         failures_max: usize,
         progress: impl Fn(&Self) + Sync,
@@ -40,7 +41,7 @@ impl Soak {
                 if seed >= seeds.end {
                     return;
                 }
-                let run = simulate(seed, without);
+                let run = simulate(seed, mutant);
                 let mut soak = soak.lock();
                 soak.runs += 1;
                 soak.steps += run.steps;

@@ -12,7 +12,7 @@ use tidemark_log::{Index, Position, Term, Tier};
 
 use super::Replica;
 use crate::message::{Body, Content};
-use crate::{Action, DiskId, Message, Name, Rule};
+use crate::{Action, DiskId, Message, Mutant, Name};
 
 /// Raft resends what matters, so a hung disk need not make these pile up.
 const HELD_MAX: usize = 1024;
@@ -173,7 +173,7 @@ impl Replica {
         self.acknowledge();
         self.tell_synced();
 
-        if !self.durability.is_saving() || !self.config.keeps(Rule::FlushVote) {
+        if !self.durability.is_saving() || !crate::lacks(Mutant::SendBeforeVoteSynced) {
             let mut held = std::mem::take(&mut self.outbox.held);
             for (to, content) in held.drain(..) {
                 self.send(to, content);

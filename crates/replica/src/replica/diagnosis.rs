@@ -89,7 +89,7 @@ impl Replica {
             None => self.testimony_without_vote(voter, longest),
         };
         let testimonies: Vec<Testimony> = self.membership().voters().map(testimony).collect();
-        self.config.tier == Tier::Strict && early_commit::must_wait(&self.config, &testimonies)
+        self.config.tier == Tier::Strict && early_commit::must_wait(&testimonies)
     }
 
     /// Holds the election on paper, for the longest log, among the voters that answer.

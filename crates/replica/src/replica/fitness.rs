@@ -4,12 +4,12 @@
 
 use super::Replica;
 use crate::health::Health;
-use crate::{Member, Rule, Space, Stall};
+use crate::{Member, Mutant, Space, Stall};
 
 impl Replica {
     /// Says which work on the disk has stopped making progress, if any. Call it before each tick.
     pub fn set_stall(&mut self, stall: Option<Stall>) {
-        let stall = stall.filter(|_| self.config.keeps(Rule::StalledStepsAside));
+        let stall = stall.filter(|_| crate::lacks(Mutant::IgnoreStall));
         self.gossip.news |= stall.is_some() != self.stall().is_some();
         self.stalls.note(stall, self.now);
     }

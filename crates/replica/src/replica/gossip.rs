@@ -9,7 +9,7 @@ use super::persist::Unsaved;
 use crate::config::ELECTION_TICKS;
 use crate::message::Body;
 use crate::report::{Founding, Orders, Report, Stamp, Standing};
-use crate::{Action, Member, Membership, Message, Name, Renewal, Rule, Start};
+use crate::{Action, Member, Membership, Message, Mutant, Name, Renewal, Start};
 
 const CALLERS_MAX: usize = 16;
 /// How long a caller, or a stranger, is remembered after its last report.
@@ -319,7 +319,7 @@ impl Replica {
     fn is_old_copy(&self, remembered: Option<Standing>) -> bool {
         remembered
             .is_some_and(|it| it.boot != self.gossip.boot && !self.gossip.at_start.covers(&it))
-            && self.config.keeps(Rule::Witness)
+            && crate::lacks(Mutant::IgnoreWitness)
     }
 
     fn vet(&mut self) {
@@ -329,12 +329,12 @@ impl Replica {
         let heard = |it: &&Member| it.disk == self.identity.disk || self.peers.latest(it).is_some();
         self.gossip.vetted = self.membership().voters().filter(heard).count()
             >= self.membership().majority()
-            || !self.config.keeps(Rule::Vetting);
+            || !crate::lacks(Mutant::SkipVerification);
         self.gossip.news |= self.gossip.vetted;
     }
 
     fn obey(&mut self, orders: Orders) {
-        if orders.diverged && self.config.keeps(Rule::DiscardDiverged) {
+        if orders.diverged && crate::lacks(Mutant::KeepDiverged) {
             let why = "what this node holds as committed contradicts the leader's log";
             return self.renew(Renewal::Wipe, why);
         }
@@ -356,8 +356,8 @@ impl Replica {
         let storage = self.storage();
         let held = storage.holds(target) || storage.terms.base().index > target.index;
         let durable = self.durability.durable() >= target.index
-            || !self.config.keeps(Rule::DoubtTargetDurable);
-        if (held && durable) || !self.config.keeps(Rule::DoubtTarget) {
+            || !crate::lacks(Mutant::EndDoubtBeforeDurable);
+        if (held && durable) || !crate::lacks(Mutant::EndDoubtEarly) {
             tracing::info!("no longer in doubt: the log has caught up with the leader's");
             self.identity.doubt = None;
             self.identity.intent = None;

@@ -4,7 +4,7 @@
 //! Concurrent requests therefore meet in one place, and make one list of disks and not several.
 
 use super::Replica;
-use crate::{Charter, InitError, Member, Membership, Name, Role, Rule};
+use crate::{Charter, InitError, Member, Membership, Mutant, Name, Role};
 
 impl Replica {
     /// Takes one repetition of the operator's request to create a cluster with this id, which is
@@ -44,7 +44,7 @@ impl Replica {
     /// all its initial members are new, it would serve an empty ledger and sell every slot again.
     /// This does nothing unless the simulator has switched that rule off.
     pub(super) fn create_unasked_if_sabotaged(&mut self) {
-        if !self.config.keeps(Rule::ExplicitInit)
+        if !crate::lacks(Mutant::InitUnasked)
             && *self.creator() == self.config.name
             && self.check_all_new().is_ok()
         {
@@ -68,7 +68,7 @@ impl Replica {
     /// nobody who could object, so only a call from the other four prevents a second cluster.
     pub(super) fn has_listened(&self) -> bool {
         let long_enough = self.now >= self.config.listen_ticks;
-        (long_enough || !self.config.keeps(Rule::ListenBeforeInit))
+        (long_enough || !crate::lacks(Mutant::InitWithoutListening))
             && self.gossip.stranger.is_none()
     }
 
@@ -143,7 +143,8 @@ impl Replica {
                 None => return Err(InitError::Saving(name.clone())),
             }
         }
-        let excused = if self.config.keeps(Rule::AllNew) { 0 } else { (names.len() - 1) / 2 };
+        let excused =
+            if crate::lacks(Mutant::InitWithMajority) { 0 } else { (names.len() - 1) / 2 };
         let missing = self.missing_initial_members();
         if missing.len() > excused {
             return Err(InitError::Missing(missing));

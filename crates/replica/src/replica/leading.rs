@@ -15,7 +15,7 @@ use super::persist::Unsaved;
 use crate::config::{ELECTION_TICKS, REPORT_TICKS};
 use crate::report::Orders;
 use crate::storage::raft_entry;
-use crate::{Action, DiskId, Kind, Loss, Member, Rule, early_commit};
+use crate::{Action, DiskId, Kind, Loss, Member, Mutant, early_commit};
 
 /// Appends of old entries that one follower may have yet to acknowledge. They are large.
 const OLD_APPENDS_IN_FLIGHT_MAX: usize = 4;
@@ -156,7 +156,7 @@ impl Replica {
         // raft-rs has just appended the term's first entry.
         let first = self.next_index() - 1;
         let in_doubt = self.voting.won_in_doubt;
-        let voids = if in_doubt && self.config.keeps(Rule::Voids) { self.window() } else { 0 };
+        let voids = if in_doubt && crate::lacks(Mutant::NoVoidEntries) { self.window() } else { 0 };
         self.leading = Some(Leading {
             term: self.raft.term,
             opening: first + voids,
@@ -194,7 +194,7 @@ impl Replica {
         leading.followers.remove(&disk);
         let next_index = self.next_index().0;
         if let Some(progress) = self.raft.mut_prs().get_mut(disk.0)
-            && self.config.keeps(Rule::Rewind)
+            && crate::lacks(Mutant::NoRewind)
         {
             progress.matched = 0;
             progress.become_probe();
@@ -374,7 +374,7 @@ impl Replica {
             others.map(|(id, it)| (self.synced_on(DiskId(*id)), *id, it.ins.count())).collect();
         others.sort_unstable();
         let voters = self.membership().voters().count();
-        let needed = match early_commit::quorum(&self.config, voters) {
+        let needed = match early_commit::quorum(voters) {
             quorum if self.config.tier == Tier::Strict && quorum <= voters => quorum - 1,
             _ => voters / 2,
         };

@@ -8,7 +8,7 @@ use tidemark_log::{Entry, Index, Meta, Notice, Op, Position, Term, Terms, Ticket
 use super::Replica;
 use crate::config::ELECTION_TICKS;
 use crate::storage::{log_entry, weight};
-use crate::{Action, Kind, Membership, Renewal, Rule};
+use crate::{Action, Kind, Membership, Mutant, Renewal};
 
 /// How long a change that nothing waits for, such as what was witnessed, may go unsaved.
 const LAZY_SAVE_TICKS: u64 = 7 * ELECTION_TICKS;
@@ -242,7 +242,7 @@ impl Replica {
                 // commit with a new voter, whom this node would not ask if it then lost power.
                 let reshaping =
                     self.identity.pending.iter().any(|it| it.position.index <= entry.index);
-                if (opens_term || reshaping) && self.config.keeps(Rule::FlushFirstEntry) {
+                if (opens_term || reshaping) && crate::lacks(Mutant::NoSyncBarrier) {
                     self.durability.note_barrier(entry.index);
                     flush = true;
                 }

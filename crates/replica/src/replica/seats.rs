@@ -10,7 +10,7 @@ use tidemark_log::{Position, Tier};
 
 use super::Replica;
 use super::persist::Unsaved;
-use crate::{DiskId, Kind, Member, Membership, Renewal, Role, Rule};
+use crate::{DiskId, Kind, Member, Membership, Mutant, Renewal, Role};
 
 /// The identity, which holds the membership more than once, must fit beside the vote.
 const MEMBERS_MAX: usize = 16;
@@ -137,8 +137,7 @@ impl Replica {
     /// fall two changes behind, as [`Self::commit_superseded_memberships`] describes.
     fn has_committed_in_own_term(&self) -> bool {
         self.leading.as_ref().is_some_and(|leading| {
-            self.committed().index >= leading.opening
-                || !self.config.keeps(Rule::CommitBeforeChange)
+            self.committed().index >= leading.opening || !crate::lacks(Mutant::ChangeBeforeCommit)
         })
     }
 
@@ -158,7 +157,9 @@ impl Replica {
     fn commit_superseded_memberships(&mut self) {
         let Some(latest) = self.pending_in_log().max() else { return };
         let superseded = self.pending_in_log().filter(|position| *position < latest).max();
-        if let Some(position) = superseded.filter(|_| self.config.keeps(Rule::AdoptPredecessor)) {
+        if let Some(position) =
+            superseded.filter(|_| crate::lacks(Mutant::IgnoreSupersededMembership))
+        {
             self.raft.raft_log.commit_to(position.index.0);
         }
     }
@@ -338,7 +339,7 @@ impl Replica {
     pub(super) fn reconfigure_raft(&mut self, previous: &Membership) {
         let membership = &self.identity.membership;
         if self.config.tier == Tier::Relaxed {
-            let window = if self.config.keeps(Rule::Window) { self.window() } else { u64::MAX };
+            let window = if crate::lacks(Mutant::NoAckWindow) { self.window() } else { u64::MAX };
             self.durability.set_window(window);
         }
         let changed = |role: Role| {

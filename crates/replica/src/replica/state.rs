@@ -10,7 +10,7 @@ use super::Replica;
 use super::persist::Unsaved;
 use crate::audit::Audit;
 use crate::config::ELECTION_TICKS;
-use crate::{Action, DiskId, Member, Membership, Name, Renewal, Rule, Space};
+use crate::{Action, DiskId, Member, Membership, Mutant, Name, Renewal, Space};
 
 /// Failed fetches in a row after which another donor is tried.
 const FAILURES_MAX: u32 = 3;
@@ -195,7 +195,7 @@ impl Replica {
         {
             self.learn_membership(&membership);
         }
-        if self.handle_commit(applied) || !self.config.keeps(Rule::StateIsSnapshot) {
+        if self.handle_commit(applied) || !crate::lacks(Mutant::IgnoreStateAhead) {
             return;
         }
         if applied.index > self.committed().index {

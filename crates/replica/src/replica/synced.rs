@@ -8,7 +8,7 @@ use tidemark_log::{Index, Position, Tier};
 
 use super::Replica;
 use crate::early_commit::{self, Testimony};
-use crate::{DiskId, Member, Rule};
+use crate::{DiskId, Member, Mutant};
 
 impl Replica {
     /// The highest index that may count towards an early commit on this node's word.
@@ -22,7 +22,7 @@ impl Replica {
         let unadopted = self.identity.pending.iter().map(|it| it.position);
         let first = unadopted.filter(|position| self.storage().holds(*position)).min();
         match first {
-            Some(first) if self.config.keeps(Rule::NoEarlyReshaping) => first.index - 1,
+            Some(first) if crate::lacks(Mutant::EarlyCommitPastMembership) => first.index - 1,
             _ => self.last().index,
         }
     }
@@ -33,7 +33,7 @@ impl Replica {
         let answers = |voter: &&Member| {
             voter.disk == self.identity.disk || self.peers.present(voter, self.now).is_some()
         };
-        voters().filter(answers).count() >= early_commit::quorum(&self.config, voters().count())
+        voters().filter(answers).count() >= early_commit::quorum(voters().count())
             && self.early_commit_limit() == self.last().index
     }
 
@@ -65,7 +65,7 @@ impl Replica {
             return;
         }
         let synced = self.membership().voters().map(|voter| self.synced_on(voter.disk)).collect();
-        let Some(index) = early_commit::synced_by_quorum(&self.config, synced) else { return };
+        let Some(index) = early_commit::synced_by_quorum(synced) else { return };
         let index = index.min(self.early_commit_limit());
         // As in Raft, only an entry of the leader's own term commits by being counted.
         let term = self.raft.term;

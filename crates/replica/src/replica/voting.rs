@@ -18,7 +18,7 @@ use super::consensus::position;
 use crate::config::ELECTION_TICKS;
 use crate::early_commit::{self, Testimony};
 use crate::election::{Ballot, Outcome, judge};
-use crate::{DiskId, Member, Rule};
+use crate::{DiskId, Member, Mutant};
 
 /// On disks so slow that a vote outlasts the timeout, each failure doubles it, up to this often.
 const BACKOFFS_MAX: u32 = 4;
@@ -131,7 +131,7 @@ impl Replica {
                 let below_mark = Some(last) < self.identity.doubt;
                 if !(below_mark
                     && self.config.tier == Tier::Strict
-                    && self.config.keeps(Rule::VoteAboveMark))
+                    && crate::lacks(Mutant::VoteBelowMark))
                 {
                     self.step(message);
                 }
@@ -179,9 +179,7 @@ impl Replica {
             Some(_) if self.config.tier == Tier::Strict => Ballot::Sure,
             Some((_, doubt)) => Ballot::granted(*doubt),
             None if voter.disk != self.identity.disk => self.ballot_of_silent(voter),
-            None if self.config.keeps(Rule::OwnVoteAboveMark) => {
-                Ballot::granted(self.identity.doubt)
-            }
+            None if crate::lacks(Mutant::OwnVoteBelowMark) => Ballot::granted(self.identity.doubt),
             None => Ballot::Sure,
         };
         let ballots: Vec<Ballot> = self.membership().voters().map(ballot).collect();
@@ -202,7 +200,7 @@ impl Replica {
             None => self.testimony_without_vote(voter, last),
         };
         let testimonies: Vec<Testimony> = self.membership().voters().map(testimony).collect();
-        early_commit::must_wait(&self.config, &testimonies)
+        early_commit::must_wait(&testimonies)
     }
 
     fn has_heard_since_restart(&self, voter: &Member) -> bool {
@@ -212,7 +210,7 @@ impl Replica {
 
     fn ballot_of_silent(&self, voter: &Member) -> Ballot {
         let gone = self.peers.is_gone(voter, self.now)
-            || (!self.config.keeps(Rule::SilenceIsNotGone)
+            || (!crate::lacks(Mutant::SilenceIsGone)
                 && self.peers.present(voter, self.now).is_none());
         if gone { Ballot::Gone } else { Ballot::Missing }
     }

@@ -7,7 +7,7 @@ use tidemark_log::{Index, Position};
 
 use super::Replica;
 use crate::config::ELECTION_TICKS;
-use crate::{Rule, Stall};
+use crate::{Mutant, Stall};
 
 /// A log that has synced nothing for this long is hung, and not merely slow.
 const HUNG_LOG_TICKS: u64 = 8 * ELECTION_TICKS;
@@ -77,7 +77,7 @@ impl Replica {
     /// its log has yet to drop the claim. A watcher that read index 10 now would see a second sale.
     fn last_committed_in_log(&self) -> Index {
         let committed = self.committed().index;
-        if !self.config.keeps(Rule::WatchWrittenOnly) {
+        if !crate::lacks(Mutant::WatchUnwritten) {
             return committed;
         }
         // This falls back as soon as a truncation is submitted, and rises again only when the log

@@ -2,14 +2,15 @@
 
 use tidemark_kv::Refusal;
 use tidemark_log::Tier::Strict;
-use tidemark_replica::{Rule, Space, Waiting};
+use tidemark_mutant::Mutant;
+use tidemark_replica::{Space, Waiting};
 use tidemark_server::failure::Failure;
 
 use super::story::{A_WHILE, LONG, Story, breaks, heals};
 use crate::sim::agenda::TICK;
 use crate::sim::calls::Ask;
 use crate::sim::fault::{Fault, Stop};
-use crate::sim::plan::{Plan, Sabotage};
+use crate::sim::plan::Plan;
 use crate::sim::violation::{Checked, Promise, require};
 use crate::sim::world::World;
 
@@ -39,7 +40,7 @@ fn a_leader_whose_state_hangs_hands_over_and_its_clients_are_served() {
     let plan = Plan::plain(Strict, 5);
     heals(&plan, story);
     heals(&Plan { costly_every: Some(1), ..Plan::plain(Strict, 5) }, story);
-    breaks(Promise::Liveness, Sabotage::Replica(Rule::StalledStepsAside), &plan, story);
+    breaks(Promise::Liveness, Mutant::IgnoreStall, &plan, story);
 }
 
 #[test]

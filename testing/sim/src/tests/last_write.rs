@@ -2,7 +2,7 @@
 
 use tidemark_log::Index;
 use tidemark_log::Tier::Strict;
-use tidemark_replica::Rule;
+use tidemark_mutant::Mutant;
 
 use super::rules::needs;
 use super::story::{A_WHILE, LONG, Story, heals, is_append};
@@ -60,7 +60,7 @@ fn a_write_that_only_a_bare_majority_holds_is_marked_before_it_is_acknowledged()
         |world| one_damaged_node_meets_two_behind(world, Damage::Zeroed, 4800),
     ];
     for story in stories {
-        needs(Rule::EarlyQuorum, Promise::Durability, &five(), story);
+        needs(Mutant::EarlyCommitByMajority, Promise::Durability, &five(), story);
     }
 }
 
@@ -81,13 +81,13 @@ fn two_damaged_nodes_meet_one_behind(world: &mut World, restart_again: bool) -> 
 #[test]
 fn two_intents_in_a_bare_majority_make_it_wait() {
     let story: Story = |world| two_damaged_nodes_meet_one_behind(world, false);
-    needs(Rule::AwaitEarlyCommit, Promise::Durability, &five(), story);
+    needs(Mutant::IgnoreEarlyCommit, Promise::Durability, &five(), story);
 }
 
 #[test]
 fn an_intent_outlives_the_repair_of_the_log() {
     let story: Story = |world| two_damaged_nodes_meet_one_behind(world, true);
-    needs(Rule::KeepIntent, Promise::Durability, &five(), story);
+    needs(Mutant::ForgetIntent, Promise::Durability, &five(), story);
 }
 
 /// Only these machines sync a write, and none of them tells the leader. Returns before any marks it.
@@ -123,7 +123,7 @@ fn one_intent_does_not_hold_up_a_bare_majority() {
 
 #[test]
 fn a_write_that_was_torn_on_every_node_needs_no_operator() {
-    needs(Rule::TornIfNobodyHolds, Promise::Liveness, &five(), |world| {
+    needs(Mutant::AwaitTornWrite, Promise::Liveness, &five(), |world| {
         let all = world.come_to_rest()?;
         sync_without_committing(world, all[0], &all)?;
         world.damage_last_writes(&all)?;
@@ -163,7 +163,7 @@ fn three_damaged_last_writes_need_no_operator_while_a_fourth_node_has_the_write(
 /// left, and one absent: too few for those voters to suspect an early commit.
 #[test]
 fn a_membership_commits_only_once_it_is_marked() {
-    needs(Rule::NoEarlyReshaping, Promise::Durability, &five(), |world| {
+    needs(Mutant::EarlyCommitPastMembership, Promise::Durability, &five(), |world| {
         let [leader, removed, damaged @ .., behind] = world.come_to_rest()?;
         // `behind` hears of the new membership without its entry, and the others the reverse.
         world.censor(move |from, to, letter| {

@@ -2,7 +2,8 @@
 
 use tidemark_disk::Restore;
 use tidemark_log::Tier::{Relaxed, Strict};
-use tidemark_replica::{Change, Pledge, Rule};
+use tidemark_mutant::Mutant;
+use tidemark_replica::{Change, Pledge};
 use tidemark_server::clerk::{Job, Letter};
 
 use super::story::{A_WHILE, Story, breaks, ends_in, heals, is_append, pledge};
@@ -10,7 +11,7 @@ use crate::sim::agenda::TICK;
 use crate::sim::calls::Ask;
 use crate::sim::fault::{Fault, Stop};
 use crate::sim::harm::Harm;
-use crate::sim::plan::{Plan, Sabotage};
+use crate::sim::plan::Plan;
 use crate::sim::sight::Sight;
 use crate::sim::violation::{Checked, Promise};
 use crate::sim::world::World;
@@ -82,7 +83,7 @@ fn a_new_leader_changes_no_membership_before_it_has_committed_in_its_term() {
     let story: Story = |world| shrink_twice(world, SecondRemoval::AfterTheElection);
     let plan = Plan::plain(Strict, 5);
     heals(&plan, story);
-    breaks(Promise::Majority, Sabotage::Replica(Rule::CommitBeforeChange), &plan, story);
+    breaks(Promise::Majority, Mutant::ChangeBeforeCommit, &plan, story);
 }
 
 #[test]
@@ -90,7 +91,7 @@ fn a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before
     let story: Story = |world| shrink_twice(world, SecondRemoval::BeforeTheRestart);
     let plan = Plan::plain(Strict, 5);
     heals(&plan, story);
-    breaks(Promise::Durability, Sabotage::Replica(Rule::AdoptPredecessor), &plan, story);
+    breaks(Promise::Durability, Mutant::IgnoreSupersededMembership, &plan, story);
 }
 
 /// The removal is synced by the leader and the removed node, so only one of the two voters that are

@@ -2,7 +2,7 @@
 //! thousands of runs, a story does, which keeps every promise as long as the rule stays.
 
 use tidemark_log::Tier::{Relaxed, Strict};
-use tidemark_replica::Rule;
+use tidemark_mutant::Mutant;
 
 use super::seeds::threads;
 use super::story::{A_WHILE, Story, breaks, ends_in, heals};
@@ -10,49 +10,48 @@ use crate::sim::agenda::TICK;
 use crate::sim::calls::Ask;
 use crate::sim::fault::{Fault, Stop};
 use crate::sim::harm::{Damage, Harm};
-use crate::sim::plan::{Plan, Sabotage, Weather};
+use crate::sim::plan::{Plan, Weather};
 use crate::sim::sight::Sight;
 use crate::sim::soak::Soak;
 use crate::sim::violation::{Checked, Promise};
 use crate::sim::world::World;
 
-const BY_STORY: [Rule; 15] = [
-    Rule::StalledStepsAside,
-    Rule::EarlyQuorum,
-    Rule::NoEarlyReshaping,
-    Rule::KeepIntent,
-    Rule::AwaitEarlyCommit,
-    Rule::TornIfNobodyHolds,
-    Rule::Rewind,
-    Rule::UnknownMark,
-    Rule::MajorityOfMarks,
-    Rule::Window,
-    Rule::FlushFirstEntry,
-    Rule::DiscardDiverged,
-    Rule::AllNew,
-    Rule::AdoptPredecessor,
-    Rule::ListenBeforeInit,
+const BY_STORY: [Mutant; 15] = [
+    Mutant::IgnoreStall,
+    Mutant::EarlyCommitByMajority,
+    Mutant::EarlyCommitPastMembership,
+    Mutant::ForgetIntent,
+    Mutant::IgnoreEarlyCommit,
+    Mutant::AwaitTornWrite,
+    Mutant::NoRewind,
+    Mutant::TrustStaleMark,
+    Mutant::IgnoreMarksAbove,
+    Mutant::NoAckWindow,
+    Mutant::NoSyncBarrier,
+    Mutant::KeepDiverged,
+    Mutant::InitWithMajority,
+    Mutant::IgnoreSupersededMembership,
+    Mutant::InitWithoutListening,
 ];
 
 /// The log makes a save durable only with every entry before it, so the end of a doubt can never
 /// outlast its target, nor be voted on sooner. The clause is for a log that does not.
-const REDUNDANT: Rule = Rule::DoubtTargetDurable;
+const REDUNDANT: Mutant = Mutant::EndDoubtBeforeDurable;
 
 #[test]
+#[cfg_attr(not(feature = "mutants"), ignore = "needs --features mutants")]
 fn random_runs_notice_the_absence_of_every_other_rule() {
-    let by_seed = Sabotage::all().filter(|sabotage| match sabotage {
-        Sabotage::Replica(rule) => !BY_STORY.contains(rule) && *rule != REDUNDANT,
-        _ => true,
-    });
-    for sabotage in by_seed {
-        let soak = Soak::run(0..10_000, Some(sabotage), threads(), 1, |_| {});
-        assert!(!soak.failures.is_empty(), "nothing noticed the absence of {sabotage:?}");
+    let by_seed =
+        Mutant::ALL.iter().copied().filter(|it| !BY_STORY.contains(it) && *it != REDUNDANT);
+    for mutant in by_seed {
+        let soak = Soak::run(0..10_000, Some(mutant), threads(), 1, |_| {});
+        assert!(!soak.failures.is_empty(), "nothing noticed {mutant:?}");
     }
 }
 
-pub fn needs(rule: Rule, promise: Promise, plan: &Plan, story: Story) {
+pub fn needs(mutant: Mutant, promise: Promise, plan: &Plan, story: Story) {
     heals(plan, story);
-    breaks(promise, Sabotage::Replica(rule), plan, story);
+    breaks(promise, mutant, plan, story);
 }
 
 /// A relaxed cluster that flushes only when a rule makes it.
@@ -64,7 +63,7 @@ pub fn lazy(founders: usize) -> Plan {
 /// Trap 2 as well: the leader's heartbeats name a commit index that the follower no longer has.
 #[test]
 fn a_follower_that_lost_its_tail_catches_up_in_an_idle_cluster() {
-    needs(Rule::Rewind, Promise::Liveness, &Plan::plain(Strict, 3), |world| {
+    needs(Mutant::NoRewind, Promise::Liveness, &Plan::plain(Strict, 3), |world| {
         let [leader, follower, _] = world.cast();
         world.write(leader, 3)?;
         world.tear(&[follower], Stop::Kill)
@@ -74,7 +73,7 @@ fn a_follower_that_lost_its_tail_catches_up_in_an_idle_cluster() {
 #[test]
 fn a_log_that_lost_its_marks_may_have_acknowledged_more_than_those_that_are_left() {
     let plan = Plan { segment_size: 64 << 10, ..Plan::plain(Strict, 3) };
-    needs(Rule::UnknownMark, Promise::Durability, &plan, |world| {
+    needs(Mutant::TrustStaleMark, Promise::Durability, &plan, |world| {
         let [leader, forgetful, behind] = world.cast();
         world.write(leader, 3)?;
         world.catch_up()?;
@@ -97,12 +96,12 @@ fn a_relaxed_cluster_that_lost_flushed_entries_waits_for_the_operator() {
     };
     let plan = Plan::plain(Relaxed, 3);
     ends_in(Sight::AwaitsOperator, &plan, story);
-    breaks(Promise::Durability, Sabotage::Replica(Rule::MajorityOfMarks), &plan, story);
+    breaks(Promise::Durability, Mutant::IgnoreMarksAbove, &plan, story);
 }
 
 #[test]
 fn voids_cover_every_lost_index_however_slow_the_flushes_were() {
-    needs(Rule::Window, Promise::Voids, &lazy(3), |world| {
+    needs(Mutant::NoAckWindow, Promise::Voids, &lazy(3), |world| {
         let [leader, ..] = world.cast::<3>();
         world.hang_flushes(&[0, 1, 2], 3 * world.plan.window * TICK + A_WHILE / 4)?;
         for _ in 0..3 * world.plan.window {
@@ -118,7 +117,7 @@ fn voids_cover_every_lost_index_however_slow_the_flushes_were() {
 /// election with a log that is longer, and in which other writes have the indexes of theirs.
 #[test]
 fn a_leader_from_before_a_lost_term_cannot_give_its_indexes_to_other_writes() {
-    needs(Rule::FlushFirstEntry, Promise::Voids, &lazy(3), |world| {
+    needs(Mutant::NoSyncBarrier, Promise::Voids, &lazy(3), |world| {
         let [first, second, third] = world.cast();
         world.isolate(&[first]);
         for _ in 0..6 {
@@ -134,7 +133,7 @@ fn a_leader_from_before_a_lost_term_cannot_give_its_indexes_to_other_writes() {
 
 #[test]
 fn a_learner_that_applied_lost_writes_starts_afresh() {
-    needs(Rule::DiscardDiverged, Promise::Liveness, &lazy(3), |world| {
+    needs(Mutant::KeepDiverged, Promise::Liveness, &lazy(3), |world| {
         world.add_learner()?;
         let [leader, ..] = world.cast::<3>();
         world.hang_flushes(&[0, 1, 2], 10 * TICK)?;
@@ -155,7 +154,7 @@ fn two_empty_disks_of_three_found_no_second_cluster() {
     };
     let plan = Plan::plain(Strict, 3);
     ends_in(Sight::AwaitsOperator, &plan, story);
-    breaks(Promise::OneLeader, Sabotage::Replica(Rule::AllNew), &plan, story);
+    breaks(Promise::OneLeader, Mutant::InitWithMajority, &plan, story);
 }
 
 /// Grows a cluster of one to three, and restarts its founder on an empty disk.
@@ -174,7 +173,7 @@ fn replace_the_disk_of_a_sole_founder(world: &mut World) -> Checked {
 
 #[test]
 fn a_sole_founder_on_an_empty_disk_waits_for_the_cluster_that_it_cannot_hear() {
-    needs(Rule::ExplicitInit, Promise::OneLeader, &Plan::plain(Strict, 1), |world| {
+    needs(Mutant::InitUnasked, Promise::OneLeader, &Plan::plain(Strict, 1), |world| {
         replace_the_disk_of_a_sole_founder(world)?;
         world.isolate(&[0]);
         world.run_for(A_WHILE)
@@ -183,7 +182,7 @@ fn a_sole_founder_on_an_empty_disk_waits_for_the_cluster_that_it_cannot_hear() {
 
 #[test]
 fn a_sole_founder_on_an_empty_disk_refuses_an_init_that_comes_as_it_starts() {
-    needs(Rule::ListenBeforeInit, Promise::OneLeader, &Plan::plain(Strict, 1), |world| {
+    needs(Mutant::InitWithoutListening, Promise::OneLeader, &Plan::plain(Strict, 1), |world| {
         replace_the_disk_of_a_sole_founder(world)?;
         world.init_through(0)
     });
@@ -192,7 +191,7 @@ fn a_sole_founder_on_an_empty_disk_refuses_an_init_that_comes_as_it_starts() {
 #[test]
 fn a_cluster_whose_disks_all_failed_to_mount_serves_its_ledger_once_they_are_back() {
     for founders in [1, 3, 5] {
-        needs(Rule::ExplicitInit, Promise::OneLeader, &Plan::plain(Strict, founders), |world| {
+        needs(Mutant::InitUnasked, Promise::OneLeader, &Plan::plain(Strict, founders), |world| {
             let all: Vec<usize> = (0..world.plan.founders).collect();
             world.write(0, 3)?;
             world.restart(&all, Stop::PowerLoss, &[Harm::Unmounted])?;

@@ -1,6 +1,7 @@
 //! The words in which stories are told.
 
 use tidemark_log::{Index, Position};
+use tidemark_mutant::Mutant;
 use tidemark_replica::{Pledge, Replica};
 use tidemark_server::clerk::{Answer, Job, Letter};
 
@@ -9,7 +10,7 @@ use crate::sim::calls::{Ask, CallId};
 use crate::sim::fault::{Fault, Stop};
 use crate::sim::harm::{Damage, Harm};
 use crate::sim::machine::Set;
-use crate::sim::plan::{Plan, Sabotage};
+use crate::sim::plan::Plan;
 use crate::sim::run::{digest, guarded};
 use crate::sim::sight::Sight;
 use crate::sim::trace;
@@ -27,6 +28,7 @@ const TELLINGS: u64 = 24;
 pub type Story = fn(&mut World) -> Checked;
 
 fn tell(plan: Plan, story: Story) -> Checked<Sight> {
+    let _activation = tidemark_mutant::activate(plan.mutant);
     let mut world = World::new(plan);
     world.loaded = false;
     guarded(|| {
@@ -51,13 +53,17 @@ pub fn heals(plan: &Plan, story: Story) {
     ends_in(Sight::Healed, plan, story);
 }
 
-/// Without the rule, some telling breaks that promise.
-pub fn breaks(promise: Promise, without: Sabotage, plan: &Plan, story: Story) {
-    let tellings = (0..TELLINGS)
-        .map(|seed| tell(Plan { seed, without: Some(without), ..plan.clone() }, story));
+/// With the mutant, some telling breaks that promise. This needs the `mutants` feature, with which
+/// `make test` runs these tests.
+pub fn breaks(promise: Promise, mutant: Mutant, plan: &Plan, story: Story) {
+    if !tidemark_mutant::ENABLED {
+        return;
+    }
+    let tellings =
+        (0..TELLINGS).map(|seed| tell(Plan { seed, mutant: Some(mutant), ..plan.clone() }, story));
     let outcomes: Vec<_> = tellings.collect();
     let broke = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.promise == promise));
-    assert!(broke, "without {without:?}: {outcomes:#?}");
+    assert!(broke, "with {mutant:?}: {outcomes:#?}");
 }
 
 pub fn pledge(letter: &Letter) -> Pledge {

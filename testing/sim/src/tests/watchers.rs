@@ -1,7 +1,8 @@
 //! What watchers are shown, and when they are sent away. Every other run checks their events too.
 
 use tidemark_log::Tier::Strict;
-use tidemark_replica::{Rule, WatchLimit, WatchRefusal};
+use tidemark_mutant::Mutant;
+use tidemark_replica::{WatchLimit, WatchRefusal};
 
 use super::story::{A_WHILE, LONG, Story, breaks, heals};
 use crate::sim::agenda::TICK;
@@ -9,7 +10,7 @@ use crate::sim::calls::Ask;
 use crate::sim::fault::{Fault, Stop};
 use crate::sim::harm::Harm;
 use crate::sim::machine::Set;
-use crate::sim::plan::{Plan, Sabotage};
+use crate::sim::plan::Plan;
 use crate::sim::sight::Sight;
 use crate::sim::violation::Promise;
 
@@ -40,7 +41,7 @@ fn a_deposed_leader_that_installs_a_checkpoint_never_shows_its_uncommitted_write
     };
     let plan = Plan { flush_entries: 1, retain_bytes: 0, ..Plan::plain(Strict, 5) };
     heals(&plan, story);
-    breaks(Promise::Watch, Sabotage::Replica(Rule::WatchWrittenOnly), &plan, story);
+    breaks(Promise::Watch, Mutant::WatchUnwritten, &plan, story);
 }
 
 #[test]

@@ -1,0 +1,224 @@
+//! Mutants: deliberate bugs, each of which breaks one safety rule.
+//!
+//! A test that passes proves little unless it fails when the code is wrong. So the simulator
+//! activates each mutant in turn, and requires that some check notices. A rule marks the place where
+//! it can be broken with [`mutant!`]:
+//!
+//! ```
+//! # use tidemark_mutant::mutant;
+//! fn allows_vote_for(ack_mark: u64, candidate_last: u64) -> bool {
+//!     mutant!(VoteBelowMark => return true);
+//!     candidate_last >= ack_mark
+//! }
+//! # assert!(!allows_vote_for(10, 9));
+//! ```
+//!
+//! The macro expands to nothing unless this crate's `enabled` feature is on. Only the `mutants`
+//! feature of a crate that tests them turns it on, and the `tidemark` binary then refuses to compile.
+
+use std::cell::Cell;
+use std::marker::PhantomData;
+use std::str::FromStr;
+
+/// Whether the mutants are compiled in.
+pub const ENABLED: bool = cfg!(feature = "enabled");
+
+/// Runs a statement, usually a `return`, if the named [`Mutant`] is active on this thread.
+#[cfg(feature = "enabled")]
+#[macro_export]
+macro_rules! mutant {
+    ($name:ident => $bug:expr) => {
+        if $crate::Mutant::$name.is_active() {
+            $bug;
+        }
+    };
+}
+
+/// Expands to nothing, because the `enabled` feature is off.
+#[cfg(not(feature = "enabled"))]
+#[macro_export]
+macro_rules! mutant {
+    ($name:ident => $bug:expr) => {};
+}
+
+macro_rules! declare_mutants {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// A deliberate bug.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Mutant {
+            $($(#[$doc])* $name,)*
+        }
+
+        impl Mutant {
+            /// Every mutant.
+            pub const ALL: &[Self] = &[$(Self::$name,)*];
+
+            /// The mutant's name in the code.
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$name => stringify!($name),)*
+                }
+            }
+        }
+    };
+}
+
+declare_mutants! {
+    /// A node whose log may have lost entries is not put in doubt.
+    NeverDoubt,
+    /// A restart ends a doubt.
+    ForgetDoubt,
+    /// The leader still believes what a follower acknowledged before it restarted.
+    NoRewind,
+    /// A doubt ends before the log has reached the leader's target.
+    EndDoubtEarly,
+    /// A doubt ends when the target is in the log, but not yet durable.
+    EndDoubtBeforeDurable,
+    /// In strict mode, a node votes for a log that ends before its ack mark.
+    VoteBelowMark,
+    /// A candidate counts its own vote as if it were not in doubt.
+    OwnVoteBelowMark,
+    /// The ack mark on disk is trusted although it may be too low.
+    TrustStaleMark,
+    /// In relaxed mode, votes in doubt count although some voter has not granted.
+    NoUnanimity,
+    /// A silent voter counts as a disk that is gone.
+    SilenceIsGone,
+    /// In relaxed mode, a candidate wins although half of the ack marks exceed its log.
+    IgnoreMarksAbove,
+    /// In relaxed mode, a node acknowledges any number of entries past its last fsync.
+    NoAckWindow,
+    /// In relaxed mode, a term's first entry or a membership is acknowledged before its fsync.
+    NoSyncBarrier,
+    /// A leader that was elected with votes in doubt appends no void entries.
+    NoVoidEntries,
+    /// A state that is ahead of the log is not treated as a snapshot.
+    IgnoreStateAhead,
+    /// A node keeps committed entries that contradict the leader's log.
+    KeepDiverged,
+    /// A cluster is created although some initial members are missing.
+    InitWithMajority,
+    /// Empty disks create a cluster without the operator's request.
+    InitUnasked,
+    /// An empty disk gives an existing cluster no time to call it.
+    InitWithoutListening,
+    /// A disk is trusted although its files show that it is a copy.
+    IgnoreCopiedFiles,
+    /// A disk is trusted although a peer remembers it further along.
+    IgnoreWitness,
+    /// A starting node takes part before it has heard from a majority.
+    SkipVerification,
+    /// Messages are sent before the term and vote in them are durable.
+    SendBeforeVoteSynced,
+    /// Watchers read committed indexes that the log has not written yet.
+    WatchUnwritten,
+    /// A leader changes the membership before it has committed an entry of its own term.
+    ChangeBeforeCommit,
+    /// A node that holds two new memberships does not take the earlier one as committed.
+    IgnoreSupersededMembership,
+    /// A node whose state has stalled goes on leading and reading.
+    IgnoreStall,
+    /// An entry commits early when a bare majority has synced it.
+    EarlyCommitByMajority,
+    /// Entries commit early from a membership on, before that is adopted.
+    EarlyCommitPastMembership,
+    /// A restart drops an intent.
+    ForgetIntent,
+    /// A candidate wins although an entry that it lacks may have committed early.
+    IgnoreEarlyCommit,
+    /// A candidate waits for an entry that no voter can hold.
+    AwaitTornWrite,
+    /// An empty disk comes back under the id of the one that it replaces.
+    ReuseDiskId,
+    /// A leader evaluates requests before it has applied its own first entry.
+    EvaluateBeforeFirstEntry,
+    /// A leader's overlay outlives its term.
+    KeepOverlayAcrossTerms,
+    /// A write is answered when its index commits, whatever the term of the entry there.
+    IgnoreEntryTerm,
+    /// A request that writes nothing is answered before what it saw has committed.
+    AnswerFromUncommitted,
+    /// A read is answered before a majority has confirmed the leader.
+    SkipLeadershipCheck,
+    /// A request does not see the entries that are sequenced but not yet applied.
+    IgnoreOverlay,
+    /// An applied entry leaves the overlay while an older read is outstanding.
+    PruneUnderRead,
+    /// Pruning an entry from the overlay also drops later changes to the same key.
+    PruneLaterWrites,
+    /// What was read for one term's sequencer is judged by another's.
+    AcceptForeignTicket,
+}
+
+thread_local! {
+    static ACTIVE: Cell<Option<Mutant>> = const { Cell::new(None) };
+}
+
+impl Mutant {
+    /// Whether this mutant is active on this thread. Code that ships uses [`mutant!`] instead.
+    pub fn is_active(self) -> bool {
+        ENABLED && ACTIVE.get() == Some(self)
+    }
+}
+
+impl FromStr for Mutant {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let all = Self::ALL.iter().copied();
+        all.clone().find(|mutant| mutant.name().eq_ignore_ascii_case(name)).ok_or_else(|| {
+            format!("choose one of {}", all.map(Self::name).collect::<Vec<_>>().join(", "))
+        })
+    }
+}
+
+/// Keeps a mutant active on this thread until it is dropped.
+#[must_use = "the mutant is active only while this is held"]
+pub struct Activation {
+    previous: Option<Mutant>,
+    /// It must be dropped on the thread that made it.
+    not_send: PhantomData<*const ()>,
+}
+
+/// Makes `mutant` the only active one on this thread, or none.
+///
+/// # Panics
+///
+/// If a mutant is asked for and they are not compiled in. The test would run the correct code.
+pub fn activate(mutant: Option<Mutant>) -> Activation {
+    assert!(ENABLED || mutant.is_none(), "{mutant:?} needs a build with `--features mutants`");
+    Activation { previous: ACTIVE.replace(mutant), not_send: PhantomData }
+}
+
+impl Drop for Activation {
+    fn drop(&mut self) {
+        ACTIVE.set(self.previous);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_broken() -> bool {
+        mutant!(NeverDoubt => return true);
+        false
+    }
+
+    #[test]
+    #[cfg_attr(not(feature = "enabled"), should_panic(expected = "--features mutants"))]
+    fn a_mutant_is_active_only_on_its_own_thread_and_while_its_guard_lives() {
+        let activation = activate(Some(Mutant::NeverDoubt));
+        assert!(is_broken());
+        assert!(!std::thread::spawn(is_broken).join().unwrap());
+        drop(activation);
+        assert!(!is_broken());
+    }
+
+    #[test]
+    fn every_mutant_can_be_named() {
+        for mutant in Mutant::ALL {
+            assert_eq!(mutant.name().to_lowercase().parse(), Ok(*mutant));
+        }
+    }
+}
