@@ -4,8 +4,12 @@ build:
 	scripts/setup build
 	cargo build --release
 
+# The crates whose modules are free of import cycles so far.
+ACYCLIC := $(addprefix crates/,cli disk etcd formats mutant task)
+
 lint:
 	scripts/setup test
+	scripts/check-cycles $(ACYCLIC)
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets --locked -- -D warnings
 
