@@ -19,7 +19,7 @@ lint:
 test: lint
 	@export TIDEMARK_NOT_RUN=$$(mktemp) && trap 'rm -f "$$TIDEMARK_NOT_RUN"' EXIT && \
 	(set -x && cargo test --release --workspace --locked && \
-		cargo test --release --workspace --locked --lib --features tidemark-lab/mutants sim::) && \
+		cargo test --release --locked -p tidemark-sim --features mutants) && \
 	if [ -s "$$TIDEMARK_NOT_RUN" ]; then \
 		echo && cat "$$TIDEMARK_NOT_RUN" && echo && \
 		echo "WARNING: INCOMPLETE. What ran has passed, but POWER CUTS WERE NOT TESTED under the state or the server." && \

@@ -7,11 +7,11 @@ SIM_SEEDS ?= 100000
 
 # About half an hour of one core.
 sim-soak: build
-	target/release/tidemark-lab sim --seed $(SIM_SEED) --seeds $(SIM_SEEDS)
+	target/release/tidemark-sim --seed $(SIM_SEED) --seeds $(SIM_SEEDS)
 
 # Activates each mutant in turn, and counts the seeds that notice.
 sim-rules:
-	cargo run --release -p tidemark-lab --features mutants -- sim --each-mutant --seed $(SIM_SEED) --seeds 10000 --failures-max 20
+	cargo run --release -p tidemark-sim --features mutants -- --each-mutant --seed $(SIM_SEED) --seeds 10000 --failures-max 20
 
 # Counts how often three of five nodes must wait for a fourth after all lose power under load.
 sim-power-cuts:

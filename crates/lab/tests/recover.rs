@@ -13,8 +13,8 @@ use tidemark_kv::{MemoryState, Outcome, Request, Response, Sequencer, View, kind
 use tidemark_lab::mount::{Mount, can_mount};
 use tidemark_log::{Entry, Found, Index, Log, Meta, Op, Position, RealDisk, Term, Tier};
 use tidemark_replica::{
-    Boot, BootError, Charter, DiskId, Era, Identity, Member, Role, Start, StateFound,
-    WINDOW_DEFAULT, boot,
+    Boot, BootError, ClusterConfig, DiskId, Identity, Member, RecoveryEpoch, Role, Start,
+    StateFound, WINDOW_DEFAULT, boot,
 };
 use tidemark_server::config::{Config, Settings};
 use tidemark_server::recover::Recovery;
@@ -49,10 +49,10 @@ impl Machine {
             role: Role::Voter,
             ..Member::vacant(DiskId(id), format!("n{id}").into(), format!("n{id}:1"), false)
         };
-        (identity.seated, identity.opens) = (true, 1);
+        (identity.has_joined, identity.opens) = (true, 1);
         identity.membership.members = (1..=3).map(voter).collect();
-        identity.membership.charter =
-            Some(Charter { cluster_id: 7, tier: Tier::Strict, window: WINDOW_DEFAULT });
+        identity.membership.cluster =
+            Some(ClusterConfig { cluster_id: 7, tier: Tier::Strict, window: WINDOW_DEFAULT });
         let meta = Meta { term: TERM, vote: VOTE, host: identity.encode() };
         let mut log = machine.examine().accept_stepped(meta).unwrap();
         log.submit(Op::Append(entries.clone())).unwrap();
@@ -211,15 +211,19 @@ fn keys(view: &impl View) -> Vec<KeyValue> {
     }
 }
 
-/// The node must have a new id in a new era, with all up to `kept`, and report the rest as lost.
-fn assert_recovered((start, last, store): (Start, Position, Store), kept: Position) -> Era {
+/// The node must have a new id in a new epoch, with all up to `kept`, and report the rest as lost.
+fn assert_recovered(
+    (start, last, store): (Start, Position, Store),
+    kept: Position,
+) -> RecoveryEpoch {
     let Identity { disk, membership, loss, doubt, .. } = &start.identity;
+    let doubt = doubt.ack_mark();
     assert_eq!(keys(&store.view()), keys(&history(kept.index).1));
     assert_eq!([store.progress().position, membership.position], [last; 2]);
     assert!(last.index > LAST.index + (1 << 31) && last.term == start.meta().term);
     assert!(*disk != OWN && membership.is_voter(*disk) && doubt.is_none());
     assert_eq!(loss.map(|it| (it.from, it.through)), Some((kept.index + 1, last.index - 1)));
-    membership.era
+    membership.epoch
 }
 
 /// `kept` and `applied` are where the machine's log ends, and where its state opens.
@@ -230,6 +234,7 @@ fn interrupt_recovery(machine: &Machine, kept: Position, applied: usize) {
             None => "refuses",
             Some((start, last, store)) if start.meta().term == TERM => {
                 let Identity { disk, doubt, .. } = start.identity;
+                let doubt = doubt.ack_mark();
                 assert_eq!((last, store.progress().position.index.0), (kept, applied as u64));
                 assert!(
                     disk != OWN || (start.meta().vote == VOTE && doubt.is_none() == (kept == LAST))
@@ -245,11 +250,11 @@ fn interrupt_recovery(machine: &Machine, kept: Position, applied: usize) {
         let preview = machine.recovery().preview(|_| {}).unwrap();
         let warning = preview.to_string();
         preview.accept_loss(Some(kept.index)).unwrap();
-        let era = assert_recovered(machine.boot().expect("it still refuses"), kept);
+        let epoch = assert_recovered(machine.boot().expect("it still refuses"), kept);
         if outcome != "as after" {
             // The operator may have given up on this node, and recovered another. This one must
             // not outrank it for having been interrupted.
-            assert_eq!((era.number, era.origin.map(|(held, _)| held)), (1, Some(kept)));
+            assert_eq!((epoch.number, epoch.origin.map(|(held, _)| held)), (1, Some(kept)));
             assert_eq!(warning.contains("knows of none"), kept == LAST, "{warning}");
         }
         outcome
@@ -286,10 +291,10 @@ fn an_interrupted_adoption_keeps_the_vote_and_the_doubt_with_the_id_and_can_be_r
 
     let is_adopted = |machine: &Machine| {
         let (start, last, _) = machine.boot().expect("it refuses");
-        let (Meta { term, vote, .. }, Identity { disk, seated, doubt, .. }) =
+        let (Meta { term, vote, .. }, Identity { disk, has_joined: seated, doubt, .. }) =
             (start.meta(), start.identity);
         assert_eq!((term, last, seated), (TERM, kept, disk == OWN));
-        assert!(!seated || (vote == VOTE && doubt >= Some(LAST)), "{vote:?} {doubt:?}");
+        assert!(!seated || (vote == VOTE && doubt.ack_mark() >= Some(LAST)), "{vote:?} {doubt:?}");
         seated
     };
     let check = |machine: &Machine| {

@@ -1,6 +1,6 @@
 //! What the replica asks of its host.
 
-use tidemark_log::{Entry, Index, Op};
+use tidemark_log::{Entry, Index, Op, Ticket};
 
 use crate::{DiskId, Message, Name};
 
@@ -8,7 +8,12 @@ use crate::{DiskId, Message, Name};
 #[derive(Debug)]
 pub enum Action {
     /// Submit this to the log. Its notices go to `Replica::handle_notice`.
-    Log(Op),
+    Log {
+        /// The operation.
+        op: Op,
+        /// The ticket that the log must give it, which the host asserts.
+        ticket: Ticket,
+    },
     /// Send a message to whoever answers at this name's address.
     Send(Name, Message),
     /// Apply the log up to `through`, which is committed.
@@ -26,7 +31,7 @@ pub enum Action {
         through: Index,
     },
     /// Flush the state, so that the log under it can go.
-    FlushState,
+    SnapshotState,
     /// Pull a checkpoint from a peer, and install it if `Replica::handle_fetched` says so. After that,
     /// or a failure, call `Replica::handle_fetch_ended`.
     FetchState {

@@ -15,8 +15,7 @@
 use bytes::Bytes;
 use tidemark_log::{Found, Meta, Position, Term, Tier, Verdict};
 
-use crate::election::end_of;
-use crate::{Config, DiskId, Identity, Membership, Mutant, Name, Renewal};
+use crate::{Config, DiskId, Identity, Membership, Mutant, Name, Rejoin};
 
 /// What the host found in the state directory.
 #[derive(Clone, Debug, Default)]
@@ -88,10 +87,10 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     if let Some(tier) = identity.tier().filter(|tier| *tier != config.tier) {
         return Err(BootError::OtherTier(tier));
     }
-    match identity.renewal {
-        Some(Renewal::Wipe) => return Ok(Boot::Wipe),
-        Some(Renewal::Recovering) => return Err(BootError::Recovering),
-        Some(Renewal::NewId) | None => {}
+    match identity.rejoin {
+        Some(Rejoin::Wipe) => return Ok(Boot::Wipe),
+        Some(Rejoin::Recovering) => return Err(BootError::Recovering),
+        Some(Rejoin::NewId) | None => {}
     }
     if belongs_elsewhere(&state, &identity.membership) {
         tracing::error!("the state directory belongs to another cluster; setting it aside");
@@ -102,7 +101,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
         tracing::warn!("this disk may be an old copy ({why}); rejoining under a new id");
     }
     note_verdict(config, found, &mut identity);
-    if copied.is_some() || identity.renewal == Some(Renewal::NewId) {
+    if copied.is_some() || identity.rejoin == Some(Rejoin::NewId) {
         identity.take_new_id(config.name.clone(), new_id, vote.take());
     }
     identity.opens += 1;
@@ -111,38 +110,19 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
 
 fn belongs_elsewhere(state: &StateFound, ours: &Membership) -> bool {
     let theirs = state.membership.as_deref().and_then(|bytes| Membership::decode(bytes).ok());
-    ours.charter.is_some() && theirs.is_some_and(|it| !ours.shares_history_with(&it))
-}
-
-/// The mark of the doubt that this log calls for, if it calls for one.
-///
-/// A strict mark must cover all that was acknowledged (rule 3), and a relaxed one all that was
-/// flushed (rule 4). Where the log knows no exact mark, the one that it found may be too low, so
-/// once the log is known to be damaged it covers neither. A log that falls short of an exact mark is
-/// damaged, since no power loss explains that.
-pub fn doubt_of(found: &Found, tier: Tier) -> Option<Position> {
-    match found.verdict {
-        Verdict::Clean | Verdict::Torn { .. } => None,
-        Verdict::PossiblyLost {
-            flushed_mark,
-            exact_mark: None,
-            ended_below_flushed_mark: false,
-            ..
-        } if tier == Tier::Relaxed => Some(flushed_mark),
-        Verdict::PossiblyLost { exact_mark, .. } => exact_mark.or(Some(end_of(found.meta.term))),
-    }
+    ours.cluster.is_some() && theirs.is_some_and(|it| !ours.shares_history_with(&it))
 }
 
 fn note_verdict(config: &Config, found: &Found, identity: &mut Identity) {
     if !crate::lacks(Mutant::ForgetDoubt) {
-        identity.doubt = None;
+        identity.doubt.ack_mark = None;
     }
     if !crate::lacks(Mutant::ForgetIntent) {
-        identity.intent = None;
+        identity.doubt.intent = None;
     }
     // It stays under a new id too, because `recover --adopt` may give the old one back.
-    identity.intent = identity.intent.max(found.intent);
-    let mut mark = doubt_of(found, config.tier);
+    identity.doubt.intent = identity.doubt.intent.max(found.intent);
+    let mut mark = crate::Doubt::ack_mark_for(found, config.tier);
     match &found.verdict {
         Verdict::Clean => {}
         Verdict::Torn { path, offset } => {
@@ -156,9 +136,9 @@ fn note_verdict(config: &Config, found: &Found, identity: &mut Identity) {
         }
     }
     // An id that has never been a member has acknowledged nothing, but the one before it may have.
-    if identity.seated && crate::lacks(Mutant::NeverDoubt) {
-        identity.doubt = identity.doubt.max(mark);
+    if identity.has_joined && crate::lacks(Mutant::NeverDoubt) {
+        identity.doubt.ack_mark = identity.doubt.ack_mark.max(mark);
     } else if let Some(former) = &mut identity.former {
-        former.doubt = former.doubt.max(mark);
+        former.ack_mark = former.ack_mark.max(mark);
     }
 }

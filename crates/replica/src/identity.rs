@@ -41,7 +41,7 @@ impl fmt::Debug for DiskId {
 
 /// What the next boot must do before the node can take part again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Renewal {
+pub enum Rejoin {
     /// Take a new id and keep the data: it is right, but the disk may have forgotten promises.
     NewId,
     /// Set the log and the state aside as well: they are not this cluster's history.
@@ -75,13 +75,14 @@ impl fmt::Display for Loss {
 
 /// What `recover --adopt` gives back to a directory that was moved on purpose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Former {
+pub struct FormerIdentity {
     /// Its id.
     pub disk: DiskId,
     /// Its vote, in the term that is still on the disk.
     pub vote: Option<u64>,
     /// Its doubt.
-    pub doubt: Option<Position>,
+    #[serde(rename = "doubt")]
+    pub ack_mark: Option<Position>,
 }
 
 /// A disk's record of who it is, whom it belongs with, and what it doubts.
@@ -92,13 +93,15 @@ pub struct Identity {
     /// This disk's id.
     pub disk: DiskId,
     /// Who it was until it was taken for a copy, for as long as the new id has not joined.
-    pub former: Option<Former>,
+    pub former: Option<FormerIdentity>,
     /// How often it has been opened. Peers ignore what an earlier open sent.
     pub opens: u64,
     /// Whether it has ever held anything. A used disk never founds a cluster.
-    pub used: bool,
+    #[serde(rename = "used")]
+    pub ever_used: bool,
     /// Whether this id has ever been a member. An id joins only once.
-    pub seated: bool,
+    #[serde(rename = "seated")]
+    pub has_joined: bool,
     /// The newest membership known to be committed; empty until the cluster is found.
     pub membership: Membership,
     /// Memberships in the log that are not yet known to be committed. With them here, a restart
@@ -108,24 +111,22 @@ pub struct Identity {
     /// change of membership. So a removed member is known for one after a restart.
     #[serde(default)]
     pub(crate) known_names: BTreeSet<Name>,
-    /// The mark, while in doubt (rule 1).
-    pub doubt: Option<Position>,
-    /// The end of an fsync whose entries were missing at a start, until the node has caught up. It
-    /// was either torn or damaged, and other voters must help to tell which (rule 10).
-    #[serde(default)]
-    pub intent: Option<Position>,
+    /// What it may have lost.
+    #[serde(flatten)]
+    pub doubt: crate::Doubt,
     /// How far along each other member has been seen (rule 8).
     pub(crate) witnessed: BTreeMap<DiskId, Standing>,
     /// The latest loss that the cluster has reported.
     pub loss: Option<Loss>,
     /// Whom the state is being fetched from, so that a restart resumes with the same donor.
     pub donor: Option<Name>,
-    /// The [id](crate::Era::id) of a recovery that ran while this node's cluster was working. This
+    /// The [id](crate::RecoveryEpoch::id) of a recovery that ran while this node's cluster was working. This
     /// node never joins that recovery by itself (rule 9).
     #[serde(default)]
     pub outlived: Option<DiskId>,
     /// What the next boot must do.
-    pub renewal: Option<Renewal>,
+    #[serde(rename = "renewal")]
+    pub rejoin: Option<Rejoin>,
 }
 
 /// The two fields that every version of the identity record has, beside its own.
@@ -152,36 +153,30 @@ impl Identity {
             disk,
             former: None,
             opens: 0,
-            used,
-            seated: false,
+            ever_used: used,
+            has_joined: false,
             membership: Membership::default(),
             pending: Vec::new(),
             known_names: BTreeSet::new(),
-            doubt: None,
-            intent: None,
+            doubt: crate::Doubt::default(),
             witnessed: BTreeMap::new(),
             loss: None,
             donor: None,
             outlived: None,
-            renewal: None,
+            rejoin: None,
         }
     }
 
     /// Becomes a disk that has promised nothing, with the same data (rule 8).
     pub(crate) fn take_new_id(&mut self, name: Name, disk: DiskId, vote: Option<u64>) {
-        let doubt = self.doubt.take();
+        let ack_mark = self.doubt.ack_mark.take();
         if name != self.name {
             self.former = None;
-        } else if self.seated {
-            self.former = Some(Former { disk: self.disk, vote, doubt });
+        } else if self.has_joined {
+            self.former = Some(FormerIdentity { disk: self.disk, vote, ack_mark });
         }
         (self.name, self.disk) = (name, disk);
-        (self.used, self.seated, self.renewal) = (true, false, None);
-    }
-
-    /// The furthest that this disk may have synced entries which it has lost since.
-    pub fn forgotten(&self) -> Option<Position> {
-        self.doubt.max(self.intent)
+        (self.ever_used, self.has_joined, self.rejoin) = (true, false, None);
     }
 
     /// The highest index that another member has been seen to hold as committed.
@@ -189,15 +184,15 @@ impl Identity {
         self.witnessed.get(&member).map(|standing| standing.settled)
     }
 
-    /// Whether this disk may hold writes of its own era. They follow the membership that establishes
-    /// the era, which this disk may hold without knowing that it is committed.
-    pub fn era_may_have_taken_writes(&self) -> bool {
+    /// Whether this disk may hold writes of its own epoch. They follow the membership that establishes
+    /// the epoch, which this disk may hold without knowing that it is committed.
+    pub fn epoch_may_have_taken_writes(&self) -> bool {
         self.membership.is_established() || self.pending.iter().any(Membership::is_established)
     }
 
     /// The cluster's tier, once there is a cluster.
     pub fn tier(&self) -> Option<Tier> {
-        self.membership.charter.map(|charter| charter.tier)
+        self.membership.cluster.map(|cluster| cluster.tier)
     }
 
     /// JSON, so that a person can read it and a later version can add to it.

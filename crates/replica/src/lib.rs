@@ -31,6 +31,7 @@ mod action;
 mod audit;
 mod boot;
 mod config;
+mod doubt;
 mod durability;
 mod early_commit;
 mod election;
@@ -48,14 +49,17 @@ mod waiting;
 mod wire;
 
 pub use action::{Action, Kind};
-pub use boot::{Boot, BootError, Start, StateFound, boot, doubt_of};
+pub use boot::{Boot, BootError, Start, StateFound, boot};
 pub use config::{Config, ELECTION_TICKS, WINDOW_DEFAULT};
+pub use doubt::Doubt;
 pub use health::{Space, Stall};
-pub use identity::{DiskId, Former, Identity, Loss, Name, Renewal};
+pub use identity::{DiskId, FormerIdentity, Identity, Loss, Name, Rejoin};
 pub use init::InitError;
-pub use membership::{Charter, Era, Member, Membership, Role};
+pub use membership::{ClusterConfig, Member, Membership, RecoveryEpoch, Role};
 pub use message::{Message, Pledge};
-pub use replica::{Change, ChangeError, Progress, Replica, Round, WatchLimit, WatchRefusal};
+pub use replica::{
+    Change, ChangeError, CommitStatus, Progress, Replica, Round, WatchLimit, WatchRefusal,
+};
 pub use succession::Refusal;
 pub use waiting::{Dispute, Waiting};
 pub use wire::WireError;

@@ -14,7 +14,7 @@ use crate::{DiskId, Name};
 
 /// What is fixed when a cluster is founded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Charter {
+pub struct ClusterConfig {
     /// Random, so that two clusters never take each other's messages.
     pub cluster_id: u64,
     /// When a node may acknowledge an entry.
@@ -26,23 +26,23 @@ pub struct Charter {
 /// A stretch of the cluster's history. Accepting a loss, or restoring a backup, starts a new one
 /// from a single disk. Every other disk must set its data aside to join it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Era {
+pub struct RecoveryEpoch {
     /// Zero for a cluster as it was founded.
     pub number: u64,
-    /// What that disk held, and its id. If two disks start the same era, the fuller one wins.
+    /// What that disk held, and its id. If two disks start the same epoch, the fuller one wins.
     pub origin: Option<(Position, DiskId)>,
-    /// The [id](Self::id) of the era that the origin's position belongs to.
+    /// The [id](Self::id) of the epoch that the origin's position belongs to.
     #[serde(default)]
     pub parent: Option<DiskId>,
 }
 
-impl Era {
-    /// Tells this era from a rival with the same number. `None` for a cluster as it was founded.
+impl RecoveryEpoch {
+    /// Tells this epoch from a rival with the same number. `None` for a cluster as it was founded.
     pub fn id(&self) -> Option<DiskId> {
         self.origin.map(|(_, disk)| disk)
     }
 
-    /// The last entry of the parent era that this era took over.
+    /// The last entry of the parent epoch that this epoch took over.
     pub fn held(&self) -> Position {
         self.origin.map(|(held, _)| held).unwrap_or_default()
     }
@@ -100,12 +100,14 @@ impl Member {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
     /// `None` until there is a cluster.
-    pub charter: Option<Charter>,
+    #[serde(rename = "charter")]
+    pub cluster: Option<ClusterConfig>,
     /// The history that `position` belongs to.
-    pub era: Era,
+    #[serde(rename = "era")]
+    pub epoch: RecoveryEpoch,
     /// Where this membership is in the log; zero for the founding one.
     pub position: Position,
-    /// A new era takes no writes until it has this many voters, and then this is zero.
+    /// A new epoch takes no writes until it has this many voters, and then this is zero.
     pub voters_min: usize,
     /// Everyone.
     pub members: Vec<Member>,
@@ -142,15 +144,15 @@ impl Membership {
         values.into_iter().nth_back(self.majority() - 1)
     }
 
-    /// Whether there is a cluster, and both are of it and of one era.
+    /// Whether there is a cluster, and both are of it and of one epoch.
     pub(crate) fn shares_history_with(&self, other: &Self) -> bool {
-        self.charter.is_some() && (self.charter, self.era) == (other.charter, other.era)
+        self.cluster.is_some() && (self.cluster, self.epoch) == (other.cluster, other.epoch)
     }
 
-    /// Whether this one is later than another of the same cluster. An era that has taken writes
+    /// Whether this one is later than another of the same cluster. An epoch that has taken writes
     /// is never displaced by a rival that has not.
     pub(crate) fn supersedes(&self, other: &Self) -> bool {
-        if self.era == other.era {
+        if self.epoch == other.epoch {
             return self.position.index > other.position.index;
         }
         self.rank() > other.rank()
@@ -158,15 +160,15 @@ impl Membership {
 
     /// Whether this is of a recovery that asks the nodes of `other` to join it.
     pub(crate) fn replaces(&self, other: &Self) -> bool {
-        self.charter == other.charter && self.era != other.era && self.supersedes(other)
+        self.cluster == other.cluster && self.epoch != other.epoch && self.supersedes(other)
     }
 
-    /// Orders the eras of one cluster.
+    /// Orders the epochs of one cluster.
     pub(crate) fn rank(&self) -> impl Ord + use<> {
-        (self.era.number, self.is_established(), self.era.origin)
+        (self.epoch.number, self.is_established(), self.epoch.origin)
     }
 
-    /// Whether this era may serve. A recovered one may once a majority of its seats has joined it.
+    /// Whether this epoch may serve. A recovered one may once a majority of its seats has joined it.
     pub fn is_established(&self) -> bool {
         self.voters_min == 0
     }

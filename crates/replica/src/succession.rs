@@ -28,18 +28,18 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tidemark_log::Position;
 
-use crate::{DiskId, Era, Membership, Role};
+use crate::{DiskId, Membership, RecoveryEpoch, Role};
 
 /// What one node stands to lose by joining another history. It is part of every report.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Stake {
     /// The end of its log.
     pub last: Position,
-    /// Whether its log may hold writes of its own era. An era takes none before it is established.
+    /// Whether its log may hold writes of its own epoch. An epoch takes none before it is established.
     pub era_took_writes: bool,
     /// Whether it has a leader that can take writes, or had one recently.
     pub has_leader: bool,
-    /// The [id](Era::id) of a recovery that it has seen running while it had such a leader.
+    /// The [id](RecoveryEpoch::id) of a recovery that it has seen running while it had such a leader.
     pub outlived: Option<DiskId>,
 }
 
@@ -98,7 +98,7 @@ pub(crate) fn decide(ours: &Survey<'_>, speaker: &str, recovered: &Membership) -
     if ours.holds_nothing && recovered.is_established() {
         return Decision::Join;
     }
-    if ours.has_outlived(recovered.era) {
+    if ours.has_outlived(recovered.epoch) {
         return Decision::Refuse(Refusal::Outlived);
     }
     if !ours.has_heard_enough() {
@@ -107,13 +107,13 @@ pub(crate) fn decide(ours: &Survey<'_>, speaker: &str, recovered: &Membership) -
     if !ours.can_copy_recovery() {
         return Decision::Refuse(Refusal::Damaged);
     }
-    if ours.is_covered_by(recovered.era) {
+    if ours.is_covered_by(recovered.epoch) {
         return Decision::Join;
     }
     if ours.can_go_on() {
         return Decision::Refuse(Refusal::CanGoOn);
     }
-    if recovered.is_established() || ours.exceeds_only_within_last_term(recovered.era) {
+    if recovered.is_established() || ours.exceeds_only_within_last_term(recovered.epoch) {
         return Decision::Join;
     }
     Decision::Refuse(Refusal::HoldsMore)
@@ -139,7 +139,7 @@ impl Survey<'_> {
     ///
     /// A forgotten recovered node runs for a week beside the working cluster. Then two disks fail.
     /// The operator accepted no loss of that week's writes.
-    fn has_outlived(&self, recovered: Era) -> bool {
+    fn has_outlived(&self, recovered: RecoveryEpoch) -> bool {
         self.stakes.iter().any(|stake| stake.outlived.is_some() && stake.outlived == recovered.id())
     }
 
@@ -158,23 +158,23 @@ impl Survey<'_> {
     }
 
     /// Whether joining loses nothing that is on any of our disks.
-    fn is_covered_by(&self, recovered: Era) -> bool {
+    fn is_covered_by(&self, recovered: RecoveryEpoch) -> bool {
         self.stakes.iter().all(|stake| self.is_stake_covered(stake, recovered))
     }
 
-    /// Positions are compared only within the era that the recovered disk came from.
+    /// Positions are compared only within the epoch that the recovered disk came from.
     ///
     /// Every recovery raises the term and the index, so by position alone a stale disk that was
     /// recovered twice would seem to hold everything.
-    fn is_stake_covered(&self, stake: &Stake, recovered: Era) -> bool {
-        let era = self.membership.era;
+    fn is_stake_covered(&self, stake: &Stake, recovered: RecoveryEpoch) -> bool {
+        let epoch = self.membership.epoch;
         if stake.last == Position::default() {
             true
-        } else if recovered.parent == era.id() {
+        } else if recovered.parent == epoch.id() {
             stake.last <= recovered.held()
         } else {
-            let have_one_parent = era.parent == recovered.parent;
-            !stake.era_took_writes && have_one_parent && era.held() <= recovered.held()
+            let have_one_parent = epoch.parent == recovered.parent;
+            !stake.era_took_writes && have_one_parent && epoch.held() <= recovered.held()
         }
     }
 
@@ -188,8 +188,8 @@ impl Survey<'_> {
 
     /// The operator accepted the loss of the writes that the recovered disk missed. Entries of a
     /// later term show that the cluster elected a leader without that disk, perhaps since then.
-    fn exceeds_only_within_last_term(&self, recovered: Era) -> bool {
-        recovered.parent == self.membership.era.id()
+    fn exceeds_only_within_last_term(&self, recovered: RecoveryEpoch) -> bool {
+        recovered.parent == self.membership.epoch.id()
             && self.stakes.iter().all(|stake| stake.last.term <= recovered.held().term)
     }
 }
@@ -216,7 +216,7 @@ pub(crate) fn empty_disk_may_join(
 pub(crate) fn should_return(ours: &Survey<'_>, disk: DiskId, speaker: &str, theirs: Stake) -> bool {
     theirs.has_leader
         && has_voters_seat(ours.membership, speaker)
-        && ours.membership.era.id() != Some(disk)
+        && ours.membership.epoch.id() != Some(disk)
         && !ours.stakes.iter().any(|stake| stake.era_took_writes)
 }
 

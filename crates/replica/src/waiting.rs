@@ -60,7 +60,7 @@ pub enum Waiting {
         /// Who is sending it.
         donor: Option<Name>,
     },
-    /// A new era has too few voters to take writes.
+    /// A new epoch has too few voters to take writes.
     Regrowing {
         /// How many it needs.
         voters_min: usize,
@@ -68,7 +68,7 @@ pub enum Waiting {
     /// It belongs to a recovery that cannot serve until a dispute is resolved.
     Disputed(Dispute),
     /// It is about to start again under a new id.
-    Renewing,
+    Rejoining,
     /// Work on its disk has stopped making progress.
     Stalled(Stall),
     /// Its disk is nearly full, and the others go on without it.
@@ -221,7 +221,7 @@ impl fmt::Display for Waiting {
                 "this node's disk is nearly full, so it takes no new entries while the others \
                  have room. Make room, and it catches up by itself",
             ),
-            Self::Renewing => {
+            Self::Rejoining => {
                 f.write_str("this node is starting again under a new id; no action is needed")
             }
         }

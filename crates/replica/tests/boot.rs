@@ -6,8 +6,8 @@ use tidemark_log::{
     Copied, FaultDisk, Found, Index, Log, Loss, Meta, Position, Term, Tier, Verdict,
 };
 use tidemark_replica::{
-    Boot, BootError, Charter, Config, DiskId, Identity, Membership, Renewal, Start, StateFound,
-    boot,
+    Boot, BootError, ClusterConfig, Config, DiskId, Identity, Membership, Rejoin, Start,
+    StateFound, boot,
 };
 
 const ID: DiskId = DiskId(7);
@@ -42,8 +42,8 @@ fn empty() -> Found {
 /// The disk of a member that has voted in term 5.
 fn member(tier: Tier, change: impl FnOnce(&mut Identity)) -> Found {
     let mut identity = Identity::blank("n0".into(), ID, true);
-    (identity.seated, identity.opens) = (true, 3);
-    identity.membership.charter = Some(Charter { cluster_id: 1, tier, window: 8 });
+    (identity.has_joined, identity.opens) = (true, 3);
+    identity.membership.cluster = Some(ClusterConfig { cluster_id: 1, tier, window: 8 });
     change(&mut identity);
     let mut found = empty();
     found.meta = Meta { term: Term(5), vote: VOTE, host: identity.encode() };
@@ -66,13 +66,13 @@ fn start(tier: Tier, found: &Found, state: StateFound) -> Start {
 #[test]
 fn only_a_disk_that_never_held_anything_is_new() {
     let new = start(Tier::Strict, &empty(), StateFound::default()).identity;
-    assert_eq!((new.used, new.seated, new.doubt), (false, false, None));
+    assert_eq!((new.ever_used, new.has_joined, new.doubt.ack_mark()), (false, false, None));
 
     let mut set_aside = empty();
     set_aside.had_predecessor = true;
-    assert!(start(Tier::Strict, &set_aside, StateFound::default()).identity.used);
+    assert!(start(Tier::Strict, &set_aside, StateFound::default()).identity.ever_used);
     let state = StateFound { applied: at(1, 1), membership: None };
-    assert!(start(Tier::Strict, &empty(), state).identity.used);
+    assert!(start(Tier::Strict, &empty(), state).identity.ever_used);
 }
 
 #[test]
@@ -82,7 +82,7 @@ fn a_clean_or_torn_log_keeps_its_id_and_its_vote() {
         found.verdict = verdict;
         let start = start(Tier::Strict, &found, StateFound::default());
         assert_eq!(
-            (start.identity.disk, start.identity.opens, start.identity.doubt),
+            (start.identity.disk, start.identity.opens, start.identity.doubt.ack_mark()),
             (ID, 4, None)
         );
         assert_eq!((start.meta().term, start.meta().vote), (Term(5), VOTE));
@@ -105,17 +105,23 @@ fn a_log_that_is_possibly_lost_saves_a_mark_that_covers_what_its_tier_promises()
         found.verdict = verdict;
         let saved =
             Identity::decode(&start(tier, &found, StateFound::default()).meta().host).unwrap();
-        assert_eq!((saved.disk, saved.doubt), (ID, Some(mark)), "{tier}: {:?}", found.verdict);
+        assert_eq!(
+            (saved.disk, saved.doubt.ack_mark()),
+            (ID, Some(mark)),
+            "{tier}: {:?}",
+            found.verdict
+        );
     }
 }
 
 #[test]
 fn a_doubt_outlives_a_restart_and_a_second_one_never_lowers_it() {
     for verdict in [Verdict::Clean, lost(Some(at(4, 23)), true)] {
-        let mut found = member(Tier::Strict, |identity| identity.doubt = Some(at(4, 30)));
+        let mut found =
+            member(Tier::Strict, |identity| identity.doubt.restore_ack_mark(Some(at(4, 30))));
         found.verdict = verdict;
         assert_eq!(
-            start(Tier::Strict, &found, StateFound::default()).identity.doubt,
+            start(Tier::Strict, &found, StateFound::default()).identity.doubt.ack_mark(),
             Some(at(4, 30))
         );
     }
@@ -125,27 +131,28 @@ fn a_doubt_outlives_a_restart_and_a_second_one_never_lowers_it() {
 fn a_copy_takes_a_new_id_and_sets_its_promises_aside() {
     let mut copied = member(Tier::Strict, |_| {});
     copied.copied = Some(Copied::OtherFiles);
-    let told = member(Tier::Strict, |identity| identity.renewal = Some(Renewal::NewId));
+    let told = member(Tier::Strict, |identity| identity.rejoin = Some(Rejoin::NewId));
     for mut found in [copied, told] {
         found.verdict = lost(Some(at(4, 23)), true);
         let start = start(Tier::Strict, &found, StateFound::default());
         assert_eq!(start.meta().vote, None);
-        let Identity { disk, used, seated, doubt, former, renewal, .. } = start.identity;
+        let Identity { disk, ever_used: used, has_joined: seated, doubt, former, rejoin, .. } =
+            start.identity;
         assert_ne!(disk, ID);
-        assert_eq!((used, seated, doubt, renewal), (true, false, None, None));
+        assert_eq!((used, seated, doubt.ack_mark(), rejoin), (true, false, None, None));
         let former = former.unwrap();
-        assert_eq!((former.disk, former.vote, former.doubt), (ID, VOTE, Some(at(4, 23))));
+        assert_eq!((former.disk, former.vote, former.ack_mark), (ID, VOTE, Some(at(4, 23))));
     }
 }
 
 #[test]
 fn a_wrong_history_is_wiped_and_a_foreign_state_discarded() {
     let config = config(Tier::Strict);
-    let wrong = member(Tier::Strict, |identity| identity.renewal = Some(Renewal::Wipe));
+    let wrong = member(Tier::Strict, |identity| identity.rejoin = Some(Rejoin::Wipe));
     assert!(matches!(boot(&config, &wrong, StateFound::default()), Ok(Boot::Wipe)));
 
-    let charter = Some(Charter { cluster_id: 2, tier: Tier::Strict, window: 8 });
-    let membership = Some(Membership { charter, ..Membership::default() }.encode());
+    let cluster = Some(ClusterConfig { cluster_id: 2, tier: Tier::Strict, window: 8 });
+    let membership = Some(Membership { cluster, ..Membership::default() }.encode());
     let foreign = StateFound { applied: at(1, 2), membership };
     assert!(matches!(
         boot(&config, &member(Tier::Strict, |_| {}), foreign),
@@ -159,6 +166,6 @@ fn a_command_line_that_contradicts_the_disk_is_refused() {
     assert!(matches!(refusal(member(Tier::Relaxed, |_| {})), BootError::OtherTier(Tier::Relaxed)));
     let renamed = member(Tier::Strict, |identity| identity.name = "n1".into());
     assert!(matches!(refusal(renamed), BootError::OtherName(_)));
-    let interrupted = member(Tier::Strict, |identity| identity.renewal = Some(Renewal::Recovering));
+    let interrupted = member(Tier::Strict, |identity| identity.rejoin = Some(Rejoin::Recovering));
     assert!(matches!(refusal(interrupted), BootError::Recovering));
 }

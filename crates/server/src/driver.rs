@@ -105,7 +105,7 @@ impl Driver {
         self.readers.submit(now);
 
         let replica = self.clerk.replica();
-        self.gate.open_through(replica.settled());
+        self.gate.open_through(replica.durable_commit());
         let limit = replica.watch_limit();
         self.watch_limit.send_if_modified(|known| std::mem::replace(known, limit) != limit);
         self.publisher.watch_elections(replica);
@@ -182,7 +182,7 @@ impl Driver {
             }
             Event::Rot(through) => {
                 self.metrics.corruptions.inc();
-                self.clerk.replica_mut().handle_rot(through);
+                self.clerk.replica_mut().handle_log_corruption(through);
             }
             Event::Fetched(staged) => {
                 if self.clerk.replica_mut().handle_fetched(staged.progress().position.index) {
@@ -190,7 +190,7 @@ impl Driver {
                 }
             }
             Event::FetchFailed => self.clerk.replica_mut().handle_fetch_ended(false),
-            Event::FlushWanted => self.clerk.replica_mut().flush_log(),
+            Event::FlushWanted => self.clerk.replica_mut().sync_log(),
             Event::HandOver(done) => {
                 self.retiring = self.clerk.replica_mut().hand_over(None).then_some(done);
             }
@@ -212,11 +212,11 @@ impl Driver {
                 self.applied.send_replace(progress.position.index.0);
             }
             Report::Hash(progress) => replica.handle_hash(progress.position.index, progress.hash),
-            Report::Flushed(position) => replica.handle_state_flushed(position.index),
+            Report::Flushed(position) => replica.handle_snapshot_saved(position.index),
             Report::Pressure(pressure) => self.clerk.set_pressure(pressure),
             Report::Blocked { need, rot } => {
                 if rot {
-                    replica.handle_rot(need);
+                    replica.handle_log_corruption(need);
                 }
                 replica.handle_apply_blocked(need);
             }
@@ -254,7 +254,7 @@ impl Driver {
 
     fn act(&mut self, action: Action, now: Instant) -> Flow {
         match action {
-            Action::Log(op) => {
+            Action::Log { op, ticket: expected } => {
                 let last = if let Op::Append(entries) = &op {
                     entries.last().map(|it| it.index)
                 } else {
@@ -264,6 +264,7 @@ impl Driver {
                     Ok(ticket) => ticket,
                     Err(error) => return self.handle_failure(error.into()),
                 };
+                assert_eq!(ticket, expected, "only the replica may submit to the log");
                 if last.is_some() {
                     self.stopwatch.appending(
                         ticket,
@@ -277,7 +278,7 @@ impl Driver {
                 self.applier.apply(through, entries);
             }
             Action::ReadLog { from, through } => self.catch_up.read_log(from, through),
-            Action::FlushState => self.applier.flush(),
+            Action::SnapshotState => self.applier.flush(),
             Action::FetchState { from, disk, at_least } => {
                 let address = self.clerk.replica().addresses().remove(&from).unwrap_or_default();
                 self.catch_up.fetch((from, address, disk), at_least);

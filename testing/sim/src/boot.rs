@@ -149,7 +149,11 @@ impl World {
             At(terms.base()),
             At(terms.last()),
             At(applied),
-            start.identity.doubt.map_or(String::new(), |it| format!(", in doubt up to {}", At(it)))
+            start
+                .identity
+                .doubt
+                .ack_mark()
+                .map_or(String::new(), |it| format!(", in doubt up to {}", At(it)))
         );
         let mut sights = Vec::new();
         match &found.verdict {
@@ -157,8 +161,9 @@ impl World {
             Verdict::Torn { .. } => sights.push(Sight::Torn),
             Verdict::PossiblyLost { reason, exact_mark, .. } => {
                 sights.push(Sight::Doubt);
-                let again =
-                    self.machines[machine].saved_identity().is_some_and(|it| it.doubt.is_some());
+                let again = self.machines[machine]
+                    .saved_identity()
+                    .is_some_and(|it| it.doubt.ack_mark().is_some());
                 sights.extend(again.then_some(Sight::DoubtAgain));
                 let unmarked = exact_mark.is_none() && *reason != Loss::CacheLost;
                 sights.extend(unmarked.then_some(Sight::DoubtWithoutMark));

@@ -209,7 +209,7 @@ impl Calls {
                 Sight::Reshaped
             }
             (Job::Init(cluster_id), Ok(Done::Members(members))) => {
-                let is_ours = members.charter.is_some_and(|it| it.cluster_id == *cluster_id);
+                let is_ours = members.cluster.is_some_and(|it| it.cluster_id == *cluster_id);
                 require!(is_ours, OneHistory, "call {id} was shown another request's cluster");
                 Sight::Created
             }

@@ -107,7 +107,7 @@ impl Rollback {
         self.standing = Standing {
             opens: identity.opens - 1,
             ballot: (meta.term, meta.vote.is_some()),
-            settled: last.index.max(identity.doubt.unwrap_or_default().index),
+            settled: last.index.max(identity.doubt.ack_mark().unwrap_or_default().index),
         };
     }
 
@@ -259,7 +259,7 @@ impl World {
 
     fn empty(&mut self, machine: usize) -> std::io::Result<()> {
         let it = &mut self.machines[machine];
-        let old = it.saved_identity().filter(|it| it.seated);
+        let old = it.saved_identity().filter(|it| it.has_joined);
         (it.stored, it.rollback) = (State::default(), None);
         it.saved.clear();
         it.disk.delete(Path::new(LOG_DIR))?;

@@ -87,8 +87,9 @@ impl World {
         }
         let (began, written) = (self.now(), self.tally.of(Sight::WriteAnswered));
         while self.tally.of(Sight::WriteAnswered) < written + MAJORITY_WRITES {
-            let doubts =
-                |at: &usize| self.replica(*at).is_some_and(|it| it.identity().doubt.is_some());
+            let doubts = |at: &usize| {
+                self.replica(*at).is_some_and(|it| it.identity().doubt.ack_mark().is_some())
+            };
             if self.machines.iter().any(|it| it.harmed)
                 || self.history.membership() != Some(&membership)
                 || (self.plan.tier == Tier::Relaxed && present.iter().any(doubts))
@@ -112,7 +113,8 @@ impl World {
     pub fn is_torn_twice(&self, present: &[usize], voters: usize) -> bool {
         let processes = || present.iter().filter_map(|it| self.machines[*it].process.as_ref());
         let longest = processes().map(|it| it.last).max();
-        let torn = processes().filter(|it| it.clerk.replica().identity().intent > longest).count();
+        let torn =
+            processes().filter(|it| it.clerk.replica().identity().doubt.intent() > longest).count();
         processes().count() == present.len() && torn + (voters - present.len()) > voters / 2 + 1
     }
 
@@ -172,7 +174,7 @@ impl World {
     /// to empty it. Either it has lost its identity, so `init` cannot know that it never held data,
     /// or it came back with a cluster that it had created and told nobody of.
     fn empty_disks_of_a_failed_init(&mut self) -> Checked {
-        let charter_of = |machine| self.replica(machine)?.identity().membership.charter;
+        let charter_of = |machine| self.replica(machine)?.identity().membership.cluster;
         let has_no_cluster = self.history.membership().is_none()
             && (0..self.plan.founders)
                 .all(|it| self.replica(it).is_some() && charter_of(it).is_none());
@@ -180,7 +182,7 @@ impl World {
             |machine: &usize| match self.replica(*machine).and_then(Replica::waiting) {
                 Some(Waiting::Orphaned) => has_no_cluster,
                 Some(Waiting::Stranger(_)) => (self.history.membership().zip(charter_of(*machine)))
-                    .is_some_and(|(ours, theirs)| ours.charter != Some(theirs)),
+                    .is_some_and(|(ours, theirs)| ours.cluster != Some(theirs)),
                 _ => false,
             };
         let mut harmed = (0..self.plan.founders).filter(|it| self.machines[*it].harmed);
@@ -222,12 +224,12 @@ impl World {
         // The only disk that knew of the latest membership may be among those that were lost.
         let machines = || 0..self.machines.len();
         let known = machines().filter_map(|it| Some(&self.replica(it)?.identity().membership));
-        let known = known.filter(|it| it.charter.is_some()).max_by_key(|it| it.position);
+        let known = known.filter(|it| it.cluster.is_some()).max_by_key(|it| it.position);
         let Some(membership) = known.or(self.history.membership()) else { return false };
         let voters = || membership.voters().map(|voter| number_of(&voter.name));
         let sound = voters().filter(|machine| !self.machines[*machine].harmed).count();
         let none_whole = !voters().any(|machine| {
-            self.replica(machine).is_some_and(|it| it.is_whole() && it.may_answer())
+            self.replica(machine).is_some_and(|it| it.has_complete_state() && it.may_answer())
         });
         let calls_for_operator = |machine| match self.replica(machine).and_then(Replica::waiting) {
             Some(
@@ -283,8 +285,8 @@ impl World {
             let notes = [
                 it.harmed.then(|| "harmed".to_owned()),
                 it.rotten.then(|| "rotten".to_owned()),
-                identity.doubt.map(|mark| format!("in doubt up to {}", trace::At(mark))),
-                identity.intent.map(|intent| format!("intended {}", trace::At(intent))),
+                identity.doubt.ack_mark().map(|mark| format!("in doubt up to {}", trace::At(mark))),
+                identity.doubt.intent().map(|intent| format!("intended {}", trace::At(intent))),
                 replica.waiting().map(|waiting| format!("{waiting:?}")),
             ];
             for note in notes.into_iter().flatten() {

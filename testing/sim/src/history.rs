@@ -223,7 +223,7 @@ impl History {
             self.memberships.push(membership.clone());
             return Ok(());
         };
-        require!(first.charter == membership.charter, OneHistory, "a second cluster was founded");
+        require!(first.cluster == membership.cluster, OneHistory, "a second cluster was founded");
         Ok(())
     }
 

@@ -33,7 +33,12 @@ pub struct LogThreads {
 }
 
 impl World {
-    pub fn submit(&mut self, process: &mut Process, op: Op) -> Checked {
+    pub fn submit(
+        &mut self,
+        process: &mut Process,
+        op: Op,
+        expected: tidemark_log::Ticket,
+    ) -> Checked {
         let machine = process.machine;
         let mut outcome = None;
         match &op {
@@ -72,6 +77,7 @@ impl World {
         }
         match process.log.submit(op) {
             Ok(ticket) => {
+                assert_eq!(ticket, expected, "only the replica may submit to the log");
                 process.log_threads.submitted.extend(outcome.map(|outcome| (ticket, outcome)));
             }
             Err(error) => {
@@ -197,7 +203,7 @@ impl World {
 
     pub fn report_rot(&mut self, process: &mut Process, through: Index) {
         self.see(process.machine, Sight::LogRotFound);
-        process.clerk.replica_mut().handle_rot(through);
+        process.clerk.replica_mut().handle_log_corruption(through);
     }
 
     /// Now and then makes a whole pass over a log or a state that may be rotten.

@@ -305,7 +305,8 @@ impl World {
             return Ok(());
         }
         // The checks must know of an entry before they hear that it is committed.
-        let is_for_log = |task: &mut Task<CallId>| matches!(task, Task::Replica(Action::Log(_)));
+        let is_for_log =
+            |task: &mut Task<CallId>| matches!(task, Task::Replica(Action::Log { .. }));
         for task in tasks.extract_if(.., is_for_log) {
             self.perform(process, task)?;
         }
@@ -313,7 +314,7 @@ impl World {
         for task in tasks {
             self.perform(process, task)?;
         }
-        process.applier.open_gate(process.clerk.replica().settled());
+        process.applier.open_gate(process.clerk.replica().durable_commit());
         process.watcher.publish(process.clerk.replica().watch_limit());
         self.plan_chores(process);
         Ok(())
@@ -345,7 +346,7 @@ impl World {
                 self.schedule_with(machine, Latency::QUICK, served);
             }
             Task::Discard(_) => {}
-            Task::Replica(Action::Log(op)) => self.submit(process, op)?,
+            Task::Replica(Action::Log { op, ticket }) => self.submit(process, op, ticket)?,
             Task::Replica(Action::Apply { through, entries }) => {
                 // The server drops the entries when its queue is full, and reads them back.
                 let dropped = self.rng.u8(..8) == 0;
@@ -354,7 +355,7 @@ impl World {
             Task::Replica(Action::ReadLog { from, through }) => {
                 self.schedule_with(machine, weather.read, Work::ReadLog(from, through));
             }
-            Task::Replica(Action::FlushState) => process.applier.want_flush(),
+            Task::Replica(Action::SnapshotState) => process.applier.want_flush(),
             Task::Replica(Action::FetchState { from, disk, at_least }) => {
                 self.begin_fetch(process, (number_of(&from), disk), at_least)?;
             }

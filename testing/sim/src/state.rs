@@ -149,7 +149,7 @@ impl World {
         if due && applied > stored.index && applier.gated.is_none() && !applier.flushing {
             (applier.gated, applier.flush_wanted) = (Some(applier.state.clone()), false);
             if applied > applier.gate {
-                process.clerk.replica_mut().flush_log();
+                process.clerk.replica_mut().sync_log();
             }
         }
         let gate = applier.gate;
@@ -205,7 +205,7 @@ impl World {
         match report {
             Report::Applied(it) => replica.handle_applied(it.position.index, it.hash),
             Report::Hash(it) => replica.handle_hash(it.position.index, it.hash),
-            Report::Flushed(index) => replica.handle_state_flushed(index),
+            Report::Flushed(index) => replica.handle_snapshot_saved(index),
             Report::Blocked { need, rot } => {
                 replica.handle_apply_blocked(need);
                 if rot {

@@ -1,7 +1,7 @@
 //! What is checked of a node each time it has done something.
 
 use tidemark_log::{Position, Term, Tier};
-use tidemark_replica::{Loss, Member, Renewal, Replica};
+use tidemark_replica::{Loss, Member, Rejoin, Replica};
 
 use super::machine::number_of;
 use super::process::Process;
@@ -18,7 +18,7 @@ pub struct Seen {
     leads: Option<Term>,
     doubt: Option<Position>,
     loss: Option<Loss>,
-    renewal: Option<Renewal>,
+    rejoin: Option<Rejoin>,
 }
 
 impl Seen {
@@ -28,15 +28,15 @@ impl Seen {
             committed: replica.committed(),
             membership: identity.membership.position,
             leads: replica.is_leader().then(|| replica.term()),
-            doubt: identity.doubt,
+            doubt: identity.doubt.ack_mark(),
             loss: identity.loss,
-            renewal: identity.renewal,
+            rejoin: identity.rejoin,
         }
     }
 
     /// As if nothing had been looked at yet, so that what a boot decided is checked too.
     pub fn at_boot(replica: &Replica) -> Self {
-        Self { committed: Position::default(), renewal: None, ..Self::of(replica) }
+        Self { committed: Position::default(), rejoin: None, ..Self::of(replica) }
     }
 }
 
@@ -78,8 +78,8 @@ impl World {
             }
             self.sample_tidemark(process);
         }
-        match now.renewal.filter(|_| before.renewal.is_none()) {
-            Some(renewal) => self.check_renewal(process, renewal),
+        match now.rejoin.filter(|_| before.rejoin.is_none()) {
+            Some(rejoin) => self.check_rejoin(process, rejoin),
             None => Ok(()),
         }
     }
@@ -106,24 +106,24 @@ impl World {
     }
 
     /// Giving up an id or a history costs the cluster a voter for a while, so it needs a cause.
-    fn check_renewal(&mut self, process: &Process, renewal: Renewal) -> Checked {
+    fn check_rejoin(&mut self, process: &Process, rejoin: Rejoin) -> Checked {
         let (machine, replica) = (process.machine, process.clerk.replica());
         let unseated = self
             .history
             .membership()
             .is_some_and(|latest| latest.member(replica.identity().disk).is_none());
         // Only a relaxed cluster can contradict what it has committed.
-        let diverged = (self.plan.tier, renewal) == (Tier::Relaxed, Renewal::Wipe)
+        let diverged = (self.plan.tier, rejoin) == (Tier::Relaxed, Rejoin::Wipe)
             && [replica.committed(), process.applier.state.position()]
                 .into_iter()
                 .any(|position| self.history.is_contested(position));
         let strays = (0..self.machines.len()).filter(|it| self.strays.has(*it)).count();
         let outvoted_by_strays = strays >= replica.identity().membership.majority();
         let caused = self.machines[machine].harmed || unseated || diverged || outvoted_by_strays;
-        require!(caused, NoFalseAlarm, "n{machine} is sound, and decided on {renewal:?}");
-        match renewal {
-            Renewal::NewId if !unseated => self.see(machine, Sight::CopyWitnessed),
-            Renewal::Wipe if diverged => self.see(machine, Sight::Diverged),
+        require!(caused, NoFalseAlarm, "n{machine} is sound, and decided on {rejoin:?}");
+        match rejoin {
+            Rejoin::NewId if !unseated => self.see(machine, Sight::CopyWitnessed),
+            Rejoin::Wipe if diverged => self.see(machine, Sight::Diverged),
             _ => {}
         }
         self.machines[machine].harmed = true;
@@ -157,7 +157,7 @@ impl World {
         !latent
             && it.harms.is_empty()
             && it.rollback.is_none()
-            && identity.forgotten().is_none()
+            && identity.doubt.furthest_lost().is_none()
             && replica.waiting().is_none()
             && self.history.is_on_trunk(applier.state.position())
             && self.history.membership().is_some_and(|it| it.member(identity.disk).is_some())

@@ -37,7 +37,7 @@ impl Replica {
     /// commit.
     pub fn read_index(&mut self) -> Option<(Position, Round)> {
         let committed = self.committed();
-        // Until a new era has its majority, a rival one may displace it.
+        // Until a new epoch has its majority, a rival one may displace it.
         let settled = self.membership().voters_min == 0;
         let leading =
             self.leading.as_mut().filter(|it| settled && committed.index >= it.opening)?;

@@ -163,7 +163,7 @@ impl Replica {
                     message.commit_term = term.unwrap_or_default().0;
                 }
                 MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
-                    doubt = self.identity.forgotten();
+                    doubt = self.identity.doubt.furthest_lost();
                 }
                 _ => {}
             }

@@ -30,10 +30,10 @@ impl Replica {
     /// What stands between this node and serving from its own state, if anything.
     pub fn waiting(&self) -> Option<Waiting> {
         let stranger = || self.gossip.stranger.clone().map(|(why, _)| Waiting::Stranger(why));
-        if self.identity.renewal.is_some() {
-            return Some(Waiting::Renewing);
+        if self.identity.rejoin.is_some() {
+            return Some(Waiting::Rejoining);
         }
-        if self.membership().charter.is_none() {
+        if self.membership().cluster.is_none() {
             return stranger().or(Some(match (self.claimant(), self.founding_names()) {
                 (Some(caller), _) => Waiting::Claimed { caller },
                 (None, Some(_)) => Waiting::NeedsInit { missing: self.missing_initial_members() },
@@ -59,7 +59,7 @@ impl Replica {
                 waiting => waiting,
             });
         }
-        if !self.is_whole() {
+        if !self.has_complete_state() {
             return Some(Waiting::Fetching { at_least: self.needed(), donor: self.donor() });
         }
         if !self.may_answer() {
@@ -83,7 +83,7 @@ impl Replica {
         let testimony = |voter: &Member| match self.peers.present(voter, self.now) {
             Some(report) => Testimony::of(report.doubt.max(report.intent), longest),
             None if voter.disk == self.identity.disk => {
-                Testimony::of(self.identity.forgotten(), longest)
+                Testimony::of(self.identity.doubt.furthest_lost(), longest)
             }
             None if voter.name == self.config.name => Testimony::MayHaveLost,
             None => self.testimony_without_vote(voter, longest),
@@ -101,7 +101,7 @@ impl Replica {
             let answer = match self.peers.occupant(&voter.name, self.now) {
                 Some(report) => Some((report.stamp.disk, report.last, report.doubt)),
                 None => (voter.name == self.config.name)
-                    .then(|| (self.identity.disk, self.last(), self.identity.doubt)),
+                    .then(|| (self.identity.disk, self.last(), self.identity.doubt.ack_mark)),
             };
             let Some((disk, last, doubt)) = answer else {
                 silent.push(voter.name.clone());
@@ -125,7 +125,7 @@ impl Replica {
 
     fn answers_from_another_era(&self, name: &Name) -> bool {
         let report = self.peers.occupant(name, self.now);
-        report.is_some_and(|report| report.membership.era != self.membership().era)
+        report.is_some_and(|report| report.membership.epoch != self.membership().epoch)
     }
 
     fn why_no_leader(&self) -> Waiting {

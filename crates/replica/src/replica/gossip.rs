@@ -9,7 +9,7 @@ use super::persist::Unsaved;
 use crate::config::ELECTION_TICKS;
 use crate::message::Body;
 use crate::report::{Founding, Orders, Report, Stamp, Standing};
-use crate::{Action, Member, Membership, Message, Mutant, Name, Renewal, Start};
+use crate::{Action, Member, Membership, Message, Mutant, Name, Rejoin, Start};
 
 const CALLERS_MAX: usize = 16;
 /// How long a caller, or a stranger, is remembered after its last report.
@@ -37,7 +37,7 @@ pub(super) struct Gossip {
 impl Gossip {
     pub fn new(boot: u64, start: &Start, last: Position) -> Self {
         // A doubt already covers whatever lay between the log's end and the mark.
-        let mark = start.identity.doubt.map_or(Index(0), |mark| mark.index);
+        let mark = start.identity.doubt.ack_mark.map_or(Index(0), |mark| mark.index);
         let at_start = Standing {
             boot,
             opens: start.identity.opens - 1,
@@ -102,7 +102,7 @@ impl Replica {
     }
 
     pub(super) fn send_report_with(&mut self, to: &Name, init_request: Option<u64>) {
-        if self.identity.renewal.is_some() {
+        if self.identity.rejoin.is_some() {
             return;
         }
         // A target must lie past everything proposed so far.
@@ -119,7 +119,7 @@ impl Replica {
                 .founding_names()
                 .map(|names| Founding { names, has_listened: self.has_listened() }),
             init_request,
-            seeking: !self.identity.seated,
+            seeking: !self.identity.has_joined,
             membership: if self.is_saving_new_cluster() {
                 Membership::default()
             } else {
@@ -129,17 +129,17 @@ impl Replica {
                 boot: self.gossip.boot,
                 opens: self.identity.opens,
                 ballot: self.durability.ballot(),
-                settled: self.settled(),
+                settled: self.durable_commit(),
             },
             at_start: self.gossip.at_start,
             vetted: self.gossip.vetted,
             term: self.term(),
             base: self.storage().terms.base(),
             last: self.last(),
-            doubt: self.identity.doubt,
-            intent: self.identity.intent,
+            doubt: self.identity.doubt.ack_mark,
+            intent: self.identity.doubt.intent,
             applied: if self.state.damaged { Index(0) } else { self.state.applied },
-            whole: self.is_whole(),
+            whole: self.has_complete_state(),
             health: self.health(),
             hashes: self.state.audit.to_tell(),
             loss: self.identity.loss,
@@ -155,7 +155,7 @@ impl Replica {
     }
 
     pub(super) fn handle_report(&mut self, from: &Name, report: Box<Report>) {
-        if self.identity.renewal.is_some() || *from == self.config.name {
+        if self.identity.rejoin.is_some() || *from == self.config.name {
             return;
         }
         if let Some(why) = self.refusal_of(from, &report) {
@@ -181,10 +181,10 @@ impl Replica {
         }
         if echo.is_some() && self.is_old_copy(report.remembered) {
             let why = format!("this disk is an old copy: {from} remembers it further along");
-            return self.renew(Renewal::NewId, &why);
+            return self.renew(Rejoin::NewId, &why);
         }
         // A blank disk joins a cluster only on the word of a node that it has itself dialled.
-        if echo.is_some() || self.membership().charter.is_some() {
+        if echo.is_some() || self.membership().cluster.is_some() {
             self.learn_membership(&report.membership);
         }
         if self.membership().shares_history_with(&report.membership) {
@@ -250,7 +250,7 @@ impl Replica {
     /// Why this peer is not one of ours, if it is not. If it is our own command line that is
     /// wrong, this node quits.
     fn refusal_of(&mut self, from: &Name, report: &Report) -> Option<String> {
-        let (ours, theirs) = (self.membership().charter, report.membership.charter);
+        let (ours, theirs) = (self.membership().cluster, report.membership.cluster);
         if let (Some(ours), Some(theirs)) = (ours, theirs)
             && ours.cluster_id != theirs.cluster_id
         {
@@ -290,10 +290,10 @@ impl Replica {
             return true;
         }
         let claims_seat = members.iter().any(|it| it.is_seat_of(from, &report.peer_address));
-        let address = if self.membership().charter.is_none() {
+        let address = if self.membership().cluster.is_none() {
             self.address_of_claimant(from, &report.membership)
         } else {
-            let welcome = claims_seat || report.membership.charter.is_some();
+            let welcome = claims_seat || report.membership.cluster.is_some();
             welcome.then(|| report.peer_address.clone())
         };
         if claims_seat {
@@ -323,7 +323,7 @@ impl Replica {
     }
 
     fn vet(&mut self) {
-        if self.gossip.vetted || self.membership().charter.is_none() {
+        if self.gossip.vetted || self.membership().cluster.is_none() {
             return;
         }
         let heard = |it: &&Member| it.disk == self.identity.disk || self.peers.latest(it).is_some();
@@ -336,7 +336,7 @@ impl Replica {
     fn obey(&mut self, orders: Orders) {
         if orders.diverged && crate::lacks(Mutant::KeepDiverged) {
             let why = "what this node holds as committed contradicts the leader's log";
-            return self.renew(Renewal::Wipe, why);
+            return self.renew(Rejoin::Wipe, why);
         }
         self.gossip.target = Some((self.term(), orders.target));
         self.end_doubt_if_caught_up();
@@ -350,7 +350,7 @@ impl Replica {
     /// leader's log when it heard of this open, so holding that much again makes the node sure.
     pub(super) fn end_doubt_if_caught_up(&mut self) {
         let Some((term, target)) = self.gossip.target else { return };
-        if self.identity.forgotten().is_none() || term != self.term() {
+        if self.identity.doubt.furthest_lost().is_none() || term != self.term() {
             return;
         }
         let storage = self.storage();
@@ -359,8 +359,8 @@ impl Replica {
             || !crate::lacks(Mutant::EndDoubtBeforeDurable);
         if (held && durable) || !crate::lacks(Mutant::EndDoubtEarly) {
             tracing::info!("no longer in doubt: the log has caught up with the leader's");
-            self.identity.doubt = None;
-            self.identity.intent = None;
+            self.identity.doubt.ack_mark = None;
+            self.identity.doubt.intent = None;
             self.note_unsaved(Unsaved::Prompt);
         }
     }

@@ -4,14 +4,14 @@
 //! Concurrent requests therefore meet in one place, and make one list of disks and not several.
 
 use super::Replica;
-use crate::{Charter, InitError, Member, Membership, Mutant, Name, Role};
+use crate::{ClusterConfig, InitError, Member, Membership, Mutant, Name, Role};
 
 impl Replica {
     /// Takes one repetition of the operator's request to create a cluster with this id, which is
     /// not zero. Succeeds once this node durably belongs to that cluster.
     pub fn request_init(&mut self, cluster_id: u64) -> Result<(), InitError> {
         let name = self.config.name.clone();
-        if self.membership().charter.is_none() {
+        if self.membership().cluster.is_none() {
             let creator = self.creator().clone();
             if creator != name {
                 self.check_all_new()?;
@@ -21,8 +21,8 @@ impl Replica {
             self.create_if_allowed(cluster_id, None)?;
             self.settle();
         }
-        match self.membership().charter {
-            Some(Charter { cluster_id: ours, .. }) if ours != cluster_id => {
+        match self.membership().cluster {
+            Some(ClusterConfig { cluster_id: ours, .. }) if ours != cluster_id => {
                 Err(InitError::AlreadyMember { name, cluster_id: ours })
             }
             Some(_) if !self.is_saving_new_cluster() => Ok(()),
@@ -33,7 +33,7 @@ impl Replica {
     /// Takes a request that another member passed on, in a report that echoes our tick `echoed`.
     /// That member learns the outcome from our reports.
     pub(super) fn handle_relayed_init(&mut self, cluster_id: u64, echoed: u64) {
-        if self.membership().charter.is_none() && *self.creator() == self.config.name {
+        if self.membership().cluster.is_none() && *self.creator() == self.config.name {
             let _ = self.create_if_allowed(cluster_id, Some(echoed));
         }
     }
@@ -55,8 +55,8 @@ impl Replica {
 
     /// The names that this node would create a cluster with, if it is new.
     pub(super) fn founding_names(&self) -> Option<Vec<Name>> {
-        let is_new = self.membership().charter.is_none()
-            && !self.identity.used
+        let is_new = self.membership().cluster.is_none()
+            && !self.identity.ever_used
             && !self.config.join
             && self.claimant().is_none();
         is_new.then(|| self.config.initial_cluster.keys().cloned().collect())
@@ -167,8 +167,8 @@ impl Replica {
         };
         let members = self.config.initial_cluster.iter().filter_map(seat).collect();
         let (tier, window) = (self.config.tier, self.config.window);
-        let charter = Some(Charter { cluster_id, tier, window });
+        let cluster = Some(ClusterConfig { cluster_id, tier, window });
         tracing::info!("creating cluster {cluster_id:x}");
-        self.learn_membership(&Membership { charter, members, ..Membership::default() });
+        self.learn_membership(&Membership { cluster, members, ..Membership::default() });
     }
 }

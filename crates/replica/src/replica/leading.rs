@@ -67,7 +67,7 @@ impl Replica {
     /// its state, with what it has proposed since, show every write that can ever commit.
     pub fn may_evaluate(&self) -> bool {
         self.leading.as_ref().is_some_and(|leading| self.state.applied >= leading.opening)
-            && self.is_whole()
+            && self.has_complete_state()
     }
 
     /// Whether a proposal is welcome now.
@@ -232,7 +232,7 @@ impl Replica {
     fn safe_to_skip(&self) -> Option<Position> {
         let held = self.membership().majority_reached(|voter| {
             if voter.disk == self.identity.disk {
-                return self.is_whole().then(|| self.settled());
+                return self.has_complete_state().then(|| self.durable_commit());
             }
             let report = self.peers.present(voter, self.now)?;
             (report.whole && report.doubt.is_none()).then_some(report.standing.settled)
@@ -299,7 +299,7 @@ impl Replica {
         self.step_down();
         self.gossip.target = None;
         self.state.rot = self.state.rot.min(from - 1);
-        self.identity.doubt = self.identity.doubt.max(Some(last));
+        self.identity.doubt.ack_mark = self.identity.doubt.ack_mark.max(Some(last));
         self.note_unsaved(Unsaved::Binding);
         self.cut_log(from);
         true

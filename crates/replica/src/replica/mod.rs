@@ -90,18 +90,29 @@ pub struct Replica {
     actions: Vec<Action>,
 }
 
+/// What became of an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CommitStatus {
+    /// It is committed.
+    Committed,
+    /// It can never commit.
+    Overwritten,
+    /// This node does not know.
+    Unknown,
+}
+
 /// Where a node stands. Each index is the last for which its word holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the words are defined once, in the architecture document")]
 pub struct Progress {
-    pub flushed_term: Term,
+    pub durable_term: Term,
     pub trimmed: Index,
     pub last: Index,
     pub written: Index,
     pub durable: Index,
     pub committed: Index,
     pub applied: Index,
-    pub state_flushed: Index,
+    pub snapshot: Index,
     pub tidemark: Index,
 }
 
@@ -150,7 +161,7 @@ impl Replica {
             rng,
         };
         replica.reconfigure_raft(&Membership::default());
-        if replica.identity.membership.charter.is_some() {
+        if replica.identity.membership.cluster.is_some() {
             // An earlier release, or a recovery, has recorded none.
             if replica.identity.known_names.is_empty() {
                 replica.remember_names();
@@ -243,7 +254,15 @@ impl Replica {
 
     /// Whether the entry at `position` was committed, once that is known. It never is if the log
     /// was restarted past it.
-    pub fn fate(&self, position: Position) -> Option<bool> {
+    pub fn commit_status(&self, position: Position) -> CommitStatus {
+        match self.fate(position) {
+            Some(true) => CommitStatus::Committed,
+            Some(false) => CommitStatus::Overwritten,
+            None => CommitStatus::Unknown,
+        }
+    }
+
+    fn fate(&self, position: Position) -> Option<bool> {
         let committed = self.committed();
         if position.index > committed.index {
             // Terms never fall along a log, so no entry of an earlier term can follow.
@@ -258,20 +277,20 @@ impl Replica {
     /// This node's positions.
     pub fn progress(&self) -> Progress {
         Progress {
-            flushed_term: self.durability.ballot().0,
+            durable_term: self.durability.ballot().0,
             trimmed: self.storage().terms.base().index,
             last: self.last().index,
             written: self.durability.written(),
             durable: self.durability.durable(),
             committed: self.committed().index,
             applied: self.state.applied,
-            state_flushed: self.state.flushed,
+            snapshot: self.state.flushed,
             tidemark: self.tidemark(),
         }
     }
 
     /// The highest index that is committed and durable here. State up to it may be flushed.
-    pub fn settled(&self) -> Index {
+    pub fn durable_commit(&self) -> Index {
         self.durability.durable().min(Index(self.raft.raft_log.committed))
     }
 
@@ -297,7 +316,7 @@ impl Replica {
 
     /// Whether this node may send or act on anything but reports (rules 7 and 8).
     fn takes_part(&self) -> bool {
-        self.gossip.vetted && self.identity.renewal.is_none() && self.me().is_some()
+        self.gossip.vetted && self.identity.rejoin.is_none() && self.me().is_some()
     }
 
     fn me(&self) -> Option<&Member> {
@@ -319,7 +338,7 @@ impl Replica {
     fn tidemark(&self) -> Index {
         let settled = |member: &Member| {
             if member.disk == self.identity.disk {
-                return Some(self.settled());
+                return Some(self.durable_commit());
             }
             Some(self.peers.latest(member)?.standing.settled)
         };

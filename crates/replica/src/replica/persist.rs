@@ -8,7 +8,7 @@ use tidemark_log::{Entry, Index, Meta, Notice, Op, Position, Term, Terms, Ticket
 use super::Replica;
 use crate::config::ELECTION_TICKS;
 use crate::storage::{log_entry, weight};
-use crate::{Action, Kind, Membership, Mutant, Renewal};
+use crate::{Action, Kind, Membership, Mutant, Rejoin};
 
 /// How long a change that nothing waits for, such as what was witnessed, may go unsaved.
 const LAZY_SAVE_TICKS: u64 = 7 * ELECTION_TICKS;
@@ -33,7 +33,7 @@ pub(super) struct Saved {
     /// The flush that was last asked for.
     flush: Ticket,
     /// The save after which the node restarts.
-    renewal: Option<Ticket>,
+    rejoin: Option<Ticket>,
     /// Ticks for which the log has owed a flush and delivered none.
     pub stuck_ticks: u64,
 }
@@ -41,7 +41,7 @@ pub(super) struct Saved {
 impl Saved {
     pub fn new(term: Term, vote: Option<u64>) -> Self {
         let (unsaved, flush) = (Unsaved::Nothing, Ticket(0));
-        Self { term, vote, unsaved, at_tick: 0, flush, renewal: None, stuck_ticks: 0 }
+        Self { term, vote, unsaved, at_tick: 0, flush, rejoin: None, stuck_ticks: 0 }
     }
 }
 
@@ -58,7 +58,7 @@ impl Replica {
             Notice::Durable { ticket } => {
                 self.durability.handle_durable(ticket);
                 self.saved.stuck_ticks = 0;
-                if self.saved.renewal.take_if(|renewal| *renewal <= ticket).is_some() {
+                if self.saved.rejoin.take_if(|rejoin| *rejoin <= ticket).is_some() {
                     self.actions.push(Action::Restart);
                 }
             }
@@ -78,7 +78,7 @@ impl Replica {
     }
 
     /// Asks the log to flush now, for a host that waits to flush the state.
-    pub fn flush_log(&mut self) {
+    pub fn sync_log(&mut self) {
         self.settle();
         self.saved.flush = self.submit(Op::Flush);
     }
@@ -97,23 +97,24 @@ impl Replica {
     }
 
     pub(super) fn submit(&mut self, op: Op) -> Ticket {
-        self.actions.push(Action::Log(op));
-        self.durability.issue()
+        let ticket = self.durability.issue();
+        self.actions.push(Action::Log { op, ticket });
+        ticket
     }
 
     /// Stops taking part, and restarts once the disk says what the next boot must do.
-    pub(super) fn renew(&mut self, renewal: Renewal, why: &str) {
-        if self.identity.renewal.is_some() {
+    pub(super) fn renew(&mut self, rejoin: Rejoin, why: &str) {
+        if self.identity.rejoin.is_some() {
             return;
         }
-        if renewal == Renewal::Wipe {
+        if rejoin == Rejoin::Wipe {
             tracing::error!("{why}; setting the log and state aside to rejoin");
         } else {
             tracing::warn!("{why}; rejoining as a learner under a new id");
         }
-        self.identity.renewal = Some(renewal);
+        self.identity.rejoin = Some(rejoin);
         self.step_down();
-        self.saved.renewal = Some(self.save());
+        self.saved.rejoin = Some(self.save());
     }
 
     /// Brings the log, the membership and our own view of the role into line with raft-rs.
@@ -219,8 +220,9 @@ impl Replica {
         if kept.is_some() {
             self.raft.mut_store().cut(first.index);
             // Rule 4: whatever this node flushed beyond the cut was never committed.
-            if self.config.tier == Tier::Relaxed && self.identity.doubt > Some(self.last()) {
-                self.identity.doubt = Some(self.last());
+            if self.config.tier == Tier::Relaxed && self.identity.doubt.ack_mark > Some(self.last())
+            {
+                self.identity.doubt.ack_mark = Some(self.last());
                 self.note_unsaved(Unsaved::Prompt);
             }
         }
@@ -263,6 +265,6 @@ impl Replica {
     }
 
     pub(super) fn window(&self) -> u64 {
-        self.membership().charter.map_or(0, |charter| charter.window)
+        self.membership().cluster.map_or(0, |cluster| cluster.window)
     }
 }

@@ -8,7 +8,7 @@ use crate::report::Report;
 use crate::succession::{
     Decision, Refusal, Stake, Survey, decide, empty_disk_may_join, has_voters_seat, should_return,
 };
-use crate::{Dispute, Era, Membership, Name, Renewal};
+use crate::{Dispute, Membership, Name, RecoveryEpoch, Rejoin};
 
 /// How long a node listens before it joins a recovery, and how long a leader counts as recent. A
 /// cluster that can elect a leader does so well within this time.
@@ -19,8 +19,8 @@ const OUTLIVE_TICKS: u64 = 4 * ELECTION_TICKS;
 
 #[derive(Default)]
 pub(super) struct Rivals {
-    /// The era that asks this node to join it, and the tick since which it has been heard.
-    heard: Option<(Era, u64)>,
+    /// The epoch that asks this node to join it, and the tick since which it has been heard.
+    heard: Option<(RecoveryEpoch, u64)>,
     /// The last tick at which this node had a leader that could take writes.
     had_leader_at: Option<u64>,
     /// The node whose recovery this node refuses now, and why.
@@ -28,10 +28,10 @@ pub(super) struct Rivals {
 }
 
 impl Rivals {
-    /// Notes that `era` is heard now, and returns for how many ticks it has been.
-    fn hear(&mut self, era: Era, now: u64) -> u64 {
-        self.heard.take_if(|(heard, _)| *heard != era);
-        let (_, since) = *self.heard.get_or_insert((era, now));
+    /// Notes that `epoch` is heard now, and returns for how many ticks it has been.
+    fn hear(&mut self, epoch: RecoveryEpoch, now: u64) -> u64 {
+        self.heard.take_if(|(heard, _)| *heard != epoch);
+        let (_, since) = *self.heard.get_or_insert((epoch, now));
         now - since
     }
 
@@ -58,7 +58,7 @@ impl Replica {
     pub(super) fn stake(&self) -> Stake {
         Stake {
             last: self.last(),
-            era_took_writes: self.identity.era_may_have_taken_writes(),
+            era_took_writes: self.identity.epoch_may_have_taken_writes(),
             has_leader: self.has_working_leader()
                 || self.rivals.had_leader_at.is_some_and(|at| self.now < at + LISTEN_TICKS),
             outlived: self.identity.outlived,
@@ -80,9 +80,9 @@ impl Replica {
             self.rivals.heard = None;
             return;
         };
-        let heard_for = self.rivals.hear(recovered.era, self.now);
+        let heard_for = self.rivals.hear(recovered.epoch, self.now);
 
-        if self.membership().charter.is_none() {
+        if self.membership().cluster.is_none() {
             let has_listened = heard_for >= LISTEN_TICKS;
             if empty_disk_may_join(&recovered, self.all_answer(&recovered), has_listened) {
                 self.join_first_history(&recovered);
@@ -90,9 +90,9 @@ impl Replica {
             return;
         }
         if heard_for >= OUTLIVE_TICKS && self.has_working_leader() {
-            self.note_outlived(recovered.era);
+            self.note_outlived(recovered.epoch);
         }
-        match decide(&self.survey(recovered.era, heard_for), &speaker, &recovered) {
+        match decide(&self.survey(recovered.epoch, heard_for), &speaker, &recovered) {
             Decision::Join => {
                 self.change_history(
                     recovered,
@@ -112,13 +112,13 @@ impl Replica {
     /// The best history that would replace ours, with the name of a node that has it. Only a node
     /// that answers at the address that we have for its name is heard: a copy elsewhere is not.
     fn strongest_rival(&self) -> Option<(Name, Membership)> {
-        if self.identity.renewal.is_some() {
+        if self.identity.rejoin.is_some() {
             return None;
         }
         let ours = self.membership();
-        let is_rival = |report: &Report| match ours.charter {
+        let is_rival = |report: &Report| match ours.cluster {
             Some(_) => report.membership.replaces(ours),
-            None => report.membership.charter.is_some(),
+            None => report.membership.cluster.is_some(),
         };
         self.peers
             .occupants(self.now)
@@ -129,10 +129,10 @@ impl Replica {
 
     /// The working history that this node's recovery would replace, if the node should go back.
     fn history_to_return_to(&self) -> Option<Membership> {
-        if self.membership().is_established() || self.identity.renewal.is_some() {
+        if self.membership().is_established() || self.identity.rejoin.is_some() {
             return None;
         }
-        let ours = self.survey(self.membership().era, 0);
+        let ours = self.survey(self.membership().epoch, 0);
         let (_, report) = self.peers.occupants(self.now).find(|(name, report)| {
             ours.membership.replaces(&report.membership)
                 && should_return(&ours, self.identity.disk, name, report.stake)
@@ -140,7 +140,7 @@ impl Replica {
         Some(report.membership.clone())
     }
 
-    fn survey(&self, recovery: Era, heard_for: u64) -> Survey<'_> {
+    fn survey(&self, recovery: RecoveryEpoch, heard_for: u64) -> Survey<'_> {
         let membership = self.membership();
         let reports = self.peers.occupants(self.now).map(|(_, report)| report);
         let ours = reports.filter(|report| membership.shares_history_with(&report.membership));
@@ -153,7 +153,7 @@ impl Replica {
             has_listened: heard_for >= LISTEN_TICKS,
             recovery_is_intact: self.peers.occupants(self.now).any(|(_, report)| {
                 let is_voter = report.membership.is_voter(report.stamp.disk);
-                report.membership.era == recovery
+                report.membership.epoch == recovery
                     && is_voter
                     && report.whole
                     && report.doubt.is_none()
@@ -169,11 +169,11 @@ impl Replica {
             self.gossip.vetted = false;
             self.adopt(history);
         } else {
-            self.renew(Renewal::Wipe, why);
+            self.renew(Rejoin::Wipe, why);
         }
     }
 
-    fn note_outlived(&mut self, recovered: Era) {
+    fn note_outlived(&mut self, recovered: RecoveryEpoch) {
         if self.identity.outlived != recovered.id() {
             self.identity.outlived = recovered.id();
             self.note_unsaved(Unsaved::Prompt);
@@ -181,11 +181,11 @@ impl Replica {
     }
 
     fn has_working_leader(&self) -> bool {
-        self.leader().is_some() && self.membership().is_established() && self.is_whole()
+        self.leader().is_some() && self.membership().is_established() && self.has_complete_state()
     }
 
     fn holds_nothing(&self) -> bool {
-        let was_member = self.identity.seated || self.identity.former.is_some();
+        let was_member = self.identity.has_joined || self.identity.former.is_some();
         !was_member && self.last().index.0 == 0 && self.state.applied.0 == 0
     }
 

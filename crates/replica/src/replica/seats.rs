@@ -10,7 +10,7 @@ use tidemark_log::{Position, Tier};
 
 use super::Replica;
 use super::persist::Unsaved;
-use crate::{DiskId, Kind, Member, Membership, Mutant, Renewal, Role};
+use crate::{DiskId, Kind, Member, Membership, Mutant, Rejoin, Role};
 
 /// The identity, which holds the membership more than once, must fit beside the vote.
 const MEMBERS_MAX: usize = 16;
@@ -112,7 +112,7 @@ impl Replica {
     /// So a report counts only if it shows a state that this leader's log can still bring up to date,
     /// and from this term, so that no earlier leader's order can be on its way.
     fn check_state_remains(&self, next: &Membership) -> Result<(), ChangeError> {
-        if next.is_voter(self.identity.disk) && self.is_whole() {
+        if next.is_voter(self.identity.disk) && self.has_complete_state() {
             return Ok(());
         }
         let opening = self.leading.as_ref().expect("only a leader changes the membership").opening;
@@ -213,7 +213,7 @@ impl Replica {
         } else if self.membership().member(disk).is_some() {
             // The seat's own disk is back, so its stand-in is not needed.
             next.members.retain(|it| it.disk != member.disk || it.role == Role::Voter);
-        } else if report.seeking && report.membership.era == next.era {
+        } else if report.seeking && report.membership.epoch == next.epoch {
             let named = |it: &Member| it.name == *name;
             if member.name.is_empty() && next.members.iter().any(named) {
                 return None;
@@ -259,16 +259,16 @@ impl Replica {
     /// a recovery is not decided here, but by [`Self::tick_rivals`].
     pub(super) fn learn_membership(&mut self, membership: &Membership) {
         let known = self.membership();
-        if membership.charter.is_none() || self.identity.renewal.is_some() {
+        if membership.cluster.is_none() || self.identity.rejoin.is_some() {
             return;
         }
-        if known.charter.is_none() {
+        if known.cluster.is_none() {
             if membership.is_established() {
                 self.join_first_history(membership);
             }
             return;
         }
-        if membership.era != known.era || !membership.supersedes(known) {
+        if membership.epoch != known.epoch || !membership.supersedes(known) {
             return;
         }
         if self.storage().holds(membership.position) {
@@ -282,7 +282,7 @@ impl Replica {
     /// Joins a cluster, as a disk that belongs to none.
     pub(super) fn join_first_history(&mut self, membership: &Membership) {
         if self.state.applied.0 > 0 {
-            return self.renew(Renewal::Wipe, "the state has lost the log that it belongs to");
+            return self.renew(Rejoin::Wipe, "the state has lost the log that it belongs to");
         }
         self.adopt(membership.clone());
     }
@@ -319,7 +319,7 @@ impl Replica {
         tracing::info!(index = membership.position.index.0, "members: {}", members.join(" "));
 
         self.identity.witnessed.retain(|disk, _| membership.member(*disk).is_some());
-        self.identity.used = true;
+        self.identity.ever_used = true;
         self.note_unsaved(Unsaved::Binding);
         self.reconfigure_raft(&previous);
         if led && self.leader().is_none() {
@@ -327,10 +327,10 @@ impl Replica {
         }
 
         if self.me().is_some() {
-            self.identity.seated = true;
+            self.identity.has_joined = true;
             self.identity.former = None;
-        } else if self.identity.seated && self.has_seat_in(self.membership()) {
-            self.renew(Renewal::NewId, "this disk's seat has been given to another");
+        } else if self.identity.has_joined && self.has_seat_in(self.membership()) {
+            self.renew(Rejoin::NewId, "this disk's seat has been given to another");
         }
         self.gossip.news = true;
     }

@@ -60,7 +60,7 @@ impl Replica {
     pub(super) fn believes(&self, name: &Name) -> bool {
         let is_newly_listed = self.config.initial_cluster.contains_key(name)
             && !self.identity.known_names.contains(name);
-        self.membership().charter.is_none() || self.is_member(name) || is_newly_listed
+        self.membership().cluster.is_none() || self.is_member(name) || is_newly_listed
     }
 
     /// A disk that is no member trusts as an empty disk does, once the members that it knows have

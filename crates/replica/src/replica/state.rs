@@ -10,7 +10,7 @@ use super::Replica;
 use super::persist::Unsaved;
 use crate::audit::Audit;
 use crate::config::ELECTION_TICKS;
-use crate::{Action, DiskId, Member, Membership, Mutant, Name, Renewal, Space};
+use crate::{Action, DiskId, Member, Membership, Mutant, Name, Rejoin, Space};
 
 /// Failed fetches in a row after which another donor is tried.
 const FAILURES_MAX: u32 = 3;
@@ -78,12 +78,12 @@ impl Replica {
     }
 
     /// The state is durable up to `index`.
-    pub fn handle_state_flushed(&mut self, index: Index) {
+    pub fn handle_snapshot_saved(&mut self, index: Index) {
         self.state.flushed = self.state.flushed.max(index);
     }
 
     /// Part of the log, ending at `through`, fails its checksums or is missing.
-    pub fn handle_rot(&mut self, through: Index) {
+    pub fn handle_log_corruption(&mut self, through: Index) {
         let through = through.min(self.last().index);
         if through > self.state.rot.max(self.storage().terms.base().index) {
             tracing::error!("the log is damaged up to index {through}; replacing that part");
@@ -127,7 +127,7 @@ impl Replica {
         self.state.handed = self.state.handed.max(position.index);
         self.state.damaged = false;
         self.state.audit.forget_own();
-        self.handle_state_flushed(position.index);
+        self.handle_snapshot_saved(position.index);
         self.take_up_state(position, membership);
         if self.raft.leader_id != raft::INVALID_ID && !self.is_leader() {
             self.owe(self.raft.leader_id, self.committed().index);
@@ -152,7 +152,7 @@ impl Replica {
     }
 
     /// Whether the log takes up where the state ends.
-    pub fn is_whole(&self) -> bool {
+    pub fn has_complete_state(&self) -> bool {
         self.state.applied >= self.needed() && !self.state.damaged
     }
 
@@ -166,7 +166,7 @@ impl Replica {
     pub fn is_far_behind(&self) -> bool {
         let reported = self.leader().and_then(|leader| self.peers.latest(leader));
         let known = reported.map_or(Index(0), |it| it.applied).max(self.committed().index);
-        !self.is_whole()
+        !self.has_complete_state()
             || self.stall().is_some()
             || self.is_sitting_out()
             || self.state.applied + self.config.lag_entries_max < known
@@ -176,7 +176,7 @@ impl Replica {
     pub(super) fn is_far_ahead(&self, voter: &Member) -> bool {
         self.peers.present(voter, self.now).is_some_and(|report| {
             let ahead = report.applied > self.state.applied + self.config.lag_entries_max;
-            report.whole && (ahead || !self.is_whole())
+            report.whole && (ahead || !self.has_complete_state())
         })
     }
 
@@ -201,7 +201,7 @@ impl Replica {
         if applied.index > self.committed().index {
             self.restart_log(applied);
         } else {
-            self.renew(Renewal::Wipe, "the state contradicts what the log holds as committed");
+            self.renew(Rejoin::Wipe, "the state contradicts what the log holds as committed");
         }
     }
 
@@ -233,7 +233,7 @@ impl Replica {
         let committed = self.committed().index;
         // Until the log has carried out a cut, a read could return an entry that was replaced.
         let through = self.durability.readable_limit().map_or(committed, |it| it.min(committed));
-        if through > self.state.handed && self.identity.renewal.is_none() {
+        if through > self.state.handed && self.identity.rejoin.is_none() {
             let entries = self.storage().recent(self.state.handed + 1, through).cloned().collect();
             self.state.handed = through;
             self.actions.push(Action::Apply { through, entries });
@@ -241,14 +241,14 @@ impl Replica {
     }
 
     pub(super) fn tick_state(&mut self) {
-        if self.me().is_none() || self.identity.renewal.is_some() {
+        if self.me().is_none() || self.identity.rejoin.is_some() {
             return;
         }
         let terms = &self.storage().terms;
         let term_at = |index: Index| terms.term(index).unwrap_or(terms.base().term);
         if let Some(index) = self.state.audit.outvoted_at(self.membership(), term_at) {
             let why = format!("this node's state differs from a majority's at index {index}");
-            return self.renew(Renewal::Wipe, &why);
+            return self.renew(Rejoin::Wipe, &why);
         }
         self.trim();
         self.fetch_if_needed();
@@ -257,13 +257,13 @@ impl Replica {
     fn trim(&mut self) {
         let base = self.storage().terms.base().index;
         // Above the tidemark, a relaxed entry may be on this disk alone: it must outlive the state.
-        let through = self.state.flushed.min(self.settled()).min(self.tidemark());
+        let through = self.state.flushed.min(self.durable_commit()).min(self.tidemark());
         let rotten = self.state.rot > base;
         if rotten
             && self.state.applied > self.state.flushed.max(self.state.rot - 1)
             && self.now.is_multiple_of(4 * ELECTION_TICKS)
         {
-            self.actions.push(Action::FlushState);
+            self.actions.push(Action::SnapshotState);
         }
         if through <= base || self.saved.stuck_ticks >= ELECTION_TICKS {
             return;
@@ -288,9 +288,9 @@ impl Replica {
         if fetch.running || resting || self.durability.is_saving() {
             return;
         }
-        let donor = if self.is_whole() { None } else { self.choose_donor() };
+        let donor = if self.has_complete_state() { None } else { self.choose_donor() };
         let name = donor.as_ref().map(|(name, _)| name.clone());
-        if (donor.is_some() || self.is_whole()) && name != self.identity.donor {
+        if (donor.is_some() || self.has_complete_state()) && name != self.identity.donor {
             self.identity.donor = name;
             self.note_unsaved(Unsaved::Prompt);
             self.state.fetch = Fetch { began: self.now, ..Fetch::default() };

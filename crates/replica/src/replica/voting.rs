@@ -128,7 +128,7 @@ impl Replica {
                 }
                 // Rule 3. This node acknowledged an entry and lost it; with two that never had
                 // it, it would elect a leader that lacks a committed write.
-                let below_mark = Some(last) < self.identity.doubt;
+                let below_mark = Some(last) < self.identity.doubt.ack_mark;
                 if !(below_mark
                     && self.config.tier == Tier::Strict
                     && crate::lacks(Mutant::VoteBelowMark))
@@ -179,7 +179,9 @@ impl Replica {
             Some(_) if self.config.tier == Tier::Strict => Ballot::Sure,
             Some((_, doubt)) => Ballot::granted(*doubt),
             None if voter.disk != self.identity.disk => self.ballot_of_silent(voter),
-            None if crate::lacks(Mutant::OwnVoteBelowMark) => Ballot::granted(self.identity.doubt),
+            None if crate::lacks(Mutant::OwnVoteBelowMark) => {
+                Ballot::granted(self.identity.doubt.ack_mark)
+            }
             None => Ballot::Sure,
         };
         let ballots: Vec<Ballot> = self.membership().voters().map(ballot).collect();
@@ -195,7 +197,7 @@ impl Replica {
         let testimony = |voter: &Member| match self.voting.grants.get(&voter.disk) {
             Some((_, forgotten)) => Testimony::of(*forgotten, last),
             None if voter.disk == self.identity.disk => {
-                Testimony::of(self.identity.forgotten(), last)
+                Testimony::of(self.identity.doubt.furthest_lost(), last)
             }
             None => self.testimony_without_vote(voter, last),
         };

@@ -52,7 +52,7 @@ impl Replica {
     /// watchers after each poll.
     pub fn watch_limit(&self) -> Result<WatchLimit, WatchRefusal> {
         let membership = self.membership();
-        if membership.charter.is_some() && !self.has_seat_in(membership) {
+        if membership.cluster.is_some() && !self.has_seat_in(membership) {
             return Err(WatchRefusal::NotAMember);
         }
         // A recovery that is not established may be abandoned, and its revisions with it.
@@ -64,7 +64,7 @@ impl Replica {
         }
         // An event comes only after it is applied, so that a local read shows it too.
         let index = self.last_committed_in_log().min(self.state.applied);
-        let position = self.storage().position(index).filter(|_| self.is_whole());
+        let position = self.storage().position(index).filter(|_| self.has_complete_state());
         let position = position.ok_or(WatchRefusal::CatchingUp)?;
         Ok(WatchLimit { position, has_leader: self.is_in_touch_with_leader() })
     }

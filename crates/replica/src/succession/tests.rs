@@ -23,8 +23,8 @@ fn founded() -> Membership {
 }
 
 fn recovery_of(held: Position, disk: DiskId) -> Membership {
-    let era = Era { number: 1, origin: Some((held, disk)), parent: None };
-    Membership { era, voters_min: 3, ..founded() }
+    let epoch = RecoveryEpoch { number: 1, origin: Some((held, disk)), parent: None };
+    Membership { epoch, voters_min: 3, ..founded() }
 }
 
 fn recovery() -> Membership {
@@ -126,7 +126,7 @@ fn a_stuck_history_gives_up_a_later_term_only_to_an_established_recovery() {
 fn a_high_position_in_another_era_covers_nothing() {
     let ours = founded();
     let mut twice = recovery_of(at(ERA_1 + 1, 1 << 50), DiskId(101));
-    twice.era.parent = Some(RECOVERED_DISK);
+    twice.epoch.parent = Some(RECOVERED_DISK);
     let ahead = survey(&ours, &[at(3, 90)]);
     assert_eq!(decide(&ahead, "n1", &twice), Decision::Refuse(Refusal::CanGoOn));
     let stuck = Survey { is_stuck: true, ..ahead };

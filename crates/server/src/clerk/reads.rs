@@ -56,11 +56,12 @@ impl<T> Clerk<T> {
         let led = self.replica.leader().is_some() && !leads;
         // A recovery applies entries that never committed, and may yet be abandoned.
         let established = self.replica.identity().membership.is_established();
-        let shows_enough = self.replica.is_whole() && self.replica.has_replayed() && established;
+        let shows_enough =
+            self.replica.has_complete_state() && self.replica.has_replayed() && established;
         if serializable && shows_enough && !(behind && led) {
             self.release(call);
         } else if leads {
-            match self.replica.read_index().filter(|_| self.replica.is_whole()) {
+            match self.replica.read_index().filter(|_| self.replica.has_complete_state()) {
                 Some((position, round)) => {
                     let read = Unconfirmed::Read(call, position.index);
                     self.reads.unconfirmed.push_back((round, read));

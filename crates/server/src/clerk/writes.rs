@@ -10,6 +10,7 @@ use tidemark_kv::{
     Cost, Meter, Prefetched, ReadTicket, Refusal, Request, Sequencer, View, prefetch_within,
 };
 use tidemark_log::{Position, Term};
+use tidemark_replica::CommitStatus;
 
 use super::{Call, Clerk, Done, Job, Origin, PART_BYTES_MAX, Rule, SMALL_REPLY_BYTES_MAX, Task};
 use crate::failure::Failure;
@@ -221,18 +222,22 @@ impl<T> Clerk<T> {
         let committed = self.replica.committed().index;
         while let Some(Proposed { position, .. }) = self.writes.proposed.front() {
             let passed = position.index <= committed;
-            let fate = match self.replica.fate(*position) {
-                _ if passed && !self.keeps(Rule::MatchTerm) => Some(true),
-                None if !passed => return,
+            let fate = match self.replica.commit_status(*position) {
+                _ if passed && !self.keeps(Rule::MatchTerm) => CommitStatus::Committed,
+                CommitStatus::Unknown if !passed => return,
                 fate => fate,
             };
             let Some(Proposed { origin, done, .. }) = self.writes.proposed.pop_front() else {
                 return;
             };
             let answer = match fate {
-                Some(true) => Ok(done),
-                Some(false) => Err(Failure::Unavailable("the leader changed".to_owned())),
-                None => Err(Failure::OutcomeUnknown("the leader changed".to_owned())),
+                CommitStatus::Committed => Ok(done),
+                CommitStatus::Overwritten => {
+                    Err(Failure::Unavailable("the leader changed".to_owned()))
+                }
+                CommitStatus::Unknown => {
+                    Err(Failure::OutcomeUnknown("the leader changed".to_owned()))
+                }
             };
             self.answer(origin, answer);
         }

@@ -102,18 +102,18 @@ impl Publisher {
         self.door.publish(Status {
             name: self.name.clone(),
             member_id: me.map_or(identity.disk, Member::public_id).0,
-            cluster_id: membership.charter.map_or(0, |charter| charter.cluster_id),
+            cluster_id: membership.cluster.map_or(0, |cluster| cluster.cluster_id),
             tier: self.tier,
             role,
             leader: replica.leader().map(|leader| leader.public_id().0),
-            term: progress.flushed_term.0,
+            term: progress.durable_term.0,
             first_index: progress.trimmed.0 + 1,
             written_index: progress.written.0,
             durable_index: progress.durable.0,
             committed_index: progress.committed.0,
             applied_index: progress.applied.0,
             tidemark_index: progress.tidemark.0,
-            state_flushed_index: progress.state_flushed.0,
+            state_flushed_index: progress.snapshot.0,
             state_flush_ms: state.snapshot_time.as_millis() as u64,
             state_bytes: state.disk_bytes,
             members: membership
@@ -124,7 +124,7 @@ impl Publisher {
                     ..MemberStatus::of(it, replica.lag(it))
                 })
                 .collect(),
-            doubt: identity.doubt.is_some(),
+            doubt: identity.doubt.ack_mark().is_some(),
             transfer: self.transfer.progress().fetching.map(|fetching| TransferStatus {
                 from: (membership.member(DiskId(fetching.donor)))
                     .map_or(fetching.donor, |it| it.public_id().0),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tidemark_log::Position;
-use tidemark_replica::{Charter, DiskId, Era, Name, Replica};
+use tidemark_replica::{ClusterConfig, DiskId, Name, RecoveryEpoch, Replica};
 use tokio::sync::watch;
 
 use super::occupants::ProcessId;
@@ -131,7 +131,7 @@ pub(crate) type SharedRoster = watch::Receiver<Arc<Roster>>;
 pub(crate) struct RosterPublisher {
     current: Arc<Roster>,
     /// Identifies the membership that `current` was made from.
-    made_from: (Option<Charter>, Era, Position),
+    made_from: (Option<ClusterConfig>, RecoveryEpoch, Position),
     shared: watch::Sender<Arc<Roster>>,
 }
 
@@ -157,9 +157,9 @@ impl RosterPublisher {
     }
 }
 
-fn membership_id(replica: &Replica) -> (Option<Charter>, Era, Position) {
+fn membership_id(replica: &Replica) -> (Option<ClusterConfig>, RecoveryEpoch, Position) {
     let membership = &replica.identity().membership;
-    (membership.charter, membership.era, membership.position)
+    (membership.cluster, membership.epoch, membership.position)
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 //!
 //! Accepting a loss and restoring a backup are one operation. The whole log is applied, the state
 //! jumps to a revision that no earlier history can have reached, and this disk becomes the sole
-//! voter of a new era, with every other seat vacant. The other nodes hear of the era. Unless their
+//! voter of a new epoch, with every other seat vacant. The other nodes hear of the epoch. Unless their
 //! own history can go on, they set their data aside and are swapped in like empty disks.
 //!
 //! No other copy is in use afterwards. So all that will be kept is read first, into a [`Preview`],
@@ -21,8 +21,8 @@ use std::time::SystemTime;
 
 use tidemark_log::{Found, Index, Log, Meta, Position, Reader, RealDisk, Term};
 use tidemark_replica::{
-    Charter, DiskId, Era, Identity, Loss, Member, Membership, Name, Renewal, Role, WINDOW_DEFAULT,
-    doubt_of,
+    ClusterConfig, DiskId, Doubt, Identity, Loss, Member, Membership, Name, RecoveryEpoch, Rejoin,
+    Role, WINDOW_DEFAULT,
 };
 use tidemark_store::{Store, StoreConfig, StoreError, verify_state};
 
@@ -31,7 +31,7 @@ use crate::config::Config;
 use crate::formats::{self, Entries};
 use crate::open::examine;
 
-/// The upper half of a term is its era, so every term of an era is above all of the one before.
+/// The upper half of a term is its epoch, so every term of an epoch is above all of the one before.
 const ERA_SHIFT: u32 = 32;
 const APPLY_BYTES_MAX: usize = 8 << 20;
 
@@ -83,7 +83,9 @@ impl Recovery {
         let Self { found, mut identity, .. } = self;
         let Meta { term, mut vote, .. } = found.meta;
         if let Some(former) = identity.former.take() {
-            (identity.disk, identity.doubt, identity.seated) = (former.disk, former.doubt, true);
+            identity.disk = former.disk;
+            identity.has_joined = true;
+            identity.doubt.restore_ack_mark(former.ack_mark);
             vote = former.vote;
         } else if found.copied.is_none() {
             return Err(refused(
@@ -91,8 +93,7 @@ impl Recovery {
             ));
         }
         // Accepting the log repairs it, so the next start would not see this.
-        identity.doubt = identity.doubt.max(doubt_of(&found, identity.tier().unwrap_or_default()));
-        identity.intent = identity.intent.max(found.intent);
+        identity.doubt.note_found(&found, identity.tier().unwrap_or_default());
         found.accept(Meta { term, vote, host: identity.encode() }, drop)?.close()?;
         Ok(identity.disk)
     }
@@ -101,10 +102,9 @@ impl Recovery {
     /// empty disk does.
     pub fn rejoin(self) -> Result<(), NodeError> {
         let Self { found, mut identity, .. } = self;
-        identity.renewal = Some(Renewal::Wipe);
+        identity.rejoin = Some(Rejoin::Wipe);
         // What is set aside may be recovered later, and accepting the log repairs it.
-        identity.doubt = identity.doubt.max(doubt_of(&found, identity.tier().unwrap_or_default()));
-        identity.intent = identity.intent.max(found.intent);
+        identity.doubt.note_found(&found, identity.tier().unwrap_or_default());
         let meta = Meta { host: identity.encode(), ..found.meta.clone() };
         Ok(found.accept(meta, drop)?.close()?)
     }
@@ -158,8 +158,8 @@ impl Preview {
         (self.kept < self.claimed).then(|| self.last_revision())
     }
 
-    /// Starts a new era from what this disk holds, if that is all up to the revision `after`, or
-    /// without one, all that it claims to. Returns the first revision of the era.
+    /// Starts a new epoch from what this disk holds, if that is all up to the revision `after`, or
+    /// without one, all that it claims to. Returns the first revision of the epoch.
     pub fn accept_loss(self, after: Option<Index>) -> Result<Index, NodeError> {
         let last = self.last_revision();
         if after.map_or(self.shortfall().is_some(), |after| after != last) {
@@ -171,8 +171,8 @@ impl Preview {
         let reached = self.reached();
         let Recovery { found, data_dir, mut identity } = self.recovery;
         // The log is about to be repaired, and the preview after a crash must still say this.
-        identity.doubt = reached;
-        let Membership { charter, members, .. } = identity.membership.clone();
+        identity.doubt.restore_ack_mark(reached);
+        let Membership { cluster, members, .. } = identity.membership.clone();
         let voters = members.into_iter().filter(|it| it.role == Role::Voter || it.promote);
         let seats = voters.map(|member| (member.name, member.peer_address));
         let seats = seats.filter(|(name, _)| !name.is_empty()).collect();
@@ -183,18 +183,17 @@ impl Preview {
             Some(_) => open_store(&state_dir).and_then(|it| Ok(it.discard().map(|()| it)?))?,
             None => Store::open(&state_dir, StoreConfig::default(), Arc::new(|_| true))?,
         };
-        let charter = charter.expect("checked at open");
-        begin_era(found, &store, identity, charter, seats, self.kept, Some(last + 1))
+        let cluster = cluster.expect("checked at open");
+        begin_era(found, &store, identity, cluster, seats, self.kept, Some(last + 1))
     }
 
     /// An interrupted recovery may have moved the state on already, past what it gave up. So has
     /// one that was all but done, if the node has not been started since.
     fn last_revision(&self) -> Index {
-        let Identity { loss, renewal, opens, .. } = &self.recovery.identity;
+        let Identity { loss, rejoin, opens, .. } = &self.recovery.identity;
         let begun = loss.filter(|loss| {
             *opens == 0
-                || *renewal == Some(Renewal::Recovering)
-                    && loss.term > self.recovery.found.meta.term
+                || *rejoin == Some(Rejoin::Recovering) && loss.term > self.recovery.found.meta.term
         });
         begun.map_or(self.kept.index, |loss| self.kept.index.min(loss.from - 1))
     }
@@ -202,14 +201,15 @@ impl Preview {
     /// How far this node may have been, if that is beyond what it can give.
     fn reached(&self) -> Option<Position> {
         let Recovery { found, identity, .. } = &self.recovery;
-        let doubt = identity.doubt.or(identity.former.and_then(|former| former.doubt));
-        let doubt = doubt.max(doubt_of(found, identity.tier().unwrap_or_default()));
+        let doubt =
+            identity.doubt.ack_mark().or(identity.former.and_then(|former| former.ack_mark));
+        let doubt = doubt.max(Doubt::ack_mark_for(found, identity.tier().unwrap_or_default()));
         let mark = doubt.max(self.origin.or(Some(self.claimed)));
         mark.filter(|mark| *mark > self.origin.unwrap_or(self.kept))
     }
 }
 
-/// Where the voters of a new era are.
+/// Where the voters of a new epoch are.
 struct Seats {
     own: String,
     others: BTreeMap<Name, String>,
@@ -232,24 +232,27 @@ pub(crate) fn reseed(config: &Config) -> Result<Index, NodeError> {
     }
     let replica = config.for_replica(0);
     let identity = Identity::blank(replica.name, DiskId(1), true);
-    let charter =
-        Charter { cluster_id: fastrand::u64(1..), tier: replica.tier, window: WINDOW_DEFAULT };
+    let cluster = ClusterConfig {
+        cluster_id: fastrand::u64(1..),
+        tier: replica.tier,
+        window: WINDOW_DEFAULT,
+    };
     let seats = Seats::around(&identity.name, replica.initial_cluster)?;
     let store = open_store(&config.state_dir())?;
     let held = store.progress().position;
     if held.index < found.terms.base().index {
         return Err(refused("this directory's state does not reach its log: restore it again"));
     }
-    begin_era(found, &store, identity, charter, seats, held, None)
+    begin_era(found, &store, identity, cluster, seats, held, None)
 }
 
 /// Applies the log up to `held`, and goes on from there. Every node will report the revisions from
-/// `first_lost` up to the era's first as lost.
+/// `first_lost` up to the epoch's first as lost.
 fn begin_era(
     found: Found,
     store: &Store,
     mut old: Identity,
-    charter: Charter,
+    cluster: ClusterConfig,
     seats: Seats,
     held: Position,
     first_lost: Option<Index>,
@@ -259,15 +262,19 @@ fn begin_era(
     let origin = origin_of(&old, store)?.unwrap_or(held);
     let old_term = found.meta.term.max(origin.term);
     let (parent, origin) = lineage(&old, origin);
-    let era = Era { number: (old_term.0 >> ERA_SHIFT) + 1, origin: Some((origin, disk)), parent };
+    let epoch = RecoveryEpoch {
+        number: (old_term.0 >> ERA_SHIFT) + 1,
+        origin: Some((origin, disk)),
+        parent,
+    };
     let position =
-        Position { term: Term(era.number << ERA_SHIFT), index: unused_index(held.index) };
+        Position { term: Term(epoch.number << ERA_SHIFT), index: unused_index(held.index) };
     let loss =
         first_lost.map(|from| Loss { term: position.term, from, through: position.index - 1 });
 
     // Entries that may never have been committed are about to be applied. From here on the node
     // must not start as it was.
-    (old.renewal, old.loss) = (Some(Renewal::Recovering), loss);
+    (old.rejoin, old.loss) = (Some(Rejoin::Recovering), loss);
     let meta = Meta { host: old.encode(), ..found.meta.clone() };
     let log = found.accept(meta, drop)?;
     apply_through(&log.reader().bulk(), store, held.index)?;
@@ -278,33 +285,37 @@ fn begin_era(
         members.push(Member::vacant(DiskId::random(&mut rng), name, address, true));
     }
     let voters_min = if members.len() > 1 { members.len() / 2 + 1 } else { 0 };
-    let membership = Membership { charter: Some(charter), era, position, voters_min, members };
+    let membership = Membership { cluster: Some(cluster), epoch, position, voters_min, members };
     store.skip_to(position, membership.encode())?;
 
     let mut identity = Identity::blank(name, disk, true);
-    (identity.membership, identity.seated, identity.loss) = (membership, true, loss);
+    (identity.membership, identity.has_joined, identity.loss) = (membership, true, loss);
     log.reset(position)?;
     log.save(Meta { term: position.term, vote: None, host: identity.encode() })?;
     log.close()?;
     Ok(position.index)
 }
 
-/// The era that a disk's last writes belong to, and the position in it that the disk has reached.
+/// The epoch that a disk's last writes belong to, and the position in it that the disk has reached.
 ///
-/// An era that took no writes adds nothing to the one before it. If its high position counted, a
+/// An epoch that took no writes adds nothing to the one before it. If its high position counted, a
 /// stale disk that is recovered twice would claim to hold writes that it lacks.
 fn lineage(old: &Identity, held: Position) -> (Option<DiskId>, Position) {
-    let era = old.membership.era;
-    if old.era_may_have_taken_writes() { (era.id(), held) } else { (era.parent, era.held()) }
+    let epoch = old.membership.epoch;
+    if old.epoch_may_have_taken_writes() {
+        (epoch.id(), held)
+    } else {
+        (epoch.parent, epoch.held())
+    }
 }
 
 /// What the disk held before an interrupted recovery moved its state on, if one did. Going on from
-/// that era instead would outrank, and so discard, a cluster recovered from another disk meanwhile.
+/// that epoch instead would outrank, and so discard, a cluster recovered from another disk meanwhile.
 fn origin_of(old: &Identity, store: &Store) -> Result<Option<Position>, StoreError> {
-    let moved_on = old.renewal == Some(Renewal::Recovering)
+    let moved_on = old.rejoin == Some(Rejoin::Recovering)
         && old.loss.is_some_and(|loss| loss.term == store.progress().position.term);
     let membership = store.membership()?.filter(|_| moved_on);
-    let origin = membership.and_then(|it| Membership::decode(&it.payload).ok()?.era.origin);
+    let origin = membership.and_then(|it| Membership::decode(&it.payload).ok()?.epoch.origin);
     Ok(origin.map(|(held, _)| held))
 }
 

@@ -201,7 +201,7 @@ fn strand_two_followers(world: &mut World, laggard_forgets_its_commit: bool) -> 
         world.restart(&[laggard], Stop::Kill, &[])?;
     }
     world.inflict(Fault::RotState { machine: leader })?;
-    world.until("the rot is found", |it| !it.node(leader).is_whole())?;
+    world.until("the rot is found", |it| !it.node(leader).has_complete_state())?;
     world.isolate_only(&[]);
     world.run_for(A_WHILE)?;
     world.weather = Weather::FAIR;
@@ -232,7 +232,7 @@ fn a_follower_does_not_wait_for_a_state_that_only_a_lost_leader_had() {
         world.run_for(30 * TICK)?;
         world.weather.fetch.usual_max = LONG;
         world.isolate_only(&[]);
-        world.until("it needs a checkpoint", |it| !it.node(behind).is_whole())?;
+        world.until("it needs a checkpoint", |it| !it.node(behind).has_complete_state())?;
         world.weather = Weather::FAIR;
         world.restart(&[first], Stop::Kill, &[Harm::Emptied])?;
         // It restarts without knowing what is committed, and cannot commit without `behind`.
@@ -294,7 +294,7 @@ fn a_node_whose_donor_has_lost_its_state_too_calls_for_the_operator() {
         world.restart(&[other], Stop::Kill, &[Harm::StateLost])?;
         world.until("it picks a donor", |it| it.node(other).identity().donor.is_some())?;
         world.inflict(Fault::RotState { machine: leader })?;
-        world.until("the rot is found", |it| !it.node(leader).is_whole())?;
+        world.until("the rot is found", |it| !it.node(leader).has_complete_state())?;
         world.run_for(10 * TICK)?;
         let waiting = world.node(other).waiting();
         assert!(matches!(waiting, Some(Waiting::Fetching { donor: None, .. })), "{waiting:?}");
@@ -348,7 +348,7 @@ fn a_leader_does_not_remove_itself_when_the_last_voter_will_need_its_state() {
         world.isolate_only(&[]);
         world.run_for(6 * TICK)?;
         world.censor = None;
-        world.until("it restarts its log", |it| !it.node(late).is_whole())?;
+        world.until("it restarts its log", |it| !it.node(late).has_complete_state())?;
         world.censor(move |from, _, letter| from == late && pledge(letter) == Pledge::Nothing);
         for machine in [other, leader] {
             let remove = Change::Remove(world.node(machine).identity().disk);

@@ -116,7 +116,7 @@ fn one_intent_does_not_hold_up_a_bare_majority() {
         sync_without_committing(world, leader, &[torn])?;
         world.switch_off(&[leader, absent])?;
         world.damage_last_writes(&[torn])?;
-        assert!(world.node(torn).identity().intent > Some(world.last(torn)));
+        assert!(world.node(torn).identity().doubt.intent() > Some(world.last(torn)));
         world.until("the three elect a leader", |it| it.leader().is_some())
     });
 }
