@@ -9,9 +9,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use tidemark_core::status::Role;
 use tidemark_etcd::{Answers, Client};
 use tidemark_server::api::own::{self, BackupPiece, BackupRequest};
-use tidemark_server::status::Role;
 use tidemark_store::{Checkpoint, Listing};
 
 use crate::endpoints::{Endpoints, statuses};

@@ -128,7 +128,7 @@ async fn supervise(args: &Args, dir: &Path, nodes: &mut [Node]) -> anyhow::Resul
     }
 }
 
-fn announce(tier: Durability, dir: &Path, nodes: &[Node]) {
+fn announce(tier: tidemark_log::Tier, dir: &Path, nodes: &[Node]) {
     println!("A {tier} cluster is ready, with its data and messages in {}", dir.display());
     for Node { name, endpoint, process, .. } in nodes {
         println!("  {name}  {endpoint}  pid {}", process.as_ref().map_or(0, Child::id));

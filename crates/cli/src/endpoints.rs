@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
+use tidemark_core::status::Status;
 use tidemark_etcd::{CallError, Client, Tls};
 use tidemark_server::api::own;
 use tidemark_server::config::Address;
-use tidemark_server::status::Status;
 
 #[derive(clap::Args)]
 #[group(id = "cluster")]

@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::ensure;
 use comfy_table::{CellAlignment, Table, presets};
 use serde::Serialize;
+use tidemark_core::status::{MemberStatus, Role, Status};
 use tidemark_etcd::Client;
-use tidemark_server::status::{MemberStatus, Role, Status};
 
 use crate::endpoints::{Endpoints, statuses};
 

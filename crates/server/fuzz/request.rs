@@ -15,12 +15,15 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::{Bytes, BytesMut};
 use prost::encoding::bytes::encode as encode_field;
+use tidemark_core::{Allowance, Done, Job, Letter};
 use tidemark_etcd::pb::PutRequest;
-use tidemark_kv::{Cost, Draft, EncodedResponse, MemoryState, Meter, Outcome, Refusal, Request, Response, Sequencer, View, kind, prefetch, read};
+use tidemark_kv::{
+    Cost, Draft, EncodedResponse, MemoryState, Meter, Outcome, Refusal, Request, Response,
+    Sequencer, View, kind, prefetch, read,
+};
 use tidemark_log::{Entry, Term};
-use tidemark_server::clerk::{Allowance, Done, Job, Letter};
-use tidemark_server::failure;
 use tidemark_replica::DiskId;
+use tidemark_server::failure;
 
 const ENTRY_BYTES_MAX: usize = 2 << 20;
 

@@ -7,6 +7,8 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tidemark_core::watchdog::Watchdog;
+use tidemark_core::{Clerk, Task};
 use tidemark_log::{Log, Notice, Op, Tier};
 use tidemark_replica::{Action, Stall, WatchLimit, WatchRefusal};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -14,7 +16,6 @@ use tokio::time::MissedTickBehavior;
 
 use crate::api::admission::Caller;
 use crate::api::backend::Permit;
-use crate::clerk::{Clerk, Task};
 use crate::event::Event;
 use crate::observe::metrics::{Metrics, Stage};
 use crate::observe::reporter::Publisher;
@@ -22,7 +23,6 @@ use crate::observe::stage_timer::Stopwatch;
 use crate::peer::catch_up::CatchUp;
 use crate::peer::{Links, NetEvent, RosterPublisher};
 use crate::run::{Exit, NodeError};
-use crate::watchdog::Watchdog;
 use crate::workers::apply::{Applier, Report};
 use crate::workers::readers::Readers;
 use crate::workers::snapshot_barrier::Gate;

@@ -5,13 +5,13 @@
 
 use std::time::Instant;
 
+use tidemark_core::{Answer, Drafting, Evaluation, Job, Origin};
 use tidemark_kv::{Draft, Prefetched};
 use tidemark_log::{Entry, Index, Notice};
 use tidemark_store::StagedCheckpoint;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::api::admission::Caller;
-use crate::clerk::{Answer, Drafting, Evaluation, Job, Origin};
 use crate::peer::NetEvent;
 use crate::workers::apply::Report;
 

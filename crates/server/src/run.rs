@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use tidemark_core::watchdog::Watchdog;
+use tidemark_core::{CALL_TICKS_MAX, Clerk};
 use tidemark_log::Log;
 use tidemark_replica::{BootError, Replica};
 use tidemark_store::{SnapshotGuard, Store, StoreError};
@@ -14,7 +16,6 @@ use tokio::sync::{oneshot, watch};
 
 use crate::api::admission::{Door, Files};
 use crate::api::{self, Front, ListenError, Listeners};
-use crate::clerk::{CALL_TICKS_MAX, Clerk};
 use crate::config::Config;
 use crate::driver::Driver;
 use crate::event::{Event, Inbox};
@@ -28,7 +29,6 @@ use crate::open::{Opened, open};
 use crate::peer::catch_up::CatchUp;
 use crate::peer::transfer::{Transfer, TransferConfig};
 use crate::peer::{Greeter, Links, Occupants, PeerListener, RosterPublisher};
-use crate::watchdog::Watchdog;
 use crate::worker::Worker;
 use crate::workers::apply::Applier;
 use crate::workers::readers::Readers;

@@ -8,12 +8,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use tidemark_core::{Limits, PART_BYTES_MAX, SMALL_REPLY_BYTES_MAX};
 use tidemark_log::Tier;
 use tidemark_replica::{ELECTION_TICKS, WINDOW_DEFAULT};
 use tidemark_store::{Store, StoreConfig};
 
 use crate::api::admission;
-use crate::clerk::{Limits, PART_BYTES_MAX, SMALL_REPLY_BYTES_MAX};
 use crate::config::{Config, Durability};
 use crate::workers::apply::ApplyConfig;
 use crate::workers::scrub::ScrubConfig;

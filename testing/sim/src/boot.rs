@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
+use tidemark_core::Clerk;
 use tidemark_log::{Error, Found, Log, Loss, Step, Verdict};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Boot, Config, Replica, Start, StateFound, boot};
-use tidemark_server::clerk::{self, Clerk};
 
 use super::agenda::{Latency, TICK, Time};
 use super::fault::Stop;
@@ -100,22 +100,22 @@ impl World {
         let mut replica = Replica::new(config, start, terms);
         replica.handle_applied(stored.position().index, stored.memory.progress().hash);
         let mutant = match self.plan.mutant {
-            Some(Mutant::EvaluateBeforeFirstEntry) => Some(clerk::Rule::ApplyFirstEntry),
-            Some(Mutant::KeepOverlayAcrossTerms) => Some(clerk::Rule::OverlayDiesWithTerm),
-            Some(Mutant::IgnoreEntryTerm) => Some(clerk::Rule::MatchTerm),
-            Some(Mutant::AnswerFromUncommitted) => Some(clerk::Rule::SawCommitted),
-            Some(Mutant::SkipLeadershipCheck) => Some(clerk::Rule::ConfirmLeadership),
+            Some(Mutant::EvaluateBeforeFirstEntry) => Some(tidemark_core::Rule::ApplyFirstEntry),
+            Some(Mutant::KeepOverlayAcrossTerms) => Some(tidemark_core::Rule::OverlayDiesWithTerm),
+            Some(Mutant::IgnoreEntryTerm) => Some(tidemark_core::Rule::MatchTerm),
+            Some(Mutant::AnswerFromUncommitted) => Some(tidemark_core::Rule::SawCommitted),
+            Some(Mutant::SkipLeadershipCheck) => Some(tidemark_core::Rule::ConfirmLeadership),
             Some(Mutant::IgnoreOverlay) => {
-                Some(clerk::Rule::Overlay(tidemark_kv::sabotage::Rule::OverlayIsConsulted))
+                Some(tidemark_core::Rule::Overlay(tidemark_kv::sabotage::Rule::OverlayIsConsulted))
             }
-            Some(Mutant::PruneUnderRead) => {
-                Some(clerk::Rule::Overlay(tidemark_kv::sabotage::Rule::OutstandingReadsPinOverlay))
-            }
-            Some(Mutant::PruneLaterWrites) => {
-                Some(clerk::Rule::Overlay(tidemark_kv::sabotage::Rule::PruningSparesLaterWrites))
-            }
+            Some(Mutant::PruneUnderRead) => Some(tidemark_core::Rule::Overlay(
+                tidemark_kv::sabotage::Rule::OutstandingReadsPinOverlay,
+            )),
+            Some(Mutant::PruneLaterWrites) => Some(tidemark_core::Rule::Overlay(
+                tidemark_kv::sabotage::Rule::PruningSparesLaterWrites,
+            )),
             Some(Mutant::AcceptForeignTicket) => {
-                Some(clerk::Rule::Overlay(tidemark_kv::sabotage::Rule::TicketDiesWithTerm))
+                Some(tidemark_core::Rule::Overlay(tidemark_kv::sabotage::Rule::TicketDiesWithTerm))
             }
             _ => None,
         };

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use fastrand::Rng;
+use tidemark_core::{Answer, Done, Failure, Job};
 use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{
@@ -17,8 +18,6 @@ use tidemark_kv::{
     Effects, MemoryState, Outcome, Refusal, Request, Response, Sequencer, View, prefetch, read,
 };
 use tidemark_log::{Index, Position};
-use tidemark_server::clerk::{Answer, Done, Job};
-use tidemark_server::failure::Failure;
 
 use super::agenda::Time;
 use super::history::{History, Record};

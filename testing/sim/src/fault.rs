@@ -1,8 +1,8 @@
 //! Everything that can be done to the cluster from outside.
 
+use tidemark_core::{Job, Letter};
 use tidemark_disk::Fault as DiskFault;
 use tidemark_replica::{Change, DiskId, Replica};
-use tidemark_server::clerk::{Job, Letter};
 
 use super::agenda::Time;
 use super::boot::address_of;

@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use tidemark_core::{Letter, Task};
 use tidemark_disk::{DirImage, Disk, Restore};
 use tidemark_log::{Error, FaultDisk, Index, Inspection, Log, Meta, Position, Term, Tier};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{DiskId, Identity, Pledge};
-use tidemark_server::clerk::{Letter, Task};
 
 use super::calls::CallId;
 use super::fault::Stop;

@@ -4,9 +4,9 @@
 //! server gigabytes takes a run a few dozen entries.
 
 use fastrand::Rng;
+use tidemark_core::Limits;
 use tidemark_log::Tier;
 use tidemark_mutant::Mutant;
-use tidemark_server::clerk::Limits;
 
 use super::agenda::{Latency, TICK, Time};
 

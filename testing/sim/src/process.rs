@@ -5,14 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_kv::{Cancellation, Draft, Prefetched, Refusal, View, read};
-use tidemark_log::{Entry, Index, Position, Step, SteppedLog};
-use tidemark_replica::{Action, Pledge, Stall};
-use tidemark_server::clerk::{
+use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
+use tidemark_core::{
     Allowance, Answer, CALL_TICKS_MAX, Clerk, Done, Drafting, Evaluation, Letter, Origin, Read,
     Task,
 };
-use tidemark_server::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
+use tidemark_kv::{Cancellation, Draft, Prefetched, Refusal, View, read};
+use tidemark_log::{Entry, Index, Position, Step, SteppedLog};
+use tidemark_replica::{Action, Pledge, Stall};
 
 use super::agenda::{Latency, TICK, Time};
 use super::calls::CallId;

@@ -5,12 +5,12 @@
 
 use fastrand::Rng;
 use prost::Message;
+use tidemark_core::watch::{Feed, Watchers};
 use tidemark_etcd::grpc::Deframer;
 use tidemark_etcd::pb::{Event, ResponseHeader, WatchCreateRequest, WatchResponse};
 use tidemark_kv::Effects;
 use tidemark_log::{Index, Reader};
 use tidemark_replica::{WatchLimit, WatchRefusal};
-use tidemark_server::api::watch::{Feed, Watchers};
 
 use super::agenda::TICK;
 use super::history::{History, Record};

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use fastrand::Rng;
+use tidemark_core::{Answer, Done, Job, Letter};
 use tidemark_replica::{Identity, Membership, Replica, Role};
-use tidemark_server::clerk::{Answer, Done, Job, Letter};
 
 use super::agenda::{Agenda, TICK, Time};
 use super::calls::{Ask, CallId, Calls};

@@ -5,7 +5,7 @@ use std::net::TcpListener;
 
 use etcd_client::GetOptions;
 use tempfile::TempDir;
-use tidemark_server::status::{Role, Status};
+use tidemark_core::status::{Role, Status};
 
 use crate::node::Node;
 use crate::program::{eventually, init};

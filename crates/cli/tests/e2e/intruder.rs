@@ -4,11 +4,11 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::BytesMut;
+use tidemark_core::{Allowance, Job, Letter};
 use tidemark_etcd::Tls;
 use tidemark_etcd::pb::PutRequest;
 use tidemark_kv::Request;
 use tidemark_replica::DiskId;
-use tidemark_server::clerk::{Allowance, Job, Letter};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use etcd_client::GetOptions;
-use tidemark_server::status::PossibleLoss;
+use tidemark_core::status::PossibleLoss;
 
 use crate::cluster::Cluster;
 use crate::node::Node;

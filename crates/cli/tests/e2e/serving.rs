@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use etcd_client::{Client, Compare, CompareOp, GetOptions, Txn, TxnOp, TxnOpResponse};
 use futures_util::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
-use tidemark_server::status::Role;
+use tidemark_core::status::Role;
 
 use crate::cluster::{Cluster, Ports};
 use crate::node::Node;

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use etcd_client::{Compare, CompareOp, GetOptions, Txn, TxnOp, WatchOptions};
-use tidemark_server::status::MemberStatus;
+use tidemark_core::status::MemberStatus;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use tidemark_server::status::Status;
+use tidemark_core::status::Status;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::cluster::{Cluster, Ports};

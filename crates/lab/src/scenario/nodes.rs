@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{Advice, fadvise, statvfs};
+use tidemark_core::status::{Role, Status};
 use tidemark_etcd::{Client, pb};
-use tidemark_server::status::{Role, Status};
 
 use super::usage::{Meter, each_file};
 use crate::cluster::{Cluster, node_name};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidemark_bench::{Load, Workload};
-use tidemark_server::status::TransferStatus;
+use tidemark_core::status::TransferStatus;
 
 use super::cgroup::Cgroup;
 use super::loss::{avoiding, await_catch_up, kill, start};

@@ -3,10 +3,13 @@
 //! The door bounds how many calls the node has open, and their size. The rest are refused at once.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_core::status::{MemberStatus, Status};
+use tidemark_core::{Answer, Done, Failure, Job};
 use tidemark_etcd::pb::ResponseHeader;
 use tidemark_kv::Request;
 use tidemark_log::Reader;
@@ -15,10 +18,7 @@ use tidemark_store::Store;
 use tokio::sync::{oneshot, watch};
 
 use crate::api::backend::{Admin, Backend, Permit};
-use crate::clerk::{Answer, Done, Job};
 use crate::event::{Event, Inbox};
-use crate::failure::Failure;
-use crate::status::{MemberStatus, Status};
 use crate::workers::throttle::Pace;
 
 /// What a call costs in memory beyond its request.

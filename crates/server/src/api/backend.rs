@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use tidemark_core::status::{MemberStatus, Status};
+use tidemark_core::{Allowance, Done, Failure};
 use tidemark_etcd::pb::ResponseHeader;
 use tidemark_kv::{Cancellation, Request};
 use tidemark_log::Reader;
@@ -9,10 +11,7 @@ use tidemark_replica::{WatchLimit, WatchRefusal};
 use tidemark_store::Store;
 use tokio::sync::{OwnedSemaphorePermit, watch};
 
-use crate::clerk::{Allowance, Done};
 use crate::config::Address;
-use crate::failure::Failure;
-use crate::status::{MemberStatus, Status};
 use crate::workers::throttle::Pace;
 
 /// The node, as the front sees it.

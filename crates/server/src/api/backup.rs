@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidemark_core::Failure;
 use tidemark_etcd::grpc;
 use tidemark_store::{Checkpoint, Store, StoreError};
 use tokio::time::timeout;
@@ -13,7 +14,6 @@ use super::decode;
 use super::own::{BackupPiece, BackupRequest};
 use super::service::Service;
 use crate::api::backend::Backend;
-use crate::failure::Failure;
 
 /// How long this node may take to apply what was acknowledged before the backup was asked for.
 const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(30);

@@ -5,9 +5,10 @@
 //! hold little, so a client that floods us, or never reads, cannot lock the others out.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
-use crate::failure::Failure;
+use tidemark_core::Failure;
 
 /// Room for a few of the largest requests, however small the node.
 const LIMIT_BYTES_MIN: usize = 8 << 20;

@@ -11,6 +11,7 @@ use h2::{RecvStream, SendStream};
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderValue};
 use prost::Message;
+use tidemark_core::{Failure, PART_BYTES_MAX};
 use tidemark_etcd::grpc::{self, Deframer};
 use tidemark_etcd::pb::ResponseHeader;
 use tidemark_etcd::{Code, Status};
@@ -18,9 +19,7 @@ use tidemark_kv::EncodedResponse;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::budget::{Account, Charge};
-use crate::clerk::PART_BYTES_MAX;
-use crate::failure::Failure;
-use crate::observe::metrics::Metrics;
+use crate::observe::metrics::{Cause, Metrics};
 
 /// What a call costs before its messages: its future, its HTTP/2 state and a small reply.
 const CALL_BYTES: usize = 3 << 10;
@@ -247,7 +246,7 @@ fn frame(header: &ResponseHeader, mut reply: EncodedResponse) -> (Bytes, Vec<Byt
 
 /// Sends a status with no headers before it, the only form that gRPC's retry policies act on.
 fn refuse(respond: &mut SendResponse<Outgoing>, metrics: &Metrics, why: &Failure) {
-    metrics.failure(why.cause());
+    metrics.failure(Cause::of(why));
     let mut head = head();
     status(why).write_to(head.headers_mut());
     let _ = respond.send_response(head, true);

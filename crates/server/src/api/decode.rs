@@ -6,10 +6,9 @@
 use bytes::Bytes;
 use prost::Message;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
+use tidemark_core::Failure;
 use tidemark_etcd::pb::TxnRequest;
 use tidemark_kv::Refusal;
-
-use crate::failure::Failure;
 
 /// Compares and operations in one transaction, at all depths. etcd allows 128 in a list.
 const TXN_PARTS_MAX: usize = 4096;

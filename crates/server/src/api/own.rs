@@ -16,7 +16,7 @@ pub struct Empty {}
 /// The same as HTTP's `/status`.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct StatusReply {
-    /// A [`Status`](crate::status::Status) as JSON.
+    /// A [`Status`](tidemark_core::status::Status) as JSON.
     #[prost(bytes = "bytes", tag = "1")]
     pub json: Bytes,
 }

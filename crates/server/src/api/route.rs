@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use http::request::Parts;
 use prost::Message;
+use tidemark_core::Failure;
 use tidemark_etcd::method;
 use tidemark_kv::Request;
 
@@ -13,7 +14,6 @@ use super::service::{Service, not_served};
 use super::session::{Progress, Session, parse_timeout};
 use super::{decode, own};
 use crate::api::backend::Backend;
-use crate::failure::Failure;
 
 type Decode = fn(bytes::Bytes) -> Result<Request, Failure>;
 

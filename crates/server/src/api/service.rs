@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use tidemark_core::status::{MemberStatus, Role, Status};
+use tidemark_core::{Done, Failure};
 use tidemark_etcd::pb;
 use tidemark_etcd::pb::alarm_request::AlarmAction;
 use tidemark_kv::{EncodedResponse, Request};
@@ -15,11 +17,8 @@ use super::session::{Progress, Session};
 use super::watch::{Feed, Relay};
 use crate::api::admission::mismatch;
 use crate::api::backend::{Admin, Backend, Permit};
-use crate::clerk::Done;
 use crate::config::Config;
-use crate::failure::Failure;
 use crate::observe::metrics::{Metrics, Stage};
-use crate::status::{MemberStatus, Role, Status};
 
 /// Clients choose what to send by the server's version, so we give that of the API that we follow.
 const API_VERSION: &str = "3.5.0";

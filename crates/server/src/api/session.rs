@@ -7,18 +7,18 @@
 //! order of arrival, so connections take turns whichever node they came to.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use http::HeaderValue;
+use tidemark_core::{Allowance, Done, Failure};
 use tidemark_kv::{Cancellation, Refusal, Request};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::budget::Account;
 use crate::api::backend::{Backend, Permit};
-use crate::clerk::{Allowance, Done};
-use crate::failure::Failure;
 
 /// A connection's share of reads, and apart from those of writes. At 2 ms a call, one connection
 /// can still make 250,000 small writes a second.

@@ -4,7 +4,8 @@
 //! not recorded at all: they are read from a [`Status`] when somebody scrapes.
 
 use std::fmt;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -15,9 +16,10 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use tidemark_core::Failure;
+use tidemark_core::status::{Role, Status};
+use tidemark_kv::Refusal;
 use tidemark_log::Log;
-
-use crate::status::{Role, Status};
 
 macro_rules! label {
     ($(#[$doc:meta])* $name:ident { $($(#[$variant_doc:meta])* $variant:ident = $text:literal,)* }) => {
@@ -117,6 +119,21 @@ fn encode_buckets(
     encoder.encode_histogram::<NoLabelSet>(sum as f64 / per_unit, count, &buckets, None)
 }
 
+impl Cause {
+    /// The label under which a failed call is counted.
+    pub fn of(failure: &Failure) -> Self {
+        match failure {
+            Failure::Overloaded | Failure::ReplyTooLarge(_) => Self::Overloaded,
+            Failure::Unavailable(_) | Failure::NoLeader => Self::Unavailable,
+            Failure::Refused(refusal) if refusal.is_transient() => Self::Unavailable,
+            Failure::Refused(Refusal::NoSpace) => Self::NoSpace,
+            Failure::OutcomeUnknown(_) => Self::OutcomeUnknown,
+            Failure::Abandoned => Self::Abandoned,
+            _ => Self::Invalid,
+        }
+    }
+}
+
 /// What a node counts. Shared by all its threads.
 #[derive(Debug)]
 pub struct Metrics {
@@ -183,7 +200,7 @@ impl Metrics {
             self.certificate_reload_failed.clone(),
         );
         registry.register_collector(Box::new(Arc::clone(self)));
-        registry.register_collector(Box::new(status));
+        registry.register_collector(Box::new(StatusGauges(status)));
         let mut text = String::new();
         prometheus_text::encode(&mut text, &registry).expect("a String takes any write");
         text
@@ -227,39 +244,52 @@ impl Collector for Metrics {
     }
 }
 
-impl Collector for Status {
+/// Exports a status as gauges.
+#[derive(Debug)]
+struct StatusGauges(Status);
+
+impl Collector for StatusGauges {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        let transfer = self.transfer.clone().unwrap_or_default();
+        let Self(status) = self;
+        let transfer = status.transfer.clone().unwrap_or_default();
         for (name, help, value) in [
-            ("ready", "1 if requests should be served.", self.ready.into()),
-            ("is_leader", "1 on the leader.", (self.role == Role::Leader).into()),
-            ("has_leader", "1 if a leader is known.", self.leader.is_some().into()),
-            ("doubt", "1 while the log may have lost acknowledged entries.", self.doubt.into()),
+            ("ready", "1 if requests should be served.", status.ready.into()),
+            ("is_leader", "1 on the leader.", (status.role == Role::Leader).into()),
+            ("has_leader", "1 if a leader is known.", status.leader.is_some().into()),
+            ("doubt", "1 while the log may have lost acknowledged entries.", status.doubt.into()),
             (
                 "possible_loss",
                 "1 if the cluster may have lost acknowledged writes.",
-                self.possible_loss.is_some().into(),
+                status.possible_loss.is_some().into(),
             ),
             (
                 "recovery_disputed",
                 "1 while some nodes refuse to join a recovered node.",
-                self.recovery_disputed.into(),
+                status.recovery_disputed.into(),
             ),
-            ("set_aside_bytes", "Logs and states that were set aside.", self.set_aside_bytes),
-            ("disk_free_bytes", "The free space on the node's disk.", self.disk_free_bytes),
-            ("disk_reserve_bytes", "The free space that raises NOSPACE.", self.disk_reserve_bytes),
-            ("nospace_alarm", "1 while this node is below its reserve.", self.nospace_alarm.into()),
-            ("puts_refused", "1 while no majority has room for puts.", self.puts_refused.into()),
-            ("state_stalled", "1 while work on the state hangs.", self.state_stalled.into()),
-            ("term", "The highest flushed term.", self.term),
-            ("first_index", "The oldest entry in the log.", self.first_index),
-            ("written_index", "The last entry in the page cache.", self.written_index),
-            ("durable_index", "The last entry flushed on this node.", self.durable_index),
-            ("committed_index", "The last entry known to be committed.", self.committed_index),
-            ("applied_index", "The last entry in the state.", self.applied_index),
-            ("tidemark_index", "The last entry durable on a majority.", self.tidemark_index),
-            ("state_flushed_index", "The last entry in the snapshot.", self.state_flushed_index),
-            ("state_bytes", "The size of the state on disk.", self.state_bytes),
+            ("set_aside_bytes", "Logs and states that were set aside.", status.set_aside_bytes),
+            ("disk_free_bytes", "The free space on the node's disk.", status.disk_free_bytes),
+            (
+                "disk_reserve_bytes",
+                "The free space that raises NOSPACE.",
+                status.disk_reserve_bytes,
+            ),
+            (
+                "nospace_alarm",
+                "1 while this node is below its reserve.",
+                status.nospace_alarm.into(),
+            ),
+            ("puts_refused", "1 while no majority has room for puts.", status.puts_refused.into()),
+            ("state_stalled", "1 while work on the state hangs.", status.state_stalled.into()),
+            ("term", "The highest flushed term.", status.term),
+            ("first_index", "The oldest entry in the log.", status.first_index),
+            ("written_index", "The last entry in the page cache.", status.written_index),
+            ("durable_index", "The last entry flushed on this node.", status.durable_index),
+            ("committed_index", "The last entry known to be committed.", status.committed_index),
+            ("applied_index", "The last entry in the state.", status.applied_index),
+            ("tidemark_index", "The last entry durable on a majority.", status.tidemark_index),
+            ("state_flushed_index", "The last entry in the snapshot.", status.state_flushed_index),
+            ("state_bytes", "The size of the state on disk.", status.state_bytes),
             ("transfer_done_bytes", "Received of the current state transfer.", transfer.bytes_done),
             (
                 "transfer_size_bytes",
@@ -275,18 +305,19 @@ impl Collector for Status {
         let mut family =
             encoder.encode_descriptor("cluster_info", help, None, MetricType::Gauge)?;
         family
-            .encode_family(&[("cluster_id", format!("{:x}", self.cluster_id))])?
+            .encode_family(&[("cluster_id", format!("{:x}", status.cluster_id))])?
             .encode_gauge(&1_u64)?;
         let help = "1 if writes acknowledged with the revisions in the labels may be lost.";
         let mut family =
             encoder.encode_descriptor("possible_loss_info", help, None, MetricType::Gauge)?;
-        let (first, last) = self.possible_loss.map_or((0, 0), |it| (it.first_index, it.last_index));
+        let (first, last) =
+            status.possible_loss.map_or((0, 0), |it| (it.first_index, it.last_index));
         let labels = [("first_revision", first), ("last_revision", last)];
-        family.encode_family(&labels)?.encode_gauge(&u64::from(self.possible_loss.is_some()))?;
+        family.encode_family(&labels)?.encode_gauge(&u64::from(status.possible_loss.is_some()))?;
         let help = "How far each member is behind, as the leader sees it.";
         let mut family =
             encoder.encode_descriptor("follower_lag_entries", help, None, MetricType::Gauge)?;
-        for member in &self.members {
+        for member in &status.members {
             if let Some(lag) = member.lag_entries {
                 // A disk and its replacement share a name for a while, but never an id.
                 let labels = [("member", member.name.clone()), ("id", format!("{:x}", member.id))];

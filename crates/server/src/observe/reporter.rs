@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use tidemark_core::status::{MemberStatus, PossibleLoss, Role, Status, TransferStatus};
 use tidemark_replica::{DiskId, ELECTION_TICKS, Member, Replica, Role as Seat};
 use tidemark_store::Store;
 
@@ -11,7 +12,6 @@ use crate::config::Durability;
 use crate::observe::metrics::Metrics;
 use crate::observe::set_aside::SetAside;
 use crate::peer::transfer::Transfer;
-use crate::status::{MemberStatus, PossibleLoss, Role, Status, TransferStatus};
 use crate::workers::space::SpaceMonitor;
 
 /// A wait is worth a line once it has outlasted an election, and again every 30 seconds or so.
@@ -37,20 +37,6 @@ pub(crate) struct Seen {
     campaign: u64,
     waiting: Option<String>,
     waiting_ticks: u64,
-}
-
-impl MemberStatus {
-    pub(crate) fn of(member: &Member, lag_entries: Option<u64>) -> Self {
-        Self {
-            id: member.public_id().0,
-            name: member.name.to_string(),
-            peer_address: member.peer_address.clone(),
-            client_address: member.client_address.clone(),
-            learner: member.role != Seat::Voter,
-            lag_entries,
-            nospace_alarm: false,
-        }
-    }
 }
 
 impl Publisher {
@@ -103,7 +89,7 @@ impl Publisher {
             name: self.name.clone(),
             member_id: me.map_or(identity.disk, Member::public_id).0,
             cluster_id: membership.cluster.map_or(0, |cluster| cluster.cluster_id),
-            tier: self.tier,
+            tier: self.tier.into(),
             role,
             leader: replica.leader().map(|leader| leader.public_id().0),
             term: progress.durable_term.0,

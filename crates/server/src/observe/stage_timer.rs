@@ -7,9 +7,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tidemark_core::Letter;
 use tidemark_log::{Index, Ticket};
 
-use crate::clerk::Letter;
 use crate::observe::metrics::{Metrics, Stage};
 use crate::workers::throttle::Pace;
 

@@ -11,13 +11,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tidemark_core::Letter;
 use tidemark_replica::Name;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 
 use super::frame::{Frames, LETTER_BYTES_MAX, invalid};
 use super::{Greeter, NetEvent, Peer, Purpose};
-use crate::clerk::Letter;
 use crate::event::{Event, Inbox};
 use crate::net::connection_pool::ConnectionPool;
 use crate::net::tls::Stream;

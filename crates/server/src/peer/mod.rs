@@ -17,6 +17,7 @@ pub mod transfer;
 
 use std::sync::Arc;
 
+use tidemark_core::Letter;
 use tidemark_replica::Name;
 
 pub(crate) use self::handshake::{Greeter, Purpose};
@@ -24,7 +25,6 @@ pub(crate) use self::inbound::PeerListener;
 pub(crate) use self::occupants::Occupants;
 pub(crate) use self::outbound::Links;
 pub(crate) use self::roster::{Peer, RosterPublisher};
-use crate::clerk::Letter;
 
 /// What the connections tell the clerk.
 #[derive(Debug)]

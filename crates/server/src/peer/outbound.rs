@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
+use tidemark_core::Letter;
 use tidemark_replica::Name;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Handle;
@@ -21,7 +22,6 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use super::occupants::Occupancy;
 use super::{Greeter, NetEvent, Purpose, frame};
-use crate::clerk::Letter;
 use crate::event::{Event, Inbox};
 use crate::net::tls::Stream;
 use crate::worker::Worker;

@@ -11,9 +11,8 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tidemark_core::watchdog::{Lane, Watchdog};
 use tidemark_replica::Stall;
-
-use crate::watchdog::{Lane, Watchdog};
 
 /// A job that took longer than this went to the disk, and the next ones probably will.
 const SLOW: Duration = Duration::from_micros(100);

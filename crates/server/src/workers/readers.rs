@@ -8,18 +8,17 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
+use tidemark_core::{
+    Answer, Clerk, Done, Drafting, Evaluation, Failure, Origin, Read, ReplyMemory, Reservation,
+};
 use tidemark_kv::{
     Cost, Draft, DraftReply, EncodedResponse, Meter, Prefetched, Refusal, View, read_within,
 };
 use tidemark_store::Store;
 
 use crate::api::admission::Caller;
-use crate::clerk::{
-    Answer, Clerk, Done, Drafting, Evaluation, Origin, Read, ReplyMemory, Reservation,
-};
 use crate::event::{Event, Inbox};
-use crate::failure::Failure;
-use crate::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 use crate::workers::pool::{Pool, Work};
 
 /// While the state is stalled, a job that has waited this long for a thread is taken back.

@@ -1,11 +1,10 @@
 //! Each bug that the simulator has found, as a story. `journal/sim-bugs-found.md` has the causes.
 
+use tidemark_core::{Failure, Job};
 use tidemark_disk::Restore;
 use tidemark_log::Index;
 use tidemark_log::Tier::{Relaxed, Strict};
 use tidemark_replica::{Change, Pledge, Waiting};
-use tidemark_server::clerk::Job;
-use tidemark_server::failure::Failure;
 
 use super::rules::lazy;
 use super::story::{A_WHILE, LONG, ends_in, heals, is_append, pledge};

@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use fastrand::Rng;
+use tidemark_core::Letter;
 use tidemark_replica::Message;
-use tidemark_server::clerk::Letter;
 
 use crate::sim::nemesis::Nemesis;
 use crate::sim::plan::{Plan, pick};

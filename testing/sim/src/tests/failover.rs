@@ -1,8 +1,7 @@
 //! How long a cluster is without a leader when the last one falls silent.
 
+use tidemark_core::{Failure, Job};
 use tidemark_log::{Index, Tier};
-use tidemark_server::clerk::Job;
-use tidemark_server::failure::Failure;
 
 use crate::sim::agenda::{Latency, TICK, Time};
 use crate::sim::calls::Ask;

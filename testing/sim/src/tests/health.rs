@@ -1,10 +1,10 @@
 //! A node whose state hangs, or whose disk is nearly full, leaves the work to the others.
 
+use tidemark_core::Failure;
 use tidemark_kv::Refusal;
 use tidemark_log::Tier::Strict;
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Space, Waiting};
-use tidemark_server::failure::Failure;
 
 use super::story::{A_WHILE, LONG, Story, breaks, heals};
 use crate::sim::agenda::TICK;

@@ -1,10 +1,10 @@
 //! Two changes of membership in a row must not leave two majorities that share no voter.
 
+use tidemark_core::{Job, Letter};
 use tidemark_disk::Restore;
 use tidemark_log::Tier::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Change, Pledge};
-use tidemark_server::clerk::{Job, Letter};
 
 use super::story::{A_WHILE, Story, breaks, ends_in, heals, is_append, pledge};
 use crate::sim::agenda::TICK;

@@ -3,11 +3,10 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use tidemark_core::{Failure, Letter};
 use tidemark_log::Position;
 use tidemark_log::Tier::Strict;
 use tidemark_replica::Replica;
-use tidemark_server::clerk::Letter;
-use tidemark_server::failure::Failure;
 
 use super::story::{A_WHILE, heals};
 use crate::sim::agenda::TICK;

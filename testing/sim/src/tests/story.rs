@@ -1,9 +1,9 @@
 //! The words in which stories are told.
 
+use tidemark_core::{Answer, Job, Letter};
 use tidemark_log::{Index, Position};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Pledge, Replica};
-use tidemark_server::clerk::{Answer, Job, Letter};
 
 use crate::sim::agenda::{TICK, Time};
 use crate::sim::calls::{Ask, CallId};

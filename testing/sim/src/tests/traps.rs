@@ -5,8 +5,8 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use tidemark_core::Letter;
 use tidemark_log::Tier::Strict;
-use tidemark_server::clerk::Letter;
 
 use super::story::{A_WHILE, LONG, heals};
 use crate::sim::agenda::TICK;

@@ -10,32 +10,28 @@
 //!
 //! Every stream runs on one thread, which bounds the CPU and the disk that watchers can take.
 
-mod feed;
 mod progress;
 mod relay;
-#[cfg(test)]
-mod tests;
-mod watchers;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use tidemark_core::Failure;
+pub(super) use tidemark_core::watch::Feed;
+use tidemark_core::watch::{BATCH_BYTES, Watchers};
 use tidemark_etcd::pb;
 use tidemark_etcd::pb::watch_request::RequestUnion;
 use tidemark_replica::WatchLimit;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
-pub use self::feed::{Changes, Feed, Read};
 use self::progress::{Confirmations, Due};
 pub(super) use self::relay::Relay;
-pub use self::watchers::Watchers;
 use super::budget::Charge;
 use super::call::{Call, Replies, Requests, Room};
 use super::decode;
 use super::service::{Service, header};
 use crate::api::backend::Backend;
-use crate::failure::Failure;
 
 /// How often a quiet watcher that asked for it is told how far it has come.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -169,7 +165,7 @@ impl<B: Backend> Stream<B> {
     }
 
     async fn deliver(&mut self, limit: WatchLimit, room: Room) -> Result<(), Failure> {
-        if !self.replies.account.affords(watchers::BATCH_BYTES) {
+        if !self.replies.account.affords(BATCH_BYTES) {
             sleep(RETRY_PAUSE).await;
             return Ok(());
         }

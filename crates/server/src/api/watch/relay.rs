@@ -4,11 +4,11 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_core::Failure;
 use tidemark_replica::{WatchLimit, WatchRefusal};
 use tokio::sync::watch;
 
 use crate::api::backend::Backend;
-use crate::failure::Failure;
 
 /// Under load, watchers get what came in this long in one response.
 const PAUSE: Duration = Duration::from_millis(1);

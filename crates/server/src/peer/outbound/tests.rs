@@ -1,6 +1,7 @@
 use std::pin::pin;
 use std::task::{Context, Waker};
 
+use tidemark_core::Job;
 use tidemark_etcd::pb::PutRequest;
 use tidemark_kv::Request;
 use tidemark_replica::DiskId;
@@ -9,7 +10,6 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{sleep, timeout};
 
 use super::*;
-use crate::clerk::Job;
 use crate::fixture::PATIENCE;
 use crate::net::tls::PeerTls;
 use crate::peer::Occupants;
@@ -103,7 +103,7 @@ impl Pair {
                     id,
                     to: DiskId(1),
                     job,
-                    allowance: crate::clerk::Allowance::default(),
+                    allowance: tidemark_core::Allowance::default(),
                 },
             );
             self.sent.push(bytes);

@@ -19,12 +19,12 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use parking_lot::{Condvar, Mutex};
+use tidemark_core::watchdog::Watchdog;
 use tidemark_kv::{Membership, Progress};
 use tidemark_log::{Entry, Index, Position, Reader};
 use tidemark_store::{StagedCheckpoint, Store, StoreError};
 
 use self::worker::Worker;
-use crate::watchdog::Watchdog;
 use crate::workers::throttle::Pace;
 
 /// The applier's bounds.

@@ -1,12 +1,12 @@
 use std::sync::{Arc, mpsc};
 
+use tidemark_core::watchdog::Watchdog;
 use tidemark_kv::{HASH_INTERVAL, kind};
 use tidemark_log::{Entry, Index, Log};
 use tidemark_store::{StagedCheckpoint, Store};
 
 use super::{Applier, ApplyConfig, Report};
 use crate::fixture::{Home, PATIENCE, append, assert_applied, eventually, flip, history};
-use crate::watchdog::Watchdog;
 use crate::workers::throttle::{Pace, PaceConfig};
 
 struct Node {

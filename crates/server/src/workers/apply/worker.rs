@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 use tidemark_log::{Entry, Error, Index, Reader};
 use tidemark_replica::Stall;
 use tidemark_store::{StagedCheckpoint, Store, StoreError, StoreStats};
 
 use super::{ApplyConfig, Command, Mailbox, Report, weight};
-use crate::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 use crate::workers::throttle::Pace;
 
 /// One write to RocksDB. Larger ones are no faster, and keep reads waiting for longer.

@@ -16,7 +16,7 @@ use super::feed::{Changes, Read};
 use crate::failure::Failure;
 
 /// One turn ends once it has made this much, so that other streams get theirs.
-pub(super) const BATCH_BYTES: usize = 256 << 10;
+pub const BATCH_BYTES: usize = 256 << 10;
 /// The same for a turn whose watchers match next to nothing.
 const TURN_EVENTS_MAX: usize = 20_000;
 const WATCHER_BYTES: usize = 256;
@@ -148,30 +148,26 @@ impl<Charge> Watchers<Charge> {
     }
 
     /// As in etcd, an id that we do not know gets no answer.
-    pub(super) fn cancel(
-        &mut self,
-        watch_id: i64,
-        header: ResponseHeader,
-    ) -> Option<WatchResponse> {
+    pub fn cancel(&mut self, watch_id: i64, header: ResponseHeader) -> Option<WatchResponse> {
         self.by_id.remove(&watch_id)?;
         Some(WatchResponse { header: Some(header), watch_id, canceled: true, ..Default::default() })
     }
 
     /// The client asked how far the stream has come, and a linearizable read has since returned
     /// `confirmed`. The client is told once every watcher is level with that.
-    pub(super) fn owe_progress(&mut self, confirmed: u64) {
+    pub fn owe_progress(&mut self, confirmed: u64) {
         self.confirmed = self.confirmed.max(confirmed);
         self.progress_owed = true;
     }
 
     /// Whether any watcher has asked for reports of progress at intervals.
-    pub(super) fn wants_periodic_progress(&self) -> bool {
+    pub fn wants_periodic_progress(&self) -> bool {
         self.by_id.values().any(|watcher| watcher.progress != Progress::Unwanted)
     }
 
     /// An interval has passed, and a linearizable read has since returned `confirmed`. Watchers
     /// that asked, and had no news in the interval, are owed a report.
-    pub(super) fn owe_periodic_progress(&mut self, confirmed: u64) {
+    pub fn owe_periodic_progress(&mut self, confirmed: u64) {
         self.confirmed = self.confirmed.max(confirmed);
         for watcher in self.by_id.values_mut() {
             watcher.progress = match watcher.progress {

@@ -10,8 +10,6 @@
 use tidemark_etcd::Code;
 use tidemark_kv::Refusal;
 
-use crate::observe::metrics::Cause;
-
 /// Why a request did not succeed. Its `Display` text is the gRPC message.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
@@ -68,19 +66,6 @@ impl Failure {
             Self::NoSuchMember => Code::NotFound,
             Self::Invalid(_) | Self::Abandoned | Self::TooLarge => Code::InvalidArgument,
             Self::NotServed(_) => Code::Unimplemented,
-        }
-    }
-
-    /// How it is counted in the metrics.
-    pub fn cause(&self) -> Cause {
-        match self {
-            Self::Overloaded | Self::ReplyTooLarge(_) => Cause::Overloaded,
-            Self::Unavailable(_) | Self::NoLeader => Cause::Unavailable,
-            Self::Refused(refusal) if refusal.is_transient() => Cause::Unavailable,
-            Self::Refused(Refusal::NoSpace) => Cause::NoSpace,
-            Self::OutcomeUnknown(_) => Cause::OutcomeUnknown,
-            Self::Abandoned => Cause::Abandoned,
-            _ => Cause::Invalid,
         }
     }
 }

@@ -1,5 +1,9 @@
+use std::sync::Arc;
+
+use bytes::Bytes;
 use prost::Message;
 use tidemark_etcd::grpc::Deframer;
+use tidemark_etcd::pb;
 
 use super::*;
 

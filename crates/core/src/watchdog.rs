@@ -5,7 +5,8 @@
 //! disk without touching it. Time is counted in ticks, so a pause of the whole process is no stall.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tidemark_replica::{ELECTION_TICKS, Stall};

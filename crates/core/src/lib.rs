@@ -16,10 +16,14 @@
 
 mod admin;
 mod drafts;
+mod failure;
 mod forward;
 mod letter;
 mod reads;
 mod replies;
+pub mod status;
+pub mod watch;
+pub mod watchdog;
 mod writes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -36,6 +40,7 @@ use tidemark_replica::{
 
 pub use self::drafts::Drafting;
 use self::drafts::Drafts;
+pub use self::failure::Failure;
 use self::forward::Forwards;
 pub use self::letter::Letter;
 use self::reads::Reads;
@@ -43,7 +48,6 @@ use self::replies::UnsentReplies;
 pub use self::replies::{PART_BYTES_MAX, ReplyMemory, Reservation, SMALL_REPLY_BYTES_MAX};
 use self::writes::Writes;
 pub use self::writes::{Evaluation, Limits};
-use crate::failure::Failure;
 
 /// How long a call may wait: five seconds at the default election timeout.
 pub const CALL_TICKS_MAX: u64 = 17 * ELECTION_TICKS;
@@ -62,7 +66,8 @@ pub enum Job {
 }
 
 impl Job {
-    pub(crate) fn is_read(&self) -> bool {
+    /// Whether it cannot change anything, so that it is safe to repeat.
+    pub fn is_read(&self) -> bool {
         matches!(self, Self::Kv(request) if request.is_read_only())
     }
 }

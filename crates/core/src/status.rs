@@ -6,8 +6,8 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-
-use crate::config::Durability;
+use tidemark_log::Tier;
+use tidemark_replica::{Member, Role as Seat};
 
 /// One node's view.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub struct Status {
     /// Its cluster's id; 0 until it has founded or found one.
     pub cluster_id: u64,
     /// The cluster's tier.
-    pub tier: Durability,
+    pub tier: Tier,
     /// What it does in the cluster.
     pub role: Role,
     /// The member that it takes for the leader.
@@ -130,6 +130,21 @@ pub struct MemberStatus {
     pub lag_entries: Option<u64>,
     /// It answers, and has raised the `NOSPACE` alarm.
     pub nospace_alarm: bool,
+}
+
+impl MemberStatus {
+    /// Describes a member that has raised no alarm.
+    pub fn of(member: &Member, lag_entries: Option<u64>) -> Self {
+        Self {
+            id: member.public_id().0,
+            name: member.name.to_string(),
+            peer_address: member.peer_address.clone(),
+            client_address: member.client_address.clone(),
+            learner: member.role != Seat::Voter,
+            lag_entries,
+            nospace_alarm: false,
+        }
+    }
 }
 
 /// How far a state transfer has come.
