@@ -2,13 +2,13 @@
 
 use tidemark_replica::{Change, ChangeError, DiskId};
 
-use super::{Call, Clerk, Done, Origin};
+use super::{Call, Core, Origin, Reply};
 use crate::failure::Failure;
 
-impl<T> Clerk<T> {
+impl<T> Core<T> {
     pub(super) fn init(&mut self, cluster_id: u64, client: T) {
         let answer = match self.replica.request_init(cluster_id) {
-            Ok(()) => Ok(Done::Members(self.replica.identity().membership.clone())),
+            Ok(()) => Ok(Reply::Members(self.replica.identity().membership.clone())),
             Err(error) if error.is_final() => Err(Failure::Rejected(error.to_string())),
             Err(error) => Err(Failure::Unavailable(error.to_string())),
         };
@@ -17,7 +17,7 @@ impl<T> Clerk<T> {
 
     pub(super) fn change_membership(&mut self, change: Change, call: Call<T>) {
         match self.replica.change_membership(change) {
-            Ok(next) => self.await_commit(next.position, call, Done::Members(next)),
+            Ok(next) => self.await_commit(next.position, call, Reply::Members(next)),
             Err(ChangeError::Busy) => self.put_off(call),
             Err(ChangeError::NotFound) => self.answer(call.origin, Err(Failure::NoSuchMember)),
             Err(error) => self.answer(call.origin, Err(Failure::Rejected(error.to_string()))),
@@ -39,7 +39,7 @@ impl<T> Clerk<T> {
     pub(super) fn poll_moves(&mut self) {
         for (successor, call) in std::mem::take(&mut self.moves) {
             if self.is_led_by(successor) {
-                let members = Done::Members(self.replica.identity().membership.clone());
+                let members = Reply::Members(self.replica.identity().membership.clone());
                 self.answer(call.origin, Ok(members));
             } else if self.now >= call.deadline {
                 let why = "that member did not become the leader in time".to_owned();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tidemark_kv::{Cost, Draft, DraftTicket, Meter, Outcome, Refusal, Request, View};
 
-use super::{Call, Clerk, Done, Job, Limits, Task};
+use super::{Call, Core, Limits, Operation, Output, Reply};
 use crate::failure::Failure;
 
 /// No draft begins while this many bulk entries wait to be applied. Reads wait for those.
@@ -34,7 +34,9 @@ impl<T> Drafting<T> {
 }
 
 fn request_of<T>(call: &Call<T>) -> &Arc<Request> {
-    let Job::Kv(request) = &call.job else { unreachable!("only KV writes are drafted") };
+    let Operation::Kv(request) = &call.operation else {
+        unreachable!("only KV writes are drafted")
+    };
     request
 }
 
@@ -56,7 +58,7 @@ impl<T> Drafts<T> {
     }
 }
 
-impl<T> Clerk<T> {
+impl<T> Core<T> {
     pub(super) fn admit_costly(&mut self, call: Call<T>, bytes: usize) {
         let drafts = &mut self.drafts;
         if drafts.queue.len() >= drafts.limits.window_max
@@ -86,7 +88,7 @@ impl<T> Clerk<T> {
         let applied = self.replica.applied();
         while let Some(it) = drafts.awaiting_state.pop_front_if(|it| it.ticket.after() <= applied) {
             drafts.running += 1;
-            self.tasks.push(Task::Draft(it));
+            self.outputs.push(Output::Draft(it));
         }
     }
 
@@ -95,7 +97,7 @@ impl<T> Clerk<T> {
         self.drafts.running -= 1;
         self.follow_term();
         self.adopt(drafting, &mut draft);
-        self.tasks.push(Task::Discard(draft));
+        self.outputs.push(Output::Discard(draft));
     }
 
     /// Takes back a costly write that was not evaluated, because the state has stalled.
@@ -118,7 +120,7 @@ impl<T> Clerk<T> {
         let outcome = sequencer.adopt(ticket, request_of(&call), draft, index, reply_bytes_max);
         self.conclude(call, outcome, |reply, memory| {
             let reservation = memory.reserve(reply.encoded_len());
-            Done::Drafted(Box::new(reply), reservation)
+            Reply::Drafted(Box::new(reply), reservation)
         });
     }
 
@@ -127,7 +129,7 @@ impl<T> Clerk<T> {
         &mut self,
         call: Call<T>,
         outcome: Outcome<R>,
-        done: impl FnOnce(R, &super::ReplyMemory) -> Done,
+        done: impl FnOnce(R, &super::ReplyMemory) -> Reply,
     ) {
         match outcome {
             Outcome::Write { effects, response } => {

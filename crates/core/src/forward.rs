@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tidemark_replica::{DiskId, ELECTION_TICKS, Name};
 
-use super::{Answer, Call, Clerk, Done, Letter, Origin, Task};
+use super::{Answer, Call, Core, Origin, Output, PeerMessage, Reply};
 use crate::failure::Failure;
 
 pub(super) struct Sent<T> {
@@ -24,7 +24,7 @@ pub(super) struct Forwards<T> {
     /// It starts at random, so that an answer meant for an earlier process matches nothing.
     last_id: u64,
     sent: BTreeMap<u64, Sent<T>>,
-    /// The tick of the last letter from each name that calls have been passed to.
+    /// The tick of the last message from each name that calls have been passed to.
     heard_at: BTreeMap<Name, u64>,
 }
 
@@ -34,7 +34,7 @@ impl<T> Forwards<T> {
         Self { last_id, sent: BTreeMap::new(), heard_at: BTreeMap::new() }
     }
 
-    pub fn note_letter(&mut self, from: &Name, now: u64) {
+    pub fn note_message(&mut self, from: &Name, now: u64) {
         if let Some(heard_at) = self.heard_at.get_mut(from) {
             *heard_at = now;
         }
@@ -46,8 +46,8 @@ impl<T> Forwards<T> {
     }
 }
 
-impl<T> Clerk<T> {
-    /// The leader, if it is another node and a letter would reach it.
+impl<T> Core<T> {
+    /// The leader, if it is another node and a message would reach it.
     pub(super) fn reachable_leader(&self) -> Option<(Name, DiskId)> {
         let leader = self.replica.leader().filter(|_| !self.replica.is_leader())?;
         self.links.contains(&leader.name).then(|| (leader.name.clone(), leader.disk))
@@ -57,8 +57,12 @@ impl<T> Clerk<T> {
         let (Origin::Client(_), Some((name, to))) = (&call.origin, self.reachable_leader()) else {
             return self.put_off(call);
         };
-        let (id, job, allowance) = (self.forwards.next_id(), call.job.clone(), call.allowance);
-        self.tasks.push(Task::Send(name.clone(), Letter::Forward { id, to, job, allowance }));
+        let (id, operation, allowance) =
+            (self.forwards.next_id(), call.operation.clone(), call.allowance);
+        self.outputs.push(Output::Send(
+            name.clone(),
+            PeerMessage::Forward { id, to, operation, allowance },
+        ));
         self.forwards.heard_at.entry(name.clone()).or_insert(self.now);
         self.forwards.sent.insert(id, Sent { to: name, led_at: self.now, call, parts: Vec::new() });
     }
@@ -66,15 +70,15 @@ impl<T> Clerk<T> {
     /// Takes a part of a large reply, and asks for the next. Only one is ever on its way, so a lost
     /// part stops the reply and cannot leave a gap in it.
     pub(super) fn handle_part(&mut self, from: &Name, id: u64, bytes: Bytes) {
-        let letter = match self.forwards.sent.get_mut(&id).filter(|sent| sent.to == *from) {
+        let message = match self.forwards.sent.get_mut(&id).filter(|sent| sent.to == *from) {
             Some(sent) => {
                 sent.parts.push(bytes);
                 sent.call.deadline = sent.call.deadline.max(self.now + ELECTION_TICKS);
-                Letter::NextPart { id }
+                PeerMessage::NextPart { id }
             }
-            None => Letter::Cancel { id },
+            None => PeerMessage::Cancel { id },
         };
-        self.tasks.push(Task::Send(from.clone(), letter));
+        self.outputs.push(Output::Send(from.clone(), message));
     }
 
     /// Takes the answer to a call, or `None` if it was sent back untouched.
@@ -87,10 +91,10 @@ impl<T> Clerk<T> {
         }
         let Some(Sent { to, call, mut parts, .. }) = self.forwards.sent.remove(&id) else { return };
         match answer {
-            Some(Ok(Done::Encoded(mut reply, reservation))) if !parts.is_empty() => {
+            Some(Ok(Reply::Encoded(mut reply, reservation))) if !parts.is_empty() => {
                 parts.append(&mut reply.body);
                 reply.body = parts;
-                self.answer(call.origin, Ok(Done::Encoded(reply, reservation)));
+                self.answer(call.origin, Ok(Reply::Encoded(reply, reservation)));
             }
             Some(answer) => self.answer(call.origin, answer),
             None if self.replica.leader().is_some_and(|it| it.name != to) => self.route(call),
@@ -102,9 +106,9 @@ impl<T> Clerk<T> {
         let lost: Vec<_> = self.forwards.sent.extract_if(.., |_, sent| lost(sent)).collect();
         for (id, Sent { to, call, .. }) in lost {
             if call.allowance.costly {
-                self.tasks.push(Task::Send(to, Letter::Cancel { id }));
+                self.outputs.push(Output::Send(to, PeerMessage::Cancel { id }));
             }
-            if call.job.is_read() {
+            if call.operation.is_read() {
                 self.route(call);
             } else {
                 self.answer(call.origin, Err(Failure::OutcomeUnknown(why.to_owned())));
@@ -139,7 +143,7 @@ impl<T> Clerk<T> {
             sent.call.allowance.costly && sent.call.cancellation.is_cancelled()
         });
         self.give_up_forwards("the leader did not answer in time", |sent| {
-            let patience = if sent.call.job.is_read() { 1 } else { ELECTION_TICKS };
+            let patience = if sent.call.operation.is_read() { 1 } else { ELECTION_TICKS };
             sent.call.deadline <= now || sent.led_at + patience <= now
         });
     }

@@ -1,7 +1,7 @@
-//! The clerk takes each request to where it can be answered, and holds each answer until it is
+//! The core takes each request to where it can be answered, and holds each answer until it is
 //! true. Like the replica that it wraps, it does no I/O and reads no clock.
 //!
-//! | File | Its part of `Clerk` |
+//! | File | Its part of `Core` |
 //! |---|---|
 //! | `writes` | On the leader: admission, evaluation, and the wait for a commit |
 //! | `drafts` | On the leader: writes that are too costly for this thread |
@@ -9,16 +9,16 @@
 //! | `reads` | ReadIndex on the leader and on a follower, and the wait for the state |
 //! | `forward` | On a follower: calls passed to the leader |
 //! | `admin` | Creating the cluster, and changes of membership and of leader |
-//! | `letter` | What clerks send each other, and its bytes |
+//! | `message` | What cores send each other, and its bytes |
 //!
 //! Every call gets exactly one answer, within [`CALL_TICKS_MAX`]. A call is sent round again only
-//! if it certainly has not been written; the host must never repeat a letter.
+//! if it certainly has not been written; the host must never repeat a message.
 
 mod admin;
 mod drafts;
 mod failure;
 mod forward;
-mod letter;
+mod message;
 mod reads;
 mod replies;
 pub mod status;
@@ -42,7 +42,7 @@ pub use self::drafts::Drafting;
 use self::drafts::Drafts;
 pub use self::failure::Failure;
 use self::forward::Forwards;
-pub use self::letter::Letter;
+pub use self::message::PeerMessage;
 use self::reads::Reads;
 use self::replies::UnsentReplies;
 pub use self::replies::{PART_BYTES_MAX, ReplyMemory, Reservation, SMALL_REPLY_BYTES_MAX};
@@ -54,7 +54,7 @@ pub const CALL_TICKS_MAX: u64 = 17 * ELECTION_TICKS;
 
 /// What a client asks for.
 #[derive(Clone, Debug)]
-pub enum Job {
+pub enum Operation {
     /// A validated request of etcd's `KV` service.
     Kv(Arc<Request>),
     /// A change of membership.
@@ -65,7 +65,7 @@ pub enum Job {
     Init(u64),
 }
 
-impl Job {
+impl Operation {
     /// Whether it cannot change anything, so that it is safe to repeat.
     pub fn is_read(&self) -> bool {
         matches!(self, Self::Kv(request) if request.is_read_only())
@@ -87,28 +87,28 @@ impl Default for Allowance {
     }
 }
 
-/// What a job yields.
+/// What a operation yields.
 #[derive(Clone, Debug)]
-pub enum Done {
-    /// For [`Job::Kv`].
+pub enum Reply {
+    /// For [`Operation::Kv`].
     Kv(Response),
     /// The same, if it is large or has come from another node.
     Encoded(EncodedResponse, Reservation),
-    /// The same, while a draft waits for its commit. It leaves the clerk only as [`Task::Encode`].
+    /// The same, while a draft waits for its commit. It leaves the core only as [`Output::Encode`].
     Drafted(Box<DraftReply>, Reservation),
     /// For the others: the members afterwards.
     Members(Membership),
 }
 
 /// The one answer to a call.
-pub type Answer = Result<Done, Failure>;
+pub type Answer = Result<Reply, Failure>;
 
 /// Who waits for an answer. `T` is whatever the host needs to reach a client.
 #[derive(Debug)]
 pub enum Origin<T> {
     /// A client of this node.
     Client(T),
-    /// The clerk of that name, which knows the call by this number.
+    /// The core of that name, which knows the call by this number.
     Peer(Name, u64),
 }
 
@@ -129,20 +129,20 @@ pub struct Read<T> {
 
 /// One thing for the host to do, in order.
 #[derive(Debug)]
-pub enum Task<T> {
-    /// What the replica asks. Its messages come as [`Task::Send`] instead.
+pub enum Output<T> {
+    /// What the replica asks. Its messages come as [`Output::Send`] instead.
     Replica(Action),
-    /// Deliver this letter at most once.
-    Send(Name, Letter),
+    /// Deliver this message at most once.
+    Send(Name, PeerMessage),
     /// Answer a client.
     Answer(T, Answer),
-    /// Prefetch from a view taken after now, then call [`Clerk::handle_prefetched`].
+    /// Prefetch from a view taken after now, then call [`Core::handle_prefetched`].
     Prefetch(Evaluation<T>),
-    /// Run the read, then answer the client or call [`Clerk::answer`].
+    /// Run the read, then answer the client or call [`Core::answer`].
     Read(Read<T>),
-    /// Run it on a view taken after now, then call [`Clerk::handle_drafted`].
+    /// Run it on a view taken after now, then call [`Core::handle_drafted`].
     Draft(Drafting<T>),
-    /// Finish and encode a draft's reply, then answer the client or call [`Clerk::answer`].
+    /// Finish and encode a draft's reply, then answer the client or call [`Core::answer`].
     Encode(Origin<T>, Box<DraftReply>, Reservation),
     /// Drop this on another thread. It may consist of very many allocations.
     Discard(Box<Draft>),
@@ -179,7 +179,7 @@ impl Rule {
 #[derive(Debug)]
 struct Call<T> {
     origin: Origin<T>,
-    job: Job,
+    operation: Operation,
     /// The tick at which it fails.
     deadline: u64,
     allowance: Allowance,
@@ -187,11 +187,11 @@ struct Call<T> {
 }
 
 /// A replica, and the calls that are on their way through it.
-pub struct Clerk<T> {
+pub struct Core<T> {
     replica: Replica,
     without: Option<Rule>,
     now: u64,
-    /// The names that a letter would reach now.
+    /// The names that a message would reach now.
     links: BTreeSet<Name>,
     /// Clients' calls that have nowhere to go yet. They are tried again when there is news.
     parked: VecDeque<Call<T>>,
@@ -210,10 +210,10 @@ pub struct Clerk<T> {
     /// Calls that wait for leadership to reach that member.
     moves: Vec<(DiskId, Call<T>)>,
     actions: Vec<Action>,
-    tasks: Vec<Task<T>>,
+    outputs: Vec<Output<T>>,
 }
 
-impl<T> Clerk<T> {
+impl<T> Core<T> {
     /// `seed` must differ from boot to boot. `without` is `None` in a server.
     pub fn new(replica: Replica, limits: Limits, seed: u64, without: Option<Rule>) -> Self {
         Self {
@@ -233,7 +233,7 @@ impl<T> Clerk<T> {
             forwards: Forwards::new(seed),
             moves: Vec::new(),
             actions: Vec::new(),
-            tasks: Vec::new(),
+            outputs: Vec::new(),
         }
     }
 
@@ -251,15 +251,21 @@ impl<T> Clerk<T> {
     pub fn handle_call(
         &mut self,
         client: T,
-        job: Job,
+        operation: Operation,
         allowance: Allowance,
         cancellation: Cancellation,
     ) {
-        if let Job::Init(cluster_id) = job {
+        if let Operation::Init(cluster_id) = operation {
             return self.init(cluster_id, client);
         }
         let deadline = self.now + CALL_TICKS_MAX;
-        self.route(Call { origin: Origin::Client(client), job, deadline, allowance, cancellation });
+        self.route(Call {
+            origin: Origin::Client(client),
+            operation,
+            deadline,
+            allowance,
+            cancellation,
+        });
     }
 
     /// The memory that the threads which serve other nodes' reads must reserve replies in.
@@ -267,12 +273,12 @@ impl<T> Clerk<T> {
         self.replies.clone()
     }
 
-    /// Takes a letter from the node that calls itself `from`.
-    pub fn handle_letter(&mut self, from: &Name, letter: Letter) {
-        self.forwards.note_letter(from, self.now);
-        match letter {
-            Letter::Replica(message) => self.replica.handle_message(from, message),
-            Letter::Forward { id, to, job, allowance } => {
+    /// Takes a message from the node that calls itself `from`.
+    pub fn handle_message(&mut self, from: &Name, message: PeerMessage) {
+        self.forwards.note_message(from, self.now);
+        match message {
+            PeerMessage::Replica(message) => self.replica.handle_message(from, message),
+            PeerMessage::Forward { id, to, operation, allowance } => {
                 let origin = Origin::Peer(from.clone(), id);
                 // Sooner than the sender gives up, so that it learns what is certain.
                 let deadline = self.now + CALL_TICKS_MAX - 2 * ELECTION_TICKS;
@@ -280,31 +286,33 @@ impl<T> Clerk<T> {
                 if allowance.costly && self.takes_calls(from, to) {
                     self.cancellable.insert((from.clone(), id), (cancellation.clone(), deadline));
                 }
-                let call = Call { origin, job, deadline, allowance, cancellation };
+                let call = Call { origin, operation, deadline, allowance, cancellation };
                 if self.takes_calls(from, to) {
                     self.route(call);
                 } else {
                     self.put_off(call);
                 }
             }
-            Letter::Answer { id, answer } => self.handle_forward_ended(from, id, Some(answer)),
-            Letter::Unreadable { id } => {
+            PeerMessage::Answer { id, answer } => self.handle_forward_ended(from, id, Some(answer)),
+            PeerMessage::Unreadable { id } => {
                 self.answer(Origin::Peer(from.clone(), id), Err(Refusal::Malformed.into()));
             }
-            Letter::Part { id, bytes } => self.handle_part(from, id, bytes),
-            Letter::NextPart { id } => {
+            PeerMessage::Part { id, bytes } => self.handle_part(from, id, bytes),
+            PeerMessage::NextPart { id } => {
                 let next = self.unsent.next((from, id), self.now + CALL_TICKS_MAX);
-                self.tasks.extend(next.map(|letter| Task::Send(from.clone(), letter)));
+                self.outputs.extend(next.map(|message| Output::Send(from.clone(), message)));
             }
-            Letter::Cancel { id } => {
+            PeerMessage::Cancel { id } => {
                 self.unsent.cancel(from, id);
                 if let Some((cancellation, _)) = self.cancellable.remove(&(from.clone(), id)) {
                     cancellation.cancel();
                 }
             }
-            Letter::NotLeader { id } => self.handle_forward_ended(from, id, None),
-            Letter::AskIndex { id, to } => self.handle_ask_index(from, id, to),
-            Letter::ReadIndex { id, position } => self.handle_read_index(from, id, position),
+            PeerMessage::NotLeader { id } => self.handle_forward_ended(from, id, None),
+            PeerMessage::ReadIndexRequest { id, to } => self.handle_ask_index(from, id, to),
+            PeerMessage::ReadIndexResponse { id, position } => {
+                self.handle_read_index(from, id, position);
+            }
         }
     }
 
@@ -316,21 +324,21 @@ impl<T> Clerk<T> {
         to == self.replica.identity().disk && self.replica.is_member(from)
     }
 
-    /// Letters to this name will now be delivered.
+    /// Messages to this name will now be delivered.
     pub fn handle_link_up(&mut self, name: &Name) {
         self.links.insert(name.clone());
         self.replica.handle_link_up(name);
         self.retry_parked();
     }
 
-    /// Letters to this name may have been lost, and later ones would be.
+    /// Messages to this name may have been lost, and later ones would be.
     pub fn handle_link_down(&mut self, name: &Name) {
         self.links.remove(name);
-        self.handle_letters_lost(name);
+        self.handle_messages_lost(name);
     }
 
-    /// Letters to or from this name may have been lost.
-    pub fn handle_letters_lost(&mut self, name: &Name) {
+    /// Messages to or from this name may have been lost.
+    pub fn handle_messages_lost(&mut self, name: &Name) {
         self.replica.handle_link_lost(name);
         self.unsent.cancel_all_to(name);
         self.give_up_forwards("the connection to the leader broke", |sent| sent.to == *name);
@@ -349,8 +357,8 @@ impl<T> Clerk<T> {
         self.retry_parked();
     }
 
-    /// Moves everything that the host must now do to the end of `tasks`.
-    pub fn poll(&mut self, tasks: &mut Vec<Task<T>>) {
+    /// Moves everything that the host must now do to the end of `outputs`.
+    pub fn poll(&mut self, outputs: &mut Vec<Output<T>>) {
         self.poll_replica();
         self.follow_term();
         let news = (self.replica.leader().map(|it| it.disk), self.replica.may_answer());
@@ -365,20 +373,24 @@ impl<T> Clerk<T> {
         // A sole voter confirms a round in the poll that begins it.
         self.poll_replica();
         self.poll_reads();
-        tasks.append(&mut self.tasks);
+        outputs.append(&mut self.outputs);
     }
 
     /// Gives the one answer to a call.
     pub fn answer(&mut self, origin: Origin<T>, answer: Answer) {
-        self.tasks.push(match (origin, answer) {
-            (origin, Ok(Done::Drafted(reply, reserved))) => Task::Encode(origin, reply, reserved),
-            (Origin::Client(client), answer) => Task::Answer(client, answer),
-            (Origin::Peer(name, id), Ok(Done::Encoded(reply, reserved))) => {
-                let expires = self.now + CALL_TICKS_MAX;
-                let letter = self.unsent.begin((&name, id), reply, reserved, expires);
-                Task::Send(name, letter)
+        self.outputs.push(match (origin, answer) {
+            (origin, Ok(Reply::Drafted(reply, reserved))) => {
+                Output::Encode(origin, reply, reserved)
             }
-            (Origin::Peer(name, id), answer) => Task::Send(name, Letter::Answer { id, answer }),
+            (Origin::Client(client), answer) => Output::Answer(client, answer),
+            (Origin::Peer(name, id), Ok(Reply::Encoded(reply, reserved))) => {
+                let expires = self.now + CALL_TICKS_MAX;
+                let message = self.unsent.begin((&name, id), reply, reserved, expires);
+                Output::Send(name, message)
+            }
+            (Origin::Peer(name, id), answer) => {
+                Output::Send(name, PeerMessage::Answer { id, answer })
+            }
         });
     }
 
@@ -394,9 +406,9 @@ impl<T> Clerk<T> {
 
     fn poll_replica(&mut self) {
         self.replica.poll(&mut self.actions);
-        self.tasks.extend(self.actions.drain(..).map(|action| match action {
-            Action::Send(name, message) => Task::Send(name, Letter::Replica(message)),
-            action => Task::Replica(action),
+        self.outputs.extend(self.actions.drain(..).map(|action| match action {
+            Action::Send(name, message) => Output::Send(name, PeerMessage::Replica(message)),
+            action => Output::Replica(action),
         }));
     }
 
@@ -420,16 +432,16 @@ impl<T> Clerk<T> {
                 _ => self.put_off(call),
             };
         }
-        match &call.job {
-            Job::Kv(request) if request.is_read_only() => {
+        match &call.operation {
+            Operation::Kv(request) if request.is_read_only() => {
                 let serializable = request.is_serializable();
                 self.route_read(call, serializable);
             }
-            Job::Init(_) => unreachable!("a request to init is answered where it arrives"),
+            Operation::Init(_) => unreachable!("a request to init is answered where it arrives"),
             _ if !self.replica.is_leader() => self.forward(call),
-            Job::Kv(_) => self.admit(call),
-            Job::Change(change) => self.change_membership(change.clone(), call),
-            Job::MoveLeader(successor) => self.move_leader(*successor, call),
+            Operation::Kv(_) => self.admit(call),
+            Operation::Change(change) => self.change_membership(change.clone(), call),
+            Operation::MoveLeader(successor) => self.move_leader(*successor, call),
         }
     }
 
@@ -437,7 +449,9 @@ impl<T> Clerk<T> {
     fn put_off(&mut self, call: Call<T>) {
         match call.origin {
             Origin::Client(_) => self.parked.push_back(call),
-            Origin::Peer(name, id) => self.tasks.push(Task::Send(name, Letter::NotLeader { id })),
+            Origin::Peer(name, id) => {
+                self.outputs.push(Output::Send(name, PeerMessage::NotLeader { id }));
+            }
         }
     }
 

@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, VecDeque};
 use tidemark_log::{Index, Position};
 use tidemark_replica::{DiskId, ELECTION_TICKS, Name, Round};
 
-use super::{Answer, CALL_TICKS_MAX, Call, Clerk, Job, Letter, Origin, Read, Rule, Task};
+use super::{
+    Answer, CALL_TICKS_MAX, Call, Core, Operation, Origin, Output, PeerMessage, Read, Rule,
+};
 
 /// A follower with more than this to apply first leaves the read to the leader.
 const APPLY_WAIT_ENTRIES_MAX: u64 = 1024;
@@ -49,7 +51,7 @@ impl<T> Default for Reads<T> {
     }
 }
 
-impl<T> Clerk<T> {
+impl<T> Core<T> {
     pub(super) fn route_read(&mut self, call: Call<T>, serializable: bool) {
         let leads = self.replica.is_leader();
         let behind = self.replica.is_far_behind();
@@ -84,7 +86,13 @@ impl<T> Clerk<T> {
         }
         let deadline = self.now + CALL_TICKS_MAX;
         let Read { origin, request, allowance, cancellation, .. } = read;
-        self.forward(Call { origin, job: Job::Kv(request), deadline, allowance, cancellation });
+        self.forward(Call {
+            origin,
+            operation: Operation::Kv(request),
+            deadline,
+            allowance,
+            cancellation,
+        });
     }
 
     /// Holds the answer to a write that wrote nothing until it is known to be true: its leader
@@ -106,7 +114,10 @@ impl<T> Clerk<T> {
                 self.reads.unconfirmed.push_back((round, question));
             }
             None => {
-                self.tasks.push(Task::Send(from.clone(), Letter::ReadIndex { id, position: None }));
+                self.outputs.push(Output::Send(
+                    from.clone(),
+                    PeerMessage::ReadIndexResponse { id, position: None },
+                ));
             }
         }
     }
@@ -144,7 +155,7 @@ impl<T> Clerk<T> {
         };
         let id = self.forwards.next_id();
         self.reads.asked.insert(id, (self.now, name.clone(), calls));
-        self.tasks.push(Task::Send(name, Letter::AskIndex { id, to }));
+        self.outputs.push(Output::Send(name, PeerMessage::ReadIndexRequest { id, to }));
     }
 
     fn release_confirmed(&mut self) {
@@ -163,7 +174,8 @@ impl<T> Clerk<T> {
                 }
                 Unconfirmed::Question(name, id, position) => {
                     let position = Some(position);
-                    self.tasks.push(Task::Send(name, Letter::ReadIndex { id, position }));
+                    self.outputs
+                        .push(Output::Send(name, PeerMessage::ReadIndexResponse { id, position }));
                 }
                 Unconfirmed::Verdict(call, _, answer) => self.answer(call.origin, answer),
             }
@@ -171,10 +183,18 @@ impl<T> Clerk<T> {
     }
 
     fn release(&mut self, call: Call<T>) {
-        let Job::Kv(request) = call.job else { unreachable!("only KV requests are read") };
+        let Operation::Kv(request) = call.operation else {
+            unreachable!("only KV requests are read")
+        };
         let at_least = self.replica.applied();
         let Call { origin, allowance, cancellation, .. } = call;
-        self.tasks.push(Task::Read(Read { origin, request, at_least, allowance, cancellation }));
+        self.outputs.push(Output::Read(Read {
+            origin,
+            request,
+            at_least,
+            allowance,
+            cancellation,
+        }));
     }
 
     /// The term is over, and its rounds with it.
@@ -188,7 +208,10 @@ impl<T> Clerk<T> {
         match waiter {
             Unconfirmed::Read(call, _) | Unconfirmed::Verdict(call, ..) => self.route(call),
             Unconfirmed::Question(name, id, _) => {
-                self.tasks.push(Task::Send(name, Letter::ReadIndex { id, position: None }));
+                self.outputs.push(Output::Send(
+                    name,
+                    PeerMessage::ReadIndexResponse { id, position: None },
+                ));
             }
         }
     }

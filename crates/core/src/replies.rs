@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tidemark_kv::{EncodedResponse, Response};
 use tidemark_replica::Name;
 
-use super::{Done, Letter};
+use super::{PeerMessage, Reply};
 
 /// A reply up to this size needs no reservation: the bounds on open calls cover it.
 pub const SMALL_REPLY_BYTES_MAX: usize = 4 << 10;
@@ -42,10 +42,10 @@ impl ReplyMemory {
     }
 
     /// Encodes a reply, and counts its memory until it is dropped.
-    pub fn encode(&self, response: &Response) -> Done {
+    pub fn encode(&self, response: &Response) -> Reply {
         let encoded = EncodedResponse::new(response);
         let reservation = self.reserve(encoded.body_len());
-        Done::Encoded(encoded, reservation)
+        Reply::Encoded(encoded, reservation)
     }
 
     pub(super) fn reserve(&self, bytes: usize) -> Reservation {
@@ -99,20 +99,20 @@ impl UnsentReplies {
         mut reply: EncodedResponse,
         reservation: Reservation,
         expires: u64,
-    ) -> Letter {
+    ) -> PeerMessage {
         let (to, id) = call;
         match &mut reply.body[..] {
             [body] if body.len() > PART_BYTES_MAX => {
                 let bytes = body.split_to(PART_BYTES_MAX);
                 self.0.insert((to.clone(), id), Unsent { rest: reply, reservation, expires });
-                Letter::Part { id, bytes }
+                PeerMessage::Part { id, bytes }
             }
-            _ => Letter::Answer { id, answer: Ok(Done::Encoded(reply, reservation)) },
+            _ => PeerMessage::Answer { id, answer: Ok(Reply::Encoded(reply, reservation)) },
         }
     }
 
     /// The next message of a reply, unless it has been dropped.
-    pub fn next(&mut self, call: (&Name, u64), expires: u64) -> Option<Letter> {
+    pub fn next(&mut self, call: (&Name, u64), expires: u64) -> Option<PeerMessage> {
         let Unsent { rest, reservation, .. } = self.0.remove(&(call.0.clone(), call.1))?;
         Some(self.begin(call, rest, reservation, expires))
     }
@@ -149,14 +149,15 @@ mod tests {
         let body: Vec<u8> = (0..3 * PART_BYTES_MAX + 7).map(|at| (at % 251) as u8).collect();
         let reply = EncodedResponse { revision: 9, body: vec![body.clone().into()] };
         let (call, mut received) = ((&"n2".into(), 5), Vec::new());
-        let mut letter = unsent.begin(call, reply, memory.reserve(body.len()), 10);
-        while let Letter::Part { bytes, .. } = letter {
+        let mut message = unsent.begin(call, reply, memory.reserve(body.len()), 10);
+        while let PeerMessage::Part { bytes, .. } = message {
             assert!(!memory.has_room_for(body.len()));
             received.extend(bytes);
-            letter = unsent.next(call, 10).unwrap();
+            message = unsent.next(call, 10).unwrap();
         }
-        let Letter::Answer { answer: Ok(Done::Encoded(last, reservation)), .. } = letter else {
-            panic!("{letter:?}")
+        let PeerMessage::Answer { answer: Ok(Reply::Encoded(last, reservation)), .. } = message
+        else {
+            panic!("{message:?}")
         };
         drop(reservation);
         received.extend(last.body.concat());

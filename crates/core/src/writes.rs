@@ -12,7 +12,9 @@ use tidemark_kv::{
 use tidemark_log::{Position, Term};
 use tidemark_replica::CommitStatus;
 
-use super::{Call, Clerk, Done, Job, Origin, PART_BYTES_MAX, Rule, SMALL_REPLY_BYTES_MAX, Task};
+use super::{
+    Call, Core, Operation, Origin, Output, PART_BYTES_MAX, Reply, Rule, SMALL_REPLY_BYTES_MAX,
+};
 use crate::failure::Failure;
 
 /// What the prefetch of an ordinary write may cost. It pins the overlay and holds a place in the
@@ -57,9 +59,9 @@ impl<T> Evaluation<T> {
 
     /// The request to prefetch for.
     pub fn request(&self) -> &Request {
-        match &self.call.job {
-            Job::Kv(request) => request,
-            Job::Change(_) | Job::MoveLeader(_) | Job::Init(_) => {
+        match &self.call.operation {
+            Operation::Kv(request) => request,
+            Operation::Change(_) | Operation::MoveLeader(_) | Operation::Init(_) => {
                 unreachable!("only KV writes are admitted")
             }
         }
@@ -69,7 +71,7 @@ impl<T> Evaluation<T> {
 struct Proposed<T> {
     position: Position,
     origin: Origin<T>,
-    done: Done,
+    done: Reply,
     deadline: u64,
 }
 
@@ -103,7 +105,7 @@ impl<T> Writes<T> {
     }
 }
 
-impl<T> Clerk<T> {
+impl<T> Core<T> {
     /// Says how far compaction has fallen behind, from 0 to 1. The window shrinks by equal factors, so
     /// clients slow down gradually, and at the worst one write goes at a time.
     pub fn set_pressure(&mut self, pressure: f32) {
@@ -117,7 +119,9 @@ impl<T> Clerk<T> {
         self.writes.prefetching_bytes -= evaluation.bytes;
         self.follow_term();
         let Evaluation { call, ticket, .. } = evaluation;
-        let (Job::Kv(request), Some(sequencer)) = (&call.job, &mut self.writes.sequencer) else {
+        let (Operation::Kv(request), Some(sequencer)) =
+            (&call.operation, &mut self.writes.sequencer)
+        else {
             return self.route(call);
         };
         if self.replica.is_handing_over() || !self.replica.is_leader() {
@@ -130,7 +134,7 @@ impl<T> Clerk<T> {
         let outcome = sequencer.evaluate_within(ticket, request, prefetched, index, room);
         self.conclude(call, outcome, |response, memory| {
             let is_small = response.encoded_len() <= SMALL_REPLY_BYTES_MAX;
-            if is_small { Done::Kv(response) } else { memory.encode(&response) }
+            if is_small { Reply::Kv(response) } else { memory.encode(&response) }
         });
     }
 
@@ -145,7 +149,9 @@ impl<T> Clerk<T> {
     }
 
     pub(super) fn admit(&mut self, call: Call<T>) {
-        let Job::Kv(request) = &call.job else { unreachable!("only KV writes are admitted") };
+        let Operation::Kv(request) = &call.operation else {
+            unreachable!("only KV writes are admitted")
+        };
         if self.refuses_puts && request.may_put() {
             return self.answer(call.origin, Err(Refusal::NoSpace.into()));
         }
@@ -162,7 +168,7 @@ impl<T> Clerk<T> {
         writes.queue.push_back((call, bytes));
     }
 
-    pub(super) fn await_commit(&mut self, position: Position, call: Call<T>, done: Done) {
+    pub(super) fn await_commit(&mut self, position: Position, call: Call<T>, done: Reply) {
         let Call { origin, deadline, .. } = call;
         self.writes.proposed.push_back(Proposed { position, origin, done, deadline });
     }
@@ -213,7 +219,7 @@ impl<T> Clerk<T> {
             writes.prefetching += 1;
             writes.prefetching_bytes += bytes;
             let evaluation = Evaluation { call, ticket: sequencer.begin(), bytes };
-            self.tasks.push(Task::Prefetch(evaluation));
+            self.outputs.push(Output::Prefetch(evaluation));
         }
         self.start_drafts();
     }

@@ -15,7 +15,7 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::{Bytes, BytesMut};
 use prost::encoding::bytes::encode as encode_field;
-use tidemark_core::{Allowance, Done, Job, Letter};
+use tidemark_core::{Allowance, Operation, PeerMessage, Reply};
 use tidemark_etcd::pb::PutRequest;
 use tidemark_kv::{
     Cost, Draft, EncodedResponse, MemoryState, Meter, Outcome, Refusal, Request, Response,
@@ -39,26 +39,26 @@ static STATE: LazyLock<MemoryState> = LazyLock::new(|| {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some(request) = receive(input).filter(|request| request.validate().is_ok()) else { return };
-    let (job, allowance) = (Job::Kv(Arc::new(request.clone())), Allowance::default());
-    let Letter::Forward { job: Job::Kv(forwarded), .. } =
-        over_a_link(&Letter::Forward { id: 1, to: DiskId(1), job, allowance })
+    let (operation, allowance) = (Operation::Kv(Arc::new(request.clone())), Allowance::default());
+    let PeerMessage::Forward { operation: Operation::Kv(forwarded), .. } =
+        over_a_link(&PeerMessage::Forward { id: 1, to: DiskId(1), operation, allowance })
     else {
         panic!("the leader cannot read what the follower accepted");
     };
     assert_eq!(*forwarded, request);
 
     let answer = evaluate(&forwarded);
-    let sent = answer.clone().map(Done::Kv).map_err(Into::into);
-    match (over_a_link(&Letter::Answer { id: 1, answer: sent }), answer) {
-        (Letter::Answer { answer: Ok(Done::Encoded(reply, _)), .. }, Ok(response)) => {
+    let sent = answer.clone().map(Reply::Kv).map_err(Into::into);
+    match (over_a_link(&PeerMessage::Answer { id: 1, answer: sent }), answer) {
+        (PeerMessage::Answer { answer: Ok(Reply::Encoded(reply, _)), .. }, Ok(response)) => {
             assert_eq!(reply, EncodedResponse::new(&response));
             // A client may find it too deep to read. If it can read it, it must be the same.
             assert!(reply.decode(&request).is_none_or(|decoded| decoded == response));
         }
-        (Letter::Answer { answer: Err(failure), .. }, Err(refusal)) => {
+        (PeerMessage::Answer { answer: Err(failure), .. }, Err(refusal)) => {
             assert_eq!(failure, refusal.into());
         }
-        (letter, answer) => panic!("{answer:?} arrived as {letter:?}"),
+        (message, answer) => panic!("{answer:?} arrived as {message:?}"),
     }
 });
 
@@ -85,10 +85,11 @@ fn nested(txn: &Bytes) -> Bytes {
     outer.into()
 }
 
-fn over_a_link(letter: &Letter) -> Letter {
+fn over_a_link(message: &PeerMessage) -> PeerMessage {
     let mut bytes = BytesMut::new();
-    letter.encode(&mut bytes);
-    Letter::decode(bytes.freeze()).expect("a link is dropped for a message that it cannot read")
+    message.encode(&mut bytes);
+    PeerMessage::decode(bytes.freeze())
+        .expect("a link is dropped for a message that it cannot read")
 }
 
 /// Evaluates a write both ways. The draft is made one entry earlier than it is adopted.

@@ -1,14 +1,14 @@
-//! The one thread that runs the clerk and the replica, with the sockets to the other members.
+//! The one thread that runs the core and the replica, with the sockets to the other members.
 //!
 //! It never waits for the disk. It takes every event that is waiting, polls once, and hands each
-//! task to the thread that does it, so batches grow with the load and no timer is involved.
+//! output to the thread that does it, so batches grow with the load and no timer is involved.
 
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidemark_core::watchdog::Watchdog;
-use tidemark_core::{Clerk, Task};
+use tidemark_core::{Core, Output};
 use tidemark_log::{Log, Notice, Op, Tier};
 use tidemark_replica::{Action, Stall, WatchLimit, WatchRefusal};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -32,7 +32,7 @@ use crate::workers::space::SpaceMonitor;
 const EVENTS_PER_ROUND_MAX: usize = 1024;
 
 pub(crate) struct Driver {
-    pub clerk: Clerk<Caller>,
+    pub core: Core<Caller>,
     pub log: Arc<Log>,
     pub applier: Arc<Applier>,
     pub gate: Arc<Gate>,
@@ -48,7 +48,7 @@ pub(crate) struct Driver {
     pub applied: watch::Sender<u64>,
     pub watch_limit: watch::Sender<Result<WatchLimit, WatchRefusal>>,
     /// Empty between rounds, and kept for its memory.
-    pub tasks: Vec<Task<Caller>>,
+    pub outputs: Vec<Output<Caller>>,
     /// Who waits for this node to stop leading.
     pub retiring: Option<oneshot::Sender<()>>,
 }
@@ -88,23 +88,23 @@ impl Driver {
         }
         if ticked {
             self.check_health(now);
-            self.clerk.tick();
-            self.links.connect_to(self.clerk.replica().addresses());
-            self.publisher.tick(self.clerk.replica());
-            let is_regrowing = self.clerk.replica().identity().membership.voters_min > 0;
+            self.core.tick();
+            self.links.connect_to(self.core.replica().addresses());
+            self.publisher.tick(self.core.replica());
+            let is_regrowing = self.core.replica().identity().membership.voters_min > 0;
             self.catch_up.pace.set_suspended(is_regrowing);
         }
 
-        let mut tasks = std::mem::take(&mut self.tasks);
-        self.clerk.poll(&mut tasks);
-        self.roster.update(self.clerk.replica());
-        for task in tasks.drain(..) {
-            self.perform(task, now)?;
+        let mut outputs = std::mem::take(&mut self.outputs);
+        self.core.poll(&mut outputs);
+        self.roster.update(self.core.replica());
+        for output in outputs.drain(..) {
+            self.perform(output, now)?;
         }
-        self.tasks = tasks;
+        self.outputs = outputs;
         self.readers.submit(now);
 
-        let replica = self.clerk.replica();
+        let replica = self.core.replica();
         self.gate.open_through(replica.durable_commit());
         let limit = replica.watch_limit();
         self.watch_limit.send_if_modified(|known| std::mem::replace(known, limit) != limit);
@@ -117,10 +117,10 @@ impl Driver {
     /// Tells the replica whether the disk is doing its work, without touching the disk.
     fn check_health(&mut self, now: Instant) {
         let stall = self.space.is_exhausted().then_some(Stall::Exhausted).or(self.watchdog.tick());
-        self.clerk.replica_mut().set_space(self.space.latest().space);
-        self.clerk.replica_mut().set_stall(stall);
+        self.core.replica_mut().set_space(self.space.latest().space);
+        self.core.replica_mut().set_stall(stall);
         if stall.is_some() {
-            self.readers.return_waiting(&mut self.clerk, now);
+            self.readers.return_waiting(&mut self.core, now);
         }
     }
 
@@ -142,23 +142,23 @@ impl Driver {
             Event::Call(caller, job) => {
                 let Permit { allowance, cancellation, .. } = &caller.permit;
                 let (allowance, cancellation) = (*allowance, cancellation.clone());
-                self.clerk.handle_call(caller, job, allowance, cancellation);
+                self.core.handle_call(caller, job, allowance, cancellation);
             }
-            Event::Net(NetEvent::Letters(from, letters)) => {
-                for letter in letters {
-                    // The membership may have changed since the letter was read. The connection
+            Event::Net(NetEvent::Messages(from, messages)) => {
+                for message in messages {
+                    // The membership may have changed since the message was read. The connection
                     // sees that too, and closes.
-                    if self.roster.update(self.clerk.replica()).check_name(&from).is_err() {
+                    if self.roster.update(self.core.replica()).check_name(&from).is_err() {
                         break;
                     }
-                    self.stopwatch.received(&letter, now);
-                    self.clerk.handle_letter(&from.name, letter);
+                    self.stopwatch.received(&message, now);
+                    self.core.handle_message(&from.name, message);
                 }
             }
-            Event::Net(NetEvent::Up(name)) => self.clerk.handle_link_up(&name),
-            Event::Net(NetEvent::Down(name)) => self.clerk.handle_link_down(&name),
+            Event::Net(NetEvent::Up(name)) => self.core.handle_link_up(&name),
+            Event::Net(NetEvent::Down(name)) => self.core.handle_link_down(&name),
             Event::Net(NetEvent::InboundOpened(name)) => self.links.hurry(&name),
-            Event::Net(NetEvent::InboundClosed(name)) => self.clerk.handle_letters_lost(&name),
+            Event::Net(NetEvent::InboundClosed(name)) => self.core.handle_messages_lost(&name),
             Event::Log(Notice::Failed(error)) => self.handle_failure(error.into())?,
             Event::Log(notice) => {
                 if let (Notice::Synced { ticket } | Notice::Durable { ticket }, Tier::Strict)
@@ -166,33 +166,33 @@ impl Driver {
                 {
                     self.stopwatch.appended(*ticket, now);
                 }
-                self.clerk.replica_mut().handle_notice(&notice);
+                self.core.replica_mut().handle_notice(&notice);
             }
             Event::State(report) => self.handle_report(report, now)?,
             Event::Prefetched(since, results) => {
                 self.metrics.stage(Stage::Evaluate, now.saturating_duration_since(since));
                 for (evaluation, prefetched) in results {
-                    self.clerk.handle_prefetched(evaluation, prefetched);
+                    self.core.handle_prefetched(evaluation, prefetched);
                 }
             }
-            Event::Served(origin, answer) => self.clerk.answer(origin, answer),
-            Event::Drafted(drafting, draft) => self.clerk.handle_drafted(drafting, draft),
+            Event::Served(origin, answer) => self.core.answer(origin, answer),
+            Event::Drafted(drafting, draft) => self.core.handle_drafted(drafting, draft),
             Event::LogRead(from, entries) => {
-                self.clerk.replica_mut().handle_log_read(from, entries);
+                self.core.replica_mut().handle_log_read(from, entries);
             }
             Event::Rot(through) => {
                 self.metrics.corruptions.inc();
-                self.clerk.replica_mut().handle_log_corruption(through);
+                self.core.replica_mut().handle_log_corruption(through);
             }
             Event::Fetched(staged) => {
-                if self.clerk.replica_mut().handle_fetched(staged.progress().position.index) {
+                if self.core.replica_mut().handle_fetched(staged.progress().position.index) {
                     self.applier.install(staged);
                 }
             }
-            Event::FetchFailed => self.clerk.replica_mut().handle_fetch_ended(false),
-            Event::FlushWanted => self.clerk.replica_mut().sync_log(),
+            Event::FetchFailed => self.core.replica_mut().handle_fetch_ended(false),
+            Event::FlushWanted => self.core.replica_mut().sync_log(),
             Event::HandOver(done) => {
-                self.retiring = self.clerk.replica_mut().hand_over(None).then_some(done);
+                self.retiring = self.core.replica_mut().hand_over(None).then_some(done);
             }
             Event::RoomFound => {
                 tracing::warn!("there is room again; reopening the log and the state");
@@ -204,7 +204,7 @@ impl Driver {
     }
 
     fn handle_report(&mut self, report: Report, now: Instant) -> Flow {
-        let replica = self.clerk.replica_mut();
+        let replica = self.core.replica_mut();
         match report {
             Report::Applied(progress) => {
                 replica.handle_applied(progress.position.index, progress.hash);
@@ -213,7 +213,7 @@ impl Driver {
             }
             Report::Hash(progress) => replica.handle_hash(progress.position.index, progress.hash),
             Report::Flushed(position) => replica.handle_snapshot_saved(position.index),
-            Report::Pressure(pressure) => self.clerk.set_pressure(pressure),
+            Report::Pressure(pressure) => self.core.set_pressure(pressure),
             Report::Blocked { need, rot } => {
                 if rot {
                     replica.handle_log_corruption(need);
@@ -235,19 +235,19 @@ impl Driver {
         Continue(())
     }
 
-    fn perform(&mut self, task: Task<Caller>, now: Instant) -> Flow {
-        match task {
-            Task::Send(to, letter) => {
-                self.stopwatch.sent(&letter, now);
-                self.links.send(&to, letter);
+    fn perform(&mut self, output: Output<Caller>, now: Instant) -> Flow {
+        match output {
+            Output::Send(to, message) => {
+                self.stopwatch.sent(&message, now);
+                self.links.send(&to, message);
             }
-            Task::Answer(caller, answer) => caller.answer(answer),
-            Task::Prefetch(evaluation) => self.readers.prefetch(evaluation),
-            Task::Read(read) => self.readers.serve(read),
-            Task::Draft(drafting) => self.readers.draft(drafting),
-            Task::Encode(origin, reply, reserved) => self.readers.encode(origin, reply, reserved),
-            Task::Discard(draft) => self.readers.discard(draft),
-            Task::Replica(action) => self.act(action, now)?,
+            Output::Answer(caller, answer) => caller.answer(answer),
+            Output::Prefetch(evaluation) => self.readers.prefetch(evaluation),
+            Output::Read(read) => self.readers.serve(read),
+            Output::Draft(drafting) => self.readers.draft(drafting),
+            Output::Encode(origin, reply, reserved) => self.readers.encode(origin, reply, reserved),
+            Output::Discard(draft) => self.readers.discard(draft),
+            Output::Replica(action) => self.act(action, now)?,
         }
         Continue(())
     }
@@ -268,7 +268,7 @@ impl Driver {
                 if last.is_some() {
                     self.stopwatch.appending(
                         ticket,
-                        last.filter(|_| self.clerk.replica().is_leader()),
+                        last.filter(|_| self.core.replica().is_leader()),
                         now,
                     );
                 }
@@ -280,12 +280,12 @@ impl Driver {
             Action::ReadLog { from, through } => self.catch_up.read_log(from, through),
             Action::SnapshotState => self.applier.flush(),
             Action::FetchState { from, disk, at_least } => {
-                let address = self.clerk.replica().addresses().remove(&from).unwrap_or_default();
+                let address = self.core.replica().addresses().remove(&from).unwrap_or_default();
                 self.catch_up.fetch((from, address, disk), at_least);
             }
             Action::Restart => return Break(Ok(Exit::Restart)),
             Action::Quit(why) => return Break(Err(NodeError::Refused(why))),
-            Action::Send(..) => unreachable!("the clerk turns these into letters"),
+            Action::Send(..) => unreachable!("the core turns these into messages"),
         }
         Continue(())
     }

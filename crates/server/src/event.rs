@@ -1,11 +1,11 @@
 //! Everything that the driver's thread is told.
 //!
 //! The channel has no bound of its own, because each sender has one: the door for calls, the
-//! clerk's window for prefetches, one read at a time for sockets and for old entries.
+//! core's window for prefetches, one read at a time for sockets and for old entries.
 
 use std::time::Instant;
 
-use tidemark_core::{Answer, Drafting, Evaluation, Job, Origin};
+use tidemark_core::{Answer, Drafting, Evaluation, Operation, Origin};
 use tidemark_kv::{Draft, Prefetched};
 use tidemark_log::{Entry, Index, Notice};
 use tidemark_store::StagedCheckpoint;
@@ -16,7 +16,7 @@ use crate::peer::NetEvent;
 use crate::workers::apply::Report;
 
 pub(crate) enum Event {
-    Call(Caller, Job),
+    Call(Caller, Operation),
     Net(NetEvent),
     Log(Notice),
     State(Report),

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use tidemark_core::watchdog::Watchdog;
-use tidemark_core::{CALL_TICKS_MAX, Clerk};
+use tidemark_core::{CALL_TICKS_MAX, Core};
 use tidemark_log::Log;
 use tidemark_replica::{BootError, Replica};
 use tidemark_store::{SnapshotGuard, Store, StoreError};
@@ -275,11 +275,11 @@ impl Node {
         publisher.publish(&replica);
 
         let sender = (config.threads(2) > 1).then(|| Worker::start("sender".into())).transpose()?;
-        let clerk = Clerk::new(replica, config.for_clerk(), fastrand::u64(..), None);
+        let core = Core::new(replica, config.for_core(), fastrand::u64(..), None);
         let readers =
-            Readers::new(config.reader_threads(), &store, &inbox, &watchdog, &clerk.reply_memory());
+            Readers::new(config.reader_threads(), &store, &inbox, &watchdog, &core.reply_memory());
         let driver = Driver {
-            clerk,
+            core,
             log: log.clone(),
             applier: applier.clone(),
             gate: gate.clone(),
@@ -294,7 +294,7 @@ impl Node {
             metrics: metrics.clone(),
             applied,
             watch_limit,
-            tasks: Vec::new(),
+            outputs: Vec::new(),
             retiring: None,
         };
 

@@ -116,7 +116,7 @@ impl Config {
         }
     }
 
-    pub(crate) fn for_clerk(&self) -> Limits {
+    pub(crate) fn for_core(&self) -> Limits {
         Limits {
             queue_max: 5 * admission::WRITES_MAX,
             queue_bytes_max: 2 * self.queue_bytes_max(),

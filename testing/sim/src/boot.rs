@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_core::Clerk;
+use tidemark_core::Core;
 use tidemark_log::{Error, Found, Log, Loss, Step, Verdict};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Boot, Config, Replica, Start, StateFound, boot};
@@ -119,8 +119,8 @@ impl World {
             }
             _ => None,
         };
-        let clerk = Clerk::new(replica, self.plan.limits, seed, mutant);
-        Ok(Ok(Process::new(machine, clerk, log, Applier::new(stored))))
+        let core = Core::new(replica, self.plan.limits, seed, mutant);
+        Ok(Ok(Process::new(machine, core, log, Applier::new(stored))))
     }
 
     fn examine(&mut self, machine: usize) -> Result<Found, Error> {
@@ -216,15 +216,15 @@ impl World {
             self.machines[machine].disk.halt_after(1);
             process.log.step(Step::Flush);
         }
-        let progress = process.as_ref().map(|it| it.clerk.replica().progress());
+        let progress = process.as_ref().map(|it| it.core.replica().progress());
         let unflushed = progress.is_some_and(|it| it.written > it.durable);
         if let Some(process) = process.filter(|_| how == Stop::Clean) {
-            let Process { clerk, log, applier, last, .. } = *process;
+            let Process { core, log, applier, last, .. } = *process;
             if let Some(state) = applier.last_flush() {
                 self.machines[machine].stored = state;
             }
             match log.close() {
-                Ok(()) => self.history.note_held(clerk.replica().identity().disk, last, true),
+                Ok(()) => self.history.note_held(core.replica().identity().disk, last, true),
                 Err(error) => how = self.stop_after_failure(machine, &error)?,
             }
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use fastrand::Rng;
-use tidemark_core::{Answer, Done, Failure, Job};
+use tidemark_core::{Answer, Failure, Operation, Reply};
 use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{
@@ -104,7 +104,7 @@ impl Ask {
 const RECEIPT: &str = "receipt";
 
 pub struct Call {
-    pub job: Job,
+    pub operation: Operation,
     pub began: Time,
     /// The latest write that any answer had shown by then.
     floor: Index,
@@ -118,7 +118,7 @@ pub struct Call {
 impl Call {
     /// Whether only a majority can answer it.
     pub fn is_linearizable(&self) -> bool {
-        matches!(&self.job, Job::Kv(request) if !request.is_serializable())
+        matches!(&self.operation, Operation::Kv(request) if !request.is_serializable())
     }
 }
 
@@ -131,9 +131,9 @@ pub struct Calls {
 }
 
 impl Calls {
-    pub fn begin(&mut self, job: Job, now: Time) -> CallId {
+    pub fn begin(&mut self, operation: Operation, now: Time) -> CallId {
         let (floor, committed, denied, answer) = (self.floor, None, false, None);
-        self.all.push(Call { job, began: now, floor, committed, denied, answer });
+        self.all.push(Call { operation, began: now, floor, committed, denied, answer });
         self.all.len() - 1
     }
 
@@ -149,7 +149,9 @@ impl Calls {
         let Some((_, mut value)) = last_put else { return Ok(()) };
         let id = value.get_u64() as CallId;
         let call = &mut self.all[id];
-        let Job::Kv(request) = &call.job else { unreachable!("only KV calls write values") };
+        let Operation::Kv(request) = &call.operation else {
+            unreachable!("only KV calls write values")
+        };
         require!(!call.denied, NotApplied, "call {id} was refused, and is now {}", At(position));
         require!(call.committed.is_none(), Linearizability, "call {id} was written twice");
         match serially(request, &history.record(record.parent)?.state) {
@@ -169,9 +171,9 @@ impl Calls {
     ) -> Checked<Sight> {
         let call = &mut self.all[id];
         require!(call.answer.is_none(), Liveness, "call {id} was answered twice");
-        let sight = match (&call.job, &answer) {
+        let sight = match (&call.operation, &answer) {
             (_, Err(Failure::OutcomeUnknown(_))) => Sight::OutcomeUnknown,
-            (Job::Kv(request), Ok(Done::Kv(response))) => {
+            (Operation::Kv(request), Ok(Reply::Kv(response))) => {
                 let shown = check_response(id, call, request, response, history)?;
                 if call.is_linearizable() {
                     self.floor = self.floor.max(shown);
@@ -183,7 +185,7 @@ impl Calls {
                     None => Sight::ClaimRefused,
                 }
             }
-            (Job::Kv(request), Err(failure)) => {
+            (Operation::Kv(request), Err(failure)) => {
                 if let Some((at, _)) =
                     call.committed.as_ref().filter(|it| history.is_on_trunk(it.0))
                 {
@@ -202,17 +204,17 @@ impl Calls {
                 call.denied = true;
                 Sight::NotApplied
             }
-            (Job::Change(_), Ok(Done::Members(members))) => {
+            (Operation::Change(_), Ok(Reply::Members(members))) => {
                 let committed = history.memberships().contains(members);
                 require!(committed, Durability, "call {id} was shown a membership that never was");
                 Sight::Reshaped
             }
-            (Job::Init(cluster_id), Ok(Done::Members(members))) => {
+            (Operation::Init(cluster_id), Ok(Reply::Members(members))) => {
                 let is_ours = members.cluster.is_some_and(|it| it.cluster_id == *cluster_id);
                 require!(is_ours, OneHistory, "call {id} was shown another request's cluster");
                 Sight::Created
             }
-            (Job::MoveLeader(_), Ok(_)) => Sight::LeaderMoved,
+            (Operation::MoveLeader(_), Ok(_)) => Sight::LeaderMoved,
             (_, Err(_)) => Sight::NotApplied,
             (_, Ok(_)) => return broken!(Linearizability, "call {id} got another call's answer"),
         };

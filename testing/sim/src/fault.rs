@@ -1,6 +1,6 @@
 //! Everything that can be done to the cluster from outside.
 
-use tidemark_core::{Job, Letter};
+use tidemark_core::{Operation, PeerMessage};
 use tidemark_disk::Fault as DiskFault;
 use tidemark_replica::{Change, DiskId, Replica};
 
@@ -42,7 +42,7 @@ pub enum Fault {
         machine: usize,
         lasts: Time,
     },
-    /// Letters are lost in that direction.
+    /// Messages are lost in that direction.
     Cut {
         from: Set,
         to: Set,
@@ -134,8 +134,8 @@ pub struct ConnectionCut {
 }
 
 impl ConnectionCut {
-    pub fn loses(self, to: usize, letter: &Letter, now: Time) -> bool {
-        now < self.until && self.to.has(to) && letter.is_bulk() == self.bulk
+    pub fn loses(self, to: usize, message: &PeerMessage, now: Time) -> bool {
+        now < self.until && self.to.has(to) && message.is_bulk() == self.bulk
     }
 }
 
@@ -213,13 +213,13 @@ impl World {
             }
             Fault::Backup { machine } => self.take_backup(machine),
             Fault::Init { machine } => self.init_by_mistake(machine),
-            Fault::MoveLeader { machine } => self.operate_on(machine, Job::MoveLeader),
+            Fault::MoveLeader { machine } => self.operate_on(machine, Operation::MoveLeader),
             Fault::Add { machine, learner } => self.add(machine, learner),
             Fault::Promote { machine } => {
-                self.operate_on(machine, |id| Job::Change(Change::Promote(id)));
+                self.operate_on(machine, |id| Operation::Change(Change::Promote(id)));
             }
             Fault::Remove { machine } => {
-                self.operate_on(machine, |id| Job::Change(Change::Remove(id)));
+                self.operate_on(machine, |id| Operation::Change(Change::Remove(id)));
             }
         }
         Ok(())
@@ -242,26 +242,26 @@ impl World {
         self.inflict_after(lasts, Fault::MendDisk { machine });
     }
 
-    fn operate_on(&mut self, machine: usize, job: impl Fn(DiskId) -> Job) {
+    fn operate_on(&mut self, machine: usize, operation: impl Fn(DiskId) -> Operation) {
         let members = self.history.membership().map_or(&[][..], |it| &it.members);
         let member = members.iter().find(|it| it.peer_address == address_of(machine));
-        if let Some(job) = member.map(|member| job(member.public_id())) {
-            self.operate(job);
+        if let Some(operation) = member.map(|member| operation(member.public_id())) {
+            self.operate(operation);
         }
     }
 
-    fn operate(&mut self, job: Job) {
+    fn operate(&mut self, operation: Operation) {
         let anyone = self.any_machine();
         let directly =
             self.rng.u8(..4) != 0 || !self.replica(anyone).is_some_and(Replica::may_answer);
         let through = self.leader().filter(|_| directly).unwrap_or(anyone);
-        self.call(through, job);
+        self.call(through, operation);
     }
 
     /// Left out while no founder has a sound disk: `init` may then rightly create a new cluster.
     fn init_by_mistake(&mut self, machine: usize) {
         if self.machines[..self.plan.founders].iter().any(|it| !it.harmed) {
-            self.call(machine, Job::Init(3));
+            self.call(machine, Operation::Init(3));
         }
     }
 
@@ -275,6 +275,6 @@ impl World {
             self.machines[machine].command_line = CommandLine { listed, join };
             self.boot_after(machine, 1);
         }
-        self.operate(Job::Change(Change::Add { peer_address: address_of(machine), learner }));
+        self.operate(Operation::Change(Change::Add { peer_address: address_of(machine), learner }));
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use tidemark_core::{Letter, Task};
+use tidemark_core::{Output, PeerMessage};
 use tidemark_disk::{DirImage, Disk, Restore};
 use tidemark_log::{Error, FaultDisk, Index, Inspection, Log, Meta, Position, Term, Tier};
 use tidemark_mutant::Mutant;
@@ -306,15 +306,19 @@ impl World {
         Ok(())
     }
 
-    /// Returns whether the process may go on to do these tasks.
-    pub fn vet_rollback(&mut self, process: &mut Process, tasks: &[Task<CallId>]) -> Checked<bool> {
-        let (machine, replica) = (process.machine, process.clerk.replica());
+    /// Returns whether the process may go on to do these outputs.
+    pub fn vet_rollback(
+        &mut self,
+        process: &mut Process,
+        outputs: &[Output<CallId>],
+    ) -> Checked<bool> {
+        let (machine, replica) = (process.machine, process.core.replica());
         let Some(rollback) = &self.machines[machine].rollback else { return Ok(true) };
-        let pledges = |task: &Task<CallId>| match task {
-            Task::Send(_, Letter::Replica(message)) => message.pledge() != Pledge::Nothing,
+        let pledges = |output: &Output<CallId>| match output {
+            Output::Send(_, PeerMessage::Replica(message)) => message.pledge() != Pledge::Nothing,
             _ => false,
         };
-        if !replica.may_answer() && !replica.is_leader() && !tasks.iter().any(pledges) {
+        if !replica.may_answer() && !replica.is_leader() && !outputs.iter().any(pledges) {
             return Ok(true);
         }
         let membership = &replica.identity().membership;

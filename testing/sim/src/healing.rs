@@ -114,7 +114,7 @@ impl World {
         let processes = || present.iter().filter_map(|it| self.machines[*it].process.as_ref());
         let longest = processes().map(|it| it.last).max();
         let torn =
-            processes().filter(|it| it.clerk.replica().identity().doubt.intent() > longest).count();
+            processes().filter(|it| it.core.replica().identity().doubt.intent() > longest).count();
         processes().count() == present.len() && torn + (voters - present.len()) > voters / 2 + 1
     }
 
@@ -198,7 +198,7 @@ impl World {
         membership.members.iter().all(|member| {
             let machine = number_of(&member.peer_address);
             let Some(process) = &self.machines[machine].process else { return false };
-            let replica = process.clerk.replica();
+            let replica = process.core.replica();
             (self.is_sound(process) || (tolerated && process.applier.state.strayed))
                 && replica.identity().disk == member.disk
                 && (member.role == Role::Voter || !member.promote)

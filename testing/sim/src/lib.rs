@@ -37,7 +37,6 @@ mod world;
 use std::time::Instant;
 
 use anyhow::bail;
-
 use tidemark_mutant::Mutant;
 
 use self::run::{digest, simulate_traced};
@@ -55,7 +54,7 @@ pub struct Args {
     /// How many seeds. A single one is told as a story.
     #[arg(long, default_value_t = 1)]
     seeds: u64,
-    /// Tell a single seed with every letter, call and write.
+    /// Tell a single seed with every message, call and write.
     #[arg(long)]
     detail: bool,
     /// Activate this deliberate bug, to see what comes of it. Needs a build with `--features mutants`.

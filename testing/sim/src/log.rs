@@ -160,7 +160,7 @@ impl World {
         for (_, done) in submitted.take_while(|(ticket, _)| *ticket <= through) {
             if let Submitted::Entries(last) = done {
                 detail!("has {} synced", At(*last));
-                self.history.note_synced(process.clerk.replica().identity().disk, *last);
+                self.history.note_synced(process.core.replica().identity().disk, *last);
             }
         }
     }
@@ -174,7 +174,7 @@ impl World {
             match done {
                 Submitted::Entries(last) => {
                     detail!("has {} {}", At(*last), if durable { "durable" } else { "written" });
-                    self.history.note_held(process.clerk.replica().identity().disk, *last, durable);
+                    self.history.note_held(process.core.replica().identity().disk, *last, durable);
                 }
                 Submitted::Identity(bytes) if durable => {
                     self.machines[machine].saved = bytes.clone();
@@ -203,7 +203,7 @@ impl World {
 
     pub fn report_rot(&mut self, process: &mut Process, through: Index) {
         self.see(process.machine, Sight::LogRotFound);
-        process.clerk.replica_mut().handle_log_corruption(through);
+        process.core.replica_mut().handle_log_corruption(through);
     }
 
     /// Now and then makes a whole pass over a log or a state that may be rotten.
@@ -232,7 +232,7 @@ impl World {
 
 /// A leader that appends a membership of its own must have committed an entry of its term.
 fn check_proposer(process: &Process, membership: Position) -> Checked {
-    let replica = process.clerk.replica();
+    let replica = process.core.replica();
     let is_proposer = replica.is_leader() && replica.term() == membership.term;
     require!(
         !is_proposer || replica.committed().term == membership.term,

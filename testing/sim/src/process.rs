@@ -1,4 +1,4 @@
-//! A running node: the real clerk, replica and log, with the server's threads played by events.
+//! A running node: the real core, replica and log, with the server's threads played by events.
 //!
 //! This is the simulator's counterpart of the server's driver. Whatever another thread would do is
 //! a [`Work`] that comes due later, so it can be overtaken, and dies with its process.
@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 use tidemark_core::{
-    Allowance, Answer, CALL_TICKS_MAX, Clerk, Done, Drafting, Evaluation, Letter, Origin, Read,
-    Task,
+    Allowance, Answer, CALL_TICKS_MAX, Core, Drafting, Evaluation, Origin, Output, PeerMessage,
+    Read, Reply,
 };
 use tidemark_kv::{Cancellation, Draft, Prefetched, Refusal, View, read};
 use tidemark_log::{Entry, Index, Position, Step, SteppedLog};
@@ -27,13 +27,13 @@ use super::watch::Seen;
 use super::watchers::Watcher;
 use super::world::{Event, World};
 
-/// The clerk's deadline does not run while a call is with a reader, which can stall several times.
+/// The core's deadline does not run while a call is with a reader, which can stall several times.
 const ANSWER_TICKS_MAX: u64 = 2 * CALL_TICKS_MAX;
 
 pub enum Work {
     Tick,
     Poll,
-    Letter(usize, Letter),
+    PeerMessage(usize, PeerMessage),
     Call(CallId),
     /// The connection to that machine may have come up or gone down.
     Link(usize),
@@ -87,7 +87,7 @@ impl Lanes {
 
 pub struct Process {
     pub machine: usize,
-    pub clerk: Clerk<CallId>,
+    pub core: Core<CallId>,
     pub log: SteppedLog,
     pub applier: Applier,
     pub watcher: Watcher,
@@ -106,13 +106,13 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(machine: usize, clerk: Clerk<CallId>, log: SteppedLog, applier: Applier) -> Self {
+    pub fn new(machine: usize, core: Core<CallId>, log: SteppedLog, applier: Applier) -> Self {
         Self {
             machine,
-            watcher: Watcher::new(clerk.replica().identity().disk.0),
-            seen: Seen::at_boot(clerk.replica()),
+            watcher: Watcher::new(core.replica().identity().disk.0),
+            seen: Seen::at_boot(core.replica()),
             last: log.reader().terms().last(),
-            clerk,
+            core,
             log,
             applier,
             ended: None,
@@ -151,7 +151,7 @@ impl World {
         let hangs = self.now() < hangs_until;
         if let Some(process) = &mut self.machines[machine].process {
             process.lanes.note(&work, hangs);
-            if hangs && process.clerk.replica().stall().is_some() {
+            if hangs && process.core.replica().stall().is_some() {
                 // The server takes back the jobs that wait for a thread.
                 work = match work {
                     Work::Prefetch(evaluation) => Work::NotPrefetched(evaluation),
@@ -182,11 +182,11 @@ impl World {
                 return self.poll(process);
             }
             Work::Tick => self.tick(process)?,
-            Work::Letter(from, letter) => {
-                if let Letter::Replica(message) = &letter {
+            Work::PeerMessage(from, message) => {
+                if let PeerMessage::Replica(message) = &message {
                     detail!("from n{from}: {message}");
                 }
-                process.clerk.handle_letter(&self.machines[from].name, letter);
+                process.core.handle_message(&self.machines[from].name, message);
             }
             Work::Call(id) => {
                 process.open_calls.insert(id, process.ticks);
@@ -194,8 +194,8 @@ impl World {
                     costly: self.plan.costly_every.is_some_and(|every| id.is_multiple_of(every)),
                     ..Allowance::default()
                 };
-                let job = self.calls.all[id].job.clone();
-                process.clerk.handle_call(id, job, allowance, Cancellation::default());
+                let operation = self.calls.all[id].operation.clone();
+                process.core.handle_call(id, operation, allowance, Cancellation::default());
             }
             Work::Link(peer) => self.follow_link(process, peer),
 
@@ -210,7 +210,7 @@ impl World {
             Work::Notice => {
                 let notice =
                     process.log_threads.notices.pop_front().expect("one event for each notice");
-                process.clerk.replica_mut().handle_notice(&notice);
+                process.core.replica_mut().handle_notice(&notice);
             }
             Work::State(chore) => {
                 if !self.do_chore(process, chore)? {
@@ -223,29 +223,29 @@ impl World {
                 self.schedule_with(machine, self.weather.read, work);
                 return Ok(());
             }
-            Work::Prefetched(evaluation, rows) => process.clerk.handle_prefetched(evaluation, rows),
+            Work::Prefetched(evaluation, rows) => process.core.handle_prefetched(evaluation, rows),
             Work::Draft(drafting) => {
                 let draft = Box::new(drafting.run(&process.applier, &|_| ()));
                 self.schedule_with(machine, self.weather.read, Work::Drafted(drafting, draft));
                 return Ok(());
             }
-            Work::Drafted(drafting, draft) => process.clerk.handle_drafted(drafting, draft),
+            Work::Drafted(drafting, draft) => process.core.handle_drafted(drafting, draft),
             Work::Read(Read { origin, request, at_least, .. }) => {
                 let view = &process.applier;
                 let current = view.applied().index >= at_least;
                 let response =
                     if current { read(view, &request) } else { Err(Refusal::StateUnreadable) };
-                let served = Work::Served(origin, response.map(Done::Kv).map_err(Into::into));
+                let served = Work::Served(origin, response.map(Reply::Kv).map_err(Into::into));
                 self.schedule_with(machine, Latency::QUICK, served);
                 return Ok(());
             }
-            Work::NotPrefetched(evaluation) => process.clerk.handle_not_prefetched(evaluation),
-            Work::NotDrafted(drafting) => process.clerk.handle_not_drafted(drafting),
-            Work::NotRead(read) => process.clerk.handle_not_read(read),
-            Work::Served(origin, answer) => process.clerk.answer(origin, answer),
+            Work::NotPrefetched(evaluation) => process.core.handle_not_prefetched(evaluation),
+            Work::NotDrafted(drafting) => process.core.handle_not_drafted(drafting),
+            Work::NotRead(read) => process.core.handle_not_read(read),
+            Work::Served(origin, answer) => process.core.answer(origin, answer),
             Work::ReadLog(from, through) => self.read_log(process, from, through),
             Work::LogRead(from, entries) => {
-                process.clerk.replica_mut().handle_log_read(from, entries);
+                process.core.replica_mut().handle_log_read(from, entries);
             }
         }
         // The driver takes all the events that are waiting before it polls.
@@ -268,9 +268,9 @@ impl World {
         if self.now() >= self.machines[machine].state_io_from {
             process.lanes.reading.set_busy(false);
         }
-        process.clerk.replica_mut().set_stall(process.lanes.watchdog.tick());
-        process.clerk.replica_mut().set_space(self.machines[machine].space);
-        process.clerk.tick();
+        process.core.replica_mut().set_stall(process.lanes.watchdog.tick());
+        process.core.replica_mut().set_space(self.machines[machine].space);
+        process.core.tick();
         if let Some((id, since)) = process.open_calls.first_key_value() {
             let in_time = process.ticks <= since + ANSWER_TICKS_MAX;
             require!(in_time, Liveness, "n{machine} never answered call {id}");
@@ -291,76 +291,75 @@ impl World {
         }
         if !up {
             process.links.remove(peer);
-            process.clerk.handle_link_down(&other.name);
-        } else if process.clerk.replica().addresses().contains_key(&other.name) {
+            process.core.handle_link_down(&other.name);
+        } else if process.core.replica().addresses().contains_key(&other.name) {
             process.links.add(peer);
-            process.clerk.handle_link_up(&other.name);
+            process.core.handle_link_up(&other.name);
         }
     }
 
     fn poll(&mut self, process: &mut Process) -> Checked {
-        let mut tasks = Vec::new();
-        process.clerk.poll(&mut tasks);
-        if !self.vet_rollback(process, &tasks)? {
+        let mut outputs = Vec::new();
+        process.core.poll(&mut outputs);
+        if !self.vet_rollback(process, &outputs)? {
             return Ok(());
         }
         // The checks must know of an entry before they hear that it is committed.
         let is_for_log =
-            |task: &mut Task<CallId>| matches!(task, Task::Replica(Action::Log { .. }));
-        for task in tasks.extract_if(.., is_for_log) {
-            self.perform(process, task)?;
+            |output: &mut Output<CallId>| matches!(output, Output::Replica(Action::Log { .. }));
+        for output in outputs.extract_if(.., is_for_log) {
+            self.perform(process, output)?;
         }
         self.watch(process)?;
-        for task in tasks {
-            self.perform(process, task)?;
+        for output in outputs {
+            self.perform(process, output)?;
         }
-        process.applier.open_gate(process.clerk.replica().durable_commit());
-        process.watcher.publish(process.clerk.replica().watch_limit());
+        process.applier.open_gate(process.core.replica().durable_commit());
+        process.watcher.publish(process.core.replica().watch_limit());
         self.plan_chores(process);
         Ok(())
     }
 
-    fn perform(&mut self, process: &mut Process, task: Task<CallId>) -> Checked {
+    fn perform(&mut self, process: &mut Process, output: Output<CallId>) -> Checked {
         let (machine, weather) = (process.machine, self.weather);
-        match task {
-            Task::Send(to, letter) => {
-                if let Letter::Replica(message) = &letter {
-                    let (disk, pledge) =
-                        (process.clerk.replica().identity().disk, message.pledge());
+        match output {
+            Output::Send(to, message) => {
+                if let PeerMessage::Replica(message) = &message {
+                    let (disk, pledge) = (process.core.replica().identity().disk, message.pledge());
                     self.conduct.note_pledge((machine, disk), pledge, &self.history)?;
                     if let Pledge::Vote(..) = pledge {
                         self.see(machine, Sight::Voted);
                     }
                 }
-                self.send(machine, number_of(&to), letter)?;
+                self.send(machine, number_of(&to), message)?;
             }
-            Task::Answer(id, answer) => {
+            Output::Answer(id, answer) => {
                 process.open_calls.remove(&id);
-                self.answer(machine, process.clerk.replica(), id, answer)?;
+                self.answer(machine, process.core.replica(), id, answer)?;
             }
-            Task::Prefetch(it) => self.schedule_with(machine, weather.read, Work::Prefetch(it)),
-            Task::Read(it) => self.schedule_with(machine, weather.read, Work::Read(it)),
-            Task::Draft(it) => self.schedule_with(machine, weather.read, Work::Draft(it)),
-            Task::Encode(origin, reply, _) => {
-                let served = Work::Served(origin, Ok(Done::Kv(reply.finish())));
+            Output::Prefetch(it) => self.schedule_with(machine, weather.read, Work::Prefetch(it)),
+            Output::Read(it) => self.schedule_with(machine, weather.read, Work::Read(it)),
+            Output::Draft(it) => self.schedule_with(machine, weather.read, Work::Draft(it)),
+            Output::Encode(origin, reply, _) => {
+                let served = Work::Served(origin, Ok(Reply::Kv(reply.finish())));
                 self.schedule_with(machine, Latency::QUICK, served);
             }
-            Task::Discard(_) => {}
-            Task::Replica(Action::Log { op, ticket }) => self.submit(process, op, ticket)?,
-            Task::Replica(Action::Apply { through, entries }) => {
+            Output::Discard(_) => {}
+            Output::Replica(Action::Log { op, ticket }) => self.submit(process, op, ticket)?,
+            Output::Replica(Action::Apply { through, entries }) => {
                 // The server drops the entries when its queue is full, and reads them back.
                 let dropped = self.rng.u8(..8) == 0;
                 process.applier.enqueue(through, if dropped { Vec::new() } else { entries });
             }
-            Task::Replica(Action::ReadLog { from, through }) => {
+            Output::Replica(Action::ReadLog { from, through }) => {
                 self.schedule_with(machine, weather.read, Work::ReadLog(from, through));
             }
-            Task::Replica(Action::SnapshotState) => process.applier.want_flush(),
-            Task::Replica(Action::FetchState { from, disk, at_least }) => {
+            Output::Replica(Action::SnapshotState) => process.applier.want_flush(),
+            Output::Replica(Action::FetchState { from, disk, at_least }) => {
                 self.begin_fetch(process, (number_of(&from), disk), at_least)?;
             }
-            Task::Replica(Action::Restart) => process.ended = Some(Stop::Clean),
-            Task::Replica(action @ (Action::Quit(_) | Action::Send(..))) => {
+            Output::Replica(Action::Restart) => process.ended = Some(Stop::Clean),
+            Output::Replica(action @ (Action::Quit(_) | Action::Send(..))) => {
                 return broken!(NoCrash, "n{machine} asked for {action:?}");
             }
         }

@@ -149,7 +149,7 @@ impl World {
         if due && applied > stored.index && applier.gated.is_none() && !applier.flushing {
             (applier.gated, applier.flush_wanted) = (Some(applier.state.clone()), false);
             if applied > applier.gate {
-                process.clerk.replica_mut().sync_log();
+                process.core.replica_mut().sync_log();
             }
         }
         let gate = applier.gate;
@@ -176,7 +176,7 @@ impl World {
             }
             Chore::Fetch(fetch) => self.ask_donor(process, fetch),
             Chore::Fetched(state) => {
-                if process.clerk.replica_mut().handle_fetched(state.position().index) {
+                if process.core.replica_mut().handle_fetched(state.position().index) {
                     let install = Work::State(Chore::Install(state));
                     self.schedule_with(process.machine, Latency::QUICK, install);
                 } else {
@@ -201,7 +201,7 @@ impl World {
 
     fn take_report(&mut self, process: &mut Process) {
         let report = process.applier.reports.pop_front().expect("one event for each report");
-        let replica = process.clerk.replica_mut();
+        let replica = process.core.replica_mut();
         match report {
             Report::Applied(it) => replica.handle_applied(it.position.index, it.hash),
             Report::Hash(it) => replica.handle_hash(it.position.index, it.hash),
@@ -337,7 +337,7 @@ impl World {
         let serving = giver
             .process
             .as_mut()
-            .filter(|it| it.clerk.replica().identity().disk == donor.1 && !it.applier.is_rotten());
+            .filter(|it| it.core.replica().identity().disk == donor.1 && !it.applier.is_rotten());
         let Some(serving) = serving.filter(|_| reachable && in_time) else {
             return self.report(process, Report::FetchFailed);
         };

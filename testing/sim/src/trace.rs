@@ -16,7 +16,7 @@ use super::agenda::{TICK, Time};
 pub enum Level {
     /// Faults, boots, elections, and whatever a node logs.
     Story,
-    /// Every letter, call and operation of a log.
+    /// Every message, call and operation of a log.
     Detail,
 }
 
@@ -80,7 +80,8 @@ macro_rules! detail {
     };
 }
 
-pub(super) use {detail, story};
+pub(super) use detail;
+pub(super) use story;
 
 /// Shows a position as `term/index`.
 pub struct At(pub Position);

@@ -42,7 +42,7 @@ impl Seen {
 
 impl World {
     pub fn watch(&mut self, process: &mut Process) -> Checked {
-        let (machine, replica) = (process.machine, process.clerk.replica());
+        let (machine, replica) = (process.machine, process.core.replica());
         if process.applier.state.strayed {
             self.strays.add(machine);
         }
@@ -97,7 +97,7 @@ impl World {
                 if machine == leader.machine { Some(leader) } else { it.process.as_deref() };
             // A voter that is down may hold the entry, so a leader had to wait for it.
             process.is_some_and(|process| {
-                let is_gone = process.clerk.replica().identity().disk != voter.disk;
+                let is_gone = process.core.replica().identity().disk != voter.disk;
                 let holds = self.history.ancestor(process.last, position.index) == position;
                 is_gone || (it.harmed && !holds)
             })
@@ -107,7 +107,7 @@ impl World {
 
     /// Giving up an id or a history costs the cluster a voter for a while, so it needs a cause.
     fn check_rejoin(&mut self, process: &Process, rejoin: Rejoin) -> Checked {
-        let (machine, replica) = (process.machine, process.clerk.replica());
+        let (machine, replica) = (process.machine, process.core.replica());
         let unseated = self
             .history
             .membership()
@@ -133,7 +133,7 @@ impl World {
 
     /// Only once the checks have seen the commits that it rests on.
     fn sample_tidemark(&mut self, process: &Process) {
-        let replica = process.clerk.replica();
+        let replica = process.core.replica();
         if replica.is_leader() && replica.committed() == process.seen.committed {
             self.history.note_tidemark(replica.progress().tidemark);
         }
@@ -150,7 +150,7 @@ impl World {
 
     /// Whether it is a member that serves, with nothing wrong that it has yet to find.
     pub fn is_sound(&self, process: &Process) -> bool {
-        let (it, replica) = (&self.machines[process.machine], process.clerk.replica());
+        let (it, replica) = (&self.machines[process.machine], process.core.replica());
         let (identity, applier) = (replica.identity(), &process.applier);
         let latent =
             it.rotten || applier.is_rotten() || applier.state.strayed || applier.will_stray;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use fastrand::Rng;
-use tidemark_core::{Answer, Done, Job, Letter};
+use tidemark_core::{Answer, Operation, PeerMessage, Reply};
 use tidemark_replica::{Identity, Membership, Replica, Role};
 
 use super::agenda::{Agenda, TICK, Time};
@@ -23,11 +23,11 @@ use super::violation::{Checked, crash, require};
 pub enum Event {
     Boot(usize),
     /// For whichever process runs on `to` when it arrives.
-    Letter {
+    PeerMessage {
         from: usize,
         to: usize,
         sent: Time,
-        letter: Letter,
+        message: PeerMessage,
     },
     /// For one process only.
     Work {
@@ -42,8 +42,8 @@ pub enum Event {
     Fault(Fault),
 }
 
-/// Says whether a letter from one machine to another is lost.
-pub type Censor = Box<dyn Fn(usize, usize, &Letter) -> bool>;
+/// Says whether a message from one machine to another is lost.
+pub type Censor = Box<dyn Fn(usize, usize, &PeerMessage) -> bool>;
 
 pub struct World {
     pub plan: Plan,
@@ -51,11 +51,11 @@ pub struct World {
     pub rng: Rng,
     pub agenda: Agenda<Event>,
     pub machines: Vec<Machine>,
-    /// Until when letters from one machine to another are lost.
+    /// Until when messages from one machine to another are lost.
     pub cut_until: Vec<Vec<Time>>,
     pub connection_cut: Option<ConnectionCut>,
     pub censor: Option<Censor>,
-    /// When each machine sent the latest letter that arrived.
+    /// When each machine sent the latest message that arrived.
     heard_at: Vec<Time>,
     /// Whether clients call unasked.
     pub loaded: bool,
@@ -120,7 +120,7 @@ impl World {
         self.agenda.now()
     }
 
-    /// A hash of the time and place of every step, and of every letter that was encoded.
+    /// A hash of the time and place of every step, and of every message that was encoded.
     pub fn fingerprint(&self) -> u64 {
         self.fingerprint.finish()
     }
@@ -130,7 +130,7 @@ impl World {
         let event = self.agenda.pop().expect("the clients never stop");
         let (now, place) = match event {
             Event::Boot(machine)
-            | Event::Letter { to: machine, .. }
+            | Event::PeerMessage { to: machine, .. }
             | Event::Work { machine, .. } => (self.now(), Some(machine)),
             Event::Client | Event::Init(_) | Event::Fault(_) => (self.now(), None),
         };
@@ -147,9 +147,11 @@ impl World {
             Event::Boot(machine) if self.machines[machine].boot_at.is_some_and(|at| at <= now) => {
                 self.boot(machine)
             }
-            Event::Letter { from, to, sent, letter } if self.machines[to].process.is_some() => {
+            Event::PeerMessage { from, to, sent, message }
+                if self.machines[to].process.is_some() =>
+            {
                 self.heard_at[from] = self.heard_at[from].max(sent);
-                self.run(to, Work::Letter(from, letter))
+                self.run(to, Work::PeerMessage(from, message))
             }
             Event::Work { machine, run, work } if self.machines[machine].runs == run => {
                 self.run(machine, work)
@@ -167,7 +169,7 @@ impl World {
                 Ok(())
             }
             Event::Fault(fault) => self.inflict(fault),
-            Event::Boot(_) | Event::Letter { .. } | Event::Work { .. } => Ok(()),
+            Event::Boot(_) | Event::PeerMessage { .. } | Event::Work { .. } => Ok(()),
         }
     }
 
@@ -177,7 +179,7 @@ impl World {
     }
 
     pub fn replica(&self, machine: usize) -> Option<&Replica> {
-        Some(self.machines[machine].process.as_ref()?.clerk.replica())
+        Some(self.machines[machine].process.as_ref()?.core.replica())
     }
 
     /// The machine that leads the highest term.
@@ -191,29 +193,30 @@ impl World {
         self.cut_until[from][to] > self.now()
     }
 
-    pub fn send(&mut self, from: usize, to: usize, mut letter: Letter) -> Checked {
+    pub fn send(&mut self, from: usize, to: usize, mut message: PeerMessage) -> Checked {
         let lost = self.is_cut(from, to)
             || self.rng.u32(..1000) < self.weather.lost_per_mille
-            || self.connection_cut.is_some_and(|cut| cut.loses(to, &letter, self.now()))
-            || self.censor.as_ref().is_some_and(|censor| censor(from, to, &letter));
+            || self.connection_cut.is_some_and(|cut| cut.loses(to, &message, self.now()))
+            || self.censor.as_ref().is_some_and(|censor| censor(from, to, &message));
         if lost {
             return Ok(());
         }
         if self.rng.u8(..8) == 0 {
             let mut bytes = BytesMut::new();
-            letter.encode(&mut bytes);
+            message.encode(&mut bytes);
             bytes.hash(&mut self.fingerprint);
-            letter = Letter::decode(bytes.freeze()).map_err(crash)?;
+            message = PeerMessage::decode(bytes.freeze()).map_err(crash)?;
         }
         let sent = self.now();
-        if matches!(letter, Letter::Replica(_))
+        if matches!(message, PeerMessage::Replica(_))
             && self.rng.u32(..1000) < self.weather.repeated_per_mille
         {
             let delay = self.rng.u64(..=self.weather.network.stall_max);
-            self.agenda.after(delay, Event::Letter { from, to, sent, letter: letter.clone() });
+            self.agenda
+                .after(delay, Event::PeerMessage { from, to, sent, message: message.clone() });
         }
         let delay = self.weather.network.draw(&mut self.rng);
-        self.agenda.after(delay, Event::Letter { from, to, sent, letter });
+        self.agenda.after(delay, Event::PeerMessage { from, to, sent, message });
         Ok(())
     }
 
@@ -221,7 +224,7 @@ impl World {
     fn repeat_init(&mut self, cluster_id: u64) {
         if self.history.tip().index.0 == 0 {
             let (machine, gap) = (self.rng.usize(..self.plan.founders), self.rng.u64(1..2 * TICK));
-            self.call(machine, Job::Init(cluster_id));
+            self.call(machine, Operation::Init(cluster_id));
             self.agenda.after(gap, Event::Init(cluster_id));
         }
     }
@@ -244,11 +247,11 @@ impl World {
     pub fn ask(&mut self, machine: usize, ask: Ask) -> CallId {
         let request = ask.request(self.calls.all.len(), &self.plan, &mut self.rng);
         detail!("call {} to n{machine}: {ask:?}", self.calls.all.len());
-        self.call(machine, Job::Kv(Arc::new(request)))
+        self.call(machine, Operation::Kv(Arc::new(request)))
     }
 
-    pub fn call(&mut self, machine: usize, job: Job) -> CallId {
-        let id = self.calls.begin(job, self.now());
+    pub fn call(&mut self, machine: usize, operation: Operation) -> CallId {
+        let id = self.calls.begin(operation, self.now());
         let run = self.machines[machine].runs;
         self.agenda.after(0, Event::Work { machine, run, work: Work::Call(id) });
         id
@@ -262,21 +265,21 @@ impl World {
         id: CallId,
         answer: Answer,
     ) -> Checked {
-        let answer = match (answer, &self.calls.all[id].job) {
-            (Ok(Done::Encoded(reply, _)), Job::Kv(request)) => {
-                Ok(Done::Kv(reply.decode(request).expect("a client can read the reply")))
+        let answer = match (answer, &self.calls.all[id].operation) {
+            (Ok(Reply::Encoded(reply, _)), Operation::Kv(request)) => {
+                Ok(Reply::Kv(reply.decode(request).expect("a client can read the reply")))
             }
             (answer, _) => answer,
         };
         match &answer {
-            Ok(Done::Kv(it)) => {
+            Ok(Reply::Kv(it)) => {
                 detail!("answers call {id} at {}", it.revision());
             }
             Ok(_) => detail!("answers call {id}"),
             Err(failure) => detail!("answers call {id}: {failure}"),
         }
         let call = &self.calls.all[id];
-        if answer.is_ok() && matches!(call.job, Job::Kv(_)) {
+        if answer.is_ok() && matches!(call.operation, Operation::Kv(_)) {
             let Identity { disk, membership, .. } = replica.identity();
             let founder = membership.position.index.0 == 0 && membership.is_voter(*disk);
             let swapped_in =

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use tidemark_core::{Allowance, Job, Letter};
+use tidemark_core::{Allowance, Operation, PeerMessage};
 use tidemark_etcd::Tls;
 use tidemark_etcd::pb::PutRequest;
 use tidemark_kv::Request;
@@ -92,10 +92,15 @@ impl Intruder {
     /// Forwards a put to the leader, as a follower does for its clients.
     pub async fn forward_put(&mut self, leader_id: u64, key: &'static str) {
         let put = PutRequest { key: key.into(), value: "intruder".into(), ..PutRequest::default() };
-        let job = Job::Kv(Arc::new(Request::Put(put)));
+        let operation = Operation::Kv(Arc::new(Request::Put(put)));
         let mut body = BytesMut::new();
-        Letter::Forward { id: 1, to: DiskId(leader_id), job, allowance: Allowance::default() }
-            .encode(&mut body);
+        PeerMessage::Forward {
+            id: 1,
+            to: DiskId(leader_id),
+            operation,
+            allowance: Allowance::default(),
+        }
+        .encode(&mut body);
         self.send(&body).await;
     }
 
@@ -105,7 +110,7 @@ impl Intruder {
         let header = (replica_message, addressed, from, opens, to, raft, heartbeat, term);
         let unused_fields = [0_u8; 7];
         let body = postcard::to_stdvec(&(header, unused_fields)).unwrap();
-        Letter::decode(body.clone().into()).expect("this is how a heartbeat is encoded");
+        PeerMessage::decode(body.clone().into()).expect("this is how a heartbeat is encoded");
         self.send(&body).await;
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_core::status::{MemberStatus, Status};
-use tidemark_core::{Answer, Done, Failure, Job};
+use tidemark_core::{Answer, Failure, Operation, Reply};
 use tidemark_etcd::pb::ResponseHeader;
 use tidemark_kv::Request;
 use tidemark_log::Reader;
@@ -66,7 +66,7 @@ pub(crate) struct Door {
     inbox: Inbox,
     used: Arc<Used>,
     bytes_max: usize,
-    /// The clerk answers every call within this time, unless a reader thread has it.
+    /// The core answers every call within this time, unless a reader thread has it.
     call_time_max: Duration,
     status: Mutex<Status>,
     /// The cluster id, member id and term of `status`, for every reply to read without a lock.
@@ -102,8 +102,8 @@ impl Door {
         self.status.lock().ready
     }
 
-    async fn call(&self, job: Job, bytes: usize, permit: Permit) -> Answer {
-        let is_read = job.is_read();
+    async fn call(&self, operation: Operation, bytes: usize, permit: Permit) -> Answer {
+        let is_read = operation.is_read();
         let (bytes, writes) = (bytes + CALL_OVERHEAD_BYTES, usize::from(!is_read));
         let room = Room { used: self.used.clone(), bytes, writes };
         let used_bytes = self.used.bytes.fetch_add(bytes, Relaxed);
@@ -118,7 +118,7 @@ impl Door {
         }
         let (answer, answered) = oneshot::channel();
         let failure = if is_read { Failure::Unavailable } else { Failure::OutcomeUnknown };
-        self.inbox.post(Event::Call(Caller { answer, _room: room, permit }, job));
+        self.inbox.post(Event::Call(Caller { answer, _room: room, permit }, operation));
         self.await_answer(answered).await.unwrap_or_else(|why| Err(failure(why)))
     }
 
@@ -147,7 +147,7 @@ pub(crate) fn mismatch() -> Failure {
 impl Backend for Door {
     async fn kv(&self, request: Arc<Request>, permit: Permit) -> Answer {
         let bytes = request.encoded_len();
-        self.call(Job::Kv(request), bytes, permit).await
+        self.call(Operation::Kv(request), bytes, permit).await
     }
 
     fn header(&self, revision: i64) -> ResponseHeader {
@@ -156,16 +156,16 @@ impl Backend for Door {
     }
 
     async fn admin(&self, admin: Admin) -> Result<Vec<MemberStatus>, Failure> {
-        let job = match admin {
+        let operation = match admin {
             Admin::AddMember { peer_address, learner } => {
-                Job::Change(Change::Add { peer_address: peer_address.to_string(), learner })
+                Operation::Change(Change::Add { peer_address: peer_address.to_string(), learner })
             }
-            Admin::Init(cluster_id) => Job::Init(cluster_id),
-            Admin::Promote(id) => Job::Change(Change::Promote(DiskId(id))),
-            Admin::Remove(id) => Job::Change(Change::Remove(DiskId(id))),
-            Admin::MoveLeader(id) => Job::MoveLeader(DiskId(id)),
+            Admin::Init(cluster_id) => Operation::Init(cluster_id),
+            Admin::Promote(id) => Operation::Change(Change::Promote(DiskId(id))),
+            Admin::Remove(id) => Operation::Change(Change::Remove(DiskId(id))),
+            Admin::MoveLeader(id) => Operation::MoveLeader(DiskId(id)),
         };
-        let Done::Members(membership) = self.call(job, 0, Permit::default()).await? else {
+        let Reply::Members(membership) = self.call(operation, 0, Permit::default()).await? else {
             return Err(mismatch());
         };
         Ok(membership.members.iter().map(|member| MemberStatus::of(member, None)).collect())

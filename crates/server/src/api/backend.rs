@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_core::status::{MemberStatus, Status};
-use tidemark_core::{Allowance, Done, Failure};
+use tidemark_core::{Allowance, Failure, Reply};
 use tidemark_etcd::pb::ResponseHeader;
 use tidemark_kv::{Cancellation, Request};
 use tidemark_log::Reader;
@@ -24,7 +24,7 @@ pub trait Backend: Send + Sync + 'static {
         &self,
         request: Arc<Request>,
         permit: Permit,
-    ) -> impl Future<Output = Result<Done, Failure>> + Send;
+    ) -> impl Future<Output = Result<Reply, Failure>> + Send;
 
     /// The header of a reply from this node that shows `revision`.
     fn header(&self, revision: i64) -> ResponseHeader;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidemark_core::status::{MemberStatus, Role, Status};
-use tidemark_core::{Done, Failure};
+use tidemark_core::{Failure, Reply};
 use tidemark_etcd::pb;
 use tidemark_etcd::pb::alarm_request::AlarmAction;
 use tidemark_kv::{EncodedResponse, Request};
@@ -229,11 +229,11 @@ fn alarmed(status: &Status) -> impl Iterator<Item = u64> {
     status.members.iter().filter(|member| member.nospace_alarm).map(|member| member.id)
 }
 
-fn encoded(done: Done) -> Result<EncodedResponse, Failure> {
+fn encoded(done: Reply) -> Result<EncodedResponse, Failure> {
     match done {
-        Done::Kv(response) => Ok(EncodedResponse::new(&response)),
-        Done::Encoded(reply, _) => Ok(reply),
-        Done::Drafted(..) | Done::Members(_) => Err(mismatch()),
+        Reply::Kv(response) => Ok(EncodedResponse::new(&response)),
+        Reply::Encoded(reply, _) => Ok(reply),
+        Reply::Drafted(..) | Reply::Members(_) => Err(mismatch()),
     }
 }
 

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use http::HeaderValue;
-use tidemark_core::{Allowance, Done, Failure};
+use tidemark_core::{Allowance, Failure, Reply};
 use tidemark_kv::{Cancellation, Refusal, Request};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -79,7 +79,7 @@ impl Session {
         request: Arc<Request>,
         reply_bytes: usize,
         progress: &Progress,
-    ) -> Result<Done, Failure> {
+    ) -> Result<Reply, Failure> {
         let share = if request.is_read_only() { &self.reads } else { &self.writes };
         let units = units(&request);
         let turn = match Arc::clone(share).try_acquire_many_owned(units) {
@@ -107,7 +107,7 @@ impl Session {
         mut allowance: Allowance,
         mut why: Failure,
         progress: &Progress,
-    ) -> Result<Done, Failure> {
+    ) -> Result<Reply, Failure> {
         let turn = Arc::clone(&self.costly).acquire_owned().await.expect("it is never closed");
         let turn = Arc::new(turn);
         for _ in 0..COSTLY_ATTEMPTS_MAX {
@@ -134,7 +134,7 @@ async fn attempt(
     allowance: Allowance,
     (turn, other_units): (Arc<OwnedSemaphorePermit>, usize),
     progress: &Progress,
-) -> Result<Done, Failure> {
+) -> Result<Reply, Failure> {
     let cancellation = progress.cancellation.clone();
     let permit = Permit { allowance, cancellation, turn: Some(turn), other_units };
     progress.in_backend.store(true, Relaxed);

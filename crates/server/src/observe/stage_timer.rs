@@ -1,13 +1,13 @@
 //! Times the stages that begin and end on the driver's thread.
 //!
-//! Entries are timed a batch at a time, and letters one at a time out of however many there are,
+//! Entries are timed a batch at a time, and messages one at a time out of however many there are,
 //! so the cost does not grow with the load.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidemark_core::Letter;
+use tidemark_core::PeerMessage;
 use tidemark_log::{Index, Ticket};
 
 use crate::observe::metrics::{Metrics, Stage};
@@ -15,7 +15,7 @@ use crate::workers::throttle::Pace;
 
 /// Batches beyond this, during a stall, go untimed.
 const TIMED_MAX: usize = 1024;
-/// A timed letter with no answer after this long is forgotten.
+/// A timed message with no answer after this long is forgotten.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) struct Stopwatch {
@@ -80,10 +80,10 @@ impl Stopwatch {
         stop(&mut self.applies, &index, now, |took| self.metrics.stage(Stage::Apply, took));
     }
 
-    pub fn sent(&mut self, letter: &Letter, now: Instant) {
-        let (timed, id) = match *letter {
-            Letter::Forward { id, .. } => (&mut self.forward, id),
-            Letter::AskIndex { id, .. } => (&mut self.question, id),
+    pub fn sent(&mut self, message: &PeerMessage, now: Instant) {
+        let (timed, id) = match *message {
+            PeerMessage::Forward { id, .. } => (&mut self.forward, id),
+            PeerMessage::ReadIndexRequest { id, .. } => (&mut self.question, id),
             _ => return,
         };
         if timed.is_none_or(|(_, began)| now - began > ANSWER_WAIT_MAX) {
@@ -91,10 +91,10 @@ impl Stopwatch {
         }
     }
 
-    pub fn received(&mut self, letter: &Letter, now: Instant) {
-        let (timed, id, stage) = match *letter {
-            Letter::Answer { id, .. } => (&mut self.forward, id, Stage::Forward),
-            Letter::ReadIndex { id, .. } => (&mut self.question, id, Stage::ReadIndex),
+    pub fn received(&mut self, message: &PeerMessage, now: Instant) {
+        let (timed, id, stage) = match *message {
+            PeerMessage::Answer { id, .. } => (&mut self.forward, id, Stage::Forward),
+            PeerMessage::ReadIndexResponse { id, .. } => (&mut self.question, id, Stage::ReadIndex),
             _ => return,
         };
         if let Some((_, began)) = timed.take_if(|(timed, _)| *timed == id) {

@@ -9,7 +9,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 const HEADER_BYTES: usize = 12;
 /// Above the largest entry and the largest response.
-pub(super) const LETTER_BYTES_MAX: usize = tidemark_kv::RESPONSE_BYTES_MAX + (4 << 20);
+pub(super) const MESSAGE_BYTES_MAX: usize = tidemark_kv::RESPONSE_BYTES_MAX + (4 << 20);
 const READ_BYTES_MIN: usize = 4 << 10;
 const READ_BYTES_MAX: usize = 256 << 10;
 

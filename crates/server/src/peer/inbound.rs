@@ -11,12 +11,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidemark_core::Letter;
+use tidemark_core::PeerMessage;
 use tidemark_replica::Name;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 
-use super::frame::{Frames, LETTER_BYTES_MAX, invalid};
+use super::frame::{Frames, MESSAGE_BYTES_MAX, invalid};
 use super::{Greeter, NetEvent, Peer, Purpose};
 use crate::event::{Event, Inbox};
 use crate::net::connection_pool::ConnectionPool;
@@ -101,7 +101,7 @@ impl PeerListener {
             return self.while_trusted(&peer, self.catch_up.donate(stream, &peer)).await;
         }
         self.inbox.post(Event::Net(NetEvent::InboundOpened(peer.name.clone())));
-        let ended = self.while_trusted(&peer, self.read_letters(stream, &peer)).await;
+        let ended = self.while_trusted(&peer, self.read_messages(stream, &peer)).await;
         self.inbox.post(Event::Net(NetEvent::InboundClosed(peer.name.clone())));
         ended
     }
@@ -122,24 +122,24 @@ impl PeerListener {
         }
     }
 
-    async fn read_letters(&self, mut stream: Stream, peer: &Arc<Peer>) -> io::Result<()> {
+    async fn read_messages(&self, mut stream: Stream, peer: &Arc<Peer>) -> io::Result<()> {
         let mut caller = self.greeter.occupants.check(&peer.name, peer.process);
-        let mut frames = Frames::new(LETTER_BYTES_MAX);
+        let mut frames = Frames::new(MESSAGE_BYTES_MAX);
         loop {
             frames.fill(&mut stream).await?;
             caller.admit(self.greeter.patience).await?;
-            let mut letters = Vec::new();
+            let mut messages = Vec::new();
             while let Some(body) = frames.take()? {
-                let letter = Letter::decode(body).map_err(invalid)?;
-                if let Letter::Replica(message) = &letter
+                let message = PeerMessage::decode(body).map_err(invalid)?;
+                if let PeerMessage::Replica(message) = &message
                     && let Some(address) = message.claimed_address()
                 {
                     self.greeter.roster.borrow().check_claimed_address(peer, address)?;
                 }
-                letters.push(letter);
+                messages.push(message);
             }
-            if !letters.is_empty() {
-                self.inbox.post(Event::Net(NetEvent::Letters(peer.clone(), letters)));
+            if !messages.is_empty() {
+                self.inbox.post(Event::Net(NetEvent::Messages(peer.clone(), messages)));
             }
         }
     }

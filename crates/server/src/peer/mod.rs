@@ -4,7 +4,7 @@
 //! entries and forwarded calls, the other everything small, so a heartbeat never queues behind
 //! bulk data. A state transfer has a third, for as long as it lasts.
 //!
-//! Nothing is ever resent. When letters may have been lost, the clerk is told.
+//! Nothing is ever resent. When messages may have been lost, the core is told.
 
 pub(crate) mod catch_up;
 mod frame;
@@ -17,7 +17,7 @@ pub mod transfer;
 
 use std::sync::Arc;
 
-use tidemark_core::Letter;
+use tidemark_core::PeerMessage;
 use tidemark_replica::Name;
 
 pub(crate) use self::handshake::{Greeter, Purpose};
@@ -26,10 +26,10 @@ pub(crate) use self::occupants::Occupants;
 pub(crate) use self::outbound::Links;
 pub(crate) use self::roster::{Peer, RosterPublisher};
 
-/// What the connections tell the clerk.
+/// What the connections tell the core.
 #[derive(Debug)]
 pub(crate) enum NetEvent {
-    Letters(Arc<Peer>, Vec<Letter>),
+    Messages(Arc<Peer>, Vec<PeerMessage>),
     /// Both of our connections to that name are up.
     Up(Name),
     /// They are not any more.

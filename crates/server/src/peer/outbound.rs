@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
-use tidemark_core::Letter;
+use tidemark_core::PeerMessage;
 use tidemark_replica::Name;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Handle;
@@ -71,7 +71,7 @@ struct Lane {
 struct Queue {
     /// Counts the lane's connections, so that the pump of an old one takes nothing from the next.
     connection: u64,
-    letters: Vec<Letter>,
+    messages: Vec<PeerMessage>,
     bytes: usize,
 }
 
@@ -126,19 +126,19 @@ impl Links {
         }
     }
 
-    /// Queues a letter. A peer that lets its queue fill loses the connection, since no later
-    /// letter may arrive without the clerk hearing that an earlier one did not.
-    pub fn send(&self, to: &Name, letter: Letter) {
+    /// Queues a message. A peer that lets its queue fill loses the connection, since no later
+    /// message may arrive without the core hearing that an earlier one did not.
+    pub fn send(&self, to: &Name, message: PeerMessage) {
         let Some(link) = self.by_name.get(to) else { return };
-        let lane = &link.lanes[usize::from(letter.is_bulk())];
+        let lane = &link.lanes[usize::from(message.is_bulk())];
         let mut queue = lane.queue.lock();
-        let Some(Queue { letters, bytes, .. }) = queue.as_mut() else { return };
-        let was_empty = letters.is_empty();
+        let Some(Queue { messages, bytes, .. }) = queue.as_mut() else { return };
+        let was_empty = messages.is_empty();
         if *bytes > self.queue_bytes_max {
             *queue = None;
         } else {
-            *bytes += letter.weight();
-            letters.push(letter);
+            *bytes += message.weight();
+            messages.push(message);
         }
         let is_news = was_empty || queue.is_none();
         drop(queue);
@@ -221,7 +221,7 @@ impl Pump {
     }
 
     async fn run_while(mut self, bytes_per_sec: Range<f64>, period: Duration) -> io::Result<Self> {
-        let (mut letters, mut sending) = (Vec::new(), BytesMut::new());
+        let (mut messages, mut sending) = (Vec::new(), BytesMut::new());
         let (mut since, mut sent_bytes) = (Instant::now(), 0);
         loop {
             match self.lane.queue.lock().as_mut() {
@@ -231,13 +231,13 @@ impl Pump {
                     return Err(io::Error::other("there is a newer connection"));
                 }
                 Some(queue) => {
-                    std::mem::swap(&mut queue.letters, &mut letters);
+                    std::mem::swap(&mut queue.messages, &mut messages);
                     queue.bytes = 0;
                 }
                 None => return Err(io::Error::other("it does not keep up with what is sent")),
             }
-            for letter in letters.drain(..) {
-                frame::put(&mut sending, |out| letter.encode(out));
+            for message in messages.drain(..) {
+                frame::put(&mut sending, |out| message.encode(out));
             }
             if !sending.is_empty() {
                 self.stream.write_all(&sending).await?;

@@ -136,7 +136,7 @@ impl<W: Work> Shared<W> {
         }
     }
 
-    /// A job that is lost keeps its place in the clerk's window, and its client waits, for good.
+    /// A job that is lost keeps its place in the core's window, and its client waits, for good.
     fn serve_or_abort(self: Arc<Self>) {
         if catch_unwind(AssertUnwindSafe(|| self.serve())).is_err() {
             eprintln!("tidemark: a thread that reads the state panicked: start the node again");

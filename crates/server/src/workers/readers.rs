@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 use tidemark_core::{
-    Answer, Clerk, Done, Drafting, Evaluation, Failure, Origin, Read, ReplyMemory, Reservation,
+    Answer, Core, Drafting, Evaluation, Failure, Origin, Read, Reply, ReplyMemory, Reservation,
 };
 use tidemark_kv::{
     Cost, Draft, DraftReply, EncodedResponse, Meter, Prefetched, Refusal, View, read_within,
@@ -115,19 +115,17 @@ impl Readers {
         self.finishers.gather(Leftover::Draft(draft));
     }
 
-    /// Gives the clerk back the jobs that are queued behind hung reads, to be served elsewhere.
-    pub fn return_waiting(&mut self, clerk: &mut Clerk<Caller>, now: Instant) {
+    /// Gives the core back the jobs that are queued behind hung reads, to be served elsewhere.
+    pub fn return_waiting(&mut self, core: &mut Core<Caller>, now: Instant) {
         let Some(time) = now.checked_sub(STALLED_WAIT_MAX) else { return };
         for pool in &mut self.prefetchers {
-            pool.take_waiting_since(time)
-                .into_iter()
-                .for_each(|it| clerk.handle_not_prefetched(it));
+            pool.take_waiting_since(time).into_iter().for_each(|it| core.handle_not_prefetched(it));
         }
         for drafting in self.drafters.take_waiting_since(time) {
-            clerk.handle_not_drafted(drafting);
+            core.handle_not_drafted(drafting);
         }
         for pool in [&mut self.keys, &mut self.short_ranges, &mut self.long_ranges] {
-            pool.take_waiting_since(time).into_iter().for_each(|it| clerk.handle_not_read(it));
+            pool.take_waiting_since(time).into_iter().for_each(|it| core.handle_not_read(it));
         }
     }
 
@@ -183,9 +181,9 @@ impl Server {
         match read.origin {
             // The front reserves the memory, and refuses the read if it has none.
             Origin::Client(_) if read.allowance.costly => {
-                Ok(Done::Encoded(EncodedResponse::new(&response), Reservation::default()))
+                Ok(Reply::Encoded(EncodedResponse::new(&response), Reservation::default()))
             }
-            Origin::Client(_) => Ok(Done::Kv(response)),
+            Origin::Client(_) => Ok(Reply::Kv(response)),
             Origin::Peer(..) => match response.encoded_len() {
                 bytes if bytes > read.allowance.reply_bytes => Err(Failure::ReplyTooLarge(bytes)),
                 bytes if !self.replies.has_room_for(bytes) => Err(Failure::Overloaded),
@@ -247,7 +245,7 @@ impl Work for Finisher {
     fn run(&self, leftover: Leftover, _: &Lane) -> Option<Event> {
         match leftover {
             Leftover::Reply(origin, reply, reserved) => {
-                pass_on(origin, Ok(Done::Encoded(EncodedResponse::new(&reply.finish()), reserved)))
+                pass_on(origin, Ok(Reply::Encoded(EncodedResponse::new(&reply.finish()), reserved)))
             }
             Leftover::Draft(draft) => {
                 drop(draft);

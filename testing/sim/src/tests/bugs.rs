@@ -1,6 +1,6 @@
 //! Each bug that the simulator has found, as a story. `journal/sim-bugs-found.md` has the causes.
 
-use tidemark_core::{Failure, Job};
+use tidemark_core::{Failure, Operation};
 use tidemark_disk::Restore;
 use tidemark_log::Index;
 use tidemark_log::Tier::{Relaxed, Strict};
@@ -41,7 +41,7 @@ fn a_follower_that_lost_many_appends_is_sent_them_again_from_the_disk() {
     heals(&Plan { recent_bytes_max: 0, ..Plan::plain(Strict, 3) }, |world| {
         let [leader, unlucky, _] = world.cast();
         world.write(leader, 1)?;
-        world.censor(move |_, to, letter| to == unlucky && is_append(letter));
+        world.censor(move |_, to, message| to == unlucky && is_append(message));
         // More than the leader keeps in flight, so that the next one is old when its turn comes.
         world.write(leader, 100)
     });
@@ -53,7 +53,7 @@ fn a_leader_with_rot_in_entries_that_it_alone_holds_gives_them_up() {
         &Plan { recent_bytes_max: 0, value_bytes_max: 1500, ..Plan::plain(Strict, 3) },
         |world| {
             let [leader, ..] = world.cast::<3>();
-            world.censor(|_, _, letter| is_append(letter));
+            world.censor(|_, _, message| is_append(message));
             for _ in 0..30 {
                 world.ask(leader, Ask::Put);
                 world.run_for(TICK)?;
@@ -111,8 +111,8 @@ fn a_disk_that_is_back_and_leads_dismisses_its_own_stand_in() {
             it.history.membership().is_some_and(|it| it.members.len() == 4)
         })?;
         // The leader brings the disk up to date without hearing that it is back.
-        world.censor(move |from, to, letter| {
-            (from, to) == (seat, leader) && pledge(letter) == Pledge::Nothing
+        world.censor(move |from, to, message| {
+            (from, to) == (seat, leader) && pledge(message) == Pledge::Nothing
         });
         world.restart(&[seat], Stop::Kill, &[Harm::Remounted])?;
         world.hang_states(&[seat], 0)?;
@@ -157,13 +157,13 @@ fn hashes_of_lost_entries_outvote_nobody() {
     heals(&Plan { window: 32, ..lazy(3) }, |world| {
         let learner = world.add_learner()?;
         let [leader, ..] = world.cast::<3>();
-        world.censor(move |_, to, letter| to == learner && is_append(letter));
+        world.censor(move |_, to, message| to == learner && is_append(message));
         world.hang_flushes(&[0, 1, 2], 20 * TICK)?;
         world.write(leader, 9)?;
         world.run_for(10 * TICK)?;
         world.restart(&[0, 1, 2], Stop::PowerLoss, &[])?;
         // It applies the voids before it hears what the voters make of them.
-        world.censor(move |_, to, letter| to == learner && pledge(letter) == Pledge::Nothing);
+        world.censor(move |_, to, message| to == learner && pledge(message) == Pledge::Nothing);
         world.run_for(A_WHILE)
     });
 }
@@ -227,7 +227,7 @@ fn a_follower_does_not_wait_for_a_state_that_only_a_lost_leader_had() {
         world.hang_states(&[second], LONG)?;
         world.write_until_trimmed(first, world.last(first).index)?;
         // Without reports from `second`, the leader cannot let `behind` skip.
-        world.censor(move |from, _, letter| from == second && pledge(letter) == Pledge::Nothing);
+        world.censor(move |from, _, message| from == second && pledge(message) == Pledge::Nothing);
         world.run_for(30 * TICK)?;
         world.weather.fetch.usual_max = LONG;
         world.isolate_only(&[]);
@@ -248,7 +248,7 @@ fn promote_behind_ones_back(world: &mut World) -> Checked<[usize; 3]> {
     let id = identity.membership.member(identity.disk).expect("it has joined").public_id();
     let before = world.last(leader);
     world.inflict(Fault::Pause { machine: other, lasts: 6 * TICK })?;
-    world.call(leader, Job::Change(Change::Promote(id)));
+    world.call(leader, Operation::Change(Change::Promote(id)));
     world.until("it is proposed", |it| it.last(leader) > before)?;
     world.run_for(TICK)?;
     world.censor(move |_, to, _| to == other);
@@ -276,7 +276,7 @@ fn a_candidate_that_missed_a_promotion_cannot_win_without_the_new_voter() {
         world.write(leader, 1)?;
         world.restart(&[leader], Stop::PowerLoss, &[])?;
         // `other` can only vote and be voted for, and `new` can only report.
-        world.censor(move |from, to, letter| match pledge(letter) {
+        world.censor(move |from, to, message| match pledge(message) {
             Pledge::Nothing => to == other,
             _ => from == new || to == new,
         });
@@ -327,7 +327,7 @@ fn the_only_voter_that_has_the_state_cannot_be_removed() {
         world.restart(&[other], Stop::Kill, &[Harm::StateLost])?;
         world.run_for(10 * TICK)?;
         let remove = Change::Remove(world.node(leader).identity().disk);
-        let call = world.call(leader, Job::Change(remove));
+        let call = world.call(leader, Operation::Change(remove));
         assert!(matches!(world.answer_to(call)?, Err(Failure::Rejected(_))));
         world.weather = Weather::FAIR;
         world.restart(&[other], Stop::Kill, &[])
@@ -343,15 +343,15 @@ fn a_leader_does_not_remove_itself_when_the_last_voter_will_need_its_state() {
         world.write_until_trimmed(leader, Index(10))?;
         world.weather.fetch.usual_max = LONG;
         // Reports get through first. Only an append shows the leader how far behind it is.
-        world.censor(move |_, to, letter| to == late && is_append(letter));
+        world.censor(move |_, to, message| to == late && is_append(message));
         world.isolate_only(&[]);
         world.run_for(6 * TICK)?;
         world.censor = None;
         world.until("it restarts its log", |it| !it.node(late).has_complete_state())?;
-        world.censor(move |from, _, letter| from == late && pledge(letter) == Pledge::Nothing);
+        world.censor(move |from, _, message| from == late && pledge(message) == Pledge::Nothing);
         for machine in [other, leader] {
             let remove = Change::Remove(world.node(machine).identity().disk);
-            world.call(leader, Job::Change(remove));
+            world.call(leader, Operation::Change(remove));
             world.run_for(TICK)?;
         }
         world.censor = None;

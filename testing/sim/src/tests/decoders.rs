@@ -5,19 +5,19 @@ use std::rc::Rc;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use fastrand::Rng;
-use tidemark_core::Letter;
+use tidemark_core::PeerMessage;
 use tidemark_replica::Message;
 
 use crate::sim::nemesis::Nemesis;
 use crate::sim::plan::{Plan, pick};
 use crate::sim::world::World;
 
-/// Letters with the same first bytes are of the same kind. A few of each will do.
+/// Messages with the same first bytes are of the same kind. A few of each will do.
 const PER_KIND_MAX: usize = 200;
 
-fn encoded(letter: &Letter) -> Bytes {
+fn encoded(message: &PeerMessage) -> Bytes {
     let mut bytes = BytesMut::new();
-    letter.encode(&mut bytes);
+    message.encode(&mut bytes);
     bytes.freeze()
 }
 
@@ -26,12 +26,12 @@ fn corpus() -> Vec<Vec<Bytes>> {
     for seed in 0..100 {
         let (mut world, mut nemesis) = (World::new(Plan::draw(seed, None)), Nemesis::new(seed));
         let kinds = kinds.clone();
-        world.censor(move |_, _, letter| {
-            let bytes = encoded(letter);
-            let pledge = std::mem::discriminant(&super::story::pledge(letter));
+        world.censor(move |_, _, message| {
+            let bytes = encoded(message);
+            let pledge = std::mem::discriminant(&super::story::pledge(message));
             let mut kinds = kinds.borrow_mut();
             let kind =
-                kinds.entry((bytes[0], letter.is_bulk(), format!("{pledge:?}"))).or_default();
+                kinds.entry((bytes[0], message.is_bulk(), format!("{pledge:?}"))).or_default();
             if kind.len() < PER_KIND_MAX * (seed as usize + 1) / 100 {
                 kind.push(bytes);
             }
@@ -63,9 +63,9 @@ fn mutate(bytes: &mut Vec<u8>, other: &[u8], rng: &mut Rng) {
 }
 
 #[test]
-fn mutated_letters_are_refused_or_understood_and_never_panic() {
+fn mutated_messages_are_refused_or_understood_and_never_panic() {
     let (corpus, rng) = (corpus(), &mut Rng::with_seed(1));
-    assert!(corpus.len() >= 15, "only {} kinds of letter were seen", corpus.len());
+    assert!(corpus.len() >= 15, "only {} kinds of message were seen", corpus.len());
     let draw = |rng: &mut Rng| {
         let kind = &corpus[rng.usize(..corpus.len())];
         kind[rng.usize(..kind.len())].clone()
@@ -78,9 +78,9 @@ fn mutated_letters_are_refused_or_understood_and_never_panic() {
         }
         let bytes = Bytes::from(bytes);
         drop(Message::decode(bytes.slice(bytes.len().min(1)..)));
-        if let Ok(letter) = Letter::decode(bytes) {
-            let again = encoded(&letter);
-            assert_eq!(encoded(&Letter::decode(again.clone()).unwrap()), again);
+        if let Ok(message) = PeerMessage::decode(bytes) {
+            let again = encoded(&message);
+            assert_eq!(encoded(&PeerMessage::decode(again.clone()).unwrap()), again);
             understood += 1;
         }
     }
@@ -95,7 +95,7 @@ fn deeply_nested_groups_overflow_no_stack() {
         for second in 0..4 {
             let mut bytes = vec![first, second];
             bytes.put_bytes(START_GROUP, 1 << 20);
-            drop(Letter::decode(bytes.clone().into()));
+            drop(PeerMessage::decode(bytes.clone().into()));
             drop(Message::decode(bytes.into()));
         }
     }

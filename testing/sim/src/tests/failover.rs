@@ -1,6 +1,6 @@
 //! How long a cluster is without a leader when the last one falls silent.
 
-use tidemark_core::{Failure, Job};
+use tidemark_core::{Failure, Operation};
 use tidemark_log::{Index, Tier};
 
 use crate::sim::agenda::{Latency, TICK, Time};
@@ -80,7 +80,7 @@ fn a_write_passed_to_a_leader_that_hands_over_waits_for_its_word() -> Checked {
         let call = world.ask(follower, Ask::Put);
         world.run_for(TICK / 2)?;
         world.weather.read = quick;
-        world.call(old, Job::MoveLeader(world.node(successor).identity().disk));
+        world.call(old, Operation::MoveLeader(world.node(successor).identity().disk));
         world.until("it hands over", |it| it.leader() == Some(successor))?;
         let answer = world.answer_to(call)?;
         assert!(!matches!(answer, Err(Failure::OutcomeUnknown(_))), "seed {seed}: {answer:?}");

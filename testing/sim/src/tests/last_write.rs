@@ -166,11 +166,11 @@ fn a_membership_commits_only_once_it_is_marked() {
     needs(Mutant::EarlyCommitPastMembership, Promise::Durability, &five(), |world| {
         let [leader, removed, damaged @ .., behind] = world.come_to_rest()?;
         // `behind` hears of the new membership without its entry, and the others the reverse.
-        world.censor(move |from, to, letter| {
+        world.censor(move |from, to, message| {
             if to == behind {
-                is_append(letter)
+                is_append(message)
             } else {
-                to != leader && (from != leader || !is_append(letter))
+                to != leader && (from != leader || !is_append(message))
             }
         });
         world.inflict(Fault::Remove { machine: removed })?;

@@ -1,6 +1,6 @@
 //! Two changes of membership in a row must not leave two majorities that share no voter.
 
-use tidemark_core::{Job, Letter};
+use tidemark_core::{Operation, PeerMessage};
 use tidemark_disk::Restore;
 use tidemark_log::Tier::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
@@ -31,18 +31,18 @@ enum SecondRemoval {
 fn shrink_twice(world: &mut World, second_removal: SecondRemoval) -> Checked {
     let [leader, loyal, late, first_out, second_out] = world.cast();
     // Reports would tell the others of the membership, so only these two exchange them.
-    let is_lost_report = move |from: usize, to: usize, letter: &Letter| {
-        pledge(letter) == Pledge::Nothing
+    let is_lost_report = move |from: usize, to: usize, message: &PeerMessage| {
+        pledge(message) == Pledge::Nothing
             && ![(leader, loyal), (loyal, leader)].contains(&(from, to))
     };
     let append_only_to = |world: &mut World, follower: usize| {
-        world.censor(move |from, to, letter| {
-            is_lost_report(from, to, letter) || (is_append(letter) && to != follower)
+        world.censor(move |from, to, message| {
+            is_lost_report(from, to, message) || (is_append(message) && to != follower)
         });
     };
     let remove = |world: &mut World, machine: usize| {
         let disk = world.node(machine).identity().disk;
-        world.call(leader, Job::Change(Change::Remove(disk)));
+        world.call(leader, Operation::Change(Change::Remove(disk)));
         world.run_for(2 * TICK)
     };
 
@@ -53,7 +53,7 @@ fn shrink_twice(world: &mut World, second_removal: SecondRemoval) -> Checked {
     })?;
 
     // The leader gets the longest log, so that it is elected again.
-    world.censor(|_, _, letter| is_append(letter));
+    world.censor(|_, _, message| is_append(message));
     world.ask(leader, Ask::Put);
     world.run_for(2 * TICK)?;
     if second_removal == SecondRemoval::BeforeTheRestart {
@@ -101,8 +101,8 @@ fn a_relaxed_cluster_that_has_just_shrunk_does_not_lose_a_synced_entry() {
     ends_in(Sight::AwaitsOperator, &Plan::plain(Relaxed, 3), |world| {
         let [leader, removed, behind] = world.cast();
         let disk = world.node(removed).identity().disk;
-        world.censor(move |_, to, letter| is_append(letter) && to == behind);
-        world.call(leader, Job::Change(Change::Remove(disk)));
+        world.censor(move |_, to, message| is_append(message) && to == behind);
+        world.call(leader, Operation::Change(Change::Remove(disk)));
         world.until("the removal is known", |it| {
             it.node(behind).identity().membership.members.len() == 2
         })?;

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use tidemark_core::{Failure, Letter};
+use tidemark_core::{Failure, PeerMessage};
 use tidemark_log::Position;
 use tidemark_log::Tier::Strict;
 use tidemark_replica::Replica;
@@ -15,17 +15,17 @@ use crate::sim::fault::Fault;
 use crate::sim::plan::Plan;
 use crate::sim::world::{Event, World};
 
-/// Keeps the last letter that `wanted` picks, and loses every such letter.
+/// Keeps the last message that `wanted` picks, and loses every such message.
 fn intercept(
     world: &mut World,
-    wanted: impl Fn(usize, &Letter) -> bool + 'static,
-) -> Rc<RefCell<Option<Letter>>> {
+    wanted: impl Fn(usize, &PeerMessage) -> bool + 'static,
+) -> Rc<RefCell<Option<PeerMessage>>> {
     let intercepted = Rc::new(RefCell::new(None));
     let last = intercepted.clone();
-    world.censor(move |from, _, letter| {
-        let is_wanted = wanted(from, letter);
+    world.censor(move |from, _, message| {
+        let is_wanted = wanted(from, message);
         if is_wanted {
-            last.replace(Some(letter.clone()));
+            last.replace(Some(message.clone()));
         }
         is_wanted
     });
@@ -37,21 +37,26 @@ fn only_the_node_that_was_asked_can_answer_a_write_or_release_a_read() {
     heals(&Plan::plain(Strict, 3), |world| {
         let [_, follower, bystander] = world.cast();
         for ask in [Ask::Put, Ask::Read] {
-            let asked = intercept(world, |_, letter| {
-                matches!(letter, Letter::Forward { .. } | Letter::AskIndex { .. })
+            let asked = intercept(world, |_, message| {
+                matches!(
+                    message,
+                    PeerMessage::Forward { .. } | PeerMessage::ReadIndexRequest { .. }
+                )
             });
             let call = world.ask(follower, ask);
             world.until("the leader is asked", |_| asked.borrow().is_some())?;
-            let letter = match asked.take() {
-                Some(Letter::Forward { id, .. }) => {
-                    Letter::Answer { id, answer: Err(Failure::Overloaded) }
+            let message = match asked.take() {
+                Some(PeerMessage::Forward { id, .. }) => {
+                    PeerMessage::Answer { id, answer: Err(Failure::Overloaded) }
                 }
-                Some(Letter::AskIndex { id, .. }) => {
-                    Letter::ReadIndex { id, position: Some(Position::default()) }
+                Some(PeerMessage::ReadIndexRequest { id, .. }) => {
+                    PeerMessage::ReadIndexResponse { id, position: Some(Position::default()) }
                 }
                 _ => unreachable!("nothing else is intercepted"),
             };
-            world.agenda.after(0, Event::Letter { from: bystander, to: follower, sent: 0, letter });
+            world
+                .agenda
+                .after(0, Event::PeerMessage { from: bystander, to: follower, sent: 0, message });
             world.run_for(3 * TICK)?;
             assert!(world.calls.all[call].answer.is_none());
         }
@@ -74,9 +79,9 @@ fn a_removed_member_that_calls_under_many_names_does_not_keep_a_new_member_out()
         world.censor = None;
 
         let call_under_many_names = |world: &mut World| {
-            let clerk = &mut world.machines[leader].process.as_mut().expect("it runs").clerk;
+            let core = &mut world.machines[leader].process.as_mut().expect("it runs").core;
             for number in 0..32 {
-                clerk.handle_letter(&format!("n{removed}-alias{number}").into(), report.clone());
+                core.handle_message(&format!("n{removed}-alias{number}").into(), report.clone());
             }
         };
         call_under_many_names(world);

@@ -1,6 +1,6 @@
 //! The words in which stories are told.
 
-use tidemark_core::{Answer, Job, Letter};
+use tidemark_core::{Answer, Operation, PeerMessage};
 use tidemark_log::{Index, Position};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Pledge, Replica};
@@ -66,12 +66,12 @@ pub fn breaks(promise: Promise, mutant: Mutant, plan: &Plan, story: Story) {
     assert!(broke, "with {mutant:?}: {outcomes:#?}");
 }
 
-pub fn pledge(letter: &Letter) -> Pledge {
-    if let Letter::Replica(message) = letter { message.pledge() } else { Pledge::Part }
+pub fn pledge(message: &PeerMessage) -> Pledge {
+    if let PeerMessage::Replica(message) = message { message.pledge() } else { Pledge::Part }
 }
 
-pub fn is_append(letter: &Letter) -> bool {
-    matches!(letter, Letter::Replica(message) if message.is_bulk())
+pub fn is_append(message: &PeerMessage) -> bool {
+    matches!(message, PeerMessage::Replica(message) if message.is_bulk())
 }
 
 impl World {
@@ -142,7 +142,7 @@ impl World {
         machines.iter().try_for_each(|&machine| self.inflict(Fault::HungState { machine, lasts }))
     }
 
-    pub fn censor(&mut self, censor: impl Fn(usize, usize, &Letter) -> bool + 'static) {
+    pub fn censor(&mut self, censor: impl Fn(usize, usize, &PeerMessage) -> bool + 'static) {
         self.censor = Some(Box::new(censor));
     }
 
@@ -164,7 +164,7 @@ impl World {
     /// Repeats a request to init through this machine for a while, as the command does.
     pub fn init_through(&mut self, machine: usize) -> Checked {
         for _ in 0..A_WHILE / TICK {
-            self.call(machine, Job::Init(3));
+            self.call(machine, Operation::Init(3));
             self.run_for(TICK)?;
         }
         Ok(())

@@ -5,7 +5,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use tidemark_core::Letter;
+use tidemark_core::PeerMessage;
 use tidemark_log::Tier::Strict;
 
 use super::story::{A_WHILE, LONG, heals};
@@ -24,9 +24,9 @@ fn old_confirmations_never_let_a_deposed_leader_answer_a_read() {
         let [old, follower, _] = world.cast();
         let tape = Rc::new(RefCell::new(Vec::new()));
         let recorder = tape.clone();
-        world.censor(move |from, to, letter| {
-            if to == old && matches!(letter, Letter::Replica(_)) {
-                recorder.borrow_mut().push((from, letter.clone()));
+        world.censor(move |from, to, message| {
+            if to == old && matches!(message, PeerMessage::Replica(_)) {
+                recorder.borrow_mut().push((from, message.clone()));
             }
             false
         });
@@ -40,8 +40,8 @@ fn old_confirmations_never_let_a_deposed_leader_answer_a_read() {
 
         let mut read = None;
         for round in 0..40 {
-            for (from, letter) in tape.borrow().iter().cloned() {
-                world.agenda.after(0, Event::Letter { from, to: old, sent: 0, letter });
+            for (from, message) in tape.borrow().iter().cloned() {
+                world.agenda.after(0, Event::PeerMessage { from, to: old, sent: 0, message });
             }
             world.run_for(2 * TICK)?;
             if round == 30 {

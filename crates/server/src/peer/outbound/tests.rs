@@ -1,7 +1,7 @@
 use std::pin::pin;
 use std::task::{Context, Waker};
 
-use tidemark_core::Job;
+use tidemark_core::Operation;
 use tidemark_etcd::pb::PutRequest;
 use tidemark_kv::Request;
 use tidemark_replica::DiskId;
@@ -13,14 +13,14 @@ use super::*;
 use crate::fixture::PATIENCE;
 use crate::net::tls::PeerTls;
 use crate::peer::Occupants;
-use crate::peer::frame::{Frames, LETTER_BYTES_MAX};
+use crate::peer::frame::{Frames, MESSAGE_BYTES_MAX};
 
 /// No rate suits either thread, so a connection moves after every write.
 const RESTLESS: Weighing = Weighing { period: Duration::ZERO, light: 0.0..0.0, heavy: 0.0..0.0 };
 /// A connection moves after its first write, and stays.
 const ONE_WAY: Weighing = Weighing { heavy: 0.0..f64::INFINITY, ..RESTLESS };
 const LARGE_BYTES: usize = 256 << 10;
-/// So many large letters are more than the sockets hold, and so are written in parts.
+/// So many large messages are more than the sockets hold, and so are written in parts.
 const FLOOD: usize = 64;
 
 fn greeter(name: &str) -> Greeter {
@@ -35,7 +35,7 @@ fn greeter(name: &str) -> Greeter {
     }
 }
 
-/// The request of letter `id`, which no other letter has.
+/// The request of message `id`, which no other message has.
 fn put(id: u64, bytes: usize) -> Request {
     let mut value = vec![0; bytes];
     fastrand::Rng::with_seed(id).fill(&mut value);
@@ -51,7 +51,7 @@ struct Pair {
     links: Links,
     events: UnboundedReceiver<Event>,
     listener: TcpListener,
-    /// The size of each letter that was sent. Its place here is its id.
+    /// The size of each message that was sent. Its place here is its id.
     sent: Vec<usize>,
 }
 
@@ -60,7 +60,7 @@ struct Peer {
     control: Stream,
     bulk: Stream,
     frames: Frames,
-    /// The letter that must come next.
+    /// The message that must come next.
     next: usize,
 }
 
@@ -86,7 +86,7 @@ impl Pair {
         let control = soon(accept(Purpose::Control)).await;
         let bulk = soon(accept(Purpose::Bulk)).await;
         assert!(matches!(soon(self.events.recv()).await, Some(Event::Net(NetEvent::Up(_)))));
-        Peer { control, bulk, frames: Frames::new(LETTER_BYTES_MAX), next: self.sent.len() }
+        Peer { control, bulk, frames: Frames::new(MESSAGE_BYTES_MAX), next: self.sent.len() }
     }
 
     async fn hear_down(&mut self) {
@@ -96,13 +96,13 @@ impl Pair {
     fn send(&mut self, count: usize, bytes: usize) {
         for _ in 0..count {
             let id = self.sent.len() as u64;
-            let job = Job::Kv(Arc::new(put(id, bytes)));
+            let operation = Operation::Kv(Arc::new(put(id, bytes)));
             self.links.send(
                 &"peer".into(),
-                Letter::Forward {
+                PeerMessage::Forward {
                     id,
                     to: DiskId(1),
-                    job,
+                    operation,
                     allowance: tidemark_core::Allowance::default(),
                 },
             );
@@ -116,7 +116,7 @@ impl Pair {
 
     fn queued(&self) -> usize {
         let queue = self.links.by_name["peer"].lanes[1].queue.lock();
-        queue.as_ref().map_or(0, |queue| queue.letters.len())
+        queue.as_ref().map_or(0, |queue| queue.messages.len())
     }
 
     async fn until(&self, holds: impl Fn(&Self) -> bool) {
@@ -138,18 +138,20 @@ impl Pair {
 }
 
 impl Peer {
-    /// Reads until `count` letters in all have come, or the connection ends.
+    /// Reads until `count` messages in all have come, or the connection ends.
     async fn read(&mut self, sent: &[usize], count: usize) -> io::Result<()> {
         while self.next < count {
             let Some(body) = self.frames.take().unwrap() else {
                 soon(self.frames.fill(&mut self.bulk)).await?;
                 continue;
             };
-            let Ok(Letter::Forward { id, job: Job::Kv(request), .. }) = Letter::decode(body) else {
-                panic!("letter {} is not one that was sent", self.next)
+            let Ok(PeerMessage::Forward { id, operation: Operation::Kv(request), .. }) =
+                PeerMessage::decode(body)
+            else {
+                panic!("message {} is not one that was sent", self.next)
             };
             assert_eq!(id, self.next as u64);
-            assert!(*request == put(id, sent[self.next]), "letter {id} was changed");
+            assert!(*request == put(id, sent[self.next]), "message {id} was changed");
             self.next += 1;
         }
         Ok(())
@@ -167,7 +169,7 @@ impl Peer {
 
 #[tokio::test]
 async fn a_connection_moves_away_while_it_is_heavy_and_back_when_it_is_light() {
-    // Rates so low that large letters exceed them on any machine.
+    // Rates so low that large messages exceed them on any machine.
     const LOW: Weighing = Weighing { light: 0.0..2e4, heavy: 1e4..f64::INFINITY, ..WEIGHING };
     let mut pair = Pair::new(&LOW, usize::MAX);
     let mut peer = pair.accept().await;
@@ -184,7 +186,7 @@ async fn a_connection_moves_away_while_it_is_heavy_and_back_when_it_is_light() {
 }
 
 #[tokio::test]
-async fn letters_stay_whole_and_in_order_however_often_their_connection_moves() {
+async fn messages_stay_whole_and_in_order_however_often_their_connection_moves() {
     let (mut pair, mut rng) = (Pair::new(&RESTLESS, usize::MAX), fastrand::Rng::with_seed(1));
     let mut peer = pair.accept().await;
     for away in [true, false, true, false] {
@@ -197,7 +199,7 @@ async fn letters_stay_whole_and_in_order_however_often_their_connection_moves() 
             pair.send(FLOOD, LARGE_BYTES);
         }
         pair.send(rng.usize(1..4), rng.usize(..2000));
-        // The peer is often behind, so letters are queued during writes and during moves.
+        // The peer is often behind, so messages are queued during writes and during moves.
         match rng.u8(..3) {
             0 => peer.read_all(&pair).await.unwrap(),
             1 => peer.read(&pair.sent, peer.next + 1).await.unwrap(),
@@ -260,7 +262,7 @@ async fn a_removed_member_leaves_nothing_on_the_senders_thread() {
     peer.read_to_end(&pair).await;
 }
 
-/// Only the first letter in a queue calls the pump, so a lost call would silence the lane.
+/// Only the first message in a queue calls the pump, so a lost call would silence the lane.
 #[tokio::test]
 async fn the_pump_of_an_old_connection_passes_on_a_call_for_the_new_one() {
     let peer = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -1,4 +1,4 @@
-//! What clerks send each other, and its bytes.
+//! What cores send each other, and its bytes.
 //!
 //! A postcard header, followed by the replica's message, the request or the response if there is
 //! one, each in its own encoding. A call or an answer that cannot be understood fails that call
@@ -12,18 +12,18 @@ use tidemark_kv::{EncodedResponse, Refusal, Request};
 use tidemark_log::Position;
 use tidemark_replica::{Change, DiskId, Membership, Message, WireError};
 
-use super::{Allowance, Answer, Done, Job, Reservation};
+use super::{Allowance, Answer, Operation, Reply, Reservation};
 use crate::failure::Failure;
 
 /// A message between nodes. An `id` is the sender's number for a call or a question, and `to` the
 /// disk that it takes for the leader.
 #[derive(Clone, Debug)]
 #[expect(missing_docs, reason = "the fields are described above")]
-pub enum Letter {
+pub enum PeerMessage {
     /// From replica to replica.
     Replica(Message),
     /// A client's call, for the leader.
-    Forward { id: u64, to: DiskId, job: Job, allowance: Allowance },
+    Forward { id: u64, to: DiskId, operation: Operation, allowance: Allowance },
     /// Such a call, which arrived in a form that this node cannot read.
     Unreadable { id: u64 },
     /// Nobody waits for the call any more.
@@ -37,9 +37,9 @@ pub enum Letter {
     /// It was not taken up, and may be sent again.
     NotLeader { id: u64 },
     /// Asks what linearizable reads must see.
-    AskIndex { id: u64, to: DiskId },
+    ReadIndexRequest { id: u64, to: DiskId },
     /// The answer, if this is a confirmed leader.
-    ReadIndex { id: u64, position: Option<Position> },
+    ReadIndexResponse { id: u64, position: Option<Position> },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,8 +52,8 @@ enum Header {
     Members { id: u64, members: Membership },
     Failed { id: u64, why: Why },
     NotLeader { id: u64 },
-    AskIndex { id: u64, to: DiskId },
-    ReadIndex { id: u64, position: Option<Position> },
+    ReadIndexRequest { id: u64, to: DiskId },
+    ReadIndexResponse { id: u64, position: Option<Position> },
     Cancel { id: u64 },
     Part { id: u64 },
     NextPart { id: u64 },
@@ -71,12 +71,12 @@ enum Why {
     ReplyTooLarge(u32),
 }
 
-impl Letter {
+impl PeerMessage {
     /// Whether it may be large, or must stay in order with what is.
     pub fn is_bulk(&self) -> bool {
         match self {
             Self::Replica(message) => message.is_bulk(),
-            Self::Forward { .. } | Self::Cancel { .. } | Self::AskIndex { .. } => true,
+            Self::Forward { .. } | Self::Cancel { .. } | Self::ReadIndexRequest { .. } => true,
             _ => false,
         }
     }
@@ -86,24 +86,24 @@ impl Letter {
         size_of::<Self>()
             + match self {
                 Self::Replica(message) => message.payload_bytes(),
-                Self::Forward { job: Job::Kv(request), .. } => request.encoded_len(),
-                Self::Answer { answer: Ok(Done::Kv(response)), .. } => response.encoded_len(),
-                Self::Answer { answer: Ok(Done::Encoded(reply, _)), .. } => reply.body_len(),
+                Self::Forward { operation: Operation::Kv(request), .. } => request.encoded_len(),
+                Self::Answer { answer: Ok(Reply::Kv(response)), .. } => response.encoded_len(),
+                Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. } => reply.body_len(),
                 Self::Part { bytes, .. } => bytes.len(),
                 _ => 0,
             }
     }
 
-    /// Appends this letter's bytes to `out`.
+    /// Appends this message's bytes to `out`.
     pub fn encode(&self, out: &mut BytesMut) {
         postcard::to_io(&self.header(), out.writer()).expect("writing to memory cannot fail");
         match self {
             Self::Replica(message) => message.encode(out),
-            Self::Forward { job: Job::Kv(request), .. } => request.encode(out),
-            Self::Answer { answer: Ok(Done::Kv(response)), .. } => {
+            Self::Forward { operation: Operation::Kv(request), .. } => request.encode(out),
+            Self::Answer { answer: Ok(Reply::Kv(response)), .. } => {
                 out.extend_from_slice(&EncodedResponse::new(response).body[0]);
             }
-            Self::Answer { answer: Ok(Done::Encoded(reply, _)), .. } => {
+            Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. } => {
                 reply.body.iter().for_each(|piece| out.extend_from_slice(piece));
             }
             Self::Part { bytes, .. } => out.extend_from_slice(bytes),
@@ -114,19 +114,21 @@ impl Letter {
     fn header(&self) -> Header {
         match *self {
             Self::Replica(_) => Header::Replica,
-            Self::Forward { id, to, ref job, allowance } => match job {
-                Job::Kv(_) => Header::Request { id, to, allowance },
-                Job::Change(change) => Header::Change { id, to, change: change.clone() },
-                Job::MoveLeader(successor) => Header::MoveLeader { id, to, successor: *successor },
-                Job::Init(_) => unreachable!("a request to init is never forwarded"),
+            Self::Forward { id, to, ref operation, allowance } => match operation {
+                Operation::Kv(_) => Header::Request { id, to, allowance },
+                Operation::Change(change) => Header::Change { id, to, change: change.clone() },
+                Operation::MoveLeader(successor) => {
+                    Header::MoveLeader { id, to, successor: *successor }
+                }
+                Operation::Init(_) => unreachable!("a request to init is never forwarded"),
             },
             Self::Answer { id, ref answer } => match answer {
-                Ok(Done::Kv(response)) => Header::Response { id, revision: response.revision() },
-                Ok(Done::Encoded(reply, _)) => Header::Response { id, revision: reply.revision },
-                Ok(Done::Drafted(..)) => {
-                    unreachable!("the clerk has a draft's reply encoded first")
+                Ok(Reply::Kv(response)) => Header::Response { id, revision: response.revision() },
+                Ok(Reply::Encoded(reply, _)) => Header::Response { id, revision: reply.revision },
+                Ok(Reply::Drafted(..)) => {
+                    unreachable!("the core has a draft's reply encoded first")
                 }
-                Ok(Done::Members(members)) => Header::Members { id, members: members.clone() },
+                Ok(Reply::Members(members)) => Header::Members { id, members: members.clone() },
                 Err(failure) => Header::Failed { id, why: Why::of(failure) },
             },
             Self::Unreadable { id } => {
@@ -136,12 +138,12 @@ impl Letter {
             Self::Part { id, .. } => Header::Part { id },
             Self::NextPart { id } => Header::NextPart { id },
             Self::NotLeader { id } => Header::NotLeader { id },
-            Self::AskIndex { id, to } => Header::AskIndex { id, to },
-            Self::ReadIndex { id, position } => Header::ReadIndex { id, position },
+            Self::ReadIndexRequest { id, to } => Header::ReadIndexRequest { id, to },
+            Self::ReadIndexResponse { id, position } => Header::ReadIndexResponse { id, position },
         }
     }
 
-    /// Reads one letter, which must fill `bytes`.
+    /// Reads one message, which must fill `bytes`.
     pub fn decode(mut bytes: Bytes) -> Result<Self, WireError> {
         let (header, rest) =
             postcard::take_from_bytes(&bytes).map_err(|_| WireError("bad header"))?;
@@ -150,32 +152,35 @@ impl Letter {
             Header::Replica => Self::Replica(Message::decode(bytes)?),
             Header::Request { id, to, allowance } => match Request::decode(bytes) {
                 Ok(request) if request.validate_parts().is_ok() => {
-                    Self::Forward { id, to, job: Job::Kv(Arc::new(request)), allowance }
+                    Self::Forward { id, to, operation: Operation::Kv(Arc::new(request)), allowance }
                 }
                 _ => Self::Unreadable { id },
             },
-            Header::Change { id, to, change } => {
-                Self::Forward { id, to, job: Job::Change(change), allowance: Allowance::default() }
-            }
+            Header::Change { id, to, change } => Self::Forward {
+                id,
+                to,
+                operation: Operation::Change(change),
+                allowance: Allowance::default(),
+            },
             Header::MoveLeader { id, to, successor } => {
-                let job = Job::MoveLeader(successor);
-                Self::Forward { id, to, job, allowance: Allowance::default() }
+                let operation = Operation::MoveLeader(successor);
+                Self::Forward { id, to, operation, allowance: Allowance::default() }
             }
             Header::Response { id, revision } => {
                 let reply = EncodedResponse { revision, body: vec![bytes] };
-                Self::Answer { id, answer: Ok(Done::Encoded(reply, Reservation::default())) }
+                Self::Answer { id, answer: Ok(Reply::Encoded(reply, Reservation::default())) }
             }
             Header::Cancel { id } => Self::Cancel { id },
             // A copy, or the part would keep the link's whole receive buffer alive.
             Header::Part { id } => Self::Part { id, bytes: Bytes::copy_from_slice(&bytes) },
             Header::NextPart { id } => Self::NextPart { id },
             Header::Members { id, members } => {
-                Self::Answer { id, answer: Ok(Done::Members(members)) }
+                Self::Answer { id, answer: Ok(Reply::Members(members)) }
             }
             Header::Failed { id, why } => Self::Answer { id, answer: Err(why.failure()) },
             Header::NotLeader { id } => Self::NotLeader { id },
-            Header::AskIndex { id, to } => Self::AskIndex { id, to },
-            Header::ReadIndex { id, position } => Self::ReadIndex { id, position },
+            Header::ReadIndexRequest { id, to } => Self::ReadIndexRequest { id, to },
+            Header::ReadIndexResponse { id, position } => Self::ReadIndexResponse { id, position },
         })
     }
 }
