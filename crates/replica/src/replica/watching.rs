@@ -88,10 +88,20 @@ impl Replica {
     /// Such a node still has a leader, so nothing else would tell its watchers to go elsewhere.
     fn is_stuck_behind_commits(&self) -> bool {
         let log_is_hung = self.saved.stuck_ticks >= HUNG_LOG_TICKS
-            && self.durability.written() < self.committed().index;
+            && self.durability.written() < self.highest_known_commit();
         log_is_hung
             || self.is_sitting_out()
             || matches!(self.stall(), Some(Stall::Applying | Stall::Exhausted))
+    }
+
+    /// The highest index that this node knows to be committed, here or on any member.
+    ///
+    /// Its own commit index is not enough. A heartbeat carries no more of the leader's commit index
+    /// than the follower has acknowledged, so a follower whose log hangs may never see it rise.
+    fn highest_known_commit(&self) -> Index {
+        let members = self.membership().members.iter();
+        let reports = members.filter_map(|member| self.peers.present(member, self.now));
+        reports.map(|report| report.applied).fold(self.committed().index, Index::max)
     }
 
     /// Heartbeats are not enough: they still reach a follower whose own messages are all lost, and
