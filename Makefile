@@ -13,7 +13,7 @@ lint:
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets --locked -- -D warnings
 
-# The fault tests in crates/lab run the `tidemark` binary, which is built for its own tests.
+# The fault tests in testing/faults run the `tidemark` binary, which is built for its own tests.
 # Tests that need FUSE pass where it cannot be mounted, and are listed last. With
 # REQUIRE_FUSE=1, that is a failure.
 test: lint

@@ -2,7 +2,7 @@
 # of disk. ARGS is passed on, as in `make scenario-main ARGS='--rate 4000'`.
 .PHONY: floor sweep scenarios scenarios-large
 
-SCENARIO := target/release/tidemark-lab scenario
+SCENARIO := target/release/tidemark-perf scenario
 
 floor: build
 	target/release/tidemark floor $(ARGS)

@@ -2,25 +2,25 @@
 # Each takes SEED, and leaves timelines and reports under out/.
 
 SEED ?= 0
-LAB := target/release/tidemark-lab
+FAULTS := target/release/tidemark-faults
 
 .PHONY: faults faults-peak faults-churn faults-soak fleet
 
 # Every story in both tiers, four times each.
 faults: build
-	$(LAB) faults --seed $(SEED) --runs 8 --jobs 4
+	$(FAULTS) run --seed $(SEED) --runs 8 --jobs 4
 
 # Every story in both tiers at 40,000 writes/s. It runs on 8 cores and 32 GB of memory.
 faults-peak: build
-	$(LAB) faults --seed $(SEED) --runs 2 --jobs 1 --rate 40000 --out out/faults-peak
+	$(FAULTS) run --seed $(SEED) --runs 2 --jobs 1 --rate 40000 --out out/faults-peak
 
 # Every story in both tiers, with large values that are soon replaced, and three stories about those.
 faults-churn: build
-	$(LAB) faults --seed $(SEED) --runs 4 --jobs 4 --rate 1000 --sizes churn --out out/faults-churn
+	$(FAULTS) run --seed $(SEED) --runs 4 --jobs 4 --rate 1000 --sizes churn --out out/faults-churn
 
 faults-soak: build
-	$(LAB) faults --seed $(SEED) --runs 200 --jobs 8 --out out/faults-soak
+	$(FAULTS) run --seed $(SEED) --runs 200 --jobs 8 --out out/faults-soak
 
 # A thousand nodes, for two and a half minutes. It ran on 32 cores, in 22 GB and 22,000 threads.
 fleet: build
-	$(LAB) fleet --seed $(SEED) --clusters 200 --seconds 120 --rate 5
+	$(FAULTS) fleet --seed $(SEED) --clusters 200 --seconds 120 --rate 5

@@ -2,7 +2,7 @@
 
 CRASH_POINTS ?= 20000000
 FUZZ_SECONDS ?= 600
-LOGBENCH = cargo run -q --release -p tidemark-lab -- logbench
+LOGBENCH = cargo run -q --release -p tidemark-perf -- logbench
 
 # Random histories with a crash at every file operation. CRASH_SEED sets the first seed.
 log-soak:

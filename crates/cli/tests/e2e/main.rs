@@ -1,7 +1,7 @@
 //! Tidemark from outside: real processes, and clients that we did not write.
 //!
 //! These tests assert what happens, never how fast. Every wait has the same generous limit, so
-//! that they pass on two busy cores. Faults under load are `tidemark-lab`'s business.
+//! that they pass on two busy cores. Faults under load are `tidemark-faults`'s business.
 
 mod cluster;
 mod intruder;

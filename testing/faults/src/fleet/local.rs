@@ -1,0 +1,83 @@
+//! A fleet on one machine: runs of `faults`, shared out among a few processes.
+//!
+//! A cluster's proxies and clients take over a hundred descriptors, so one process would run out.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+
+use super::Args;
+use crate::runner::{self, Run};
+use crate::trial::{Report, Summary};
+use tidemark_harness::cluster::{MMAP_THRESHOLD, Process};
+
+const CLUSTERS_PER_PROCESS: usize = 25;
+/// Starting a node costs as much as running it for many seconds, so faults are spaced out.
+const RESPITE_SECONDS: u64 = 10;
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+
+pub(super) fn run(args: &Args) -> Result<()> {
+    let disks = args.disks.unwrap_or_else(runner::best_disks);
+    let runs = (0..args.clusters).map(|cluster| Run {
+        terms: args.terms(cluster),
+        binary: args.binary(),
+        arguments: runner::node_arguments(args.rate),
+        disks,
+        stories: Vec::new(),
+        duration: Some(Duration::from_secs(args.seconds)),
+        respite: Duration::from_secs(RESPITE_SECONDS),
+        dir: runner::run_dir(&args.out, args.terms(cluster).seed),
+    });
+    let runs: Vec<_> = runs.collect();
+    runs.iter().try_for_each(Run::clear_dir)?;
+    let start = Instant::now();
+    let spawn = |share| spawn_share(args, share);
+    let mut shares: Vec<_> = runs.chunks(CLUSTERS_PER_PROCESS).map(spawn).collect::<Result<_>>()?;
+    while let Some(share) = shares.last_mut() {
+        if share.wait(PROGRESS_EVERY).is_some() {
+            shares.pop();
+            continue;
+        }
+        let reports: Vec<_> = runs.iter().filter_map(|run| Report::load(&run.dir).ok()?).collect();
+        let failed = reports.iter().filter(|report| report.violation_count > 0).count();
+        let (seconds, done) = (start.elapsed().as_secs(), reports.len());
+        eprintln!("[{seconds:>4} s] {done} of {} clusters done, {failed} failed", runs.len());
+    }
+
+    let (mut reports, mut failed) = (Vec::new(), 0);
+    for run in &runs {
+        let report = Report::load(&run.dir)?;
+        match &report {
+            Some(report) if report.violation_count == 0 => {}
+            Some(report) => println!("{report}"),
+            None => println!("seed {} left no report: see {}", run.terms.seed, args.out.display()),
+        }
+        if report.as_ref().is_none_or(|report| report.violation_count > 0) {
+            println!("    to repeat: {}", run.command());
+            failed += 1;
+        }
+        reports.extend(report);
+    }
+    println!("{}", Summary(&reports));
+    ensure!(failed == 0, "{failed} of {} clusters failed", runs.len());
+    Ok(())
+}
+
+fn spawn_share(args: &Args, share: &[Run]) -> Result<Process> {
+    let first = &share[0];
+    // Each FUSE thread has a 16 MiB buffer, nearly all unused. Left to itself, glibc soon takes
+    // those from the heap and zeroes them, which makes 300 MB a cluster.
+    let mut arguments = vec![format!("{MMAP_THRESHOLD}={}", 4 << 20)];
+    arguments.extend([std::env::current_exe()?.display().to_string(), "run".to_owned()]);
+    arguments.extend(first.flags());
+    arguments.extend(args.tier.map(|tier| format!("--tier={tier}")));
+    arguments.extend([
+        format!("--runs={}", share.len()),
+        format!("--jobs={}", share.len()),
+        format!("--binary={}", first.binary.display()),
+        format!("--out={}", args.out.display()),
+    ]);
+    let output = args.out.join(format!("from-seed-{}.txt", first.terms.seed));
+    Process::spawn(Path::new("env"), &arguments, &output)
+}

@@ -1,0 +1,124 @@
+//! Who runs what, where and when: worked out alike on every machine, from the flags alone.
+//!
+//! What a node should be doing is a function of the time of day. So a keeper that was paused, or
+//! started again after a power cut, needs no memory to fall back into step.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+
+use super::Args;
+use crate::runner::NODES;
+use tidemark_harness::cluster::{Seat, node_name};
+
+/// Each cluster has one fault of its own in each such period, after a first that is left quiet.
+const PERIOD: Duration = Duration::from_secs(8);
+
+/// What a node should be doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Order {
+    Run,
+    BePaused,
+    BeDead,
+}
+
+pub(super) struct Plan<'a> {
+    pub args: &'a Args,
+    pub place: usize,
+    pub start_at: u64,
+    keepers: usize,
+}
+
+impl<'a> Plan<'a> {
+    pub fn new(args: &'a Args) -> Result<Self> {
+        let spread = &args.spread;
+        let (place, start_at) = spread.place.zip(spread.start_at).context("--place, --start-at")?;
+        let keepers = spread.hosts.len().saturating_sub(spread.drivers);
+        ensure!(spread.drivers > 0 && keepers >= NODES, "--hosts needs {NODES} and the drivers");
+        ensure!(place < spread.hosts.len(), "--place counts from 0, and must be within --hosts");
+        let ports = 3 * (NODES * args.clusters).div_ceil(keepers);
+        ensure!(usize::from(spread.base_port) + ports <= 1 << 16, "too many nodes a machine");
+        Ok(Self { args, place, start_at, keepers })
+    }
+
+    pub fn is_driver(&self) -> bool {
+        self.place >= self.keepers
+    }
+
+    /// The time since the load began, or zero before that.
+    pub fn elapsed(&self) -> Duration {
+        let start = UNIX_EPOCH + Duration::from_secs(self.start_at);
+        SystemTime::now().duration_since(start).unwrap_or_default()
+    }
+
+    pub fn faults_end(&self) -> Duration {
+        Duration::from_secs(self.args.seconds)
+    }
+
+    pub fn heal_time(&self) -> Duration {
+        Duration::from_secs(self.args.spread.heal_seconds)
+    }
+
+    /// How long the nodes run on after the faults.
+    pub fn settle_time(&self) -> Duration {
+        self.heal_time() + Duration::from_secs(self.args.spread.read_seconds)
+    }
+
+    /// The clusters that this driver loads.
+    pub fn clusters_driven(&self) -> impl Iterator<Item = usize> {
+        (self.place - self.keepers..self.args.clusters).step_by(self.args.spread.drivers)
+    }
+
+    /// The (cluster, node) pairs that this keeper runs. Dealing them out in turn puts a cluster's
+    /// nodes on five different machines.
+    pub fn nodes_kept(&self) -> impl Iterator<Item = (usize, usize)> {
+        let dealt = (self.place..NODES * self.args.clusters).step_by(self.keepers);
+        dealt.map(|number| (number / NODES, number % NODES))
+    }
+
+    /// A directory of this run's own, so that a second run does not find the first one's nodes.
+    pub fn data_dir(&self) -> PathBuf {
+        self.args.spread.data.join(format!("{}-{}", self.start_at, self.place))
+    }
+
+    /// A node as others reach it.
+    pub fn seat(&self, cluster: usize, node: usize, runtime_root: &Path) -> Seat {
+        let own_dir = format!("{cluster}-{}", node_name(node));
+        let at = |node, service| self.address(cluster, node, service);
+        Seat {
+            name: node_name(node),
+            client: at(node, 0),
+            peer: at(node, 1),
+            http: at(node, 2),
+            members: (0..NODES).map(|member| at(member, 1)).collect(),
+            data_dir: self.data_dir().join(&own_dir),
+            runtime_dir: runtime_root.join(&own_dir),
+            log_path: self.args.cluster_dir(cluster).join(format!("{}.log", node_name(node))),
+        }
+    }
+
+    /// Kills and pauses only: a cluster survives any number of those, whatever else is going on.
+    pub fn order(&self, cluster: usize, node: usize, now: Duration) -> Order {
+        let period = now.as_secs() / PERIOD.as_secs();
+        let mut rng = Rng::with_seed(self.args.terms(cluster).seed << 20 ^ period);
+        let start = PERIOD * period as u32 + Duration::from_millis(rng.u64(..5000));
+        let end = start + Duration::from_millis(rng.u64(200..2000));
+        let mut victims: [usize; NODES] = std::array::from_fn(|node| node);
+        rng.shuffle(&mut victims);
+        let count = [1, 1, 1, 2, 2, 3, NODES][rng.usize(..7)];
+        let due = period > 0 && end < self.faults_end() && (start..end).contains(&now);
+        match rng.u8(..3) {
+            _ if !due || !victims[..count].contains(&node) => Order::Run,
+            0 => Order::BePaused,
+            _ => Order::BeDead,
+        }
+    }
+
+    fn address(&self, cluster: usize, node: usize, service: usize) -> String {
+        let (number, spread) = (NODES * cluster + node, &self.args.spread);
+        let port = usize::from(spread.base_port) + 3 * (number / self.keepers) + service;
+        format!("{}:{port}", spread.hosts[number % self.keepers])
+    }
+}

@@ -1,0 +1,265 @@
+//! Open-loop clients that record everything that they send and get.
+//!
+//! Requests go to every node alike, healthy or not, and are never retried: a node that was cut
+//! off or paused always has fresh requests to answer wrongly.
+
+mod value;
+mod watcher;
+mod wire;
+mod workload;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_etcd::{CallError, Client, NOT_APPLIED, OUTCOME_UNKNOWN};
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+
+pub use self::value::Sizes;
+pub use self::workload::REGISTERS;
+use self::workload::{Sightings, Workload};
+use crate::history::{Clock, Key, Operation, Outcome, Request, Time};
+use tidemark_harness::runtime::runtime;
+
+/// How long a client waits for an answer.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The keys in one read of a scan.
+const PAGE_KEYS: Key = 256;
+/// After a stall of its own, the generator drops what it owes beyond this.
+const BACKLOG_MAX: Duration = Duration::from_millis(100);
+
+/// Calls under way on one register through one node. Porcupine's search is exponential in overlap,
+/// and a stall makes everything overlap.
+const REGISTER_CALLS_MAX: usize = 2;
+
+/// What the clients have seen so far.
+#[derive(Clone, Debug, Default)]
+pub struct Progress {
+    /// Acknowledged writes.
+    pub writes: u64,
+    /// Answers that wrote nothing.
+    pub reads: u64,
+    /// Events of the watch.
+    pub events: u64,
+    /// Calls that ended without an answer.
+    pub failures: u64,
+    /// The highest revision of an acknowledged write.
+    pub revision: i64,
+    /// For each node, when the newest write that it acknowledged was sent.
+    pub last_write_sent: Vec<Time>,
+}
+
+/// Errors from nodes, with their digits masked, and how often each came.
+pub type Errors = BTreeMap<String, u64>;
+
+/// Everything that the clients saw.
+#[derive(Default)]
+pub struct Recording {
+    /// Every request that left this process.
+    pub operations: Vec<Operation>,
+    /// The revisions that the watch went through.
+    pub watched: Vec<Range<i64>>,
+    /// Every error that a node sent.
+    pub errors: Errors,
+    /// The first error for a write that did not say whether the write may have happened.
+    pub vague_error: Option<(Time, String)>,
+}
+
+/// The running clients. Dropping it stops them.
+pub struct Load {
+    shared: Arc<Shared>,
+    /// The generator and the watcher.
+    tasks: [JoinHandle<()>; 2],
+}
+
+struct Shared {
+    clock: Clock,
+    sizes: Sizes,
+    clients: Vec<Client>,
+    next_id: AtomicU32,
+    resting: AtomicBool,
+    workload: Mutex<Workload>,
+    sightings: Sightings,
+    /// Every call holds a clone of the one that was current when it began.
+    cohort: Mutex<Arc<()>>,
+    seen: Mutex<(Progress, Recording)>,
+}
+
+impl Load {
+    /// Starts sending this many writes a second, and reads beside them, over all the endpoints.
+    pub fn start(endpoints: &[String], clock: Clock, seed: u64, rate: u32, sizes: Sizes) -> Self {
+        let progress =
+            Progress { last_write_sent: vec![Time(0); endpoints.len()], ..Progress::default() };
+        let shared = Arc::new(Shared {
+            clock,
+            sizes,
+            clients: endpoints
+                .iter()
+                .map(|at| Client::new(at).with_timeout(CALL_TIMEOUT))
+                .collect(),
+            next_id: AtomicU32::new(0),
+            resting: AtomicBool::new(false),
+            workload: Mutex::new(Workload::new(seed, rate, sizes)),
+            sightings: Sightings::new(),
+            cohort: Mutex::default(),
+            seen: Mutex::new((progress, Recording::default())),
+        });
+        let generator = runtime().spawn(generate(Arc::clone(&shared), rate));
+        let watcher = runtime().spawn(watcher::watch(Arc::clone(&shared)));
+        Self { shared, tasks: [generator, watcher] }
+    }
+
+    /// What the clients have seen so far.
+    pub fn progress(&self) -> Progress {
+        self.shared.seen.lock().0.clone()
+    }
+
+    /// Stops sending for a while, or goes on. No call begins after this has stopped it.
+    pub fn set_resting(&self, resting: bool) {
+        let _between_batches = self.shared.workload.lock();
+        self.shared.resting.store(resting, Relaxed);
+    }
+
+    /// Whether sending is stopped for a while.
+    pub fn is_resting(&self) -> bool {
+        self.shared.resting.load(Relaxed)
+    }
+
+    /// Waits until every call that is under way now has ended.
+    pub fn settle(&self) {
+        let cohort = std::mem::take(&mut *self.shared.cohort.lock());
+        while Arc::strong_count(&cohort) > 1 {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    /// Stops sending, and waits for the calls under way.
+    pub fn stop(&self) {
+        self.tasks.iter().for_each(JoinHandle::abort);
+        while !self.tasks.iter().all(JoinHandle::is_finished) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        self.settle();
+    }
+
+    /// Reads every key through one node, into the record. Gives up when a page has not been
+    /// answered for `patience`.
+    pub fn scan(&self, node: usize, local: bool, patience: Duration) -> Result<(), CallError> {
+        let end = self.shared.workload.lock().keys_end();
+        runtime().block_on(async {
+            for start in (0..end).step_by(PAGE_KEYS as usize) {
+                let keys = start..start + PAGE_KEYS;
+                let page = if local { Request::LocalRead(keys) } else { Request::Read(keys) };
+                let deadline = Instant::now() + patience;
+                while let Err(error) = self.shared.call(node, page.clone()).await {
+                    if Instant::now() > deadline {
+                        return Err(error);
+                    }
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Hands over the record.
+    pub fn finish(&self) -> Recording {
+        self.stop();
+        std::mem::take(&mut self.shared.seen.lock().1)
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.tasks.iter().for_each(JoinHandle::abort);
+    }
+}
+
+async fn generate(shared: Arc<Shared>, rate: u32) {
+    let gap = Duration::from_secs_f64(1.0 / Workload::requests_per_second(rate));
+    let mut due = Instant::now();
+    let mut turns: BTreeMap<(Key, usize), Arc<()>> = BTreeMap::new();
+    loop {
+        tokio::time::sleep_until(due).await;
+        let now = Instant::now();
+        due = due.max(now - BACKLOG_MAX);
+        let mut workload = shared.workload.lock();
+        while due <= now {
+            due += gap;
+            if shared.resting.load(Relaxed) {
+                continue;
+            }
+            let node = workload.node(shared.clients.len());
+            let request = workload.next(&shared.sightings);
+            let key = request.keys().start;
+            let turn = REGISTERS.contains(&key).then(|| turns.entry((key, node)).or_default());
+            if turn.as_ref().is_some_and(|turn| Arc::strong_count(turn) > REGISTER_CALLS_MAX) {
+                continue;
+            }
+            let turn = turn.cloned();
+            let (shared, cohort) = (Arc::clone(&shared), Arc::clone(&shared.cohort.lock()));
+            tokio::spawn(async move {
+                let _ = shared.call(node, request).await;
+                drop((cohort, turn));
+            });
+        }
+    }
+}
+
+impl Shared {
+    fn new_id(&self) -> u32 {
+        self.next_id.fetch_add(1, Relaxed)
+    }
+
+    async fn call(&self, node: usize, request: Request) -> Result<(), CallError> {
+        let id = self.new_id();
+        let sent = self.clock.now();
+        let result = wire::call(&self.clients[node], id, &request, self.sizes).await;
+        let returned = self.clock.now();
+
+        let (progress, recording) = &mut *self.seen.lock();
+        let (outcome, result) = match result {
+            Ok(answer) => {
+                self.sightings.note(&request, &answer);
+                if answer.wrote {
+                    progress.writes += 1;
+                    progress.revision = progress.revision.max(answer.revision);
+                    progress.last_write_sent[node] = progress.last_write_sent[node].max(sent);
+                } else {
+                    progress.reads += 1;
+                }
+                (Outcome::Answered(answer), Ok(()))
+            }
+            Err(error) => {
+                progress.failures += 1;
+                recording.note_error(&error, &request, returned);
+                // A read that failed, or a write that never left, has no bearing on anything.
+                if !request.may_write() || matches!(error, CallError::NotSent(_)) {
+                    return Err(error);
+                }
+                let certain = error.certainly_not_applied();
+                (if certain { Outcome::NotApplied } else { Outcome::Unknown }, Err(error))
+            }
+        };
+        recording.operations.push(Operation { id, node, sent, returned, request, outcome });
+        result
+    }
+}
+
+impl Recording {
+    fn note_error(&mut self, error: &CallError, request: &Request, at: Time) {
+        let CallError::Status(status) = error else { return };
+        let says = |words| status.message.contains(words);
+        if request.may_write() && says(NOT_APPLIED) == says(OUTCOME_UNKNOWN) {
+            self.vague_error.get_or_insert_with(|| (at, status.to_string()));
+        }
+        let mut masked: Vec<char> =
+            status.message.chars().map(|c| if c.is_ascii_digit() { '#' } else { c }).collect();
+        masked.dedup_by(|a, b| (*a, *b) == ('#', '#'));
+        *self.errors.entry(String::from_iter(masked)).or_default() += 1;
+    }
+}

@@ -1,0 +1,19 @@
+//! The `tidemark-faults` program.
+
+use clap::Parser;
+use tidemark_faults::{fleet, runner};
+
+/// Runs real clusters under load and faults, and checks what their clients saw.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    Run(runner::Args),
+    Fleet(fleet::Args),
+}
+
+fn main() -> anyhow::Result<()> {
+    match Command::parse() {
+        Command::Run(args) => runner::run(&args),
+        Command::Fleet(args) => fleet::run(&args),
+    }
+}

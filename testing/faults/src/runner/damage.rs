@@ -1,0 +1,401 @@
+//! What rot and careless operators do to a node's files.
+//!
+//! It all goes through the ordinary file system, so it works the same on a mounted disk and on a
+//! plain directory. It is flushed, so that no power cut can undo it.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, OpenOptions};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::{fmt, io};
+
+use anyhow::Result;
+use prost::encoding::decode_varint;
+
+use super::stage::Stage;
+use crate::check::Promise;
+use crate::history::Amnesia;
+use crate::trial::{RECOVERY_LIMIT, Terms};
+use tidemark_harness::cluster::{node_name, remove_dir_if_present};
+
+/// The most that is damaged of a tail, as a power of two.
+const TAIL_BYTES_LOG2_MAX: u32 = 20;
+/// The scrub promises a rate, not a time. So a state that would take it longer than this at its
+/// default rate, which is half of what [`RECOVERY_LIMIT`] leaves after its rest, gets a higher one.
+const SCRUB_PASS_SECONDS: u64 = 45;
+const SCRUB_REST_SECONDS: u64 = 30;
+const SCRUB_RATE_DEFAULT: u64 = 8 << 20;
+
+/// What a stopped node may find when it starts again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Damage {
+    TornTail,
+    TruncatedTail,
+    ZeroedTail,
+    FlippedTail,
+    MissingTail,
+    /// Noise after the last record, which is what a write that was never acknowledged leaves.
+    TornWrite,
+    LostState,
+    LostLog,
+    LostVote,
+    EmptyDisk,
+    OldCopy,
+    OldCopyInPlace,
+    /// The latest copy, as new files.
+    Moved,
+    RottenSegment,
+    MissingSegment,
+    RottenState,
+    RottenMeta,
+}
+
+impl Damage {
+    pub const TAILS: [Self; 5] = [
+        Self::TornTail,
+        Self::TruncatedTail,
+        Self::ZeroedTail,
+        Self::FlippedTail,
+        Self::MissingTail,
+    ];
+    /// These make it another disk, which has to join under a new id.
+    pub const DISKS: [Self; 5] =
+        [Self::LostLog, Self::LostVote, Self::EmptyDisk, Self::OldCopy, Self::OldCopyInPlace];
+
+    pub fn needs_backup(self) -> bool {
+        matches!(self, Self::OldCopy | Self::OldCopyInPlace)
+    }
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::TornTail => "tail torn",
+            Self::TruncatedTail => "tail truncated",
+            Self::ZeroedTail => "tail zeroed",
+            Self::FlippedTail => "tail with a flipped bit",
+            Self::MissingTail => "tail segment deleted",
+            Self::LostState => "state directory lost",
+            Self::TornWrite => "noise after the tail",
+            Self::LostLog => "log directory lost",
+            Self::LostVote => "both copies of the vote lost",
+            Self::MissingSegment => "any segment deleted",
+            Self::EmptyDisk => "empty disk",
+            Self::OldCopy => "old copy",
+            Self::OldCopyInPlace => "old copy, restored in place",
+            Self::Moved => "directory moved",
+            Self::RottenSegment => "rot in a segment",
+            Self::RottenState => "rot in the state",
+            Self::RottenMeta => "rot in one copy of the log's metadata",
+        }
+    }
+}
+
+/// A byte that was flipped, and what it became.
+#[derive(Clone)]
+pub(super) struct Rot {
+    path: PathBuf,
+    offset: u64,
+    byte: u8,
+}
+
+impl Rot {
+    fn is_still_there(&self) -> bool {
+        let mut byte = [0];
+        let read =
+            File::open(&self.path).and_then(|file| file.read_exact_at(&mut byte, self.offset));
+        read.is_ok()
+            && byte[0] == self.byte
+            && listed_size(&self.path).is_none_or(|size| self.offset < size)
+    }
+}
+
+/// How much of a file of values counts, by its database's list. A segment goes on beyond that.
+fn listed_size(path: &Path) -> Option<u64> {
+    let number: u64 = path.file_name()?.to_str()?.strip_suffix(".values")?.parse().ok()?;
+    let list = fs::read(path.with_file_name("VALUES")).ok()?;
+    let mut bytes = list.split_last_chunk::<4>()?.0;
+    let numbers: Vec<_> = std::iter::from_fn(|| decode_varint(&mut bytes).ok()).collect();
+    let records = numbers.get(3..)?.as_chunks::<9>().0;
+    records.iter().find(|record| record[0] == number).map(|record| record[5])
+}
+
+impl fmt::Display for Rot {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "at {} in {}", self.offset, self.path.display())
+    }
+}
+
+/// A copy of a data directory: each path's bytes, or `None` for a directory. Parents sort first.
+#[derive(Default)]
+pub(super) struct Backup(BTreeMap<PathBuf, Option<Vec<u8>>>);
+
+impl Stage {
+    /// Copies the files of a node that is stopped or paused.
+    pub fn back_up(&mut self, node: usize) -> Result<Backup> {
+        let mut backup = Backup::default();
+        for path in walk(self.data_dir(node))? {
+            let bytes = path.is_file().then(|| fs::read(&path)).transpose()?;
+            backup.0.insert(path, bytes);
+        }
+        Ok(backup)
+    }
+
+    /// Damages a node, which must be stopped unless the damage is rot. Damage that finds nothing
+    /// to strike, such as the tail of an empty log, is not counted.
+    pub fn damage(&mut self, node: usize, damage: Damage, backup: &Backup) -> Result<()> {
+        let dir = self.data_dir(node).to_owned();
+        let detail = match damage {
+            Damage::LostState => Some(remove(&dir.join("state"))?),
+            Damage::LostLog => Some(remove(&dir.join("log"))?),
+            Damage::LostVote => {
+                for copy in files(&dir.join("log"), |name| name.starts_with("meta."))? {
+                    let file = OpenOptions::new().write(true).open(copy)?;
+                    file.write_all_at(&[0; 512], 0)?;
+                    file.sync_all()?;
+                }
+                Some(String::new())
+            }
+            Damage::MissingSegment => {
+                let segments = files(&dir.join("log"), |name| name.contains(".seg"))?;
+                self.rng.fork().choice(&segments).map(|path| delete(path)).transpose()?
+            }
+            Damage::EmptyDisk => Some(remove(&dir)?),
+            Damage::OldCopy | Damage::Moved => Some(remove(&dir)? + &restore(&dir, backup)?),
+            Damage::OldCopyInPlace => Some(restore(&dir, backup)?),
+            Damage::RottenSegment => {
+                self.log_rot[node] = true;
+                let segments = files(&dir.join("log"), |name| name.contains(".seg"))?;
+                let rot = self.rot_one_of(&segments)?;
+                rot.iter().try_for_each(|rot| self.note_rot_in_segment(node, rot))?;
+                rot.map(|rot| rot.to_string())
+            }
+            Damage::RottenState => {
+                let databases = files(&dir.join("state"), |name| name.starts_with("db-"))?;
+                let matters = |name: &str| {
+                    [".sst", ".values", ".slots", "VALUES", "MANIFEST", "CURRENT"]
+                        .iter()
+                        .any(|part| name.contains(part))
+                };
+                let newest =
+                    databases.last().map(|database| files(database, matters)).transpose()?;
+                let rot = self.rot_one_of(&newest.unwrap_or_default())?;
+                if let Some(rot) = &rot {
+                    self.log_rot[node] |= !names_in(&dir.join("log"), &rot.path)?.is_empty();
+                }
+                self.state_rot[node].extend(rot.clone());
+                rot.map(|rot| rot.to_string())
+            }
+            Damage::RottenMeta => {
+                let is_copy = |name: &str| name.starts_with("meta.") || name.starts_with("list.");
+                self.rot_one_of(&files(&dir.join("log"), is_copy)?)?.map(|rot| rot.to_string())
+            }
+            _ => {
+                let scale = 1 << self.rng.u32(..TAIL_BYTES_LOG2_MAX);
+                let length = self.rng.u64(scale..2 * scale);
+                return self.damage_tail(node, damage, length);
+            }
+        };
+        if Damage::DISKS.contains(&damage) {
+            self.absolve(node);
+            self.trial.history.amnesias.push(Amnesia { node, at: self.trial.clock.now() });
+        }
+        if let Some(detail) = detail {
+            self.record(damage.name(), &[node], &detail);
+        }
+        Ok(())
+    }
+
+    /// Rot in a segment that the state has borrowed is rot in the state too.
+    fn note_rot_in_segment(&mut self, node: usize, rot: &Rot) -> io::Result<()> {
+        for path in self.names_in_state(node, &rot.path)? {
+            self.record("damage to a segment that the state shares", &[node], "");
+            self.state_rot[node].push(Rot { path, ..rot.clone() });
+        }
+        Ok(())
+    }
+
+    fn names_in_state(&self, node: usize, segment: &Path) -> io::Result<Vec<PathBuf>> {
+        let databases = files(&self.data_dir(node).join("state"), |name| name.starts_with("db-"))?;
+        let names = databases.iter().map(|database| names_in(database, segment));
+        Ok(names.collect::<io::Result<Vec<_>>>()?.concat())
+    }
+
+    /// Deletes a stopped node's tail until it is a segment that the state shares, or none is left.
+    pub fn uncover_shared_tail(&mut self, node: usize) -> Result<bool> {
+        while let Some(tail) = self.survey(node)?.tail {
+            let path = self.data_dir(node).join(tail.path);
+            if !self.names_in_state(node, &path)?.is_empty() {
+                return Ok(true);
+            }
+            self.record(Damage::MissingTail.name(), &[node], &delete(&path)?);
+        }
+        Ok(false)
+    }
+
+    /// Waits until no rot lies unread in this node's state, as it must before that becomes the only
+    /// copy. A start finds rot in RocksDB's own records, and the scrub has to find the rest.
+    pub fn await_scrub(&mut self, node: usize) -> Result<()> {
+        let is_sound = |stage: &Self| !stage.state_rot[node].iter().any(Rot::is_still_there);
+        if is_sound(self) {
+            return Ok(());
+        }
+        self.kill(&[node])?;
+        let faster = self.scrub_rate_needed(node)?.map(|rate| format!("--scrub-rate={rate}"));
+        self.start_with(&[node], faster.as_slice())?;
+        if !self.until(RECOVERY_LIMIT, is_sound)? {
+            let story =
+                format!("{}'s state is still rotten after {RECOVERY_LIMIT:?}", node_name(node));
+            return Err(self.convict(Promise::Heals, &story));
+        }
+        self.record("unread rot was found and repaired", &[node], "");
+        self.heal().map(drop)
+    }
+
+    /// The rate at which a stopped node's next pass ends in time, if the default is too low. By then
+    /// its state has gained what is in its log, and what is written during the scrub's rest.
+    fn scrub_rate_needed(&self, node: usize) -> io::Result<Option<u64>> {
+        let files = walk(self.data_dir(node))?;
+        let held: u64 = files.iter().filter_map(|it| it.metadata().ok()).map(|it| it.len()).sum();
+        let Terms { rate, sizes, .. } = self.trial.terms;
+        let writes = if self.trial.load.is_resting() { 0 } else { u64::from(rate) };
+        let bytes = held + SCRUB_REST_SECONDS * writes * sizes.entry_bytes();
+        let rate = SCRUB_RATE_DEFAULT.max(bytes / SCRUB_PASS_SECONDS);
+        self.trial
+            .timeline
+            .note(format!("  the scrub has up to {bytes} bytes, at {rate} a second"));
+        Ok((rate > SCRUB_RATE_DEFAULT).then_some(rate))
+    }
+
+    /// Empties a stopped node's runtime directory, which takes the exact mark with it.
+    pub fn lose_runtime_dir(&mut self, node: usize) -> Result<()> {
+        self.machines.cluster.clear_runtime_dir(node)?;
+        self.record("runtime directory lost", &[node], "");
+        Ok(())
+    }
+
+    /// Damages the last `length` bytes of a stopped node's log, as far as they are in one file.
+    pub fn damage_tail(&mut self, node: usize, damage: Damage, length: u64) -> Result<()> {
+        let mut noise = self.rng.fork();
+        let tail = self.survey(node)?.tail.filter(|tail| tail.end_offset > 0);
+        let Some(tail) = tail else { return Ok(()) };
+        let (path, end) = (self.data_dir(node).join(tail.path), tail.end_offset);
+        if damage == Damage::MissingTail {
+            self.record(damage.name(), &[node], &delete(&path)?);
+            return Ok(());
+        }
+        let start = end.saturating_sub(length);
+        let file = OpenOptions::new().read(true).write(true).open(&path)?;
+        let mut bytes = vec![0; (end - start) as usize];
+        let before = fs::read(&path)?;
+        match damage {
+            Damage::TruncatedTail => file.set_len(start)?,
+            Damage::FlippedTail => flip(&file, start, noise.u8(..8))?,
+            Damage::ZeroedTail => file.write_all_at(&bytes, start)?,
+            _ => {
+                noise.fill(&mut bytes);
+                file.write_all_at(&bytes, if damage == Damage::TornWrite { end } else { start })?;
+            }
+        }
+        file.sync_all()?;
+        self.record(damage.name(), &[node], &format!("at {start} of {end} in {}", path.display()));
+        // A file that is short is noticed at the next start. Changed bytes may lie unread.
+        let after = fs::read(&path)?;
+        if let Some(at) = before.iter().zip(&after).position(|(old, new)| old != new) {
+            self.note_rot_in_segment(node, &Rot { path, offset: at as u64, byte: after[at] })?;
+        }
+        Ok(())
+    }
+
+    /// Flips one bit among the bytes in use. A running node may delete the file first.
+    fn rot_one_of(&mut self, paths: &[PathBuf]) -> io::Result<Option<Rot>> {
+        let mut rng = self.rng.fork();
+        let Some(path) = rng.choice(paths) else { return Ok(None) };
+        let file = match OpenOptions::new().read(true).write(true).open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        let bytes = fs::read(path).unwrap_or_default();
+        let Some(last) = bytes.iter().rposition(|&byte| byte != 0) else { return Ok(None) };
+        let offset = rng.usize(..=last);
+        let bit = rng.u8(..8);
+        flip(&file, offset as u64, bit)?;
+        file.sync_all()?;
+        Ok(Some(Rot {
+            path: path.clone(),
+            offset: offset as u64,
+            byte: bytes[offset] ^ (1 << bit),
+        }))
+    }
+}
+
+fn flip(file: &File, offset: u64, bit: u8) -> io::Result<()> {
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset)?;
+    file.write_all_at(&[byte[0] ^ (1 << bit)], offset)
+}
+
+fn delete(path: &Path) -> io::Result<String> {
+    fs::remove_file(path)?;
+    flush_parent(path)?;
+    Ok(path.display().to_string())
+}
+
+fn remove(dir: &Path) -> io::Result<String> {
+    remove_dir_if_present(dir)?;
+    flush_parent(dir)?;
+    Ok(String::new())
+}
+
+/// Makes `dir` hold exactly the backup. Files that are there keep their inodes.
+fn restore(dir: &Path, backup: &Backup) -> io::Result<String> {
+    for path in walk(dir)?.iter().rev().filter(|&path| !backup.0.contains_key(path)) {
+        if path.is_dir() { fs::remove_dir(path) } else { fs::remove_file(path) }?;
+    }
+    for (path, bytes) in &backup.0 {
+        match bytes {
+            Some(bytes) => fs::write(path, bytes)?,
+            None => fs::create_dir_all(path)?,
+        }
+    }
+    backup.0.keys().try_for_each(|path| File::open(path)?.sync_all())?;
+    flush_parent(dir)?;
+    Ok(format!("{} files and directories", backup.0.len()))
+}
+
+/// Makes the names of `root` and of everything under it durable.
+pub(super) fn flush_names(root: &Path) -> io::Result<()> {
+    walk(root)?.iter().try_for_each(|path| flush_parent(path))
+}
+
+fn flush_parent(path: &Path) -> io::Result<()> {
+    path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
+}
+
+/// What is directly in `dir` and whose name is `wanted`, in order.
+fn files(dir: &Path, wanted: impl Fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
+    let is_wanted = |path: &PathBuf| path.file_name().is_some_and(|n| wanted(&n.to_string_lossy()));
+    Ok(walk(dir)?.into_iter().filter(is_wanted).filter(|path| path.parent() == Some(dir)).collect())
+}
+
+/// The names that `file` has directly in `dir`. A running node may delete any of them meanwhile.
+fn names_in(dir: &Path, file: &Path) -> io::Result<Vec<PathBuf>> {
+    let inode = |path: &Path| fs::metadata(path).ok().map(|it| it.ino());
+    let (wanted, mut names) = (inode(file), files(dir, |_| true)?);
+    names.retain(|name| wanted.is_some() && inode(name) == wanted);
+    Ok(names)
+}
+
+/// `root` and everything under it, in order.
+fn walk(root: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    let mut unread = Vec::from_iter(root.exists().then(|| root.to_owned()));
+    while let Some(path) = unread.pop() {
+        match fs::read_dir(&path) {
+            Ok(entries) => unread.extend(entries.filter_map(|entry| Some(entry.ok()?.path()))),
+            Err(error) if path.is_dir() => return Err(error),
+            Err(_) => {}
+        }
+        paths.push(path);
+    }
+    paths.sort();
+    Ok(paths)
+}

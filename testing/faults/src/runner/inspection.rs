@@ -1,0 +1,246 @@
+//! What `tidemark inspect` finds on stopped nodes, held against what is known of them.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+use super::stage::{ALL, MAJORITY, NODES, Stage};
+use crate::check::Promise;
+use tidemark_harness::cluster::node_name;
+
+/// The part of `inspect --json` that the promises speak of.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Survey {
+    term: Option<u64>,
+    vote: Option<u64>,
+    /// The segment that the log ends in. It may be null but not missing, or a renamed field would
+    /// silently spare every tail its damage.
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub tail: Option<Tail>,
+    #[serde(default)]
+    last_term: u64,
+    last_index: u64,
+    /// The end of an fsync whose entries are missing.
+    intent: Option<Position>,
+}
+
+/// Ordered as Raft orders logs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+struct Position {
+    term: u64,
+    index: u64,
+}
+
+/// Where a log ends.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Tail {
+    /// The file.
+    pub path: PathBuf,
+    /// The first byte past the last valid record.
+    pub end_offset: u64,
+}
+
+/// One line of `inspect --entries`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize)]
+pub struct Entry {
+    /// Its index.
+    pub index: u64,
+    /// Its term.
+    pub term: u64,
+    /// The same on every node.
+    pub checksum: u64,
+}
+
+/// The entries in a stopped node's log.
+pub fn entries(binary: &Path, data_dir: &Path) -> Result<Vec<Entry>> {
+    let lines = inspect(binary, data_dir, "--entries")?;
+    Ok(serde_json::Deserializer::from_slice(&lines).into_iter().collect::<Result<_, _>>()?)
+}
+
+fn inspect(binary: &Path, data_dir: &Path, flag: &str) -> Result<Vec<u8>> {
+    let output = Command::new(binary).arg("inspect").arg(data_dir).arg(flag).output()?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "inspect {flag} ended with {}: {complaint}", output.status);
+    Ok(output.stdout)
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Ballot {
+    term: u64,
+    vote: Option<u64>,
+}
+
+/// What earlier inspections found.
+#[derive(Default)]
+pub(super) struct Inspections {
+    /// By node: a ballot that was durable. One seen after a kill may only have been written.
+    ballots: [Ballot; NODES],
+    /// By node: whether it has lost power since it last ran, which leaves only what was durable.
+    all_is_durable: [bool; NODES],
+    /// By node: the highest term of the cluster when its disk was last changed for another.
+    amnesia_terms: [u64; NODES],
+    /// By node: whether `member add` or a recovery has given its seat an id before it had a disk.
+    pub seat_was_vacant: [bool; NODES],
+    /// Committed entries by index, and who held them.
+    committed: HashMap<u64, (Entry, usize)>,
+}
+
+impl Inspections {
+    pub fn note_all_is_durable(&mut self, node: usize) {
+        self.all_is_durable[node] = true;
+    }
+
+    pub fn forget_entries_above(&mut self, index: u64) {
+        self.committed.retain(|&committed, _| committed <= index);
+    }
+}
+
+impl Stage {
+    /// Releases a stopped node from the terms and votes of the disk that it no longer has.
+    pub fn absolve(&mut self, node: usize) {
+        // The views of nodes that were absolved just now are empty, so the leaders count too.
+        let accounts = self.trial.monitor.accounts();
+        let terms =
+            accounts.views.iter().map(|view| view.term).chain(accounts.leaders.keys().copied());
+        self.inspections.amnesia_terms[node] = terms.max().unwrap_or(0);
+        drop(accounts);
+        self.inspections.ballots[node] = Ballot::default();
+        self.inspections.all_is_durable[node] = false;
+        self.trial.monitor.absolve(node);
+    }
+
+    /// The leader was elected before the others joined, so their disks hold no votes for it.
+    pub fn excuse_last_election(&mut self) {
+        let term = self.trial.monitor.accounts().leaders.keys().max().copied();
+        self.inspections.amnesia_terms = [term.unwrap_or(0); NODES];
+    }
+
+    /// Surveys a stopped node. That must work whatever was done to its files, and change none.
+    pub fn survey(&mut self, node: usize) -> Result<Survey> {
+        let changes = |stage: &Self| stage.machines.mounts.get(node).map(|it| it.disk().changes());
+        let changes_before = changes(self);
+        let json = inspect(&self.machines.cluster.spec().binary, self.data_dir(node), "--json");
+        let survey = json.and_then(|json| {
+            ensure!(changes(self) == changes_before, "inspect wrote to the disk");
+            serde_json::from_slice(&json).context("inspect --json")
+        });
+        survey.map_err(|error| {
+            self.convict(Promise::StaysUp, &format!("on {}, {error:#}", node_name(node)))
+        })
+    }
+
+    /// How many of `returning`, in order, a strict cluster needs in order to serve after they have
+    /// lost power, while the nodes that are not listed run on.
+    ///
+    /// That is a bare majority, unless the disks show writes torn beyond the longest log among
+    /// them. The nodes with such writes and the absent ones must not outnumber a majority.
+    pub fn needed_after_power_cut(&mut self, returning: &[usize]) -> Result<usize> {
+        let bare = returning.len() - (NODES - MAJORITY);
+        if !self.is_tidemark() || !self.is_strict() {
+            return Ok(bare);
+        }
+        let surveys: Vec<_> = returning.iter().map(|&it| self.survey(it)).collect::<Result<_>>()?;
+        let suffices = |&count: &usize| {
+            let back = &surveys[..count];
+            let end = |it: &Survey| Position { term: it.last_term, index: it.last_index };
+            let longest = back.iter().map(end).max();
+            let torn = back.iter().filter(|it| it.intent > longest).count();
+            torn + (returning.len() - count) <= MAJORITY
+        };
+        let needed = (bare..returning.len()).find(suffices).unwrap_or(returning.len());
+        if needed > bare {
+            self.record("writes torn on several nodes at once", &returning[..needed], "");
+        }
+        Ok(needed)
+    }
+
+    /// A stopped node's disk must hold the term that it reported, and any vote that it held.
+    pub fn inspect_ballot(&mut self, node: usize) -> Result<()> {
+        let durable = std::mem::take(&mut self.inspections.all_is_durable[node]);
+        let reported = self.trial.monitor.accounts().views[node].term;
+        let before = self.inspections.ballots[node];
+        if !self.is_tidemark() || reported.max(before.term) == 0 {
+            return Ok(());
+        }
+        let now = self.ballot(node)?;
+        let changed_its_vote = before.vote.is_some_and(|vote| now.vote != Some(vote));
+        if now.term < reported.max(before.term) || now.term == before.term && changed_its_vote {
+            let name = node_name(node);
+            let story =
+                format!("{name} held {before:?}, reported term {reported}, and holds {now:?}");
+            return Err(self.convict(Promise::VotesStay, &story));
+        }
+        if durable {
+            self.inspections.ballots[node] = now;
+        }
+        Ok(())
+    }
+
+    /// With every node stopped: the votes that made the last leader must be on a majority's disks,
+    /// its own among them.
+    pub fn inspect_mandate(&mut self) -> Result<()> {
+        let last = self.trial.monitor.accounts().leaders.clone().into_iter().max();
+        let Some((term, (leader, member))) = last.filter(|_| self.is_tidemark()) else {
+            return Ok(());
+        };
+        let ballots: Vec<_> =
+            ALL.into_iter().map(|node| self.ballot(node)).collect::<Result<_>>()?;
+        let moved_on =
+            |node: usize| ballots[node].term > term || self.inspections.amnesia_terms[node] >= term;
+        // A vote names a disk. That is the member id, unless the seat was once vacant: then
+        // the leader's own vote says which, and failing that the votes must at least agree.
+        let names = if !self.inspections.seat_was_vacant[leader] {
+            vec![Some(member)]
+        } else if moved_on(leader) {
+            ballots.iter().map(|ballot| ballot.vote).collect()
+        } else {
+            vec![ballots[leader].vote]
+        };
+        let has_mandate = |name: &Option<u64>| {
+            let voted = |it: Ballot| name.is_some() && (it.term, it.vote) == (term, *name);
+            let may_have_voted = |&node: &usize| moved_on(node) || voted(ballots[node]);
+            may_have_voted(&leader) && ALL.into_iter().filter(may_have_voted).count() >= MAJORITY
+        };
+        if !names.iter().any(has_mandate) {
+            let story =
+                format!("{} led term {term}, but the disks hold {ballots:?}", node_name(leader));
+            return Err(self.convict(Promise::VotesStay, &story));
+        }
+        Ok(())
+    }
+
+    /// What a killed node had applied must be the entries that any other held at those indexes.
+    pub fn inspect_entries(&mut self, node: usize) -> Result<()> {
+        if !self.is_tidemark() {
+            return Ok(());
+        }
+        let applied = self.trial.monitor.accounts().views[node].applied;
+        let held = entries(&self.machines.cluster.spec().binary, self.data_dir(node));
+        let held = held.map_err(|error| self.convict(Promise::StaysUp, &format!("{error:#}")))?;
+        let mut compared = 0;
+        for entry in held.into_iter().filter(|entry| entry.index <= applied) {
+            let Some((known, holder)) =
+                self.inspections.committed.insert(entry.index, (entry, node))
+            else {
+                continue;
+            };
+            compared += 1;
+            if known != entry {
+                let (a, b) = (node_name(holder), node_name(node));
+                let story = format!("{a} applied {known:?}, and {b} applied {entry:?}");
+                return Err(self.convict(Promise::SameEntries, &story));
+            }
+        }
+        let name = node_name(node);
+        self.trial.timeline.note(format!("  {compared} entries of {name} match those seen before"));
+        Ok(())
+    }
+
+    fn ballot(&mut self, node: usize) -> Result<Ballot> {
+        let Survey { term, vote, .. } = self.survey(node)?;
+        Ok(Ballot { term: term.unwrap_or(0), vote })
+    }
+}

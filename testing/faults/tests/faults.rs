@@ -1,0 +1,138 @@
+//! A short share of the fault runs. `make/faults.mk` has the long ones.
+//!
+//! These need the `tidemark` binary beside `tidemark-faults`, which `cargo test --workspace` builds.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output, Stdio};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use tidemark_faults::runner::run_dir;
+use tidemark_faults::trial::Report;
+use tidemark_harness::cluster::remove_dir_if_present;
+use tidemark_harness::mount::{Passage, can_mount};
+
+/// Kept after the test, since a failure's timeline is there.
+fn out_dir(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_TARGET_TMPDIR")).join(name)
+}
+
+fn lab(out: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidemark-faults"));
+    command.args(arguments.split_whitespace()).arg("--out").arg(out);
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+fn text(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned()
+}
+
+#[track_caller]
+fn assert_passes(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", text(&output));
+    text(&output)
+}
+
+fn play_every_story(tier: &str) {
+    can_mount("power cuts and bad disks on real processes");
+    let arguments = format!("run --runs 1 --seed 1 --rate 1000 --tier {tier}");
+    assert_passes(&mut lab(&out_dir(tier), &arguments));
+}
+
+#[test]
+fn a_strict_cluster_keeps_every_promise_in_every_story() {
+    play_every_story("strict");
+}
+
+#[test]
+fn a_relaxed_cluster_keeps_every_promise_in_every_story() {
+    play_every_story("relaxed");
+}
+
+/// The other runs replace too little for much to be collected.
+#[test]
+fn every_promise_is_kept_while_segments_are_borrowed_collected_and_used_again() {
+    if can_mount("faults during the collection of garbage") {
+        let stories = "strike-borrowing,strike-collection,shared-tails-damaged,all-lose-power,\
+                       kill-all,strike-transfer,rot,bad-disk";
+        let arguments = format!("run --runs 2 --rate 1000 --sizes churn --story {stories}");
+        let out = out_dir("churn");
+        assert_passes(&mut lab(&out, &arguments));
+        for seed in 0..2 {
+            let reached = Report::load(&run_dir(&out, seed)).unwrap().unwrap().reached;
+            assert!(Passage::ALL.iter().all(|it| reached[it.name()] > 0), "{reached:?}");
+        }
+    }
+}
+
+#[test]
+fn a_server_that_acknowledges_before_it_flushes_is_caught_losing_writes() {
+    if can_mount("catching an early acknowledgement") {
+        let arguments = "run --runs 1 --rate 1000 --disks lying --story all-lose-power";
+        let output = lab(&out_dir("lying"), arguments).output().unwrap();
+        assert!(!output.status.success(), "{}", text(&output));
+        assert!(text(&output).contains("\"acknowledged writes stay\""), "{}", text(&output));
+    }
+}
+
+/// If the checker blamed another implementation too, it would be the checker that is wrong.
+#[test]
+fn etcd_passes_the_same_checks_when_no_disk_is_harmed() {
+    let arguments = "run --system etcd --runs 1 --rate 200 --disks plain \
+                     --story kill,pause,minority-cut-off,no-majority";
+    assert_passes(&mut lab(&out_dir("etcd"), arguments));
+}
+
+#[test]
+fn a_fleet_on_one_machine_ends_with_one_report() {
+    let said = assert_passes(&mut lab(&out_dir("small-fleet"), "fleet --clusters 2 --seconds 3"));
+    assert!(said.contains("2 clusters: "), "{said}");
+}
+
+#[test]
+fn a_fleet_on_many_hosts_outlasts_a_reboot_and_its_merge_misses_nothing() {
+    let out = out_dir("fleet");
+    remove_dir_if_present(&out).unwrap();
+    let block = format!("127.126.{}", fastrand::u8(..));
+    let hosts: Vec<_> = (1..=6).map(|host| format!("{block}.{host}")).collect();
+    let (hosts, now) = (hosts.join(","), SystemTime::now().duration_since(UNIX_EPOCH).unwrap());
+    let start = |place: usize| {
+        let arguments = format!(
+            "fleet --clusters 2 --rate 100 --seconds 16 --heal-seconds 15 --read-seconds 15 \
+             --hosts {hosts} --place {place} \
+             --start-at {}",
+            now.as_secs() + 2
+        );
+        let mut command = lab(&out.join(format!("host-{place}")), &arguments);
+        command.arg("--data").arg(out.join("data")).spawn().unwrap()
+    };
+    let mut machines: Vec<_> = (0..6).map(start).collect();
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    machines[0].kill().unwrap();
+    machines[0].wait().unwrap();
+    machines[0] = start(0);
+    for machine in machines {
+        let output = machine.wait_with_output().unwrap();
+        assert!(output.status.success(), "{}", text(&output));
+    }
+
+    let mut merge = lab(&out, "fleet");
+    merge.arg("--merge").arg(&out);
+    let said = assert_passes(&mut merge);
+    assert!(said.contains("6 of 6 machines finished, after 1 restarts"), "{said}");
+    assert!(!said.contains("\n0 blocks of entries"), "{said}");
+
+    // A machine that finishes twice does not stand in for one that never does.
+    let journal = |place| out.join(format!("host-{place}/host-{place}.jsonl"));
+    let [first, second] = [1, 2].map(|place| fs::read_to_string(journal(place)).unwrap());
+    fs::write(journal(1), first.replace("\"Finished\"", "")).unwrap();
+    fs::write(journal(2), second + "\n\"Finished\"").unwrap();
+    assert!(text(&merge.output().unwrap()).contains("1 machines did not finish"));
+    fs::write(journal(1), first).unwrap();
+    assert_passes(&mut merge);
+
+    remove_dir_if_present(&out.join("host-5/cluster-1")).unwrap();
+    assert!(!merge.output().unwrap().status.success());
+}

@@ -1,0 +1,380 @@
+//! The state on a mounted fault disk: a power cut at every file operation of its life, RocksDB's
+//! own included, and a disk that fills up or fails.
+
+use std::collections::HashMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tempfile::TempDir;
+use tidemark_disk::{Disk, Fault, FaultDisk};
+use tidemark_etcd::pb::{PutRequest, RangeRequest};
+use tidemark_harness::mount::{Mount, Passage, can_mount};
+use tidemark_kv::{MemoryState, Outcome, Request, Sequencer, View, kind, prefetch, read};
+use tidemark_log::{Config, Entry, Index, Log, Notice, Op, RealDisk, SteppedLog, Term, Verdict};
+use tidemark_store::{Checkpoint, StagedCheckpoint, Store, StoreConfig, StoreError, verify_state};
+
+const ENTRIES: usize = 200;
+const CHECKPOINT_AT: usize = 180;
+/// Of a life beside a log: a little over two segments.
+const ROUND_ENTRIES: usize = 180;
+const ROUNDS: usize = 6;
+
+/// A history, and a peer's checkpoint of part of it.
+struct World {
+    log: Vec<Entry>,
+    /// The state at each index.
+    states: Vec<MemoryState>,
+    checkpoint: Checkpoint,
+    _peer: TempDir,
+}
+
+impl World {
+    fn new() -> Self {
+        let mut rng = fastrand::Rng::with_seed(1);
+        Self::of((0..ENTRIES).map(|_| (rng.u8(..60).into(), vec![rng.u8(..); rng.usize(..3000)])))
+    }
+
+    /// Large values that the next round replaces, between small ones that stay.
+    fn churning() -> Self {
+        Self::of((0..ROUNDS * ROUND_ENTRIES).map(|at| match at % 2 {
+            0 => (at % ROUND_ENTRIES, vec![at as u8 | 1; 56_000]),
+            _ => (at, vec![at as u8; 200]),
+        }))
+    }
+
+    fn of(puts: impl Iterator<Item = (usize, Vec<u8>)>) -> Self {
+        let (mut log, mut states) = (Vec::new(), vec![MemoryState::default()]);
+        for (index, (key, value)) in (1..).map(Index).zip(puts) {
+            let mut state = states.last().unwrap().clone();
+            let (key, value) = (key.to_string().into(), value.into());
+            let put = Request::Put(PutRequest { key, value, ..PutRequest::default() });
+            let mut sequencer = Sequencer::new(index - 1, usize::MAX);
+            let ticket = sequencer.begin();
+            let Outcome::Write { effects: payload, .. } =
+                sequencer.evaluate(ticket, &put, prefetch(&state, &put), index)
+            else {
+                unreachable!("a put writes")
+            };
+            log.push(Entry { index, term: Term(1), kind: kind::EFFECTS, payload });
+            state.apply(&log[log.len() - 1..]).unwrap();
+            states.push(state);
+        }
+        let peer = tempfile::tempdir().unwrap();
+        let store = open(peer.path()).unwrap();
+        store.apply(&log[..CHECKPOINT_AT]).unwrap();
+        Self { log, states, checkpoint: store.checkpoint().unwrap(), _peer: peer }
+    }
+
+    fn flush_through(&self, store: &Store, index: usize) -> Result<(), StoreError> {
+        store.apply(&self.log[store.progress().position.index.0 as usize..index])?;
+        store.snapshot_and_wait().map(drop)
+    }
+
+    fn receive(&self, store: &Store) -> Result<StagedCheckpoint, StoreError> {
+        let incoming = store.receive(self.checkpoint.listing().clone())?;
+        for &number in incoming.missing() {
+            let mut from = self.checkpoint.open(&incoming.listing().files[number])?;
+            let mut to = incoming.create(number)?;
+            while let Some(piece) = from.next_piece()? {
+                to.write(piece)?;
+            }
+            to.finish()?;
+        }
+        store.stage(incoming)
+    }
+
+    /// A state's whole life. `done` hears the index that each step has made durable.
+    fn live(&self, path: &Path, mut done: impl FnMut(usize)) -> Result<(), StoreError> {
+        let mut store = open(path)?;
+        done(0);
+        // Enough flushes for a compaction.
+        for index in (20..=120).step_by(20) {
+            self.flush_through(&store, index)?;
+            done(index);
+        }
+        store.checkpoint()?;
+        drop(store);
+        store = open(path)?;
+        store.install(self.receive(&store)?)?;
+        done(CHECKPOINT_AT);
+        self.flush_through(&store, ENTRIES)?;
+        done(ENTRIES);
+        store.discard()?;
+        done(0);
+        self.flush_through(&store, 20)?;
+        done(20);
+        Ok(())
+    }
+
+    fn sound_index(&self, store: &Store) -> Result<usize, String> {
+        let all =
+            RangeRequest { key: "\0".into(), range_end: "\0".into(), ..RangeRequest::default() };
+        let (view, all) = (store.view(), Request::Range(all));
+        let index = view.applied().index.0 as usize;
+        let expected = &self.states[index];
+        let same =
+            view.progress() == expected.progress() && read(&view, &all) == read(expected, &all);
+        if same { Ok(index) } else { Err(format!("the state is not that of index {index}")) }
+    }
+
+    /// What is on `disk` must open undamaged at one of `allowed`, and finish a transfer.
+    fn recover(&self, disk: &FaultDisk, allowed: [usize; 2]) -> Result<(), String> {
+        self.recover_state(&exported(disk).path().join("state"), allowed).map(drop)
+    }
+
+    fn recover_state(&self, path: &Path, allowed: [usize; 2]) -> Result<usize, String> {
+        verify_state(path, |_| {}).map_err(|error| error.to_string())?;
+        let store = open(path).map_err(|error| error.to_string())?;
+        let index = self.sound_index(&store)?;
+        if !allowed.contains(&index) {
+            return Err(format!("the state is at {index}, and not at one of {allowed:?}"));
+        }
+        if store.unfinished_transfer().is_some() {
+            let installed = self.receive(&store).and_then(|staged| store.install(staged));
+            installed.map_err(|error| format!("resuming: {error}"))?;
+            self.sound_index(&store)?;
+        }
+        Ok(index)
+    }
+
+    /// Returns how many power cuts it survived, or the first that it did not.
+    fn cut_power_everywhere(&self, mount: &Mount, path: &Path) -> Result<usize, String> {
+        let (mut steps, mut before) = (Vec::new(), 0);
+        mount.disk().record_forks(true);
+        let note = |index| {
+            steps.push(([before, index], mount.disk().take_forks()));
+            steps.push(([index, index], vec![mount.disk().fork()]));
+            before = index;
+        };
+        self.live(&path.join("state"), note).unwrap();
+
+        let mut cuts = 0;
+        for (allowed, disks) in steps {
+            for at_this_point in disks {
+                for forgetting in [true, false, false] {
+                    let disk = at_this_point.fork();
+                    disk.set_forgetting(forgetting);
+                    disk.power_loss();
+                    self.recover(&disk, allowed).map_err(|why| format!("cut {cuts}: {why}"))?;
+                    cuts += 1;
+                }
+            }
+        }
+        Ok(cuts)
+    }
+
+    /// A round in the life of a state that borrows from its log, as a node goes through it.
+    fn live_round(&self, log: &mut SteppedLog, store: &Store, round: usize) {
+        let last = (round + 1) * ROUND_ENTRIES;
+        for batch in self.log[last - ROUND_ENTRIES..last].chunks(30) {
+            settle(log, Op::Append(batch.to_vec()));
+            store.apply(batch).unwrap();
+        }
+        store.snapshot_and_wait().unwrap();
+        settle(log, Op::Trim { through: Index(last as u64), retain_bytes: 0 });
+    }
+
+    /// The log must take up where the state ends, and then spare it as it uses all its files again.
+    fn recover_beside_log(&self, disk: &FaultDisk, allowed: [usize; 2]) -> Result<(), String> {
+        let (dir, runtime_dir) = (exported(disk), scratch());
+        let state = dir.path().join("state");
+        let index = self.recover_state(&state, allowed)?;
+        let mut log = open_log(dir.path(), runtime_dir.path(), 64 << 10)?;
+        let last = log.reader().terms().last().index;
+        let expected = self.log.get(index..last.0 as usize).ok_or("the state is ahead")?;
+        if let Some(first) = expected.first() {
+            let found = log.reader().entries(first.index, last, usize::MAX);
+            if found.map_err(|error| error.to_string())? != expected {
+                return Err(format!("the log differs after {index}"));
+            }
+        }
+        for index in (1..=12).map(|count| last + count) {
+            settle(&mut log, Op::Append(vec![Entry { index, ..self.log[0].clone() }]));
+            settle(&mut log, Op::Trim { through: index, retain_bytes: 0 });
+        }
+        verify_state(&state, |_| {}).map(drop).map_err(|error| format!("afterwards: {error}"))
+    }
+}
+
+fn open_log(dir: &Path, runtime_dir: &Path, segment_size: u64) -> Result<SteppedLog, String> {
+    let mut config = Config::new(dir.join("log"), runtime_dir);
+    config.segment_size = segment_size;
+    config.prepare_bytes_per_second = 0;
+    config.spent_dir = Some(Store::spent_dir(&dir.join("state")));
+    let found = Log::examine(Arc::new(RealDisk), config).map_err(|error| error.to_string())?;
+    if let Verdict::PossiblyLost { reason, .. } = &found.verdict {
+        return Err(reason.to_string());
+    }
+    let meta = found.meta.clone();
+    found.accept_stepped(meta).map_err(|error| error.to_string())
+}
+
+fn settle(log: &mut SteppedLog, op: Op) {
+    log.submit(op).unwrap();
+    let notices = log.settle();
+    assert!(!notices.iter().any(|notice| matches!(notice, Notice::Failed(_))), "{notices:?}");
+}
+
+fn open(path: &Path) -> Result<Store, StoreError> {
+    Store::open(path, StoreConfig::small(), Arc::new(|_| true))
+}
+
+/// In memory if possible: recovery flushes a great deal, and none of that is under test.
+fn scratch() -> TempDir {
+    tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap()
+}
+
+/// A copy in which the names of one file are still names of one file.
+fn exported(disk: &FaultDisk) -> TempDir {
+    let (dir, mut copies) = (scratch(), HashMap::<u64, PathBuf>::new());
+    for from in walk(disk, Path::new("/")) {
+        let (to, stat) =
+            (dir.path().join(from.strip_prefix("/").unwrap()), disk.stat(&from).unwrap());
+        match copies.insert(stat.inode, to.clone()) {
+            _ if stat.is_dir => fs::create_dir_all(to),
+            Some(copy) => fs::hard_link(copy, to),
+            None => fs::write(to, disk.read(&from).unwrap()),
+        }
+        .unwrap();
+    }
+    dir
+}
+
+/// `root` and everything under it, parents first.
+fn walk(disk: &FaultDisk, root: &Path) -> Vec<PathBuf> {
+    let names = disk.list(root).unwrap_or_default();
+    let below = names.iter().flat_map(|name| walk(disk, &root.join(name)));
+    std::iter::once(root.to_owned()).chain(below).collect()
+}
+
+fn mounted(seed: u64) -> (Mount, TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    (Mount::new(dir.path(), seed).unwrap(), dir)
+}
+
+#[test]
+fn a_power_cut_at_any_file_operation_leaves_a_sound_state_and_loses_no_flush() {
+    if !can_mount("a state on a faulty disk") {
+        return;
+    }
+    let (mount, dir) = &mounted(1);
+    let cuts = World::new().cut_power_everywhere(mount, dir.path()).unwrap();
+    println!("{cuts} power cuts");
+    assert!(cuts > 200);
+}
+
+#[test]
+fn a_power_cut_at_any_file_operation_spares_the_files_that_the_log_and_the_state_share() {
+    if !can_mount("a state on a faulty disk") {
+        return;
+    }
+    let (world, (mount, dir), runtime_dir) = (World::churning(), &mounted(3), scratch());
+    // Only a file of over 2 MiB is left for the log.
+    let mut log = open_log(dir.path(), runtime_dir.path(), 2200 << 10).unwrap();
+    let store = open(&dir.path().join("state")).unwrap();
+    store.share_segments_of(log.reader());
+    let (disk, mut cuts) = (mount.disk(), Vec::new());
+    disk.record_forks(true);
+    for round in 0..ROUNDS {
+        let collected = mount.count(Passage::Collected);
+        world.live_round(&mut log, &store, round);
+        let [before, after] = [round, round + 1].map(|round| round * ROUND_ENTRIES);
+        cuts.extend(disk.take_forks().into_iter().map(|fork| ([before, after], fork)));
+
+        let (start, mut changes) = (Instant::now(), 0);
+        while std::mem::replace(&mut changes, disk.changes()) != changes
+            || (round > 0 && mount.count(Passage::Collected) == collected)
+        {
+            store.poll().unwrap();
+            assert!(start.elapsed().as_secs() < 120, "the collector never got done");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        let forks = disk.take_forks().into_iter().chain([disk.fork()]);
+        cuts.extend(forks.map(|fork| ([after; 2], fork)));
+    }
+    drop(store);
+
+    let reached = Passage::ALL.map(|passage| (passage, mount.count(passage)));
+    println!("{} file operations, and {reached:?}", cuts.len());
+    assert!(reached.iter().all(|(_, count)| *count > 0));
+    // A slot takes 24 bytes, and no segment holds a round's entries.
+    let is_merged = |path: &PathBuf| {
+        path.extension().is_some_and(|it| it == "slots")
+            && disk.stat(path).unwrap().len > 24 * ROUND_ENTRIES as u64
+    };
+    assert!(walk(disk, Path::new("/")).iter().any(is_merged), "no shelves were merged");
+
+    let threads = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
+    let cut_each = |first| {
+        for (cut, (allowed, at_this_point)) in cuts.iter().enumerate().skip(first).step_by(threads)
+        {
+            for forgetting in [true, false, false] {
+                let disk = at_this_point.fork();
+                disk.set_forgetting(forgetting);
+                disk.power_loss();
+                assert_eq!(world.recover_beside_log(&disk, *allowed), Ok(()), "cut {cut}");
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for first in 0..threads {
+            scope.spawn(move || cut_each(first));
+        }
+    });
+}
+
+#[test]
+fn the_power_cuts_would_notice_a_disk_that_does_not_flush() {
+    if !can_mount("a state on a faulty disk") {
+        return;
+    }
+    let world = World::new();
+    let ignored: [fn(&Path) -> bool; 5] = [
+        |path| path.extension().is_some_and(|extension| extension == "values"),
+        |path| path.ends_with("part"),
+        |path| path.ends_with("state"),
+        |path| path.extension().is_some_and(|extension| extension == "slots"),
+        |path| path.ends_with("VALUES.next"),
+    ];
+    for (number, ignored) in ignored.into_iter().enumerate() {
+        let (mount, dir) = &mounted(2);
+        mount.disk().filter_flushes(move |_, path| !ignored(path));
+        let caught = world.cut_power_everywhere(mount, dir.path());
+        println!("filter {number}: {}", caught.expect_err("a missing flush went unnoticed"));
+    }
+}
+
+/// Returns whether the fault that `step` stands for made the store fail.
+fn fail_and_restart(world: &World, step: u64) -> bool {
+    let (mount, dir) = &mounted(step);
+    match step % 3 {
+        0 => mount.disk().fail_after(Fault::Write, step * 2),
+        1 => mount.disk().fail_after(Fault::Flush, step),
+        _ => mount.disk().set_capacity(Some(step * 5000)),
+    }
+    let mut steps = vec![0];
+    let Err(error) = world.live(&dir.path().join("state"), |index| steps.push(index)) else {
+        return false;
+    };
+    let full = matches!(error, StoreError::Full { .. });
+    assert!(!error.is_damage() && full == (step % 3 == 2), "step {step}: {error}");
+
+    let life = [0, 0, 20, 40, 60, 80, 100, 120, CHECKPOINT_AT, ENTRIES, 0, 20];
+    let (disk, allowed) = (mount.disk().fork(), [life[steps.len() - 1], life[steps.len()]]);
+    disk.crash();
+    world.recover(&disk, allowed).unwrap_or_else(|why| panic!("step {step}: {error}: {why}"));
+    true
+}
+
+#[test]
+fn a_failing_or_full_disk_is_not_taken_for_damage_and_a_restart_recovers() {
+    if !can_mount("a state on a faulty disk") {
+        return;
+    }
+    // Mostly asleep: RocksDB's thread rests for a second after each failure.
+    let world = World::new();
+    let failures = (0..120).filter(|&step| fail_and_restart(&world, step)).count();
+    assert!(failures > 60, "{failures}");
+}

@@ -1,0 +1,200 @@
+//! A [`FaultDisk`] mounted with FUSE, so that an unchanged server runs on it, RocksDB and all.
+//!
+//! A power cut is: [`Mount::hang`], signal the process, [`Mount::fail_waiting`], reap the process,
+//! [`Mount::power_cycle`]. In that order no flush completes after the cut, and the process never
+//! sees an error to act on.
+
+mod filesystem;
+mod gate;
+mod inodes;
+mod tally;
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::{BackgroundSession, Config, MountOption};
+use tidemark_disk::FaultDisk;
+
+use self::filesystem::DiskFilesystem;
+pub use self::gate::{Access, Tripwire};
+use self::gate::{Gate, Position};
+pub use self::tally::Passage;
+use self::tally::Tally;
+
+/// A flush sleeps on one of these, and a node has a few under way at once.
+const THREADS: usize = 4;
+
+/// One node's disk. Dropping it unmounts it, and its files are gone.
+pub struct Mount {
+    path: PathBuf,
+    disk: FaultDisk,
+    gate: Arc<Gate>,
+    tally: Arc<Tally>,
+    session: Option<BackgroundSession>,
+}
+
+impl Mount {
+    /// Mounts an empty disk on an existing directory.
+    pub fn new(path: &Path, seed: u64) -> io::Result<Self> {
+        Self::of(path, FaultDisk::new(seed))
+    }
+
+    /// Mounts a disk as it is, such as the fork of another.
+    pub fn of(path: &Path, disk: FaultDisk) -> io::Result<Self> {
+        let path = path.to_owned();
+        let mut mount =
+            Self { path, disk, gate: Arc::default(), tally: Arc::default(), session: None };
+        mount.attach()?;
+        Ok(mount)
+    }
+
+    /// Finds out whether this machine lets us mount, and if not, why.
+    pub fn probe() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        Self::new(dir.path(), 0).map(drop)
+    }
+
+    /// The disk, to make it full, failing or dishonest. Change its files only through the mount.
+    pub fn disk(&self) -> &FaultDisk {
+        &self.disk
+    }
+
+    /// How often this has happened here, across power cuts.
+    pub fn count(&self, passage: Passage) -> u64 {
+        self.tally.count(passage)
+    }
+
+    /// How long each flush takes.
+    pub fn set_flush_time(&self, flush_time: Duration) {
+        self.gate.set_flush_time(flush_time);
+    }
+
+    /// Makes every operation wait. A process cannot die while one of its own does.
+    pub fn hang(&self) {
+        self.gate.set_position(Position::Hung);
+    }
+
+    /// Hangs the disk at a chosen operation.
+    pub fn set_tripwire(&self, tripwire: Tripwire) {
+        self.gate.set_tripwire(tripwire);
+    }
+
+    /// Whether operations are waiting, or would.
+    pub fn is_hung(&self) -> bool {
+        self.gate.position() == Position::Hung
+    }
+
+    /// Fails, without effect, the operations that are waiting and all later ones.
+    pub fn fail_waiting(&self) {
+        self.gate.set_position(Position::Dead);
+    }
+
+    /// Lets operations through again, and takes away the tripwire.
+    pub fn release(&self) {
+        self.gate.set_position(Position::Open);
+    }
+
+    /// Loses what was not flushed, and mounts what is left afresh. Nothing may be using it.
+    pub fn power_cycle(&mut self) -> io::Result<()> {
+        self.detach()?;
+        self.disk.power_loss();
+        self.release();
+        self.attach()
+    }
+
+    fn attach(&mut self) -> io::Result<()> {
+        let mut config = Config::default();
+        config.mount_options = vec![MountOption::FSName("tidemark-harness".to_owned())];
+        config.n_threads = Some(THREADS);
+        let filesystem =
+            DiskFilesystem::new(self.disk.clone(), self.gate.clone(), self.tally.clone());
+        self.session = Some(fuser::spawn_mount(filesystem, &self.path, &config)?);
+        Ok(())
+    }
+
+    fn detach(&mut self) -> io::Result<()> {
+        self.fail_waiting();
+        self.session.take().map_or(Ok(()), BackgroundSession::umount_and_join)
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        let _ = self.detach();
+    }
+}
+
+/// Unmounts what a runner that was killed left on `path`, if anything.
+pub fn clear_stale(path: &Path) {
+    let dead = |error: io::Error| error.kind() == io::ErrorKind::NotConnected;
+    if std::fs::read_dir(path).is_err_and(dead) {
+        let _ = rustix::mount::unmount(path, rustix::mount::UnmountFlags::DETACH);
+    }
+}
+
+/// For a test that needs FUSE for `what`. Without it, says so past the harness, which hides the
+/// output of a test that passes, and in the file `$TIDEMARK_NOT_RUN`, which ends `make test`.
+pub fn can_mount(what: &str) -> bool {
+    let Err(error) = Mount::probe() else { return true };
+    let test = std::thread::current().name().unwrap_or_default().to_owned();
+    let line = format!("NOT RUN: {what} ({test}): FUSE cannot be mounted here: {error}\n");
+    let _ = write!(io::stderr(), "\n{line}");
+    if let Some(path) = std::env::var_os("TIDEMARK_NOT_RUN") {
+        let list = std::fs::File::options().create(true).append(true).open(path);
+        list.and_then(|mut it| it.write_all(line.as_bytes())).expect("the list can be written");
+    }
+    false
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, File};
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    /// It runs the next test where the probe has no directory to mount on.
+    #[test]
+    fn a_test_that_cannot_mount_passes_but_is_listed() -> io::Result<()> {
+        let (dir, test) = (tempfile::tempdir()?, "a_power_cut_keeps_what_was_flushed");
+        let list = dir.path().join("not-run");
+        let mut command = std::process::Command::new(std::env::current_exe()?);
+        command.arg(test).env("TMPDIR", dir.path().join("none")).env("TIDEMARK_NOT_RUN", &list);
+        let output = command.output()?;
+        assert!(output.status.success(), "{output:?}");
+        for said in [fs::read_to_string(list)?, String::from_utf8_lossy(&output.stderr).into()] {
+            assert!(said.contains("NOT RUN") && said.contains(test), "{said}");
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_power_cut_keeps_what_was_flushed_and_can_take_the_rest() -> io::Result<()> {
+        if !can_mount("a power cut") {
+            return Ok(());
+        }
+        let dir = tempfile::tempdir()?;
+        let (kept, exposed) = (dir.path().join("kept"), dir.path().join("exposed"));
+        let mut losses = 0;
+        for seed in 0..10 {
+            let mut mount = Mount::new(dir.path(), seed)?;
+            fs::write(&exposed, "flushed")?;
+            File::open(&exposed)?.sync_all()?;
+            fs::hard_link(&exposed, &kept)?;
+            fs::remove_file(&exposed)?;
+            File::open(dir.path())?.sync_all()?;
+            fs::write(&exposed, "not flushed")?;
+            let identity = |file: fs::Metadata| (file.ino(), file.created().ok());
+            let before = identity(fs::metadata(&kept)?);
+
+            mount.power_cycle()?;
+            assert_eq!(fs::read_to_string(&kept)?, "flushed");
+            assert_eq!(identity(fs::metadata(&kept)?), before);
+            losses += usize::from(!fs::read(&exposed).is_ok_and(|left| left == b"not flushed"));
+        }
+        assert!(losses > 0);
+        Ok(())
+    }
+}

@@ -1,0 +1,27 @@
+//! The `tidemark-perf` program, which holds the benchmarks that do not ship.
+//!
+//! - [`scenario`] measures a five-node cluster while nodes fail, slow down or fill up.
+//! - [`logbench`] measures the log alone, beside a bare file and other logs.
+//!
+//! The load generator, the floor and the charts are in `tidemark-bench`, because the `tidemark`
+//! program offers them too.
+
+mod logbench;
+mod scenario;
+
+use clap::Parser;
+
+/// Benchmarks of a Tidemark cluster, and of its log alone.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    Scenario(Box<scenario::Args>),
+    Logbench(logbench::Args),
+}
+
+fn main() -> anyhow::Result<()> {
+    match Command::parse() {
+        Command::Scenario(args) => scenario::run(&args),
+        Command::Logbench(args) => logbench::run(&args),
+    }
+}

@@ -1,0 +1,155 @@
+//! `tidemark-perf scenario`: benchmarks of a real five-node cluster while things happen to it.
+//!
+//! A scenario is a short script on a [`Stage`]. The scripts are in [`steady`] (no faults),
+//! [`hostile`] (an expensive client), [`loss`] (nodes that go and return) and
+//! [`scale`] (what only shows at size).
+
+mod certificates;
+mod cgroup;
+mod hostile;
+mod loss;
+mod nodes;
+mod results;
+mod scale;
+mod slow;
+mod stage;
+mod steady;
+mod usage;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::builder::PossibleValue;
+use tidemark_cluster::network::NetworkSettings;
+
+use self::stage::Stage;
+
+/// A script, its name, and what it shows.
+#[derive(Clone, Copy, Debug)]
+pub struct Scenario(&'static str, fn(&mut Stage) -> Result<()>, &'static str);
+
+#[rustfmt::skip]
+const SCENARIOS: &[Scenario] = &[
+    Scenario("main", loss::main_job, "harbor with constant trimming and a follower's catch-up"),
+    Scenario("harbor", steady::harbor, "harbor with constant trimming and no fault"),
+    Scenario("small", steady::small, "small at 150,000 writes/s"),
+    Scenario("quiet", steady::quiet, "100 writes/s, against the floor"),
+    Scenario("untuned", steady::untuned, "bursts, reads, contention, big entries, 4 and 2,000 connections"),
+    Scenario("overload", steady::overload, "finds the capacity, then offers twice as much"),
+    Scenario("hostile", hostile::hostile, "harbor beside each of eight kinds of expensive or greedy client"),
+    Scenario("tls", steady::tls, "harbor in plain text and under TLS, alternately"),
+    Scenario("leader-kill", loss::leader_kill, "the leader is killed, three times"),
+    Scenario("leader-silent", loss::leader_silent, "the leader is frozen, three times"),
+    Scenario("follower-loss", loss::follower_loss, "one follower is killed and another frozen"),
+    Scenario("slow-leader", slow::slow_leader, "the leader's link gets slow, narrow or drops large packets, or it lacks CPU"),
+    Scenario("slow-follower", slow::slow_follower, "one follower gets slow, narrow, lossy, short of CPU or frozen"),
+    Scenario("slow-disk", loss::slow_disk, "a follower's disk drops to 50 writes a second"),
+    Scenario("rolling-restart", loss::rolling_restart, "each node in turn is stopped and started"),
+    Scenario("restart-all", loss::restart_all, "all five are killed at once"),
+    Scenario("catch-up", loss::catch_up, "by log, by snapshot and from an empty disk; paced and not"),
+    Scenario("trimming", scale::trimming, "two cycles that each trim --entries entries"),
+    Scenario("transfer", scale::transfer, "a transfer of --size [4GB] outlasts the log; both ends crash"),
+    Scenario("restart", scale::restart, "a node with --size [50GB] of log, a torn tail and a cold cache"),
+    Scenario("large-state", scale::large_state, "cold keys, as the state doubles up to --size [8GB] in --memory"),
+    Scenario("memory", scale::memory, "peak memory under overload, with a frozen follower"),
+];
+
+impl clap::ValueEnum for Scenario {
+    fn value_variants<'a>() -> &'a [Self] {
+        SCENARIOS
+    }
+
+    fn to_possible_value(&self) -> Option<PossibleValue> {
+        Some(PossibleValue::new(self.0).help(self.2))
+    }
+}
+
+/// Benchmark a five-node cluster on this machine against the budget, while things happen to it.
+///
+/// Fails if an answer was wrong or a script could not finish, but not if a figure was missed.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// What to run, in order.
+    #[arg(required = true, value_name = "SCENARIO")]
+    scenarios: Vec<Scenario>,
+    /// Writes a second. Key sets and retention follow it, so a low rate needs little disk
+    /// [default: 40000 for most].
+    #[arg(long, value_name = "N")]
+    rate: Option<u64>,
+    /// How long a measurement lasts, unless its events take longer.
+    #[arg(long, default_value_t = 30, value_name = "N")]
+    seconds: u64,
+    /// The size of the log or state, where a scenario names one.
+    #[arg(long)]
+    size: Option<ByteSize>,
+    /// `restart` makes do with the log that it has after this long [default: no limit].
+    #[arg(long, value_name = "N")]
+    fill_seconds: Option<u64>,
+    /// Entries in one cycle of `trimming`.
+    #[arg(long, default_value_t = 30_000_000, value_name = "N")]
+    entries: u64,
+    /// What a node of `large-state` may use, page cache included.
+    #[arg(long, default_value = "512MiB", value_name = "SIZE")]
+    memory: ByteSize,
+    /// The cgroup under which `large-state` and `slow-disk` make theirs [default: this process's].
+    #[arg(long, value_name = "DIR")]
+    cgroup: Option<PathBuf>,
+    /// More flags for `tidemark serve`, which override the scenario's.
+    #[arg(long, default_value = "", allow_hyphen_values = true, value_name = "FLAGS")]
+    serve: String,
+    /// More flags for `tidemark bench`, which override the scenario's.
+    #[arg(long, default_value = "", allow_hyphen_values = true, value_name = "FLAGS")]
+    load: String,
+    /// The `tidemark` program [default: the one beside this].
+    #[arg(long, value_name = "FILE")]
+    binary: Option<PathBuf>,
+    /// Where the nodes keep their data while they run.
+    #[arg(long, default_value = "data", value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Where the plots, the figures as JSON and the nodes' messages are left.
+    #[arg(long, default_value = "out/scenario", value_name = "DIR")]
+    out: PathBuf,
+    /// Which nodes the clients connect to.
+    #[arg(long, value_enum, default_value_t)]
+    clients: Clients,
+    /// The handicaps that `slow-leader` and `slow-follower` try [default: all that apply].
+    #[arg(long, value_delimiter = ',', value_name = "A,B,...")]
+    handicaps: Vec<slow::Handicap>,
+    #[command(flatten)]
+    network: NetworkSettings,
+}
+
+/// Which nodes the clients connect to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Clients {
+    /// All nodes, evenly.
+    #[default]
+    All,
+    /// The node that leads when the load begins.
+    Leader,
+    /// The other four.
+    Followers,
+}
+
+/// Runs the scenarios, and sums up each in a line.
+pub fn run(args: &Args) -> Result<()> {
+    tidemark_bench::keep_off_disk_interrupts();
+    let mut summaries = Vec::new();
+    let mut failed = 0;
+    for &Scenario(name, script, about) in &args.scenarios {
+        println!("\n=== {name}: {about}");
+        let mut stage = Stage::new(name, args).context("cannot make the directories")?;
+        let outcome = script(&mut stage);
+        let summary = stage.close()?;
+        failed += usize::from(outcome.is_err());
+        summaries.push(match outcome {
+            Ok(()) => format!("{name}: {summary}"),
+            Err(error) => format!("{name}: FAILED: {error:#}"),
+        });
+    }
+    println!("\n{}", summaries.join("\n"));
+    ensure!(failed == 0, "{failed} failed; the nodes' messages are in {}", args.out.display());
+    Ok(())
+}

@@ -1,0 +1,189 @@
+//! The cluster under a scenario: asking its nodes where they are, and waiting for them.
+//!
+//! Every wait goes through [`Nodes::wait_for`], which meanwhile meters the nodes, and gives up if
+//! one of them exits or the disk is about to fill.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{Advice, fadvise, statvfs};
+use tidemark_core::status::{Role, Status};
+use tidemark_etcd::{Client, pb};
+
+use super::usage::{Meter, each_file};
+use tidemark_harness::cluster::{Cluster, node_name};
+use tidemark_harness::runtime::runtime;
+
+pub(super) const NODES: usize = 5;
+/// For what should take a second or two.
+pub(super) const SOON: Duration = Duration::from_mins(1);
+/// For what takes as long as its size.
+pub(super) const EVENTUALLY: Duration = Duration::from_hours(1);
+
+const POLL_PERIOD: Duration = Duration::from_millis(20);
+const METER_PERIOD: Duration = Duration::from_millis(250);
+const PROGRESS_PERIOD: Duration = Duration::from_secs(30);
+const STATUS_TIMEOUT: Duration = Duration::from_millis(200);
+const FREE_BYTES_MIN: u64 = 3 << 30;
+
+pub(super) struct Nodes {
+    pub cluster: Cluster,
+    pub meter: Meter,
+    metered: Instant,
+}
+
+impl Nodes {
+    pub(super) fn new(cluster: Cluster) -> Self {
+        Self { cluster, meter: Meter::default(), metered: Instant::now() }
+    }
+
+    /// `None` if the node does not answer.
+    pub(super) fn status(&self, node: usize) -> Option<Status> {
+        let mut socket = TcpStream::connect(&self.cluster.seats()[node].http).ok()?;
+        socket.set_read_timeout(Some(STATUS_TIMEOUT)).ok()?;
+        socket.write_all(b"GET /status HTTP/1.0\r\n\r\n").ok()?;
+        let mut response = String::new();
+        socket.read_to_string(&mut response).ok()?;
+        serde_json::from_str(response.split_once("\r\n\r\n")?.1).ok()
+    }
+
+    /// The node that leads, and what it knows.
+    pub(super) fn leader_now(&self) -> Option<(usize, Status)> {
+        let statuses = (0..NODES).filter_map(|node| Some((node, self.status(node)?)));
+        statuses.filter(|(_, it)| it.role == Role::Leader).max_by_key(|(_, it)| it.term)
+    }
+
+    /// The leader, then the others.
+    pub(super) fn leader_first(&mut self) -> Result<[usize; NODES]> {
+        let (leader, _) = self.wait_for("a leader", SOON, Self::leader_now)?;
+        Ok(std::array::from_fn(|place| (leader + place) % NODES))
+    }
+
+    /// Waits until `look` finds something.
+    pub(super) fn wait_for<T>(
+        &mut self,
+        what: &str,
+        limit: Duration,
+        mut look: impl FnMut(&Self) -> Option<T>,
+    ) -> Result<T> {
+        let (began, mut reports) = (Instant::now(), 1);
+        loop {
+            if let Some(found) = look(self) {
+                return Ok(found);
+            }
+            ensure!(began.elapsed() < limit, "waited {limit:?} for {what}: {}", self.positions());
+            if began.elapsed() > PROGRESS_PERIOD * reports {
+                eprintln!("  waiting for {what}: {}", self.positions());
+                reports += 1;
+            }
+            if self.metered.elapsed() > METER_PERIOD {
+                self.look_after()?;
+            }
+            std::thread::sleep(POLL_PERIOD);
+        }
+    }
+
+    /// Waits until `holds`, and returns the seconds that this took.
+    pub(super) fn wait_until(
+        &mut self,
+        what: &str,
+        limit: Duration,
+        mut holds: impl FnMut(&Self) -> bool,
+    ) -> Result<f64> {
+        let began = Instant::now();
+        self.wait_for(what, limit, |nodes| holds(nodes).then(|| began.elapsed().as_secs_f64()))
+    }
+
+    pub(super) fn sleep(&mut self, time: Duration) -> Result<()> {
+        let end = Instant::now() + time;
+        self.wait_until("time to pass", Duration::MAX, |_| Instant::now() >= end).map(drop)
+    }
+
+    /// Waits until a node votes and has applied what the leader had committed a moment before.
+    pub(super) fn wait_caught_up(&mut self, node: usize) -> Result<f64> {
+        let mut target = u64::MAX;
+        let what = format!("{} to catch up", node_name(node));
+        self.wait_until(&what, EVENTUALLY, |nodes| {
+            let is_there = nodes.status(node).is_some_and(|it| {
+                let votes = matches!(it.role, Role::Follower | Role::Leader) && !it.doubt;
+                it.ready && votes && it.applied_index >= target
+            });
+            target = nodes.leader_now().map_or(u64::MAX, |(_, leader)| leader.committed_index);
+            is_there
+        })
+    }
+
+    pub(super) fn wait_all_ready(&mut self) -> Result<f64> {
+        self.wait_until("every node to be ready", SOON, |nodes| {
+            (0..NODES).all(|node| nodes.status(node).is_some_and(|it| it.ready))
+        })
+    }
+
+    /// Waits until the logs of the nodes that are up all begin after `index`.
+    pub(super) fn wait_trimmed_past(&mut self, index: u64) -> Result<f64> {
+        self.wait_until(&format!("the log to be trimmed past {index}"), EVENTUALLY, |nodes| {
+            let first = (0..NODES).filter_map(|node| Some(nodes.status(node)?.first_index)).min();
+            first.is_some_and(|first| first > index)
+        })
+    }
+
+    /// Waits until a write sent to this node is acknowledged.
+    pub(super) fn wait_serving(&mut self, node: usize) -> Result<f64> {
+        let client = Client::new(&self.cluster.seats()[node].client).with_timeout(STATUS_TIMEOUT);
+        let put = pb::PutRequest { key: "probe".into(), ..Default::default() };
+        let is_served = |_: &Self| runtime().block_on(client.put(&put)).is_ok();
+        self.wait_until("a write to be acknowledged", EVENTUALLY, is_served)
+    }
+
+    /// Drops a stopped node's files from the page cache, and nobody else's.
+    pub(super) fn chill(&self, node: usize) -> Result<()> {
+        let mut paths = Vec::new();
+        each_file(&self.cluster.seats()[node].data_dir, &mut |file| paths.push(file.path()));
+        paths.iter().try_for_each(|path| {
+            let file = File::open(path)?;
+            file.sync_data()?;
+            Ok(fadvise(&file, 0, None, Advice::DontNeed)?)
+        })
+    }
+
+    pub(super) fn pid(&self, node: usize) -> Result<u32> {
+        self.cluster.pid(node).with_context(|| format!("{} is not running", node_name(node)))
+    }
+
+    pub(super) fn start_meter(&mut self) {
+        self.meter = Meter::start((0..NODES).filter_map(|node| self.cluster.pid(node)));
+    }
+
+    pub(super) fn look_after(&mut self) -> Result<()> {
+        self.metered = Instant::now();
+        for node in 0..NODES {
+            let exit = self.cluster.take_exit(node);
+            let seat = &self.cluster.seats()[node];
+            if let Some(exit) = exit {
+                let messages = fs::read_to_string(&seat.log_path)?;
+                let last = messages.lines().last().unwrap_or_default();
+                bail!("{} ended by itself ({exit}). Its last words: {last}", seat.name);
+            }
+            if let Some(pid) = self.cluster.pid(node) {
+                self.meter.look(pid, &seat.data_dir);
+            }
+        }
+        let disk = statvfs(&self.cluster.spec().dir)?;
+        let has_room = disk.f_bavail * disk.f_frsize > FREE_BYTES_MIN;
+        ensure!(has_room, "the disk is nearly full: lower --rate, --seconds or --size");
+        Ok(())
+    }
+
+    fn positions(&self) -> String {
+        let position = |node| {
+            let Some(it) = self.status(node) else { return format!("{} silent", node_name(node)) };
+            let Status { name, role, first_index, written_index, applied_index, .. } = it;
+            let waiting = it.waiting.map(|why| format!(" ({why})")).unwrap_or_default();
+            format!("{name} {role} {first_index}..{written_index} applied {applied_index}{waiting}")
+        };
+        (0..NODES).map(position).collect::<Vec<_>>().join("; ")
+    }
+}

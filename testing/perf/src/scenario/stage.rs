@@ -1,0 +1,217 @@
+//! What a scenario's script works with: a fresh cluster, a load on it, and a place for results.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use tempfile::TempDir;
+use tidemark_bench::floor::Floor;
+use tidemark_bench::{Load, Plan, Report, Workload};
+use tidemark_cluster::network::Network;
+
+use super::nodes::Nodes;
+use super::results::{Comparison, Measurement, Results};
+use super::usage::LinkTraffic;
+use super::{Args, Clients};
+use tidemark_harness::cluster::{Cluster, Spec, System, remove_dir_if_present};
+
+/// A load runs until its script is done. This only bounds the checker's tables.
+const LOAD_SECONDS_MAX: u64 = 4 * 3600;
+const FLOOR_LENGTH_MAX: Duration = Duration::from_secs(5);
+/// The bounded key set holds as many keys as there are writes in this many seconds.
+const KEY_SET_SECONDS: u64 = 25;
+
+pub(super) struct Stage {
+    pub args: Args,
+    pub results: Results,
+    /// The sizes and the rate of the loads from now on.
+    pub workload: Workload,
+    pub rate: u64,
+    /// Whether the next clusters get an emulated network even if no flag asks for one.
+    pub needs_network: bool,
+    name: &'static str,
+    binary: PathBuf,
+    dir: TempDir,
+    clusters_made: usize,
+}
+
+impl Stage {
+    pub(super) fn new(name: &'static str, args: &Args) -> Result<Self> {
+        fs::create_dir_all(&args.data_dir)?;
+        remove_dir_if_present(&args.out.join(name))?;
+        fs::create_dir_all(args.out.join(name))?;
+        Ok(Self {
+            args: args.clone(),
+            results: Results::new(name, args),
+            workload: Workload::Harbor,
+            rate: args.rate.unwrap_or(40_000),
+            needs_network: false,
+            name,
+            binary: args.binary.clone().unwrap_or_else(|| System::Tidemark.binary()),
+            dir: TempDir::with_prefix_in(format!("{name}-"), &args.data_dir)?,
+            clusters_made: 0,
+        })
+    }
+
+    /// How long a measurement without events lasts.
+    pub(super) fn length(&self) -> Duration {
+        Duration::from_secs(self.args.seconds)
+    }
+
+    /// The flags for a node that retains about this many seconds of the load's log.
+    pub(super) fn retaining(&self, seconds: f64) -> String {
+        let bytes = (self.rate as f64 * self.workload.mean_bytes() * seconds) as u64;
+        // Whole segments are trimmed, so a short log needs small ones.
+        let segment = if bytes < 256 << 20 { "4MiB" } else { "64MiB" };
+        format!("--log-retain {} --segment-size {segment}", bytes.max(16 << 20))
+    }
+
+    /// The flag for a load whose state levels off.
+    pub(super) fn bounded_keys(&self) -> String {
+        format!("--keys {}", (self.rate * KEY_SET_SECONDS).max(3000))
+    }
+
+    /// Measures the floor for the present load. Do this while no cluster runs.
+    pub(super) fn floor(&mut self) -> Result<Floor> {
+        let length = self.length().min(FLOOR_LENGTH_MAX);
+        let floor = Floor::measure_locally(
+            &self.binary,
+            self.dir.path(),
+            self.workload,
+            self.rate,
+            length,
+            self.args.network,
+        )?;
+        println!("{floor}");
+        self.results.floors.push(floor);
+        Ok(floor)
+    }
+
+    /// A node's flags: the scenario's, then the user's.
+    pub(super) fn arguments(&self, flags: &str) -> Vec<String> {
+        flags.split_whitespace().chain(self.args.serve.split_whitespace()).map(Into::into).collect()
+    }
+
+    /// Five nodes that are not started yet. The last cluster, whose data goes, must be dropped.
+    pub(super) fn cluster(&mut self, flags: &str) -> Result<Nodes> {
+        self.clear()?;
+        // No cluster pays for what the one before it left to write.
+        rustix::fs::syncfs(fs::File::open(self.dir.path())?)?;
+        self.clusters_made += 1;
+        let spec = Spec::new(System::Tidemark, self.dir.path().join("cluster"));
+        let is_emulated = self.needs_network || !self.args.network.is_plain_loopback();
+        let spec = Spec {
+            binary: self.binary.clone(),
+            arguments: self.arguments(flags),
+            network: is_emulated.then_some(self.args.network),
+            ..spec
+        };
+        Ok(Nodes::new(Cluster::new(spec)?))
+    }
+
+    /// Five nodes that are ready.
+    pub(super) fn running_cluster(&mut self, flags: &str) -> Result<Nodes> {
+        let mut nodes = self.cluster(flags)?;
+        nodes.cluster.start_new()?;
+        nodes.wait_all_ready()?;
+        Ok(nodes)
+    }
+
+    /// Keeps a load with these flags on the nodes until the script is done, then reports on it.
+    pub(super) fn measure(
+        &mut self,
+        nodes: &mut Nodes,
+        label: &str,
+        flags: &str,
+        script: impl FnOnce(&mut Nodes, &Load) -> Result<()>,
+    ) -> Result<Report> {
+        let (workload, rate) = (self.workload, self.rate);
+        let endpoints = self.client_endpoints(nodes)?.join(",");
+        let load = Load::start(&Plan::from_flags(&format!(
+            "--endpoints {endpoints} --workload {workload} --rate {rate} --warm-up 2 \
+             --seconds {LOAD_SECONDS_MAX} {flags} {}",
+            self.args.load
+        ))?)?;
+        nodes.start_meter();
+        let bytes_before = nodes.cluster.network().map(Network::bytes_sent);
+        // The plot of a script that failed is the most telling of all, so it is drawn first.
+        let outcome = script(nodes, &load).and_then(|()| nodes.look_after());
+        load.stop();
+        let bytes_after = nodes.cluster.network().map(Network::bytes_sent);
+        let report = load.finish()?;
+        let usage = nodes.meter.usage(report.seconds, report.writes.answered);
+        println!("\n[{label}] {report}\n{usage}");
+        let traffic = bytes_before
+            .zip(bytes_after)
+            .map(|(before, after)| LinkTraffic::between(&before, &after, report.seconds));
+        if let Some(traffic) = &traffic {
+            println!("{traffic}");
+        }
+        let comparison = self
+            .results
+            .floors
+            .last()
+            .map(|floor| Comparison::new(&report, floor, self.args.clients));
+        if let Some(comparison) = &comparison {
+            println!("{comparison}");
+        }
+        let plot = self.out().join(format!("{}.svg", label.replace([' ', '/'], "-")));
+        fs::write(plot, report.plot(&format!("{}: {label}", self.name)))?;
+        let measurement = Measurement {
+            label: label.into(),
+            usage,
+            traffic,
+            over_floor: comparison,
+            sender_was_late: report.sender_was_late(),
+            report: report.clone(),
+        };
+        self.results.measurements.push(measurement);
+        report.ensure_right().and(outcome)?;
+        Ok(report)
+    }
+
+    fn client_endpoints(&self, nodes: &mut Nodes) -> Result<Vec<String>> {
+        let mut endpoints = nodes.cluster.endpoints();
+        if self.args.clients == Clients::All {
+            return Ok(endpoints);
+        }
+        let [leader, ..] = nodes.leader_first()?;
+        let leader = endpoints.remove(leader);
+        Ok(if self.args.clients == Clients::Leader { vec![leader] } else { endpoints })
+    }
+
+    /// Measures for the usual time, while nothing happens to the nodes.
+    pub(super) fn measure_calm(
+        &mut self,
+        nodes: &mut Nodes,
+        label: &str,
+        flags: &str,
+    ) -> Result<Report> {
+        let length = self.length();
+        self.measure(nodes, label, flags, |nodes, _| nodes.sleep(length))
+    }
+
+    /// Saves the results, removes the data, and returns a line that sums the scenario up.
+    pub(super) fn close(self) -> Result<String> {
+        self.clear()?;
+        fs::write(self.out().join("results.json"), serde_json::to_string(&self.results)?)?;
+        Ok(self.results.summary())
+    }
+
+    /// Removes the last cluster's directory, but for the nodes' messages.
+    fn clear(&self) -> Result<()> {
+        let dir = self.dir.path().join("cluster");
+        for entry in fs::read_dir(&dir).into_iter().flatten().flatten() {
+            if entry.path().extension().is_some_and(|it| it == "log") {
+                let name = format!("cluster{}-{}", self.clusters_made, entry.file_name().display());
+                fs::copy(entry.path(), self.out().join(name))?;
+            }
+        }
+        Ok(remove_dir_if_present(&dir)?)
+    }
+
+    fn out(&self) -> PathBuf {
+        self.args.out.join(self.name)
+    }
+}

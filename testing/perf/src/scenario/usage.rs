@@ -1,0 +1,154 @@
+//! What the nodes cost, as the kernel counts it.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::{fmt, fs};
+
+use serde::Serialize;
+
+use tidemark_harness::cluster::node_name;
+
+/// The unit of `/proc/<pid>/stat`, which Linux fixes whatever its own clock does.
+const TICKS_A_SECOND: f64 = 100.0;
+
+/// One process's totals since it started.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Totals {
+    pub cpu_s: f64,
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+    pub peak_memory_bytes: u64,
+    pub open_files: usize,
+}
+
+/// Follows processes that come and go. What one uses after the last look at it is missed.
+#[derive(Default)]
+pub(super) struct Meter {
+    /// By process id: the totals when the meter started, and the latest.
+    processes: BTreeMap<u32, (Totals, Totals)>,
+    peak_disk_bytes: u64,
+}
+
+/// The cost of one measurement. CPU and disk traffic are of all nodes, the peaks of any one.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(super) struct Usage {
+    pub cores: f64,
+    pub cpu_us_per_write: f64,
+    pub disk_bytes_per_write: f64,
+    /// Since the process started.
+    pub peak_memory_bytes: u64,
+    pub peak_disk_bytes: u64,
+    pub open_files: usize,
+}
+
+impl Totals {
+    /// `None` if the process is gone.
+    pub(super) fn of(pid: u32) -> Option<Self> {
+        let read = |name| fs::read_to_string(format!("/proc/{pid}/{name}")).ok();
+        let field = |text: &str, name| {
+            let line = text.lines().find_map(|line| line.strip_prefix(name))?;
+            line.split_whitespace().next()?.parse::<u64>().ok()
+        };
+        let (stat, io, status) = (read("stat")?, read("io")?, read("status")?);
+        // User and system time are the 12th and 13th fields after the program's name.
+        let ticks = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        Some(Self {
+            cpu_s: ticks.map(|it| it.parse::<f64>().ok()).sum::<Option<f64>>()? / TICKS_A_SECOND,
+            read_bytes: field(&io, "read_bytes:")?,
+            written_bytes: field(&io, "write_bytes:")?,
+            peak_memory_bytes: field(&status, "VmHWM:")? << 10,
+            open_files: fs::read_dir(format!("/proc/{pid}/fd")).ok()?.count(),
+        })
+    }
+}
+
+impl Meter {
+    /// Counts from now for these processes, and from their start for any others.
+    pub(super) fn start(pids: impl Iterator<Item = u32>) -> Self {
+        let now = |pid| Totals::of(pid).map(|totals| (pid, (totals, totals)));
+        Self { processes: pids.filter_map(now).collect(), peak_disk_bytes: 0 }
+    }
+
+    pub(super) fn look(&mut self, pid: u32, data_dir: &Path) {
+        if let Some(totals) = Totals::of(pid) {
+            self.processes.entry(pid).or_default().1 = totals;
+        }
+        self.peak_disk_bytes = self.peak_disk_bytes.max(dir_bytes(data_dir));
+    }
+
+    pub(super) fn usage(&self, seconds: f64, writes: u64) -> Usage {
+        let all = || self.processes.values();
+        let cpu_s: f64 = all().map(|(first, last)| last.cpu_s - first.cpu_s).sum();
+        let written: u64 =
+            all().map(|(first, last)| last.written_bytes - first.written_bytes).sum();
+        Usage {
+            cores: cpu_s / seconds,
+            cpu_us_per_write: cpu_s * 1e6 / writes.max(1) as f64,
+            disk_bytes_per_write: written as f64 / writes.max(1) as f64,
+            peak_memory_bytes: all().map(|(_, last)| last.peak_memory_bytes).max().unwrap_or(0),
+            peak_disk_bytes: self.peak_disk_bytes,
+            open_files: all().map(|(_, last)| last.open_files).max().unwrap_or(0),
+        }
+    }
+}
+
+impl fmt::Display for Usage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { cores, cpu_us_per_write, disk_bytes_per_write, open_files, .. } = self;
+        let (memory, disk) = (self.peak_memory_bytes >> 20, self.peak_disk_bytes >> 20);
+        write!(
+            f,
+            "  nodes    {cores:.1} cores in all; {cpu_us_per_write:.0} us of CPU and \
+             {disk_bytes_per_write:.0} disk bytes a write\n  \
+             a node   at most {memory} MiB of memory, {disk} MiB of disk, {open_files} open files"
+        )
+    }
+}
+
+/// Calls `visit` for each file under `dir`. Files that vanish meanwhile are passed over.
+pub(super) fn each_file(dir: &Path, visit: &mut impl FnMut(&fs::DirEntry)) {
+    for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
+        if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+            each_file(&entry.path(), visit);
+        } else {
+            visit(&entry);
+        }
+    }
+}
+
+/// The disk space that the files under `dir` take. A checkpoint's hard links count once.
+pub(super) fn dir_bytes(dir: &Path) -> u64 {
+    use std::os::unix::fs::MetadataExt;
+    let mut files = BTreeMap::new();
+    each_file(dir, &mut |file| {
+        files.extend(file.metadata().map(|it| (it.ino(), it.blocks() * 512)));
+    });
+    files.values().sum()
+}
+
+/// The traffic between the nodes during one measurement.
+#[derive(Serialize)]
+pub(super) struct LinkTraffic {
+    /// Indexed by the sending node, and then by the receiving node.
+    mbit_per_second: Vec<Vec<f64>>,
+}
+
+impl LinkTraffic {
+    /// Compares two readings of the links' byte counters.
+    pub(super) fn between(before: &[Vec<u64>], after: &[Vec<u64>], seconds: f64) -> Self {
+        let rate = |(before, after): (&u64, &u64)| (after - before) as f64 * 8.0 / 1e6 / seconds;
+        let senders = before.iter().zip(after);
+        let rates = senders.map(|(before, after)| before.iter().zip(after).map(rate).collect());
+        Self { mbit_per_second: rates.collect() }
+    }
+}
+
+impl fmt::Display for LinkTraffic {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "  links    Mbit/s sent to peers:")?;
+        for (node, links) in self.mbit_per_second.iter().enumerate() {
+            write!(f, " {} {:.0}", node_name(node), links.iter().sum::<f64>())?;
+        }
+        Ok(())
+    }
+}
