@@ -15,17 +15,17 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
 use crate::api::admission::Caller;
-use crate::api::backend::Permit;
+use crate::api::backend::Attempt;
 use crate::event::Event;
 use crate::observe::metrics::{Metrics, Stage};
-use crate::observe::reporter::Publisher;
-use crate::observe::stage_timer::Stopwatch;
+use crate::observe::reporter::StatusReporter;
+use crate::observe::stage_timer::StageTimer;
 use crate::peer::catch_up::CatchUp;
-use crate::peer::{Links, NetEvent, RosterPublisher};
+use crate::peer::{Links, PeerEvent, RosterPublisher};
 use crate::run::{Exit, NodeError};
 use crate::workers::apply::{Applier, Report};
 use crate::workers::readers::Readers;
-use crate::workers::snapshot_barrier::Gate;
+use crate::workers::snapshot_barrier::SnapshotBarrier;
 use crate::workers::space::SpaceMonitor;
 
 /// Under overload, the most events that one round takes before it sends what they caused.
@@ -35,13 +35,13 @@ pub(crate) struct Driver {
     pub core: Core<Caller>,
     pub log: Arc<Log>,
     pub applier: Arc<Applier>,
-    pub gate: Arc<Gate>,
+    pub barrier: Arc<SnapshotBarrier>,
     pub links: Links,
     pub roster: RosterPublisher,
     pub readers: Readers,
     pub catch_up: CatchUp,
-    pub publisher: Publisher,
-    pub stopwatch: Stopwatch,
+    pub reporter: StatusReporter,
+    pub stage_timer: StageTimer,
     pub watchdog: Watchdog,
     pub space: Arc<SpaceMonitor>,
     pub metrics: Arc<Metrics>,
@@ -90,9 +90,9 @@ impl Driver {
             self.check_health(now);
             self.core.tick();
             self.links.connect_to(self.core.replica().addresses());
-            self.publisher.tick(self.core.replica());
+            self.reporter.tick(self.core.replica());
             let is_regrowing = self.core.replica().identity().membership.voters_min > 0;
-            self.catch_up.pace.set_suspended(is_regrowing);
+            self.catch_up.throttle.set_suspended(is_regrowing);
         }
 
         let mut outputs = std::mem::take(&mut self.outputs);
@@ -105,10 +105,10 @@ impl Driver {
         self.readers.submit(now);
 
         let replica = self.core.replica();
-        self.gate.open_through(replica.durable_commit());
+        self.barrier.open_through(replica.durable_commit());
         let limit = replica.watch_limit();
         self.watch_limit.send_if_modified(|known| std::mem::replace(known, limit) != limit);
-        self.publisher.watch_elections(replica);
+        self.reporter.watch_elections(replica);
         let succeeded = !replica.is_leader() && replica.leader().is_some();
         drop(self.retiring.take_if(|_| succeeded));
         Continue(())
@@ -140,31 +140,31 @@ impl Driver {
     fn handle(&mut self, event: Event, now: Instant) -> Flow {
         match event {
             Event::Call(caller, job) => {
-                let Permit { allowance, cancellation, .. } = &caller.permit;
+                let Attempt { allowance, cancellation, .. } = &caller.attempt;
                 let (allowance, cancellation) = (*allowance, cancellation.clone());
                 self.core.handle_call(caller, job, allowance, cancellation);
             }
-            Event::Net(NetEvent::Messages(from, messages)) => {
+            Event::Peer(PeerEvent::Messages(from, messages)) => {
                 for message in messages {
                     // The membership may have changed since the message was read. The connection
                     // sees that too, and closes.
                     if self.roster.update(self.core.replica()).check_name(&from).is_err() {
                         break;
                     }
-                    self.stopwatch.received(&message, now);
+                    self.stage_timer.received(&message, now);
                     self.core.handle_message(&from.name, message);
                 }
             }
-            Event::Net(NetEvent::Up(name)) => self.core.handle_link_up(&name),
-            Event::Net(NetEvent::Down(name)) => self.core.handle_link_down(&name),
-            Event::Net(NetEvent::InboundOpened(name)) => self.links.hurry(&name),
-            Event::Net(NetEvent::InboundClosed(name)) => self.core.handle_messages_lost(&name),
+            Event::Peer(PeerEvent::Up(name)) => self.core.handle_link_up(&name),
+            Event::Peer(PeerEvent::Down(name)) => self.core.handle_link_down(&name),
+            Event::Peer(PeerEvent::InboundOpened(name)) => self.links.hurry(&name),
+            Event::Peer(PeerEvent::InboundClosed(name)) => self.core.handle_messages_lost(&name),
             Event::Log(Notice::Failed(error)) => self.handle_failure(error.into())?,
             Event::Log(notice) => {
                 if let (Notice::Synced { ticket } | Notice::Durable { ticket }, Tier::Strict)
                 | (Notice::Written { ticket }, Tier::Relaxed) = (&notice, self.log.config().tier)
                 {
-                    self.stopwatch.appended(*ticket, now);
+                    self.stage_timer.appended(*ticket, now);
                 }
                 self.core.replica_mut().handle_notice(&notice);
             }
@@ -208,7 +208,7 @@ impl Driver {
         match report {
             Report::Applied(progress) => {
                 replica.handle_applied(progress.position.index, progress.hash);
-                self.stopwatch.applied(progress.position.index, now);
+                self.stage_timer.applied(progress.position.index, now);
                 self.applied.send_replace(progress.position.index.0);
             }
             Report::Hash(progress) => replica.handle_hash(progress.position.index, progress.hash),
@@ -238,7 +238,7 @@ impl Driver {
     fn perform(&mut self, output: Output<Caller>, now: Instant) -> Flow {
         match output {
             Output::Send(to, message) => {
-                self.stopwatch.sent(&message, now);
+                self.stage_timer.sent(&message, now);
                 self.links.send(&to, message);
             }
             Output::Answer(caller, answer) => caller.answer(answer),
@@ -266,7 +266,7 @@ impl Driver {
                 };
                 assert_eq!(ticket, expected, "only the replica may submit to the log");
                 if last.is_some() {
-                    self.stopwatch.appending(
+                    self.stage_timer.appending(
                         ticket,
                         last.filter(|_| self.core.replica().is_leader()),
                         now,
@@ -274,7 +274,7 @@ impl Driver {
                 }
             }
             Action::Apply { through, entries } => {
-                self.stopwatch.committed(through, now);
+                self.stage_timer.committed(through, now);
                 self.applier.apply(through, entries);
             }
             Action::ReadLog { from, through } => self.catch_up.read_log(from, through),

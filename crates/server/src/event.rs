@@ -12,12 +12,12 @@ use tidemark_store::StagedCheckpoint;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::api::admission::Caller;
-use crate::peer::NetEvent;
+use crate::peer::PeerEvent;
 use crate::workers::apply::Report;
 
 pub(crate) enum Event {
     Call(Caller, Operation),
-    Net(NetEvent),
+    Peer(PeerEvent),
     Log(Notice),
     State(Report),
     /// Writes that are ready to be judged, and when the first of them was handed out.

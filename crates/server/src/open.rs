@@ -19,19 +19,19 @@ pub(crate) struct Opened {
 /// Every step leaves the disk so that a crash, and then this again, gets to the same place.
 pub(crate) fn open(
     config: &Config,
-    gate: &SnapshotGuard,
+    barrier: &SnapshotGuard,
     inbox: Inbox,
 ) -> Result<Opened, NodeError> {
     crate::recover::restore::refuse_if_unfinished(&config.data_dir)?;
     let mut found = examine(&config.for_log())?;
-    let mut store = open_state(config, gate)?;
+    let mut store = open_state(config, barrier)?;
     let replica_config = config.for_replica(fastrand::u64(..));
     let start = loop {
         match boot(&replica_config, &found, state_found(&store)?)? {
             Boot::Start(start) => break *start,
-            Boot::DiscardState => store = set_state_aside(store, config, gate)?,
+            Boot::DiscardState => store = set_state_aside(store, config, barrier)?,
             Boot::Wipe => {
-                store = set_state_aside(store, config, gate)?;
+                store = set_state_aside(store, config, barrier)?;
                 drop(found);
                 Log::set_aside(Arc::new(RealDisk), config.for_log())?;
                 found = examine(&config.for_log())?;
@@ -56,9 +56,9 @@ pub(crate) fn open(
     Ok(Opened { log, store: Arc::new(store), replica })
 }
 
-fn open_state(config: &Config, gate: &SnapshotGuard) -> Result<Store, NodeError> {
+fn open_state(config: &Config, barrier: &SnapshotGuard) -> Result<Store, NodeError> {
     let (store, damage) =
-        Store::open_or_discard(&config.state_dir(), config.for_store(), gate.clone())?;
+        Store::open_or_discard(&config.state_dir(), config.for_store(), barrier.clone())?;
     if let Some(damage) = damage {
         tracing::error!("{damage}");
     }
@@ -69,13 +69,13 @@ fn open_state(config: &Config, gate: &SnapshotGuard) -> Result<Store, NodeError>
 fn set_state_aside(
     store: Store,
     config: &Config,
-    gate: &SnapshotGuard,
+    barrier: &SnapshotGuard,
 ) -> Result<Store, NodeError> {
     if store.progress().position.index.0 == 0 {
         return Ok(store);
     }
     store.set_aside()?;
-    open_state(config, gate)
+    open_state(config, barrier)
 }
 
 /// A log with no readable vote is set aside: the node comes back as an empty disk does (rule 7).

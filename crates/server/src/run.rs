@@ -14,28 +14,28 @@ use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 
-use crate::api::admission::{Door, Files};
-use crate::api::{self, Front, ListenError, Listeners};
+use crate::api::admission::{Admission, Files};
+use crate::api::{self, ApiServer, ListenError, Listeners};
 use crate::config::Config;
 use crate::driver::Driver;
 use crate::event::{Event, Inbox};
 use crate::formats::{self, Entries, FormatError};
 use crate::net::tls::{self, PeerTls, Reloader, TlsError};
 use crate::observe::metrics::Metrics;
-use crate::observe::reporter::{Publisher, Seen};
+use crate::observe::reporter::{Seen, StatusReporter};
 use crate::observe::set_aside::SetAside;
-use crate::observe::stage_timer::Stopwatch;
+use crate::observe::stage_timer::StageTimer;
 use crate::open::{Opened, open};
 use crate::peer::catch_up::CatchUp;
 use crate::peer::transfer::{Transfer, TransferConfig};
-use crate::peer::{Greeter, Links, Occupants, PeerListener, RosterPublisher};
+use crate::peer::{Handshake, Links, Occupants, PeerListener, RosterPublisher};
 use crate::worker::Worker;
 use crate::workers::apply::Applier;
 use crate::workers::readers::Readers;
 use crate::workers::scrub::Scrubber;
-use crate::workers::snapshot_barrier::Gate;
+use crate::workers::snapshot_barrier::SnapshotBarrier;
 use crate::workers::space::{Ballast, SpaceMonitor};
-use crate::workers::throttle::Pace;
+use crate::workers::throttle::IoThrottle;
 
 /// How long a stopping node waits for its disk. After that it leaves as if it had been killed.
 const CLOSE_TIME_MAX: Duration = Duration::from_secs(10);
@@ -116,7 +116,7 @@ pub fn run(config: &Config) -> Result<Exit, NodeError> {
             return Ok(Exit::Stopped);
         }
     };
-    let Node { front, peer_listener, reloader, inbox, mut ended, disks } = node;
+    let Node { api_server, peer_listener, reloader, inbox, mut ended, disks } = node;
     background.spawn(reloader.run(hangup));
     let outcome = background.block_on(async {
         tokio::select! {
@@ -128,14 +128,14 @@ pub fn run(config: &Config) -> Result<Exit, NodeError> {
         let (done, handed_over) = oneshot::channel();
         inbox.post(Event::HandOver(done));
         drop(tokio::time::timeout(2 * config.election_timeout, handed_over).await);
-        front.stop();
+        api_server.stop();
         inbox.post(Event::Stop);
         ended.await
     });
     drop(peer_listener);
     background.shutdown_background();
 
-    // After a failure too: only closing shuts the gate, at which the state's last flush would wait.
+    // After a failure too: only closing shuts the barrier, at which the state's last flush would wait.
     let outcome = outcome.unwrap_or_else(|_| Err(NodeError::Refused("the driver panicked".into())));
     let flush_state = matches!(outcome, Ok(Exit::Stopped));
     let (closed, is_closed) = std::sync::mpsc::channel();
@@ -154,7 +154,7 @@ pub fn run(config: &Config) -> Result<Exit, NodeError> {
 }
 
 struct Node {
-    front: Front,
+    api_server: ApiServer,
     peer_listener: Worker,
     reloader: Reloader,
     inbox: Inbox,
@@ -165,7 +165,7 @@ struct Node {
 struct Disks {
     log: Arc<Log>,
     applier: Arc<Applier>,
-    gate: Arc<Gate>,
+    barrier: Arc<SnapshotBarrier>,
     scrubber: Option<Scrubber>,
 }
 
@@ -174,11 +174,11 @@ impl Disks {
     fn open(
         config: &Config,
         inbox: &Inbox,
-        pace: &Arc<Pace>,
+        throttle: &Arc<IoThrottle>,
         watchdog: &Watchdog,
     ) -> Result<(Self, Arc<Store>, Replica), NodeError> {
-        let gate = Arc::new(Gate::new(inbox.clone()));
-        let flush_gate = gate.clone();
+        let barrier = Arc::new(SnapshotBarrier::new(inbox.clone()));
+        let flush_gate = barrier.clone();
         let flush_gate: SnapshotGuard = Arc::new(move |index| flush_gate.pass(index));
         let Opened { log, store, replica } = open(config, &flush_gate, inbox.clone())?;
 
@@ -187,16 +187,17 @@ impl Disks {
         let applier = Applier::start(
             store.clone(),
             &log.reader(),
-            pace.clone(),
+            throttle.clone(),
             config.for_applier(),
             watchdog,
             report,
         )?;
         let rot = inbox.clone();
         let rot = move |through| rot.post(Event::Rot(through));
-        let scrub = |scrub| Scrubber::start(store.clone(), log.reader(), pace.clone(), scrub, rot);
+        let scrub =
+            |scrub| Scrubber::start(store.clone(), log.reader(), throttle.clone(), scrub, rot);
         let scrubber = config.for_scrub().map(scrub).transpose()?;
-        let disks = Self { log: Arc::new(log), applier: Arc::new(applier), gate, scrubber };
+        let disks = Self { log: Arc::new(log), applier: Arc::new(applier), barrier, scrubber };
         Ok((disks, store, replica))
     }
 
@@ -206,9 +207,9 @@ impl Disks {
         let reader = self.log.reader();
         let closed = Arc::into_inner(self.log).map_or(Ok(()), Log::close);
         if closed.is_ok() && flush_state {
-            self.gate.open_through(reader.terms().last().index);
+            self.barrier.open_through(reader.terms().last().index);
         }
-        self.gate.shut();
+        self.barrier.shut();
         drop(self.applier);
         Ok(closed?)
     }
@@ -221,14 +222,14 @@ impl Node {
         let (peers, tls) = listen_for_peers(config)?;
         formats::check_data_dir(&config.data_dir, Entries::Newest)?;
 
-        let ((inbox, events), pace) = (Inbox::new(), Arc::new(config.pace()));
+        let ((inbox, events), throttle) = (Inbox::new(), Arc::new(config.throttle()));
         let watchdog = Watchdog::default();
-        let (disks, store, replica) = Disks::open(config, &inbox, &pace, &watchdog)?;
-        let Disks { log, applier, gate, .. } = &disks;
+        let (disks, store, replica) = Disks::open(config, &inbox, &throttle, &watchdog)?;
+        let Disks { log, applier, barrier, .. } = &disks;
         let space = SpaceMonitor::start(config, log, &store, inbox.clone())?;
         let metrics = Arc::new(Metrics::new(Arc::downgrade(log)));
         let transfer =
-            Arc::new(Transfer::new(store.clone(), pace.clone(), TransferConfig::default()));
+            Arc::new(Transfer::new(store.clone(), throttle.clone(), TransferConfig::default()));
         let expiring = transfer.clone();
         background.spawn(async move { expiring.expire().await });
 
@@ -239,13 +240,17 @@ impl Node {
             watch_limit: watched_limit,
             log: log.reader(),
             store: store.clone(),
-            pace: pace.clone(),
+            throttle: throttle.clone(),
         };
         let call_time_max = config.tick() * CALL_TICKS_MAX as u32;
-        let door =
-            Arc::new(Door::new(inbox.clone(), 4 * config.queue_bytes_max(), call_time_max, files));
+        let admission = Arc::new(Admission::new(
+            inbox.clone(),
+            4 * config.queue_bytes_max(),
+            call_time_max,
+            files,
+        ));
         let roster = RosterPublisher::new(&replica);
-        let greeter = Greeter {
+        let handshake = Handshake {
             name: replica.identity().name.clone(),
             disk: replica.identity().disk,
             occupants: Occupants::new(),
@@ -256,15 +261,15 @@ impl Node {
         let catch_up = CatchUp {
             runtime: background.clone(),
             inbox: inbox.clone(),
-            greeter: greeter.clone(),
+            handshake: handshake.clone(),
             log: log.reader(),
-            pace: pace.clone(),
+            throttle: throttle.clone(),
             transfer: transfer.clone(),
         };
-        let publisher = Publisher {
+        let reporter = StatusReporter {
             name: config.name.clone(),
             tier: config.durability,
-            door: door.clone(),
+            admission: admission.clone(),
             store: store.clone(),
             transfer,
             metrics: metrics.clone(),
@@ -272,7 +277,7 @@ impl Node {
             space: space.clone(),
             seen: Seen::default(),
         };
-        publisher.publish(&replica);
+        reporter.publish(&replica);
 
         let sender = (config.threads(2) > 1).then(|| Worker::start("sender".into())).transpose()?;
         let core = Core::new(replica, config.for_core(), fastrand::u64(..), None);
@@ -282,13 +287,13 @@ impl Node {
             core,
             log: log.clone(),
             applier: applier.clone(),
-            gate: gate.clone(),
-            links: Links::new(greeter, inbox.clone(), 2 * config.queue_bytes_max(), sender),
+            barrier: barrier.clone(),
+            links: Links::new(handshake, inbox.clone(), 2 * config.queue_bytes_max(), sender),
             roster,
             readers,
             catch_up: catch_up.clone(),
-            publisher,
-            stopwatch: Stopwatch::new(metrics.clone(), pace),
+            reporter,
+            stage_timer: StageTimer::new(metrics.clone(), throttle),
             watchdog,
             space,
             metrics: metrics.clone(),
@@ -301,11 +306,11 @@ impl Node {
         let (driver, ended) = spawn_driver(driver.run(events, config.tick()))?;
         let peer_listener = accept_peers(peers, PeerListener::new(driver, catch_up))?;
 
-        wait_to_be_found(config, &door);
+        wait_to_be_found(config, &admission);
         let listeners = Listeners::bind(config)?;
         let reloader = Reloader::new(listeners.tls(), &tls, metrics.clone());
-        let front = Front::start(config, listeners, door, metrics)?;
-        Ok(Self { front, peer_listener, reloader, inbox, ended, disks })
+        let api_server = ApiServer::start(config, listeners, admission, metrics)?;
+        Ok(Self { api_server, peer_listener, reloader, inbox, ended, disks })
     }
 }
 
@@ -326,9 +331,9 @@ fn accept_peers(socket: std::net::TcpListener, listener: PeerListener) -> io::Re
 
 /// A client's balancer uses a node as soon as it can connect. So it cannot, for the moment that a
 /// healthy cluster takes to find this node.
-fn wait_to_be_found(config: &Config, door: &Door) {
+fn wait_to_be_found(config: &Config, admission: &Admission) {
     let patience = Instant::now() + 2 * config.election_timeout;
-    while !door.is_ready() && Instant::now() < patience {
+    while !admission.is_ready() && Instant::now() < patience {
         thread::sleep(Duration::from_millis(2));
     }
 }

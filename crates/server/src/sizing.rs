@@ -17,7 +17,7 @@ use crate::api::admission;
 use crate::config::{Config, Durability};
 use crate::workers::apply::ApplyConfig;
 use crate::workers::scrub::ScrubConfig;
-use crate::workers::throttle::{Pace, PaceConfig};
+use crate::workers::throttle::{IoThrottle, ThrottleConfig};
 
 /// A cluster redials a silent member at least this often at the default election timeout, even if
 /// that member's machine was off and never refused a connection.
@@ -147,12 +147,12 @@ impl Config {
         (bytes_per_sec > 0).then(|| ScrubConfig { bytes_per_sec, ..ScrubConfig::default() })
     }
 
-    pub(crate) fn pace(&self) -> Pace {
-        let (ceiling, default) = (self.background_bytes_per_second, PaceConfig::default());
+    pub(crate) fn throttle(&self) -> IoThrottle {
+        let (ceiling, default) = (self.background_bytes_per_second, ThrottleConfig::default());
         if ceiling == 0 {
-            return Pace::off();
+            return IoThrottle::off();
         }
-        Pace::new(PaceConfig {
+        IoThrottle::new(ThrottleConfig {
             floor_bytes_per_sec: default.floor_bytes_per_sec.min(ceiling),
             ceiling_bytes_per_sec: ceiling,
             ..default

@@ -50,7 +50,7 @@ impl Feed {
     }
 
     /// Reads on from `from`, blocking. What is read far behind `limit` is background work: it
-    /// bypasses the page cache, and its size is added to `old_bytes` for the caller to pace.
+    /// bypasses the page cache, and its size is added to `old_bytes` for the caller to throttle.
     pub fn read(
         &self,
         log: &Reader,

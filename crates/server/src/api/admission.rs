@@ -17,9 +17,9 @@ use tidemark_replica::{Change, DiskId, WatchLimit, WatchRefusal};
 use tidemark_store::Store;
 use tokio::sync::{oneshot, watch};
 
-use crate::api::backend::{Admin, Backend, Permit};
+use crate::api::backend::{Admin, Attempt, Backend};
 use crate::event::{Event, Inbox};
-use crate::workers::throttle::Pace;
+use crate::workers::throttle::IoThrottle;
 
 /// What a call costs in memory beyond its request.
 const CALL_OVERHEAD_BYTES: usize = 2 << 10;
@@ -32,8 +32,8 @@ pub(crate) const WRITES_MAX: usize = 3072;
 #[derive(Debug)]
 pub(crate) struct Caller {
     answer: oneshot::Sender<Answer>,
-    _room: Room,
-    pub permit: Permit,
+    _permit: Permit,
+    pub attempt: Attempt,
 }
 
 impl Caller {
@@ -43,7 +43,7 @@ impl Caller {
 }
 
 #[derive(Debug)]
-struct Room {
+struct Permit {
     used: Arc<Used>,
     bytes: usize,
     writes: usize,
@@ -55,14 +55,14 @@ struct Used {
     writes: AtomicUsize,
 }
 
-impl Drop for Room {
+impl Drop for Permit {
     fn drop(&mut self) {
         self.used.bytes.fetch_sub(self.bytes, Relaxed);
         self.used.writes.fetch_sub(self.writes, Relaxed);
     }
 }
 
-pub(crate) struct Door {
+pub(crate) struct Admission {
     inbox: Inbox,
     used: Arc<Used>,
     bytes_max: usize,
@@ -80,10 +80,10 @@ pub(crate) struct Files {
     pub watch_limit: watch::Receiver<Result<WatchLimit, WatchRefusal>>,
     pub log: Reader,
     pub store: Arc<Store>,
-    pub pace: Arc<Pace>,
+    pub throttle: Arc<IoThrottle>,
 }
 
-impl Door {
+impl Admission {
     pub fn new(inbox: Inbox, bytes_max: usize, call_time_max: Duration, files: Files) -> Self {
         let (used, status, header) = Default::default();
         Self { inbox, used, bytes_max, call_time_max, status, header, files }
@@ -102,15 +102,15 @@ impl Door {
         self.status.lock().ready
     }
 
-    async fn call(&self, operation: Operation, bytes: usize, permit: Permit) -> Answer {
+    async fn call(&self, operation: Operation, bytes: usize, attempt: Attempt) -> Answer {
         let is_read = operation.is_read();
         let (bytes, writes) = (bytes + CALL_OVERHEAD_BYTES, usize::from(!is_read));
-        let room = Room { used: self.used.clone(), bytes, writes };
+        let permit = Permit { used: self.used.clone(), bytes, writes };
         let used_bytes = self.used.bytes.fetch_add(bytes, Relaxed);
         let used_writes = self.used.writes.fetch_add(writes, Relaxed);
         // A connection's own calls count twice. So the more it has open, the sooner it is refused,
         // and the last of the room goes to those that have few.
-        let own = permit.other_units;
+        let own = attempt.other_units;
         if used_bytes + own * CALL_OVERHEAD_BYTES > self.bytes_max
             || (!is_read && used_writes + own >= WRITES_MAX)
         {
@@ -118,7 +118,7 @@ impl Door {
         }
         let (answer, answered) = oneshot::channel();
         let failure = if is_read { Failure::Unavailable } else { Failure::OutcomeUnknown };
-        self.inbox.post(Event::Call(Caller { answer, _room: room, permit }, operation));
+        self.inbox.post(Event::Call(Caller { answer, _permit: permit, attempt }, operation));
         self.await_answer(answered).await.unwrap_or_else(|why| Err(failure(why)))
     }
 
@@ -144,10 +144,10 @@ pub(crate) fn mismatch() -> Failure {
     Failure::OutcomeUnknown("the leader's answer was for another kind of request".to_owned())
 }
 
-impl Backend for Door {
-    async fn kv(&self, request: Arc<Request>, permit: Permit) -> Answer {
+impl Backend for Admission {
+    async fn kv(&self, request: Arc<Request>, attempt: Attempt) -> Answer {
         let bytes = request.encoded_len();
-        self.call(Operation::Kv(request), bytes, permit).await
+        self.call(Operation::Kv(request), bytes, attempt).await
     }
 
     fn header(&self, revision: i64) -> ResponseHeader {
@@ -165,7 +165,7 @@ impl Backend for Door {
             Admin::Remove(id) => Operation::Change(Change::Remove(DiskId(id))),
             Admin::MoveLeader(id) => Operation::MoveLeader(DiskId(id)),
         };
-        let Reply::Members(membership) = self.call(operation, 0, Permit::default()).await? else {
+        let Reply::Members(membership) = self.call(operation, 0, Attempt::default()).await? else {
             return Err(mismatch());
         };
         Ok(membership.members.iter().map(|member| MemberStatus::of(member, None)).collect())
@@ -191,7 +191,7 @@ impl Backend for Door {
         &self.files.store
     }
 
-    fn pace(&self) -> &Pace {
-        &self.files.pace
+    fn throttle(&self) -> &IoThrottle {
+        &self.files.throttle
     }
 }

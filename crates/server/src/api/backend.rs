@@ -12,7 +12,7 @@ use tidemark_store::Store;
 use tokio::sync::{OwnedSemaphorePermit, watch};
 
 use crate::config::Address;
-use crate::workers::throttle::Pace;
+use crate::workers::throttle::IoThrottle;
 
 /// The node, as the front sees it.
 ///
@@ -23,7 +23,7 @@ pub trait Backend: Send + Sync + 'static {
     fn kv(
         &self,
         request: Arc<Request>,
-        permit: Permit,
+        attempt: Attempt,
     ) -> impl Future<Output = Result<Reply, Failure>> + Send;
 
     /// The header of a reply from this node that shows `revision`.
@@ -51,12 +51,12 @@ pub trait Backend: Send + Sync + 'static {
     fn store(&self) -> &Arc<Store>;
 
     /// The budget that backups, and watchers of old entries, share with other background work.
-    fn pace(&self) -> &Pace;
+    fn throttle(&self) -> &IoThrottle;
 }
 
 /// The terms on which one attempt at a call is made. The default is for the node's own small reads.
 #[derive(Debug, Default)]
-pub struct Permit {
+pub struct Attempt {
     /// What the attempt may use.
     pub allowance: Allowance,
     /// Set once nobody waits for the call.

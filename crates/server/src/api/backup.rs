@@ -69,7 +69,7 @@ async fn send_files(
             let read = move |_: &Store| Ok((file.next_piece()?.map(Bytes::copy_from_slice), file));
             (piece, file) = on_disk(backend, read).await?;
             let Some(piece) = piece else { break };
-            backend.pace().take_async(piece.len()).await;
+            backend.throttle().take_async(piece.len()).await;
             send_piece(piece, replies).await?;
         }
     }

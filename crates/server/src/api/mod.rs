@@ -56,13 +56,13 @@ const DRAIN_TIME_MAX: Duration = Duration::from_millis(500);
 const KEEPALIVE_IDLE: Duration = Duration::from_mins(1);
 
 /// The running front. Dropping it closes every connection at once.
-pub struct Front {
+pub struct ApiServer {
     /// The service's: whatever must end before we do holds a receiver.
     stopping: tokio::sync::watch::Sender<bool>,
     _workers: Vec<Worker>,
 }
 
-impl Front {
+impl ApiServer {
     /// Starts to serve.
     pub fn start<B: Backend>(
         config: &Config,

@@ -16,7 +16,7 @@ use super::own;
 use super::session::{Progress, Session};
 use super::watch::{Feed, Relay};
 use crate::api::admission::mismatch;
-use crate::api::backend::{Admin, Backend, Permit};
+use crate::api::backend::{Admin, Attempt, Backend};
 use crate::config::Config;
 use crate::observe::metrics::{Metrics, Stage};
 
@@ -83,7 +83,7 @@ impl<B: Backend> Service<B> {
     pub(super) async fn latest_revision(&self) -> Result<u64, Failure> {
         let key = Bytes::from_static(b"\0");
         let read = pb::RangeRequest { key, count_only: true, ..Default::default() };
-        let done = self.backend.kv(Arc::new(Request::Range(read)), Permit::default()).await?;
+        let done = self.backend.kv(Arc::new(Request::Range(read)), Attempt::default()).await?;
         Ok(encoded(done)?.revision.cast_unsigned())
     }
 

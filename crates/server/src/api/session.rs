@@ -1,6 +1,6 @@
 //! One connection's share of the node's work, so that a greedy client slows only itself.
 //!
-//! A call needs a permit from its connection before it goes to the backend, and waits for one if
+//! A call needs a attempt from its connection before it goes to the backend, and waits for one if
 //! the connection has used its share. Every call is first tried with a small allowance. One that
 //! turns out to need a long scan or a large reply comes back unapplied, and is sent again as a
 //! costly call. A connection has only two of those under way, and the backend serves them in the
@@ -18,7 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::budget::Account;
-use crate::api::backend::{Backend, Permit};
+use crate::api::backend::{Attempt, Backend};
 
 /// A connection's share of reads, and apart from those of writes. At 2 ms a call, one connection
 /// can still make 250,000 small writes a second.
@@ -136,9 +136,9 @@ async fn attempt(
     progress: &Progress,
 ) -> Result<Reply, Failure> {
     let cancellation = progress.cancellation.clone();
-    let permit = Permit { allowance, cancellation, turn: Some(turn), other_units };
+    let attempt = Attempt { allowance, cancellation, turn: Some(turn), other_units };
     progress.in_backend.store(true, Relaxed);
-    let answer = backend.kv(Arc::clone(request), permit).await;
+    let answer = backend.kv(Arc::clone(request), attempt).await;
     progress.in_backend.store(false, Relaxed);
     answer
 }

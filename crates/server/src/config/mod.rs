@@ -61,7 +61,7 @@ pub struct Config {
     pub election_timeout: Duration,
     /// The budget of background I/O; 0 is unpaced.
     pub background_bytes_per_second: u64,
-    /// The pace of the scrub; 0 is off.
+    /// The throttle of the scrub; 0 is off.
     pub scrub_bytes_per_second: u64,
     /// TLS towards clients.
     pub client_tls: Option<TlsFiles>,

@@ -7,7 +7,7 @@ use tidemark_core::status::{MemberStatus, PossibleLoss, Role, Status, TransferSt
 use tidemark_replica::{DiskId, ELECTION_TICKS, Member, Replica, Role as Seat};
 use tidemark_store::Store;
 
-use crate::api::admission::Door;
+use crate::api::admission::Admission;
 use crate::config::Durability;
 use crate::observe::metrics::Metrics;
 use crate::observe::set_aside::SetAside;
@@ -18,10 +18,10 @@ use crate::workers::space::SpaceMonitor;
 const FIRST_MENTION_TICKS: u64 = 4 * ELECTION_TICKS;
 const MENTION_TICKS: u64 = 100 * ELECTION_TICKS;
 
-pub(crate) struct Publisher {
+pub(crate) struct StatusReporter {
     pub name: String,
     pub tier: Durability,
-    pub door: Arc<Door>,
+    pub admission: Arc<Admission>,
     pub store: Arc<Store>,
     pub transfer: Arc<Transfer>,
     pub metrics: Arc<Metrics>,
@@ -39,7 +39,7 @@ pub(crate) struct Seen {
     waiting_ticks: u64,
 }
 
-impl Publisher {
+impl StatusReporter {
     /// Publishes at once if the leader has changed: a client may ask right after an election.
     pub fn watch_elections(&mut self, replica: &Replica) {
         let term = replica.term().0;
@@ -85,7 +85,7 @@ impl Publisher {
         let set_aside = self.set_aside.latest();
         let dispute = replica.dispute().map(|dispute| dispute.to_string());
         let warnings = dispute.clone().filter(|_| dispute != waiting).into_iter();
-        self.door.publish(Status {
+        self.admission.publish(Status {
             name: self.name.clone(),
             member_id: me.map_or(identity.disk, Member::public_id).0,
             cluster_id: membership.cluster.map_or(0, |cluster| cluster.cluster_id),

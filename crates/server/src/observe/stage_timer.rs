@@ -11,16 +11,16 @@ use tidemark_core::PeerMessage;
 use tidemark_log::{Index, Ticket};
 
 use crate::observe::metrics::{Metrics, Stage};
-use crate::workers::throttle::Pace;
+use crate::workers::throttle::IoThrottle;
 
 /// Batches beyond this, during a stall, go untimed.
 const TIMED_MAX: usize = 1024;
 /// A timed message with no answer after this long is forgotten.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(1);
 
-pub(crate) struct Stopwatch {
+pub(crate) struct StageTimer {
     metrics: Arc<Metrics>,
-    pace: Arc<Pace>,
+    throttle: Arc<IoThrottle>,
     appends: VecDeque<(Ticket, Instant)>,
     proposals: VecDeque<(Index, Instant)>,
     applies: VecDeque<(Index, Instant)>,
@@ -45,10 +45,10 @@ fn stop<K: Ord>(
     }
 }
 
-impl Stopwatch {
-    pub fn new(metrics: Arc<Metrics>, pace: Arc<Pace>) -> Self {
+impl StageTimer {
+    pub fn new(metrics: Arc<Metrics>, throttle: Arc<IoThrottle>) -> Self {
         let (appends, proposals, applies, forward, question) = Default::default();
-        Self { metrics, pace, appends, proposals, applies, forward, question }
+        Self { metrics, throttle, appends, proposals, applies, forward, question }
     }
 
     /// `proposed` is the last index, if this node leads.
@@ -64,7 +64,7 @@ impl Stopwatch {
     pub fn appended(&mut self, ticket: Ticket, now: Instant) {
         stop(&mut self.appends, &ticket, now, |took| {
             self.metrics.stage(Stage::Append, took);
-            self.pace.observe(took);
+            self.throttle.observe(took);
         });
     }
 
@@ -72,7 +72,7 @@ impl Stopwatch {
         start(&mut self.applies, index, now);
         stop(&mut self.proposals, &index, now, |took| {
             self.metrics.stage(Stage::Commit, took);
-            self.pace.observe(took);
+            self.throttle.observe(took);
         });
     }
 

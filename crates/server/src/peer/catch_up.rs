@@ -1,5 +1,5 @@
 //! The slow work of catching up, on both sides: old entries for a follower, and the state's
-//! transfer. It runs on the background runtime, under the pace, and never on the driver's thread.
+//! transfer. It runs on the background runtime, under the throttle, and never on the driver's thread.
 
 use std::io;
 use std::sync::Arc;
@@ -11,8 +11,8 @@ use tokio::runtime::Handle;
 use crate::event::{Event, Inbox};
 use crate::net::tls::Stream;
 use crate::peer::transfer::{Transfer, TransferError};
-use crate::peer::{Greeter, Peer, Purpose};
-use crate::workers::throttle::Pace;
+use crate::peer::{Handshake, Peer, Purpose};
+use crate::workers::throttle::IoThrottle;
 
 /// One append's worth. Live entries wait behind it, on the sender's thread and on the disk.
 const READ_BYTES_MAX: usize = 128 << 10;
@@ -21,15 +21,15 @@ const READ_BYTES_MAX: usize = 128 << 10;
 pub(crate) struct CatchUp {
     pub runtime: Handle,
     pub inbox: Inbox,
-    pub greeter: Greeter,
+    pub handshake: Handshake,
     pub log: Reader,
-    pub pace: Arc<Pace>,
+    pub throttle: Arc<IoThrottle>,
     pub transfer: Arc<Transfer>,
 }
 
 impl CatchUp {
     pub fn read_log(&self, from: Index, through: Index) {
-        let (log, pace, inbox) = (self.log.bulk(), self.pace.clone(), self.inbox.clone());
+        let (log, throttle, inbox) = (self.log.bulk(), self.throttle.clone(), self.inbox.clone());
         self.runtime.spawn_blocking(move || {
             // Many tiny entries are bounded by their number, as an append is.
             let through = through.min(from + READ_BYTES_MAX as u64 / 64);
@@ -40,7 +40,7 @@ impl CatchUp {
                 }
                 Vec::new()
             });
-            pace.take(entries.iter().map(|entry| entry.payload.len()).sum());
+            throttle.take(entries.iter().map(|entry| entry.payload.len()).sum());
             inbox.post(Event::LogRead(from, entries));
         });
     }
@@ -52,14 +52,15 @@ impl CatchUp {
             let (name, address, disk) = donor;
             tracing::info!("fetching the state from {name}, as of index {at_least} or later");
             let fetched = async {
-                let (stream, found) = this.greeter.dial(&name, &address, Purpose::Transfer).await?;
+                let (stream, found) =
+                    this.handshake.dial(&name, &address, Purpose::Transfer).await?;
                 if found.disk != disk {
                     return Err(TransferError::Declined("it has another disk now".to_owned()));
                 }
                 // Whatever a donor sends after its removal must not become our state.
                 tokio::select! {
                     biased;
-                    refusal = this.greeter.not_a_member(&name, disk) => Err(refusal.into()),
+                    refusal = this.handshake.not_a_member(&name, disk) => Err(refusal.into()),
                     fetched = this.transfer.fetch(stream, disk.0, at_least) => fetched,
                 }
             };
@@ -83,7 +84,7 @@ impl CatchUp {
         };
         tokio::select! {
             biased;
-            refusal = self.greeter.not_a_member(&peer.name, peer.disk) => Err(refusal),
+            refusal = self.handshake.not_a_member(&peer.name, peer.disk) => Err(refusal),
             () = serve => Ok(()),
         }
     }

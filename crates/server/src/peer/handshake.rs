@@ -49,7 +49,7 @@ pub(crate) struct Hello {
 
 /// This node's side of every handshake.
 #[derive(Clone)]
-pub(crate) struct Greeter {
+pub(crate) struct Handshake {
     pub name: Name,
     pub disk: DiskId,
     pub occupants: Occupants,
@@ -59,7 +59,7 @@ pub(crate) struct Greeter {
     pub patience: Duration,
 }
 
-impl Greeter {
+impl Handshake {
     /// Connects to `name` at `address`, and returns the hello of whoever answers there.
     pub async fn dial(
         &self,

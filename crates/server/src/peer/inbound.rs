@@ -17,7 +17,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 
 use super::frame::{Frames, MESSAGE_BYTES_MAX, invalid};
-use super::{Greeter, NetEvent, Peer, Purpose};
+use super::{Handshake, Peer, PeerEvent, Purpose};
 use crate::event::{Event, Inbox};
 use crate::net::connection_pool::ConnectionPool;
 use crate::net::tls::Stream;
@@ -29,7 +29,7 @@ const COMPLAINT_GAP: Duration = Duration::from_secs(5);
 
 /// Accepts the connections of peers, and serves them for as long as they are trusted.
 pub(crate) struct PeerListener {
-    greeter: Greeter,
+    handshake: Handshake,
     inbox: Inbox,
     driver: Handle,
     catch_up: CatchUp,
@@ -48,7 +48,7 @@ impl PeerListener {
     /// Messages are read on the `driver`'s runtime, and state transfers are served by `catch_up`.
     pub fn new(driver: Handle, catch_up: CatchUp) -> Self {
         Self {
-            greeter: catch_up.greeter.clone(),
+            handshake: catch_up.handshake.clone(),
             inbox: catch_up.inbox.clone(),
             driver,
             catch_up,
@@ -75,7 +75,7 @@ impl PeerListener {
     }
 
     async fn admit(self: &Arc<Self>, mut socket: TcpStream, from: SocketAddr) -> io::Result<()> {
-        let purpose = hold(&self.silent, from.ip(), self.greeter.purpose_of(&mut socket)).await?;
+        let purpose = hold(&self.silent, from.ip(), self.handshake.purpose_of(&mut socket)).await?;
         let runtime = match purpose {
             Purpose::Control | Purpose::Bulk => &self.driver,
             Purpose::Transfer => &self.catch_up.runtime,
@@ -85,7 +85,7 @@ impl PeerListener {
             let _entered = runtime.enter();
             TcpStream::from_std(socket.into_std()?)?
         };
-        let handshake = Box::pin(self.greeter.greet(socket));
+        let handshake = Box::pin(self.handshake.greet(socket));
         let (stream, peer) = hold(&self.handshaking, from.ip(), handshake).await?;
         let this = self.clone();
         runtime.spawn(async move {
@@ -100,9 +100,9 @@ impl PeerListener {
         if purpose == Purpose::Transfer {
             return self.while_trusted(&peer, self.catch_up.donate(stream, &peer)).await;
         }
-        self.inbox.post(Event::Net(NetEvent::InboundOpened(peer.name.clone())));
+        self.inbox.post(Event::Peer(PeerEvent::InboundOpened(peer.name.clone())));
         let ended = self.while_trusted(&peer, self.read_messages(stream, &peer)).await;
-        self.inbox.post(Event::Net(NetEvent::InboundClosed(peer.name.clone())));
+        self.inbox.post(Event::Peer(PeerEvent::InboundClosed(peer.name.clone())));
         ended
     }
 
@@ -113,33 +113,33 @@ impl PeerListener {
         peer: &Peer,
         work: impl Future<Output = io::Result<()>>,
     ) -> io::Result<()> {
-        let is_listed = self.greeter.roster.borrow().lists(&peer.name);
+        let is_listed = self.handshake.roster.borrow().lists(&peer.name);
         let pool = if is_listed { &self.listed } else { &self.unlisted };
         tokio::select! {
             biased;
             ended = hold(pool, peer.name.clone(), work) => ended,
-            refusal = self.greeter.distrusted(peer) => Err(refusal),
+            refusal = self.handshake.distrusted(peer) => Err(refusal),
         }
     }
 
     async fn read_messages(&self, mut stream: Stream, peer: &Arc<Peer>) -> io::Result<()> {
-        let mut caller = self.greeter.occupants.check(&peer.name, peer.process);
+        let mut caller = self.handshake.occupants.check(&peer.name, peer.process);
         let mut frames = Frames::new(MESSAGE_BYTES_MAX);
         loop {
             frames.fill(&mut stream).await?;
-            caller.admit(self.greeter.patience).await?;
+            caller.admit(self.handshake.patience).await?;
             let mut messages = Vec::new();
             while let Some(body) = frames.take()? {
                 let message = PeerMessage::decode(body).map_err(invalid)?;
                 if let PeerMessage::Replica(message) = &message
                     && let Some(address) = message.claimed_address()
                 {
-                    self.greeter.roster.borrow().check_claimed_address(peer, address)?;
+                    self.handshake.roster.borrow().check_claimed_address(peer, address)?;
                 }
                 messages.push(message);
             }
             if !messages.is_empty() {
-                self.inbox.post(Event::Net(NetEvent::Messages(peer.clone(), messages)));
+                self.inbox.post(Event::Peer(PeerEvent::Messages(peer.clone(), messages)));
             }
         }
     }

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use tidemark_core::PeerMessage;
 use tidemark_replica::Name;
 
-pub(crate) use self::handshake::{Greeter, Purpose};
+pub(crate) use self::handshake::{Handshake, Purpose};
 pub(crate) use self::inbound::PeerListener;
 pub(crate) use self::occupants::Occupants;
 pub(crate) use self::outbound::Links;
@@ -28,7 +28,7 @@ pub(crate) use self::roster::{Peer, RosterPublisher};
 
 /// What the connections tell the core.
 #[derive(Debug)]
-pub(crate) enum NetEvent {
+pub(crate) enum PeerEvent {
     Messages(Arc<Peer>, Vec<PeerMessage>),
     /// Both of our connections to that name are up.
     Up(Name),

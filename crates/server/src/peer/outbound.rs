@@ -21,7 +21,7 @@ use tokio::sync::Notify;
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::occupants::Occupancy;
-use super::{Greeter, NetEvent, Purpose, frame};
+use super::{Handshake, PeerEvent, Purpose, frame};
 use crate::event::{Event, Inbox};
 use crate::net::tls::Stream;
 use crate::worker::Worker;
@@ -44,7 +44,7 @@ struct Weighing {
 
 /// The connections to every other member.
 pub(crate) struct Links {
-    greeter: Greeter,
+    handshake: Handshake,
     inbox: Inbox,
     queue_bytes_max: usize,
     /// A node with little memory has none.
@@ -77,13 +77,13 @@ struct Queue {
 
 impl Links {
     pub fn new(
-        greeter: Greeter,
+        handshake: Handshake,
         inbox: Inbox,
         queue_bytes_max: usize,
         sender: Option<Worker>,
     ) -> Self {
         Self {
-            greeter,
+            handshake,
             inbox,
             queue_bytes_max,
             sender,
@@ -97,16 +97,16 @@ impl Links {
         let stale = |name: &Name, link: &mut Link| addresses.get(name) != Some(&link.address);
         for (name, link) in self.by_name.extract_if(.., stale) {
             link.task.abort();
-            self.inbox.post(Event::Net(NetEvent::Down(name)));
+            self.inbox.post(Event::Peer(PeerEvent::Down(name)));
         }
         for (name, address) in addresses {
             self.by_name.entry(name.clone()).or_insert_with(|| {
                 let lanes = <[Arc<Lane>; 2]>::default();
-                let (greeter, inbox) = (self.greeter.clone(), self.inbox.clone());
+                let (handshake, inbox) = (self.handshake.clone(), self.inbox.clone());
                 let sender = self.sender.as_ref().map(|it| (it.handle.clone(), self.weighing));
-                let occupancy = greeter.occupants.start_dialling(&name);
+                let occupancy = handshake.occupants.start_dialling(&name);
                 let keep = keep_up(
-                    greeter,
+                    handshake,
                     inbox,
                     name,
                     address.clone(),
@@ -149,7 +149,7 @@ impl Links {
 }
 
 async fn keep_up(
-    greeter: Greeter,
+    handshake: Handshake,
     inbox: Inbox,
     name: Name,
     address: String,
@@ -160,9 +160,9 @@ async fn keep_up(
     let (mut pause, mut told) = (REDIAL_MIN, String::new());
     for connection in 0.. {
         let dialled = async {
-            let (control, hello) = greeter.dial(&name, &address, Purpose::Control).await?;
+            let (control, hello) = handshake.dial(&name, &address, Purpose::Control).await?;
             occupancy.set(Some(hello.process));
-            let (bulk, _) = greeter.dial(&name, &address, Purpose::Bulk).await?;
+            let (bulk, _) = handshake.dial(&name, &address, Purpose::Bulk).await?;
             io::Result::Ok((control, bulk))
         };
         let error = match dialled.await {
@@ -173,7 +173,7 @@ async fn keep_up(
                 for lane in &lanes {
                     *lane.queue.lock() = Some(Queue { connection, ..Queue::default() });
                 }
-                inbox.post(Event::Net(NetEvent::Up(name.clone())));
+                inbox.post(Event::Peer(PeerEvent::Up(name.clone())));
                 let pump =
                     |lane: &Arc<Lane>, stream| Pump { lane: lane.clone(), connection, stream };
                 let Err(error) = tokio::try_join!(
@@ -183,7 +183,7 @@ async fn keep_up(
                 for lane in &lanes {
                     *lane.queue.lock() = None;
                 }
-                inbox.post(Event::Net(NetEvent::Down(name.clone())));
+                inbox.post(Event::Peer(PeerEvent::Down(name.clone())));
                 error
             }
         };

@@ -7,17 +7,17 @@ use tidemark_log::Index;
 
 use crate::event::{Event, Inbox};
 
-pub(crate) struct Gate {
+pub(crate) struct SnapshotBarrier {
     inbox: Inbox,
     /// What may be flushed. The driver raises it after every round, so it takes no lock.
     open_through: AtomicU64,
     waiters: AtomicU64,
-    /// Whether the log has stopped, so that the gate will never open further.
+    /// Whether the log has stopped, so that the barrier will never open further.
     shut: Mutex<bool>,
     changed: Condvar,
 }
 
-impl Gate {
+impl SnapshotBarrier {
     pub fn new(inbox: Inbox) -> Self {
         let (open_through, waiters, shut, changed) = Default::default();
         Self { inbox, open_through, waiters, shut, changed }

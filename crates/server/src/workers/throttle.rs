@@ -1,12 +1,12 @@
 //! The one budget that all background I/O shares, so that appends come first.
 //!
-//! Catch-up reads, state transfer and the scrub call [`Pace::take`] (or [`Pace::take_async`])
-//! for each piece. Whoever sees a commit or a log flush finish calls [`Pace::observe`]. When more
+//! Catch-up reads, state transfer and the scrub call [`IoThrottle::take`] (or [`IoThrottle::take_async`])
+//! for each piece. Whoever sees a commit or a log flush finish calls [`IoThrottle::observe`]. When more
 //! than one in a hundred is slow, the budget is cut by a third; while they are not, it climbs
 //! back. It never falls below a floor, because a catch-up slower than the writes never ends.
 //!
 //! Compaction cannot be made to wait here without slowing clients in turn. It has a fixed limit
-//! of its own, and what it writes is [charged](Pace::charge): the others get what is left.
+//! of its own, and what it writes is [charged](IoThrottle::charge): the others get what is left.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -24,7 +24,7 @@ const CREDIT_MAX: Duration = Duration::from_millis(2);
 
 /// The bounds of the budget.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PaceConfig {
+pub struct ThrottleConfig {
     /// What background work always gets. Keep it well above the rate at which the log grows.
     pub floor_bytes_per_sec: u64,
     /// What it gets while nothing is slow.
@@ -33,7 +33,7 @@ pub struct PaceConfig {
     pub latency_target: Duration,
 }
 
-impl Default for PaceConfig {
+impl Default for ThrottleConfig {
     fn default() -> Self {
         Self {
             floor_bytes_per_sec: 128 << 20,
@@ -45,7 +45,7 @@ impl Default for PaceConfig {
 
 /// A node's budget for background I/O.
 #[derive(Debug)]
-pub struct Pace {
+pub struct IoThrottle {
     latency_target: Duration,
     observed: AtomicU64,
     slow: AtomicU64,
@@ -55,9 +55,9 @@ pub struct Pace {
     budget: Option<Mutex<Budget>>,
 }
 
-impl Pace {
+impl IoThrottle {
     /// Starts at the ceiling.
-    pub fn new(config: PaceConfig) -> Self {
+    pub fn new(config: ThrottleConfig) -> Self {
         let budget = Some(Mutex::new(Budget::new(config, Instant::now())));
         Self { latency_target: config.latency_target, budget, ..Self::off() }
     }
@@ -133,7 +133,7 @@ struct Budget {
 }
 
 impl Budget {
-    fn new(config: PaceConfig, now: Instant) -> Self {
+    fn new(config: ThrottleConfig, now: Instant) -> Self {
         let floor = config.floor_bytes_per_sec.max(1) as f64;
         let ceiling = (config.ceiling_bytes_per_sec as f64).max(floor);
         Self { floor, ceiling, rate: ceiling, charged_rate: 0.0, adjusted: now, free_at: now }
@@ -172,7 +172,7 @@ mod tests {
     /// are slow and compaction writes `charged_mib` a second.
     fn run(phases: &[(u64, u64)]) -> Vec<u64> {
         let mut now = Instant::now();
-        let mut budget = Budget::new(PaceConfig::default(), now);
+        let mut budget = Budget::new(ThrottleConfig::default(), now);
         let mut second = |&(slow, charged_mib): &(u64, u64)| {
             let (end, mut taken) = (now + Duration::from_secs(1), 0);
             while now < end {
@@ -209,17 +209,17 @@ mod tests {
 
     #[test]
     fn what_is_sent_while_it_is_suspended_neither_waits_nor_is_owed_later() {
-        let pace = Pace::new(PaceConfig::default());
-        pace.set_suspended(true);
-        assert_eq!([pace.reserve(1 << 40), pace.reserve(1 << 40)], [Duration::ZERO; 2]);
-        pace.set_suspended(false);
-        assert_eq!(pace.reserve(1 << 40), Duration::ZERO);
-        assert!(pace.reserve(1) > Duration::from_mins(1));
+        let throttle = IoThrottle::new(ThrottleConfig::default());
+        throttle.set_suspended(true);
+        assert_eq!([throttle.reserve(1 << 40), throttle.reserve(1 << 40)], [Duration::ZERO; 2]);
+        throttle.set_suspended(false);
+        assert_eq!(throttle.reserve(1 << 40), Duration::ZERO);
+        assert!(throttle.reserve(1) > Duration::from_mins(1));
     }
 
     #[test]
     fn switched_off_it_never_waits() {
-        let pace = Pace::off();
-        assert_eq!([pace.reserve(1 << 40), pace.reserve(1 << 40)], [Duration::ZERO; 2]);
+        let throttle = IoThrottle::off();
+        assert_eq!([throttle.reserve(1 << 40), throttle.reserve(1 << 40)], [Duration::ZERO; 2]);
     }
 }

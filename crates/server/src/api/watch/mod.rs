@@ -177,7 +177,7 @@ impl<B: Backend> Stream<B> {
             self.replies.send_batch(Bytes::from(frames), room)?;
         }
         if old_bytes > 0 {
-            backend.pace().take_async(old_bytes).await;
+            backend.throttle().take_async(old_bytes).await;
         }
         tokio::task::yield_now().await;
         Ok(())

@@ -23,9 +23,9 @@ const LARGE_BYTES: usize = 256 << 10;
 /// So many large messages are more than the sockets hold, and so are written in parts.
 const FLOOD: usize = 64;
 
-fn greeter(name: &str) -> Greeter {
+fn handshake(name: &str) -> Handshake {
     let (_, roster) = tokio::sync::watch::channel(Arc::default());
-    Greeter {
+    Handshake {
         name: name.into(),
         disk: DiskId(1),
         tls: PeerTls::default(),
@@ -71,7 +71,7 @@ impl Pair {
         socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
         let (listener, (inbox, events)) = (socket.listen(8).unwrap(), Inbox::new());
         let sender = Worker::start("sender".into()).unwrap();
-        let mut links = Links::new(greeter("us"), inbox, queue_bytes_max, Some(sender));
+        let mut links = Links::new(handshake("us"), inbox, queue_bytes_max, Some(sender));
         links.weighing = weighing;
         links.connect_to([("peer".into(), listener.local_addr().unwrap().to_string())].into());
         Self { links, events, listener, sent: Vec::new() }
@@ -79,18 +79,19 @@ impl Pair {
 
     async fn accept(&mut self) -> Peer {
         let accept = async |purpose| {
-            let (peer, (mut socket, _)) = (greeter("peer"), self.listener.accept().await.unwrap());
+            let (peer, (mut socket, _)) =
+                (handshake("peer"), self.listener.accept().await.unwrap());
             assert_eq!(peer.purpose_of(&mut socket).await.unwrap(), purpose);
             peer.greet(socket).await.unwrap().0
         };
         let control = soon(accept(Purpose::Control)).await;
         let bulk = soon(accept(Purpose::Bulk)).await;
-        assert!(matches!(soon(self.events.recv()).await, Some(Event::Net(NetEvent::Up(_)))));
+        assert!(matches!(soon(self.events.recv()).await, Some(Event::Peer(PeerEvent::Up(_)))));
         Peer { control, bulk, frames: Frames::new(MESSAGE_BYTES_MAX), next: self.sent.len() }
     }
 
     async fn hear_down(&mut self) {
-        assert!(matches!(soon(self.events.recv()).await, Some(Event::Net(NetEvent::Down(_)))));
+        assert!(matches!(soon(self.events.recv()).await, Some(Event::Peer(PeerEvent::Down(_)))));
     }
 
     fn send(&mut self, count: usize, bytes: usize) {

@@ -113,7 +113,7 @@ impl Transfer {
             return Err(TransferError::Protocol("a piece that does not fit its file"));
         }
         *left_bytes -= piece.len() as u64;
-        self.pace.take_async(piece.len()).await;
+        self.throttle.take_async(piece.len()).await;
         Ok(Some(piece))
     }
 }

@@ -29,7 +29,7 @@ use tidemark_log::Index;
 use tidemark_store::{Store, StoreError};
 use tokio::sync::Semaphore;
 
-use crate::workers::throttle::Pace;
+use crate::workers::throttle::IoThrottle;
 
 /// How many peers a donor serves at once, and how many checkpoints it keeps for them.
 const RECEIVERS_MAX: usize = 4;
@@ -108,7 +108,7 @@ pub struct Fetching {
 /// Both ends of state transfer for one node.
 pub struct Transfer {
     store: Arc<Store>,
-    pace: Arc<Pace>,
+    throttle: Arc<IoThrottle>,
     config: TransferConfig,
     receivers: Semaphore,
     progress: Mutex<TransferProgress>,
@@ -117,9 +117,9 @@ pub struct Transfer {
 
 impl Transfer {
     /// Starts nothing.
-    pub fn new(store: Arc<Store>, pace: Arc<Pace>, config: TransferConfig) -> Self {
+    pub fn new(store: Arc<Store>, throttle: Arc<IoThrottle>, config: TransferConfig) -> Self {
         let (receivers, last_fetch) = (Semaphore::new(RECEIVERS_MAX), Mutex::new(Instant::now()));
-        Self { store, pace, config, receivers, progress: Mutex::default(), last_fetch }
+        Self { store, throttle, config, receivers, progress: Mutex::default(), last_fetch }
     }
 
     /// The counters.

@@ -118,7 +118,7 @@ impl Transfer {
         let mut next = wire.busy(read(file)).await?;
         while let (Some(piece), file) = next {
             let following = read(file);
-            self.pace.take_async(piece.len()).await;
+            self.throttle.take_async(piece.len()).await;
             if let Err(error) = wire.send(Kind::Piece, &piece).await {
                 // An abandoned read would still hold the store.
                 drop(following.await);

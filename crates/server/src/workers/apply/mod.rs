@@ -7,7 +7,7 @@
 //! The caller's duties:
 //! - Name an index in [`Applier::apply`] only when it is committed, and the log has carried out
 //!   any cut at or below it. Until then a read could return the entry that was replaced.
-//! - Let the gate open or shut before stopping the applier: the last flush passes through it.
+//! - Let the barrier open or shut before stopping the applier: the last flush passes through it.
 
 #[cfg(test)]
 mod tests;
@@ -25,7 +25,7 @@ use tidemark_log::{Entry, Index, Position, Reader};
 use tidemark_store::{StagedCheckpoint, Store, StoreError};
 
 use self::worker::Worker;
-use crate::workers::throttle::Pace;
+use crate::workers::throttle::IoThrottle;
 
 /// The applier's bounds.
 #[derive(Clone, Copy, Debug)]
@@ -122,14 +122,14 @@ impl Applier {
     pub fn start(
         store: Arc<Store>,
         log: &Reader,
-        pace: Arc<Pace>,
+        throttle: Arc<IoThrottle>,
         config: ApplyConfig,
         watchdog: &Watchdog,
         report: impl FnMut(Report) + Send + 'static,
     ) -> io::Result<Self> {
         let mailbox = Arc::new(Mailbox::default());
         let worker =
-            Worker::new(mailbox.clone(), store, log.clone(), pace, config, watchdog, report);
+            Worker::new(mailbox.clone(), store, log.clone(), throttle, config, watchdog, report);
         let thread = thread::Builder::new().name("apply".into()).spawn(|| worker.run())?;
         Ok(Self { mailbox, queue_bytes_max: config.queue_bytes_max, thread: Some(thread) })
     }

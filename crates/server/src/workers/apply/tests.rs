@@ -7,7 +7,7 @@ use tidemark_store::{StagedCheckpoint, Store};
 
 use super::{Applier, ApplyConfig, Report};
 use crate::fixture::{Home, PATIENCE, append, assert_applied, eventually, flip, history};
-use crate::workers::throttle::{Pace, PaceConfig};
+use crate::workers::throttle::{IoThrottle, ThrottleConfig};
 
 struct Node {
     applier: Applier,
@@ -21,12 +21,12 @@ impl Node {
     fn start(config: ApplyConfig) -> Self {
         let (home, (report, reports)) = (Home::new(), mpsc::channel());
         let (store, log) = (home.store(), home.log());
-        let pace = Arc::new(Pace::new(PaceConfig::default()));
+        let throttle = Arc::new(IoThrottle::new(ThrottleConfig::default()));
         let report = move |news| drop(report.send(news));
         let applier = Applier::start(
             store.clone(),
             &log.reader(),
-            pace,
+            throttle,
             config,
             &Watchdog::default(),
             report,

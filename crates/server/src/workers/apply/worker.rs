@@ -11,7 +11,7 @@ use tidemark_replica::Stall;
 use tidemark_store::{StagedCheckpoint, Store, StoreError, StoreStats};
 
 use super::{ApplyConfig, Command, Mailbox, Report, weight};
-use crate::workers::throttle::Pace;
+use crate::workers::throttle::IoThrottle;
 
 /// One write to RocksDB. Larger ones are no faster, and keep reads waiting for longer.
 const BATCH_BYTES_MAX: usize = 1 << 20;
@@ -38,7 +38,7 @@ pub(super) struct Worker<R> {
     mailbox: Arc<Mailbox>,
     store: Arc<Store>,
     log: Reader,
-    pace: Arc<Pace>,
+    throttle: Arc<IoThrottle>,
     config: ApplyConfig,
     report: R,
     step_lane: Lane,
@@ -61,7 +61,7 @@ impl<R: FnMut(Report)> Worker<R> {
         mailbox: Arc<Mailbox>,
         store: Arc<Store>,
         log: Reader,
-        pace: Arc<Pace>,
+        throttle: Arc<IoThrottle>,
         config: ApplyConfig,
         watchdog: &Watchdog,
         report: R,
@@ -72,7 +72,7 @@ impl<R: FnMut(Report)> Worker<R> {
             mailbox,
             store,
             log,
-            pace,
+            throttle,
             config,
             report,
             step_lane: watchdog.lane(Stall::Applying, SHORT_WORK_TICKS),
@@ -168,7 +168,7 @@ impl<R: FnMut(Report)> Worker<R> {
             Ok(entries) => {
                 // Only half counts: applying must gain on a log that arrives at the full budget.
                 let bytes: usize = entries.iter().map(weight).sum();
-                self.read_at = Instant::now() + self.pace.reserve(bytes / 2);
+                self.read_at = Instant::now() + self.throttle.reserve(bytes / 2);
                 return self.apply(&entries);
             }
             Err(Error::NotThere { .. }) => RETRY_UNWRITTEN,
@@ -252,7 +252,7 @@ impl<R: FnMut(Report)> Worker<R> {
         } else {
             stats.pressure = before.pressure;
         }
-        self.pace.charge(stats.compacted_bytes.saturating_sub(before.compacted_bytes));
+        self.throttle.charge(stats.compacted_bytes.saturating_sub(before.compacted_bytes));
         self.stats = stats;
 
         // One at a time: a slow disk is not helped by a queue of small flushes.

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use tidemark_log::{Error, Index, Reader};
 use tidemark_store::{PIECE_BYTES, Scrub, Store};
 
-use crate::workers::throttle::Pace;
+use crate::workers::throttle::IoThrottle;
 
 /// What opening a file counts as.
 const STEP_BYTES_MIN: usize = 4 << 10;
@@ -86,13 +86,13 @@ impl Scrubber {
     pub fn start(
         store: Arc<Store>,
         log: Reader,
-        pace: Arc<Pace>,
+        throttle: Arc<IoThrottle>,
         config: ScrubConfig,
         log_rot: impl FnMut(Index) + Send + 'static,
     ) -> io::Result<Self> {
         let (stop, stopped) = mpsc::channel();
         let mut passes = Passes { store, log, log_rot, log_next: Index(0), state: None };
-        let run = move || passes.run(&pace, config, &stopped);
+        let run = move || passes.run(&throttle, config, &stopped);
         Ok(Self { stop, thread: Some(thread::Builder::new().name("scrub".into()).spawn(run)?) })
     }
 }
@@ -113,7 +113,7 @@ struct Passes<F> {
 }
 
 impl<F: FnMut(Index)> Passes<F> {
-    fn run(&mut self, pace: &Pace, config: ScrubConfig, stopped: &Receiver<()>) {
+    fn run(&mut self, throttle: &IoThrottle, config: ScrubConfig, stopped: &Receiver<()>) {
         let (mut schedule, mut pause) = (Schedule::new(config, Instant::now()), config.rest);
         while stopped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
             let (part, _) = schedule.next();
@@ -121,7 +121,7 @@ impl<F: FnMut(Index)> Passes<F> {
             let (read, now) = (read.map(|bytes| bytes.max(STEP_BYTES_MIN)), Instant::now());
             schedule.advance(part, read, now);
             let (_, due) = schedule.next();
-            pause = due.saturating_duration_since(now).max(pace.reserve(read.unwrap_or(0)));
+            pause = due.saturating_duration_since(now).max(throttle.reserve(read.unwrap_or(0)));
         }
     }
 

@@ -5,7 +5,7 @@ use tidemark_log::Index;
 
 use super::{Part, Passes, Schedule, ScrubConfig, Scrubber};
 use crate::fixture::{Home, PATIENCE, append, eventually, flip, history};
-use crate::workers::throttle::Pace;
+use crate::workers::throttle::IoThrottle;
 
 #[test]
 fn rot_that_no_read_would_touch_is_found_in_the_log_and_the_state() {
@@ -17,7 +17,8 @@ fn rot_that_no_read_would_touch_is_found_in_the_log_and_the_state() {
     let config = ScrubConfig { bytes_per_sec: 1 << 30, rest: Duration::from_millis(1) };
     let found = move |through| _ = found.send(through);
     let _scrubber =
-        Scrubber::start(store.clone(), log.reader(), Arc::new(Pace::off()), config, found).unwrap();
+        Scrubber::start(store.clone(), log.reader(), Arc::new(IoThrottle::off()), config, found)
+            .unwrap();
 
     assert!(rot.recv_timeout(Duration::from_millis(200)).is_err() && store.poll().is_ok());
 

@@ -9,7 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, duplex, split};
 
 use super::{Transfer, TransferConfig, TransferError};
 use crate::fixture::{Home, PATIENCE, assert_applied, eventually, flip, history};
-use crate::workers::throttle::{Pace, PaceConfig};
+use crate::workers::throttle::{IoThrottle, ThrottleConfig};
 
 const DONOR: u64 = 7;
 const PATIENT: TransferConfig = TransferConfig {
@@ -26,8 +26,9 @@ struct Node {
 
 impl Node {
     fn open(home: Home, config: TransferConfig) -> Self {
-        let (store, pace) = (home.store(), Arc::new(Pace::new(PaceConfig::default())));
-        Self { transfer: Transfer::new(store.clone(), pace, config), store, home }
+        let (store, throttle) =
+            (home.store(), Arc::new(IoThrottle::new(ThrottleConfig::default())));
+        Self { transfer: Transfer::new(store.clone(), throttle, config), store, home }
     }
 
     fn with(entries: &[Entry]) -> Self {
