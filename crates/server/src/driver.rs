@@ -14,19 +14,19 @@ use tidemark_replica::{Action, Stall, WatchLimit, WatchRefusal};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
-use crate::api::admission::Caller;
-use crate::api::backend::Attempt;
+use crate::admission::{Attempt, Caller};
+use crate::error::{Exit, NodeError};
 use crate::event::Event;
 use crate::observe::metrics::{Metrics, Stage};
 use crate::observe::reporter::StatusReporter;
 use crate::observe::stage_timer::StageTimer;
-use crate::peer::catch_up::CatchUp;
+use crate::peer::catch_up::{CatchUp, CatchUpEvent};
 use crate::peer::{Links, PeerEvent, RosterPublisher};
-use crate::run::{Exit, NodeError};
 use crate::workers::apply::{Applier, Report};
-use crate::workers::readers::Readers;
+use crate::workers::readers::{ReaderEvent, Readers};
 use crate::workers::snapshot_barrier::SnapshotBarrier;
 use crate::workers::space::SpaceMonitor;
+use crate::workers::throttle::LatencyFeedback;
 
 /// Under overload, the most events that one round takes before it sends what they caused.
 const EVENTS_PER_ROUND_MAX: usize = 1024;
@@ -42,6 +42,7 @@ pub(crate) struct Driver {
     pub catch_up: CatchUp,
     pub reporter: StatusReporter,
     pub stage_timer: StageTimer,
+    pub throttle_feedback: LatencyFeedback,
     pub watchdog: Watchdog,
     pub space: Arc<SpaceMonitor>,
     pub metrics: Arc<Metrics>,
@@ -165,32 +166,37 @@ impl Driver {
                 | (Notice::Written { ticket }, Tier::Relaxed) = (&notice, self.log.config().tier)
                 {
                     self.stage_timer.appended(*ticket, now);
+                    self.throttle_feedback.appended(*ticket, now);
                 }
                 self.core.replica_mut().handle_notice(&notice);
             }
             Event::State(report) => self.handle_report(report, now)?,
-            Event::Prefetched(since, results) => {
+            Event::Reader(ReaderEvent::Prefetched(since, results)) => {
                 self.metrics.stage(Stage::Evaluate, now.saturating_duration_since(since));
                 for (evaluation, prefetched) in results {
                     self.core.handle_prefetched(evaluation, prefetched);
                 }
             }
-            Event::Served(origin, answer) => self.core.answer(origin, answer),
-            Event::Drafted(drafting, draft) => self.core.handle_drafted(drafting, draft),
-            Event::LogRead(from, entries) => {
+            Event::Reader(ReaderEvent::Served(origin, answer)) => self.core.answer(origin, answer),
+            Event::Reader(ReaderEvent::Drafted(drafting, draft)) => {
+                self.core.handle_drafted(drafting, draft);
+            }
+            Event::CatchUp(CatchUpEvent::LogRead(from, entries)) => {
                 self.core.replica_mut().handle_log_read(from, entries);
             }
-            Event::Rot(through) => {
+            Event::LogCorrupted(through) | Event::CatchUp(CatchUpEvent::LogCorrupted(through)) => {
                 self.metrics.corruptions.inc();
                 self.core.replica_mut().handle_log_corruption(through);
             }
-            Event::Fetched(staged) => {
+            Event::CatchUp(CatchUpEvent::Fetched(staged)) => {
                 if self.core.replica_mut().handle_fetched(staged.progress().position.index) {
                     self.applier.install(staged);
                 }
             }
-            Event::FetchFailed => self.core.replica_mut().handle_fetch_ended(false),
-            Event::FlushWanted => self.core.replica_mut().sync_log(),
+            Event::CatchUp(CatchUpEvent::FetchFailed) => {
+                self.core.replica_mut().handle_fetch_ended(false);
+            }
+            Event::SyncWanted => self.core.replica_mut().sync_log(),
             Event::HandOver(done) => {
                 self.retiring = self.core.replica_mut().hand_over(None).then_some(done);
             }
@@ -266,15 +272,14 @@ impl Driver {
                 };
                 assert_eq!(ticket, expected, "only the replica may submit to the log");
                 if last.is_some() {
-                    self.stage_timer.appending(
-                        ticket,
-                        last.filter(|_| self.core.replica().is_leader()),
-                        now,
-                    );
+                    let proposed = last.filter(|_| self.core.replica().is_leader());
+                    self.stage_timer.appending(ticket, proposed, now);
+                    self.throttle_feedback.appending(ticket, proposed, now);
                 }
             }
             Action::Apply { through, entries } => {
                 self.stage_timer.committed(through, now);
+                self.throttle_feedback.committed(through, now);
                 self.applier.apply(through, entries);
             }
             Action::ReadLog { from, through } => self.catch_up.read_log(from, through),

@@ -3,38 +3,28 @@
 //! The channel has no bound of its own, because each sender has one: the door for calls, the
 //! core's window for prefetches, one read at a time for sockets and for old entries.
 
-use std::time::Instant;
-
-use tidemark_core::{Answer, Drafting, Evaluation, Operation, Origin};
-use tidemark_kv::{Draft, Prefetched};
-use tidemark_log::{Entry, Index, Notice};
-use tidemark_store::StagedCheckpoint;
+use tidemark_core::Operation;
+use tidemark_log::{Index, Notice};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::api::admission::Caller;
+use crate::admission::Caller;
+use crate::mailbox::Mailbox;
 use crate::peer::PeerEvent;
+use crate::peer::catch_up::CatchUpEvent;
 use crate::workers::apply::Report;
+use crate::workers::readers::ReaderEvent;
 
 pub(crate) enum Event {
     Call(Caller, Operation),
     Peer(PeerEvent),
     Log(Notice),
     State(Report),
-    /// Writes that are ready to be judged, and when the first of them was handed out.
-    Prefetched(Instant, Vec<(Evaluation<Caller>, Prefetched)>),
-    /// The answer to a peer's call is ready to be sent.
-    Served(Origin<Caller>, Answer),
-    /// A costly write has been evaluated.
-    Drafted(Drafting<Caller>, Box<Draft>),
-    /// Old entries from that index, for a follower.
-    LogRead(Index, Vec<Entry>),
+    Reader(ReaderEvent),
+    CatchUp(CatchUpEvent),
     /// The log is unreadable up to that index.
-    Rot(Index),
-    /// A peer's checkpoint is here. Dropping it keeps its files for the next fetch.
-    Fetched(StagedCheckpoint),
-    FetchFailed,
+    LogCorrupted(Index),
     /// The state is waiting for the log to be durable.
-    FlushWanted,
+    SyncWanted,
     /// The node was exhausted, and now has the space and the file descriptors to start again.
     RoomFound,
     /// Stop leading, and say when another does.
@@ -50,6 +40,12 @@ impl Inbox {
     pub fn new() -> (Self, mpsc::UnboundedReceiver<Event>) {
         let (sender, receiver) = mpsc::unbounded_channel();
         (Self(sender), receiver)
+    }
+
+    /// Returns a mailbox whose events reach the driver wrapped by `wrap`.
+    pub fn mailbox<T>(&self, wrap: impl Fn(T) -> Event + Send + Sync + 'static) -> Mailbox<T> {
+        let inbox = self.clone();
+        Mailbox::new(move |event| inbox.post(wrap(event)))
     }
 
     /// Once the driver has stopped, the event is dropped.

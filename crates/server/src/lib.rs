@@ -1,20 +1,25 @@
 //! A Tidemark node: the threads and sockets around the replica, the log and the ledger.
 
+mod admission;
 pub mod api;
 pub mod config;
 mod driver;
+mod error;
 mod event;
 #[cfg(test)]
 mod fixture;
 pub mod formats;
+mod mailbox;
 pub mod net;
 pub mod observe;
 mod open;
 pub mod peer;
+mod pending;
 pub mod recover;
 mod run;
 mod sizing;
 mod worker;
 pub mod workers;
 
-pub use run::{Exit, NodeError, run};
+pub use error::{Exit, NodeError};
+pub use run::run;

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use tidemark_log::{Found, Log, RealDisk};
+use tidemark_log::{Log, RealDisk};
 use tidemark_replica::{Boot, Replica, StateFound, boot};
 use tidemark_store::{SnapshotGuard, Store};
 
 use crate::config::Config;
+use crate::error::NodeError;
 use crate::event::{Event, Inbox};
-use crate::run::NodeError;
+use crate::recover::examine;
 
 pub(crate) struct Opened {
     pub log: Log,
@@ -76,19 +77,6 @@ fn set_state_aside(
     }
     store.set_aside()?;
     open_state(config, barrier)
-}
-
-/// A log with no readable vote is set aside: the node comes back as an empty disk does (rule 7).
-pub(crate) fn examine(config: &tidemark_log::Config) -> Result<Found, tidemark_log::Error> {
-    let examine = || Log::examine(Arc::new(RealDisk), config.clone());
-    match examine() {
-        Err(error @ tidemark_log::Error::MetaLost { .. }) => {
-            tracing::error!("{error}; doing that now");
-            Log::set_aside(Arc::new(RealDisk), config.clone())?;
-            examine()
-        }
-        found => found,
-    }
 }
 
 pub(crate) fn state_found(store: &Store) -> Result<StateFound, NodeError> {

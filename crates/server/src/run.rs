@@ -7,23 +7,27 @@ use std::{io, thread};
 use tidemark_core::watchdog::Watchdog;
 use tidemark_core::{CALL_TICKS_MAX, Core};
 use tidemark_log::Log;
-use tidemark_replica::{BootError, Replica};
-use tidemark_store::{SnapshotGuard, Store, StoreError};
+use tidemark_replica::Replica;
+use tidemark_store::{SnapshotGuard, Store};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 
-use crate::api::admission::{Admission, Files};
-use crate::api::{self, ApiServer, ListenError, Listeners};
+use crate::admission::Admission;
+use crate::api::backend::Backend;
+use crate::api::{ApiServer, Listeners};
 use crate::config::Config;
 use crate::driver::Driver;
+use crate::error::{Exit, NodeError};
 use crate::event::{Event, Inbox};
-use crate::formats::{self, Entries, FormatError};
-use crate::net::tls::{self, PeerTls, Reloader, TlsError};
+use crate::formats::{self, Entries};
+use crate::net::listen::listen;
+use crate::net::tls::{self, PeerTls, Reloader};
 use crate::observe::metrics::Metrics;
 use crate::observe::reporter::{Seen, StatusReporter};
 use crate::observe::set_aside::SetAside;
+use crate::observe::shared_status::SharedStatus;
 use crate::observe::stage_timer::StageTimer;
 use crate::open::{Opened, open};
 use crate::peer::catch_up::CatchUp;
@@ -35,56 +39,13 @@ use crate::workers::readers::Readers;
 use crate::workers::scrub::Scrubber;
 use crate::workers::snapshot_barrier::SnapshotBarrier;
 use crate::workers::space::{Ballast, SpaceMonitor};
-use crate::workers::throttle::IoThrottle;
+use crate::workers::throttle::{IoThrottle, LatencyFeedback};
 
 /// How long a stopping node waits for its disk. After that it leaves as if it had been killed.
 const CLOSE_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// How soon a start that failed for lack of room is tried again, once there is no ballast left.
 const START_RETRY_PAUSE: Duration = Duration::from_secs(1);
-
-/// Why a node ended without an error.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Exit {
-    /// It was asked to.
-    Stopped,
-    /// It must be started again, on the same command line.
-    Restart,
-}
-
-/// Why a node cannot start, or cannot go on safely. Each says what to do.
-#[derive(Debug, thiserror::Error)]
-#[expect(missing_docs, reason = "each is the error of the part that it names")]
-pub enum NodeError {
-    #[error(transparent)]
-    Listen(#[from] ListenError),
-    #[error(transparent)]
-    Tls(#[from] TlsError),
-    #[error(transparent)]
-    Log(#[from] tidemark_log::Error),
-    #[error(transparent)]
-    State(#[from] StoreError),
-    #[error(transparent)]
-    Format(#[from] FormatError),
-    #[error(transparent)]
-    Boot(#[from] BootError),
-    #[error("{0}")]
-    Refused(String),
-    #[error("the system refused a thread or a socket ({0}): check its limits")]
-    System(#[from] io::Error),
-}
-
-impl NodeError {
-    /// Whether the cause is a lack of disk space or of file descriptors, either of which may pass.
-    pub(crate) fn is_shortage(&self) -> bool {
-        match self {
-            Self::Log(tidemark_log::Error::Stopped(cause)) => cause.is_shortage(),
-            Self::Log(error) => error.is_shortage(),
-            Self::State(error) => error.is_shortage(),
-            _ => false,
-        }
-    }
-}
 
 /// Runs a node until SIGTERM or SIGINT. SIGHUP makes it read its certificates again.
 pub fn run(config: &Config) -> Result<Exit, NodeError> {
@@ -177,7 +138,7 @@ impl Disks {
         throttle: &Arc<IoThrottle>,
         watchdog: &Watchdog,
     ) -> Result<(Self, Arc<Store>, Replica), NodeError> {
-        let barrier = Arc::new(SnapshotBarrier::new(inbox.clone()));
+        let barrier = Arc::new(SnapshotBarrier::new(inbox.mailbox(|()| Event::SyncWanted)));
         let flush_gate = barrier.clone();
         let flush_gate: SnapshotGuard = Arc::new(move |index| flush_gate.pass(index));
         let Opened { log, store, replica } = open(config, &flush_gate, inbox.clone())?;
@@ -193,7 +154,7 @@ impl Disks {
             report,
         )?;
         let rot = inbox.clone();
-        let rot = move |through| rot.post(Event::Rot(through));
+        let rot = move |through| rot.post(Event::LogCorrupted(through));
         let scrub =
             |scrub| Scrubber::start(store.clone(), log.reader(), throttle.clone(), scrub, rot);
         let scrubber = config.for_scrub().map(scrub).transpose()?;
@@ -226,7 +187,7 @@ impl Node {
         let watchdog = Watchdog::default();
         let (disks, store, replica) = Disks::open(config, &inbox, &throttle, &watchdog)?;
         let Disks { log, applier, barrier, .. } = &disks;
-        let space = SpaceMonitor::start(config, log, &store, inbox.clone())?;
+        let space = SpaceMonitor::start(config, log, &store, inbox.mailbox(|()| Event::RoomFound))?;
         let metrics = Arc::new(Metrics::new(Arc::downgrade(log)));
         let transfer =
             Arc::new(Transfer::new(store.clone(), throttle.clone(), TransferConfig::default()));
@@ -235,20 +196,18 @@ impl Node {
 
         let (applied, applied_watch) = watch::channel(replica.applied().0);
         let (watch_limit, watched_limit) = watch::channel(replica.watch_limit());
-        let files = Files {
+        let status = Arc::new(SharedStatus::default());
+        let backend = Backend {
+            calls: inbox.mailbox(|(caller, job)| Event::Call(caller, job)),
+            admission: Admission::new(4 * config.queue_bytes_max()),
+            call_time_max: config.tick() * CALL_TICKS_MAX as u32,
+            status: status.clone(),
             applied: applied_watch,
             watch_limit: watched_limit,
             log: log.reader(),
             store: store.clone(),
             throttle: throttle.clone(),
         };
-        let call_time_max = config.tick() * CALL_TICKS_MAX as u32;
-        let admission = Arc::new(Admission::new(
-            inbox.clone(),
-            4 * config.queue_bytes_max(),
-            call_time_max,
-            files,
-        ));
         let roster = RosterPublisher::new(&replica);
         let handshake = Handshake {
             name: replica.identity().name.clone(),
@@ -260,7 +219,7 @@ impl Node {
         };
         let catch_up = CatchUp {
             runtime: background.clone(),
-            inbox: inbox.clone(),
+            events: inbox.mailbox(Event::CatchUp),
             handshake: handshake.clone(),
             log: log.reader(),
             throttle: throttle.clone(),
@@ -269,7 +228,7 @@ impl Node {
         let reporter = StatusReporter {
             name: config.name.clone(),
             tier: config.durability,
-            admission: admission.clone(),
+            status: status.clone(),
             store: store.clone(),
             transfer,
             metrics: metrics.clone(),
@@ -281,19 +240,30 @@ impl Node {
 
         let sender = (config.threads(2) > 1).then(|| Worker::start("sender".into())).transpose()?;
         let core = Core::new(replica, config.for_core(), fastrand::u64(..), None);
-        let readers =
-            Readers::new(config.reader_threads(), &store, &inbox, &watchdog, &core.reply_memory());
+        let readers = Readers::new(
+            config.reader_threads(),
+            &store,
+            &inbox.mailbox(Event::Reader),
+            &watchdog,
+            &core.reply_memory(),
+        );
         let driver = Driver {
             core,
             log: log.clone(),
             applier: applier.clone(),
             barrier: barrier.clone(),
-            links: Links::new(handshake, inbox.clone(), 2 * config.queue_bytes_max(), sender),
+            links: Links::new(
+                handshake,
+                inbox.mailbox(Event::Peer),
+                2 * config.queue_bytes_max(),
+                sender,
+            ),
             roster,
             readers,
             catch_up: catch_up.clone(),
             reporter,
-            stage_timer: StageTimer::new(metrics.clone(), throttle),
+            stage_timer: StageTimer::new(metrics.clone()),
+            throttle_feedback: LatencyFeedback::new(throttle),
             watchdog,
             space,
             metrics: metrics.clone(),
@@ -304,18 +274,19 @@ impl Node {
         };
 
         let (driver, ended) = spawn_driver(driver.run(events, config.tick()))?;
-        let peer_listener = accept_peers(peers, PeerListener::new(driver, catch_up))?;
+        let peer_listener =
+            accept_peers(peers, PeerListener::new(driver, inbox.mailbox(Event::Peer), catch_up))?;
 
-        wait_to_be_found(config, &admission);
+        wait_to_be_found(config, &status);
         let listeners = Listeners::bind(config)?;
-        let reloader = Reloader::new(listeners.tls(), &tls, metrics.clone());
-        let api_server = ApiServer::start(config, listeners, admission, metrics)?;
+        let reloader = Reloader::new(listeners.tls(), &tls, metrics.certificates.clone());
+        let api_server = ApiServer::start(config, listeners, Arc::new(backend), metrics)?;
         Ok(Self { api_server, peer_listener, reloader, inbox, ended, disks })
     }
 }
 
 fn listen_for_peers(config: &Config) -> Result<(std::net::TcpListener, PeerTls), NodeError> {
-    let listener = api::listen("--listen-peer", &config.listen_peer)?;
+    let listener = listen("--listen-peer", &config.listen_peer)?;
     let tls = PeerTls::load(config)?;
     tls::warn_if_exposed("--listen-peer", listener.local_addr()?, tls.is_on());
     Ok((listener, tls))
@@ -331,9 +302,9 @@ fn accept_peers(socket: std::net::TcpListener, listener: PeerListener) -> io::Re
 
 /// A client's balancer uses a node as soon as it can connect. So it cannot, for the moment that a
 /// healthy cluster takes to find this node.
-fn wait_to_be_found(config: &Config, admission: &Admission) {
+fn wait_to_be_found(config: &Config, status: &SharedStatus) {
     let patience = Instant::now() + 2 * config.election_timeout;
-    while !admission.is_ready() && Instant::now() < patience {
+    while !status.is_ready() && Instant::now() < patience {
         thread::sleep(Duration::from_millis(2));
     }
 }

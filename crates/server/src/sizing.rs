@@ -13,7 +13,7 @@ use tidemark_log::Tier;
 use tidemark_replica::{ELECTION_TICKS, WINDOW_DEFAULT};
 use tidemark_store::{Store, StoreConfig};
 
-use crate::api::admission;
+use crate::admission;
 use crate::config::{Config, Durability};
 use crate::workers::apply::ApplyConfig;
 use crate::workers::scrub::ScrubConfig;

@@ -1,88 +1,86 @@
-//! What the client-facing front needs of the node behind it.
+//! Everything that the API server needs from the rest of the node.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use tidemark_core::status::{MemberStatus, Status};
-use tidemark_core::{Allowance, Failure, Reply};
-use tidemark_etcd::pb::ResponseHeader;
-use tidemark_kv::{Cancellation, Request};
+use tidemark_core::status::MemberStatus;
+use tidemark_core::{Answer, Failure, Operation, Reply};
+use tidemark_kv::Request;
 use tidemark_log::Reader;
 use tidemark_replica::{WatchLimit, WatchRefusal};
 use tidemark_store::Store;
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::{oneshot, watch};
 
-use crate::config::Address;
+use crate::admission::{Admission, Attempt, Caller};
+use crate::mailbox::Mailbox;
+use crate::observe::shared_status::SharedStatus;
 use crate::workers::throttle::IoThrottle;
 
-/// The node, as the front sees it.
+/// The node as the API server sees it.
 ///
-/// The futures run on the front's threads, so they must not block, and are dropped when a client
-/// goes away. Each ends in bounded time: timeouts and admission control are the backend's.
-pub trait Backend: Send + Sync + 'static {
-    /// Makes one attempt at a request that has passed [`Request::validate`].
-    fn kv(
-        &self,
-        request: Arc<Request>,
-        attempt: Attempt,
-    ) -> impl Future<Output = Result<Reply, Failure>> + Send;
+/// Requests go to the driver as messages. Watches and backups read the log and the state directly.
+/// The futures run on the API server's threads, never block, and are dropped if the client leaves.
+pub(crate) struct Backend {
+    /// Takes admitted calls to the driver.
+    pub calls: Mailbox<(Caller, Operation)>,
+    pub admission: Admission,
+    /// The core answers every call within this time, unless a reader thread is working on it.
+    pub call_time_max: Duration,
+    pub status: Arc<SharedStatus>,
+    /// The index that the state has applied. It says nothing about what the log holds there.
+    pub applied: watch::Receiver<u64>,
+    /// How far watchers may read the log, or why they may not read it.
+    pub watch_limit: watch::Receiver<Result<WatchLimit, WatchRefusal>>,
+    pub log: Reader,
+    pub store: Arc<Store>,
+    /// Limits backups, and watchers that read old entries.
+    pub throttle: Arc<IoThrottle>,
+}
 
-    /// The header of a reply from this node that shows `revision`.
-    fn header(&self, revision: i64) -> ResponseHeader;
+impl Backend {
+    /// Makes one attempt at a request that has passed [`Request::validate`].
+    pub async fn kv(&self, request: Arc<Request>, attempt: Attempt) -> Answer {
+        let request_bytes = request.encoded_len();
+        self.call(Operation::Kv(request), request_bytes, attempt).await
+    }
 
     /// Changes the cluster, and returns its members once the change has taken effect.
-    fn admin(
+    pub async fn admin(&self, change: Operation) -> Result<Vec<MemberStatus>, Failure> {
+        let Reply::Members(membership) = self.call(change, 0, Attempt::default()).await? else {
+            return Err(mismatched_reply());
+        };
+        Ok(membership.members.iter().map(|member| MemberStatus::of(member, None)).collect())
+    }
+
+    async fn call(&self, operation: Operation, request_bytes: usize, attempt: Attempt) -> Answer {
+        let is_write = !operation.is_read();
+        let permit = self.admission.admit(request_bytes, is_write, attempt.other_units);
+        let (caller, answered) = Caller::new(permit.ok_or(Failure::Overloaded)?, attempt);
+        self.calls.post((caller, operation));
+
+        // A write that the driver has received may commit even though it is never answered.
+        let failure = if is_write { Failure::OutcomeUnknown } else { Failure::Unavailable };
+        self.await_answer(answered).await.unwrap_or_else(|why| Err(failure(why)))
+    }
+
+    /// Waits for the answer, or returns the reason why none will come. The core cannot take a call
+    /// back from a thread that hangs on the disk, so such a call is given up here.
+    async fn await_answer(
         &self,
-        admin: Admin,
-    ) -> impl Future<Output = Result<Vec<MemberStatus>, Failure>> + Send;
-
-    /// A recent view of this node. It waits for nothing, a majority least of all.
-    fn status(&self) -> Status;
-
-    /// The index that the state has applied. It says nothing about what the log holds there.
-    fn applied(&self) -> watch::Receiver<u64>;
-
-    /// How far watchers may read the log, or why they may not.
-    fn watch_limit(&self) -> watch::Receiver<Result<WatchLimit, WatchRefusal>>;
-
-    /// The log, which is the change feed.
-    fn log(&self) -> &Reader;
-
-    /// The state, for backups.
-    fn store(&self) -> &Arc<Store>;
-
-    /// The budget that backups, and watchers of old entries, share with other background work.
-    fn throttle(&self) -> &IoThrottle;
+        mut answered: oneshot::Receiver<Answer>,
+    ) -> Result<Answer, String> {
+        loop {
+            if let Ok(answer) = tokio::time::timeout(self.call_time_max, &mut answered).await {
+                return answer.map_err(|_| "this node is stopping".to_owned());
+            }
+            if let Some(reason) = self.status.stall_reason() {
+                return Err(reason);
+            }
+        }
+    }
 }
 
-/// The terms on which one attempt at a call is made. The default is for the node's own small reads.
-#[derive(Debug, Default)]
-pub struct Attempt {
-    /// What the attempt may use.
-    pub allowance: Allowance,
-    /// Set once nobody waits for the call.
-    pub cancellation: Cancellation,
-    /// The call's part of its connection's share. The backend holds it until the work has ended.
-    pub turn: Option<Arc<OwnedSemaphorePermit>>,
-    /// How much of that share the connection's other calls hold. A small call is one unit.
-    pub other_units: usize,
-}
-
-/// A change to the cluster itself.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Admin {
-    /// Creates a cluster with this id. It has to be repeated while it fails as unavailable.
-    Init(u64),
-    /// Adds a member, which is then started with `--join`.
-    AddMember {
-        /// Where the others will dial it.
-        peer_address: Address,
-        /// It does not vote until it is promoted.
-        learner: bool,
-    },
-    /// Gives a learner a vote.
-    Promote(u64),
-    /// Removes a member.
-    Remove(u64),
-    /// Makes a member the leader.
-    MoveLeader(u64),
+/// The failure for a reply of the wrong kind, which only a faulty leader sends.
+pub(super) fn mismatched_reply() -> Failure {
+    Failure::OutcomeUnknown("the leader's answer was for another kind of request".to_owned())
 }

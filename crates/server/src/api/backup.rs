@@ -20,7 +20,7 @@ const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(30);
 /// A checkpoint pins files that compaction would free, so a client may not sit on one.
 const SILENCE_MAX: Duration = Duration::from_mins(1);
 
-pub(super) async fn start<B: Backend>(service: &Arc<Service<B>>, mut call: Call<'_>) {
+pub(super) async fn start(service: &Arc<Service>, mut call: Call<'_>) {
     let admitted = async {
         let request: BackupRequest = decode::small(call.request().await?)?;
         let busy = |_| Failure::Unavailable("this node is sending another backup".to_owned());
@@ -34,14 +34,14 @@ pub(super) async fn start<B: Backend>(service: &Arc<Service<B>>, mut call: Call<
     let Some((_, mut replies)) = call.into_stream() else { return };
     let backend = Arc::clone(&service.backend);
     service.readers.spawn(async move {
-        let outcome = send(&*backend, at_least, &mut replies).await;
+        let outcome = send(&backend, at_least, &mut replies).await;
         drop(turn);
         replies.end(&outcome);
     });
 }
 
-async fn send(backend: &impl Backend, at_least: u64, replies: &mut Replies) -> Result<(), Failure> {
-    let mut applied = backend.applied();
+async fn send(backend: &Backend, at_least: u64, replies: &mut Replies) -> Result<(), Failure> {
+    let mut applied = backend.applied.clone();
     let caught_up = timeout(CATCH_UP_TIME_MAX, applied.wait_for(|applied| *applied >= at_least));
     let _ = caught_up.await.map(drop);
     let checkpoint = Arc::new(on_disk(backend, Store::checkpoint).await?);
@@ -55,7 +55,7 @@ async fn send(backend: &impl Backend, at_least: u64, replies: &mut Replies) -> R
 }
 
 async fn send_files(
-    backend: &impl Backend,
+    backend: &Backend,
     checkpoint: &Arc<Checkpoint>,
     replies: &mut Replies,
 ) -> Result<(), Failure> {
@@ -69,7 +69,7 @@ async fn send_files(
             let read = move |_: &Store| Ok((file.next_piece()?.map(Bytes::copy_from_slice), file));
             (piece, file) = on_disk(backend, read).await?;
             let Some(piece) = piece else { break };
-            backend.throttle().take_async(piece.len()).await;
+            backend.throttle.take_async(piece.len()).await;
             send_piece(piece, replies).await?;
         }
     }
@@ -83,10 +83,10 @@ async fn send_piece(bytes: Bytes, replies: &mut Replies) -> Result<(), Failure> 
 }
 
 async fn on_disk<T: Send + 'static>(
-    backend: &impl Backend,
+    backend: &Backend,
     work: impl FnOnce(&Store) -> Result<T, StoreError> + Send + 'static,
 ) -> Result<T, Failure> {
-    let store = Arc::clone(backend.store());
+    let store = Arc::clone(&backend.store);
     let done = tokio::task::spawn_blocking(move || work(&store).map_err(|why| why.to_string()));
     done.await.unwrap_or_else(|panic| Err(panic.to_string())).map_err(Failure::Unavailable)
 }

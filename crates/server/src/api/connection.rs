@@ -21,7 +21,6 @@ use super::route::{Method, route};
 use super::service::Service;
 use super::session::Session;
 use super::socket::Socket;
-use crate::api::backend::Backend;
 use crate::net::tls::Stream;
 
 /// What a stream takes in h2's tables.
@@ -38,9 +37,9 @@ const EVICTION_NOTICE: Duration = Duration::from_secs(2);
 
 /// Serves until the client leaves. An error is one that an operator may want to hear of.
 /// `on_calls` is run whenever calls have arrived.
-pub(super) async fn serve<B: Backend>(
+pub(super) async fn serve(
     stream: Stream,
-    service: Arc<Service<B>>,
+    service: Arc<Service>,
     account: Arc<Account>,
     mut stopping: watch::Receiver<bool>,
     on_calls: impl Fn(),

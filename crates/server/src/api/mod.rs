@@ -7,14 +7,12 @@
 //! memory is counted in `budget`. `watch` serves the change feed, `backup` a checkpoint and
 //! `probes` the HTTP port. [`own`] names the methods that etcd does not have.
 
-pub(crate) mod admission;
-pub mod backend;
+pub(crate) mod backend;
 mod backup;
 mod budget;
 mod call;
 mod connection;
 mod decode;
-mod listeners;
 pub mod own;
 mod probes;
 mod route;
@@ -22,6 +20,7 @@ mod service;
 mod session;
 mod socket;
 pub mod watch;
+mod watch_relay;
 
 use std::io;
 use std::net::SocketAddr;
@@ -29,7 +28,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use budget::Budget;
-pub use listeners::{ListenError, Listeners, listen};
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use service::Service;
@@ -39,6 +37,7 @@ use tokio::runtime::Handle;
 use crate::api::backend::Backend;
 use crate::config::Config;
 use crate::net::connection_pool::ConnectionPool;
+use crate::net::listen::{ListenError, accept, listen};
 use crate::net::tls::{ClientTls, warn_if_exposed};
 use crate::observe::metrics::Metrics;
 use crate::worker::Worker;
@@ -55,8 +54,30 @@ const DRAIN_TIME_MAX: Duration = Duration::from_millis(500);
 /// TCP looks for a client that vanished once its connection has been idle for this long.
 const KEEPALIVE_IDLE: Duration = Duration::from_mins(1);
 
+/// The front's sockets.
+pub(crate) struct Listeners {
+    client: std::net::TcpListener,
+    http: std::net::TcpListener,
+    tls: ClientTls,
+}
+
+impl Listeners {
+    /// Binds `--listen-client` and `--listen-http`, and reads the certificates for the first.
+    pub fn bind(config: &Config) -> Result<Self, ListenError> {
+        let tls = ClientTls::load(config)?;
+        let client = listen("--listen-client", &config.listen_client)?;
+        let http = listen("--listen-http", &config.listen_http)?;
+        Ok(Self { client, http, tls })
+    }
+
+    /// The credentials that the client port will use.
+    pub fn tls(&self) -> &ClientTls {
+        &self.tls
+    }
+}
+
 /// The running front. Dropping it closes every connection at once.
-pub struct ApiServer {
+pub(crate) struct ApiServer {
     /// The service's: whatever must end before we do holds a receiver.
     stopping: tokio::sync::watch::Sender<bool>,
     _workers: Vec<Worker>,
@@ -64,10 +85,10 @@ pub struct ApiServer {
 
 impl ApiServer {
     /// Starts to serve.
-    pub fn start<B: Backend>(
+    pub fn start(
         config: &Config,
         listeners: Listeners,
-        backend: Arc<B>,
+        backend: Arc<Backend>,
         metrics: Arc<Metrics>,
     ) -> io::Result<Self> {
         warn_if_exposed("--listen-client", listeners.client.local_addr()?, listeners.tls.is_on());
@@ -116,15 +137,15 @@ fn connections_max(config: &Config) -> usize {
 
 /// Accepts clients and deals them out to the workers. A connection and all its calls stay on one,
 /// so they share no lock with another core, and the replies of one commit leave in one write.
-struct Acceptor<B> {
-    service: Arc<Service<B>>,
+struct Acceptor {
+    service: Arc<Service>,
     tls: ClientTls,
     workers: Vec<Handle>,
     connections_max: usize,
     budget: Arc<Budget>,
 }
 
-impl<B: Backend> Acceptor<B> {
+impl Acceptor {
     async fn admit(self, listener: TcpListener) {
         let mut stopping = self.service.stopping.subscribe();
         // A connection can be displaced by a newer one until it makes its first call.
@@ -168,20 +189,6 @@ fn tuned(socket: std::net::TcpStream) -> io::Result<TcpStream> {
     sockopt::set_socket_keepalive(&socket, true)?;
     sockopt::set_tcp_keepidle(&socket, KEEPALIVE_IDLE)?;
     TcpStream::from_std(socket)
-}
-
-/// Waits out errors, which mean that descriptors or memory are short for now.
-pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
-    // Give the connection before this one its turn. Otherwise a full backlog would be accepted in
-    // one go, and displace connections whose requests had arrived but were never read.
-    tokio::task::yield_now().await;
-    loop {
-        match listener.accept().await {
-            Ok(accepted) => return accepted,
-            Err(why) => tracing::warn!(%why, "cannot accept a connection"),
-        }
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
 }
 
 /// Logs a refused connection, but not so often that a stranger could fill the disk.

@@ -12,18 +12,18 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::TcpListener;
 
 use super::service::Service;
-use crate::api::backend::Backend;
 use crate::net::connection_pool::ConnectionPool;
+use crate::net::listen::accept;
 
 const CONNECTIONS_MAX: usize = 512;
 const BUFFER_BYTES_MAX: usize = 16 << 10;
 /// Each connection serves one request, and is closed after this time if no newer one displaces it.
 const CONNECTION_TIME_MAX: Duration = Duration::from_secs(5);
 
-pub(super) async fn serve<B: Backend>(listener: TcpListener, service: Arc<Service<B>>) {
+pub(super) async fn serve(listener: TcpListener, service: Arc<Service>) {
     let pool = ConnectionPool::small(CONNECTIONS_MAX);
     loop {
-        let (socket, from) = super::accept(&listener).await;
+        let (socket, from) = accept(&listener).await;
         let slot = pool.admit(from.ip()).expect("no slot in this pool is pinned");
         let service = Arc::clone(&service);
         tokio::spawn(async move {
@@ -41,20 +41,22 @@ pub(super) async fn serve<B: Backend>(listener: TcpListener, service: Arc<Servic
     }
 }
 
-fn answer<B: Backend>(service: &Service<B>, path: &str) -> Response<String> {
+fn answer(service: &Service, path: &str) -> Response<String> {
     const TEXT: &str = "text/plain; charset=utf-8";
     let (code, content_type, body) = match path {
         "/livez" => (StatusCode::OK, TEXT, "ok\n".to_owned()),
-        "/readyz" => match service.backend.status() {
+        "/readyz" => match service.backend.status.latest() {
             status if status.ready => (StatusCode::OK, TEXT, "ok\n".to_owned()),
             status => {
                 let why = status.waiting.as_deref().unwrap_or("starting");
                 (StatusCode::SERVICE_UNAVAILABLE, TEXT, format!("{why}\n"))
             }
         },
-        "/status" => (StatusCode::OK, "application/json", service.backend.status().to_json()),
+        "/status" => {
+            (StatusCode::OK, "application/json", service.backend.status.latest().to_json())
+        }
         "/metrics" => {
-            let text = service.metrics.render(service.backend.status());
+            let text = service.metrics.render(service.backend.status.latest());
             (StatusCode::OK, "text/plain; version=0.0.4; charset=utf-8", text)
         }
         _ => (StatusCode::NOT_FOUND, TEXT, "try /metrics, /livez, /readyz or /status\n".to_owned()),

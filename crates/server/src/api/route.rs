@@ -13,7 +13,6 @@ use super::call::Call;
 use super::service::{Service, not_served};
 use super::session::{Progress, Session, parse_timeout};
 use super::{decode, own};
-use crate::api::backend::Backend;
 
 type Decode = fn(bytes::Bytes) -> Result<Request, Failure>;
 
@@ -69,8 +68,8 @@ impl Method {
     }
 }
 
-pub(super) async fn route<B: Backend>(
-    service: &Arc<Service<B>>,
+pub(super) async fn route(
+    service: &Arc<Service>,
     session: &Session,
     method: Method,
     mut call: Call<'_>,
@@ -93,12 +92,14 @@ pub(super) async fn route<B: Backend>(
         () = tokio::time::sleep(timeout) => Err(progress.timed_out(is_write)),
     };
     match outcome {
-        Ok(reply) => call.answer_kv(&service.backend.header(reply.revision), reply, is_write),
+        Ok(reply) => {
+            call.answer_kv(&service.backend.status.header(reply.revision), reply, is_write);
+        }
         Err(why) => call.fail(&why),
     }
 }
 
-async fn route_other<B: Backend>(service: &Arc<Service<B>>, method: Other, call: Call<'_>) {
+async fn route_other(service: &Arc<Service>, method: Other, call: Call<'_>) {
     match method {
         Other::Watch { needs_leader } => super::watch::start(service, call, needs_leader),
         Other::Backup => super::backup::start(service, call).await,

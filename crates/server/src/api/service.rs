@@ -5,26 +5,28 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidemark_core::status::{MemberStatus, Role, Status};
-use tidemark_core::{Failure, Reply};
+use tidemark_core::watch::Feed;
+use tidemark_core::{Failure, Operation, Reply};
 use tidemark_etcd::pb;
 use tidemark_etcd::pb::alarm_request::AlarmAction;
 use tidemark_kv::{EncodedResponse, Request};
+use tidemark_replica::{Change, DiskId};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
 use super::own;
 use super::session::{Progress, Session};
-use super::watch::{Feed, Relay};
-use crate::api::admission::mismatch;
-use crate::api::backend::{Admin, Attempt, Backend};
+use super::watch_relay::Relay;
+use crate::admission::Attempt;
+use crate::api::backend::{Backend, mismatched_reply};
 use crate::config::Config;
 use crate::observe::metrics::{Metrics, Stage};
 
 /// Clients choose what to send by the server's version, so we give that of the API that we follow.
 const API_VERSION: &str = "3.5.0";
 
-pub(super) struct Service<B> {
-    pub(super) backend: Arc<B>,
+pub(super) struct Service {
+    pub(super) backend: Arc<Backend>,
     pub(super) metrics: Arc<Metrics>,
     pub(super) feed: Feed,
     pub(super) relay: Relay,
@@ -41,10 +43,10 @@ pub(super) struct Service<B> {
     peer_scheme: &'static str,
 }
 
-impl<B: Backend> Service<B> {
+impl Service {
     pub(super) fn new(
         config: &Config,
-        backend: Arc<B>,
+        backend: Arc<Backend>,
         metrics: Arc<Metrics>,
         readers: Handle,
     ) -> Self {
@@ -74,7 +76,7 @@ impl<B: Backend> Service<B> {
         let stage = if request.is_read_only() { Stage::Read } else { Stage::Write };
         let started = Instant::now();
         let (request, reply_bytes) = (Arc::new(request), self.unreserved_reply_bytes);
-        let done = session.serve(&*self.backend, request, reply_bytes, progress).await?;
+        let done = session.serve(&self.backend, request, reply_bytes, progress).await?;
         self.metrics.stage(stage, started.elapsed());
         encoded(done)
     }
@@ -88,7 +90,7 @@ impl<B: Backend> Service<B> {
     }
 
     pub(super) fn status(&self) -> pb::StatusResponse {
-        let status = self.backend.status();
+        let status = self.backend.status.latest();
         // These are etcd's words, which scripts look for.
         let alarms = alarmed(&status).map(|id| format!("memberID:{id} alarm:NOSPACE "));
         let errors = status.waiting.iter().cloned().chain(alarms).collect();
@@ -107,14 +109,14 @@ impl<B: Backend> Service<B> {
     }
 
     pub(super) fn own_status(&self) -> own::StatusReply {
-        own::StatusReply { json: self.backend.status().to_json().into() }
+        own::StatusReply { json: self.backend.status.latest().to_json().into() }
     }
 
     pub(super) async fn init(&self, request: own::InitRequest) -> Result<own::InitReply, Failure> {
         if request.cluster_id == 0 {
             return Err(Failure::Invalid("a cluster's id cannot be zero".to_owned()));
         }
-        match self.backend.admin(Admin::Init(request.cluster_id)).await {
+        match self.backend.admin(Operation::Init(request.cluster_id)).await {
             Ok(_) => Ok(own::InitReply { waiting: None }),
             Err(Failure::Unavailable(why)) => Ok(own::InitReply { waiting: Some(why) }),
             Err(failure) => Err(failure),
@@ -124,7 +126,7 @@ impl<B: Backend> Service<B> {
     /// Lists the members whose disks are nearly full. An alarm ends by itself once there is room,
     /// and not before, so a request to disarm succeeds and disarms nothing.
     pub(super) fn alarm(&self, request: pb::AlarmRequest) -> Result<pb::AlarmResponse, Failure> {
-        let status = self.backend.status();
+        let status = self.backend.status.latest();
         let alarm = |member_id| pb::AlarmMember { member_id, alarm: pb::AlarmType::Nospace.into() };
         let alarms = match request.action() {
             AlarmAction::Get if request.alarm() != pb::AlarmType::Corrupt => {
@@ -142,7 +144,7 @@ impl<B: Backend> Service<B> {
         &self,
         request: pb::MoveLeaderRequest,
     ) -> Result<pb::MoveLeaderResponse, Failure> {
-        self.backend.admin(Admin::MoveLeader(request.target_id)).await?;
+        self.backend.admin(Operation::MoveLeader(DiskId(request.target_id))).await?;
         Ok(pb::MoveLeaderResponse { header: Some(self.header()) })
     }
 
@@ -153,7 +155,7 @@ impl<B: Backend> Service<B> {
         if request.linearizable {
             self.latest_revision().await?;
         }
-        let status = self.backend.status();
+        let status = self.backend.status.latest();
         if status.members.is_empty() {
             return Err(Failure::Unavailable("this node has not joined a cluster yet".to_owned()));
         }
@@ -173,8 +175,8 @@ impl<B: Backend> Service<B> {
             return Err(Failure::Invalid(format!("nobody can dial {peer_address}")));
         }
         let address = peer_address.to_string();
-        let add = Admin::AddMember { peer_address, learner: request.is_learner };
-        let members = self.backend.admin(add).await?;
+        let add = Change::Add { peer_address: address.clone(), learner: request.is_learner };
+        let members = self.backend.admin(Operation::Change(add)).await?;
         let added =
             members.iter().find(|member| member.peer_address == address).ok_or_else(|| {
                 Failure::OutcomeUnknown("the new member is not in this node's list".to_owned())
@@ -190,7 +192,8 @@ impl<B: Backend> Service<B> {
         &self,
         request: pb::MemberPromoteRequest,
     ) -> Result<pb::MemberPromoteResponse, Failure> {
-        let members = self.members(&self.backend.admin(Admin::Promote(request.id)).await?);
+        let promote = Operation::Change(Change::Promote(DiskId(request.id)));
+        let members = self.members(&self.backend.admin(promote).await?);
         Ok(pb::MemberPromoteResponse { header: Some(self.header()), members })
     }
 
@@ -198,12 +201,13 @@ impl<B: Backend> Service<B> {
         &self,
         request: pb::MemberRemoveRequest,
     ) -> Result<pb::MemberRemoveResponse, Failure> {
-        let members = self.members(&self.backend.admin(Admin::Remove(request.id)).await?);
+        let remove = Operation::Change(Change::Remove(DiskId(request.id)));
+        let members = self.members(&self.backend.admin(remove).await?);
         Ok(pb::MemberRemoveResponse { header: Some(self.header()), members })
     }
 
     fn header(&self) -> pb::ResponseHeader {
-        header(&self.backend.status())
+        header(&self.backend.status.latest())
     }
 
     fn members(&self, members: &[MemberStatus]) -> Vec<pb::Member> {
@@ -233,7 +237,7 @@ fn encoded(done: Reply) -> Result<EncodedResponse, Failure> {
     match done {
         Reply::Kv(response) => Ok(EncodedResponse::new(&response)),
         Reply::Encoded(reply, _) => Ok(reply),
-        Reply::Drafted(..) | Reply::Members(_) => Err(mismatch()),
+        Reply::Drafted(..) | Reply::Members(_) => Err(mismatched_reply()),
     }
 }
 

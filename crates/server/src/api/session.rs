@@ -18,7 +18,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::budget::Account;
-use crate::api::backend::{Attempt, Backend};
+use crate::admission::Attempt;
+use crate::api::backend::Backend;
 
 /// A connection's share of reads, and apart from those of writes. At 2 ms a call, one connection
 /// can still make 250,000 small writes a second.
@@ -75,7 +76,7 @@ impl Session {
     /// Serves a validated request. `reply_bytes` is the size of reply that needs no reservation.
     pub(super) async fn serve(
         &self,
-        backend: &impl Backend,
+        backend: &Backend,
         request: Arc<Request>,
         reply_bytes: usize,
         progress: &Progress,
@@ -102,7 +103,7 @@ impl Session {
     /// would make the node hold 6 GB.
     async fn serve_costly(
         &self,
-        backend: &impl Backend,
+        backend: &Backend,
         request: &Arc<Request>,
         mut allowance: Allowance,
         mut why: Failure,
@@ -129,14 +130,14 @@ async fn wait_for(share: &Arc<Semaphore>, units: u32) -> Result<OwnedSemaphorePe
 }
 
 async fn attempt(
-    backend: &impl Backend,
+    backend: &Backend,
     request: &Arc<Request>,
     allowance: Allowance,
     (turn, other_units): (Arc<OwnedSemaphorePermit>, usize),
     progress: &Progress,
 ) -> Result<Reply, Failure> {
     let cancellation = progress.cancellation.clone();
-    let attempt = Attempt { allowance, cancellation, turn: Some(turn), other_units };
+    let attempt = Attempt { allowance, cancellation, _share: Some(turn), other_units };
     progress.in_backend.store(true, Relaxed);
     let answer = backend.kv(Arc::clone(request), attempt).await;
     progress.in_backend.store(false, Relaxed);

@@ -13,13 +13,13 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, prometheus_text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tidemark_core::Failure;
 use tidemark_core::status::{Role, Status};
 use tidemark_kv::Refusal;
 use tidemark_log::Log;
+
+use crate::net::tls::CertificateMetrics;
 
 macro_rules! label {
     ($(#[$doc:meta])* $name:ident { $($(#[$variant_doc:meta])* $variant:ident = $text:literal,)* }) => {
@@ -147,27 +147,20 @@ pub struct Metrics {
     pub leader_changes: Counter,
     /// Damaged segments and state files found by a read or by the scrub.
     pub corruptions: Counter,
-    /// When the first certificate in each file expires, by the flag that names the file.
-    pub certificate_expiry: Family<[(&'static str, &'static str); 1], Gauge>,
-    /// 1 while the certificate files have changed and cannot be used.
-    pub certificate_reload_failed: Gauge,
+    pub(crate) certificates: CertificateMetrics,
 }
 
 impl Metrics {
     /// The metrics of the node that has this log.
     pub fn new(log: Weak<Log>) -> Self {
-        let (failures, elections, leader_changes, corruptions) = Default::default();
-        let stages = std::array::from_fn(|_| Histogram::new());
-        let (certificate_expiry, certificate_reload_failed) = Default::default();
         Self {
-            stages,
+            stages: std::array::from_fn(|_| Histogram::new()),
             log,
-            failures,
-            elections,
-            leader_changes,
-            corruptions,
-            certificate_expiry,
-            certificate_reload_failed,
+            failures: Default::default(),
+            elections: Counter::default(),
+            leader_changes: Counter::default(),
+            corruptions: Counter::default(),
+            certificates: CertificateMetrics::default(),
         }
     }
 
@@ -191,13 +184,13 @@ impl Metrics {
         registry.register(
             "certificate_expiry_timestamp_seconds",
             help,
-            self.certificate_expiry.clone(),
+            self.certificates.expiry.clone(),
         );
         let help = "1 while changed certificate files cannot be used";
         registry.register(
             "certificate_reload_failed",
             help,
-            self.certificate_reload_failed.clone(),
+            self.certificates.reload_failed.clone(),
         );
         registry.register_collector(Box::new(Arc::clone(self)));
         registry.register_collector(Box::new(StatusGauges(status)));

@@ -3,4 +3,5 @@
 pub mod metrics;
 pub(crate) mod reporter;
 pub(crate) mod set_aside;
+pub(crate) mod shared_status;
 pub(crate) mod stage_timer;

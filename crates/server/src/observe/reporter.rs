@@ -7,10 +7,10 @@ use tidemark_core::status::{MemberStatus, PossibleLoss, Role, Status, TransferSt
 use tidemark_replica::{DiskId, ELECTION_TICKS, Member, Replica, Role as Seat};
 use tidemark_store::Store;
 
-use crate::api::admission::Admission;
 use crate::config::Durability;
 use crate::observe::metrics::Metrics;
 use crate::observe::set_aside::SetAside;
+use crate::observe::shared_status::SharedStatus;
 use crate::peer::transfer::Transfer;
 use crate::workers::space::SpaceMonitor;
 
@@ -21,7 +21,7 @@ const MENTION_TICKS: u64 = 100 * ELECTION_TICKS;
 pub(crate) struct StatusReporter {
     pub name: String,
     pub tier: Durability,
-    pub admission: Arc<Admission>,
+    pub status: Arc<SharedStatus>,
     pub store: Arc<Store>,
     pub transfer: Arc<Transfer>,
     pub metrics: Arc<Metrics>,
@@ -85,7 +85,7 @@ impl StatusReporter {
         let set_aside = self.set_aside.latest();
         let dispute = replica.dispute().map(|dispute| dispute.to_string());
         let warnings = dispute.clone().filter(|_| dispute != waiting).into_iter();
-        self.admission.publish(Status {
+        self.status.publish(Status {
             name: self.name.clone(),
             member_id: me.map_or(identity.disk, Member::public_id).0,
             cluster_id: membership.cluster.map_or(0, |cluster| cluster.cluster_id),

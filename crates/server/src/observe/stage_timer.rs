@@ -1,9 +1,8 @@
-//! Times the stages that begin and end on the driver's thread.
+//! Times the stages of a request that begin and end on the driver's thread, for the metrics.
 //!
-//! Entries are timed a batch at a time, and messages one at a time out of however many there are,
-//! so the cost does not grow with the load.
+//! Entries are timed by the batch, and only one message of each kind is timed at once. The cost of
+//! timing therefore does not grow with the load.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,79 +10,62 @@ use tidemark_core::PeerMessage;
 use tidemark_log::{Index, Ticket};
 
 use crate::observe::metrics::{Metrics, Stage};
-use crate::workers::throttle::IoThrottle;
+use crate::pending::Pending;
 
-/// Batches beyond this, during a stall, go untimed.
-const TIMED_MAX: usize = 1024;
-/// A timed message with no answer after this long is forgotten.
+/// A timed message that has had no answer for this long is taken to be lost.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(1);
 
+/// Is told when each stage begins and ends, and records the difference in [`Metrics`].
 pub(crate) struct StageTimer {
     metrics: Arc<Metrics>,
-    throttle: Arc<IoThrottle>,
-    appends: VecDeque<(Ticket, Instant)>,
-    proposals: VecDeque<(Index, Instant)>,
-    applies: VecDeque<(Index, Instant)>,
+    appends: Pending<Ticket>,
+    proposals: Pending<Index>,
+    applies: Pending<Index>,
+    /// The id of the forwarded call that is being timed, and when it was sent.
     forward: Option<(u64, Instant)>,
-    question: Option<(u64, Instant)>,
-}
-
-fn start<K>(timed: &mut VecDeque<(K, Instant)>, key: K, now: Instant) {
-    if timed.len() < TIMED_MAX {
-        timed.push_back((key, now));
-    }
-}
-
-fn stop<K: Ord>(
-    timed: &mut VecDeque<(K, Instant)>,
-    reached: &K,
-    now: Instant,
-    record: impl Fn(Duration),
-) {
-    while let Some((_, began)) = timed.pop_front_if(|(key, _)| *key <= *reached) {
-        record(now - began);
-    }
+    /// The same for a request for the read index.
+    read_index: Option<(u64, Instant)>,
 }
 
 impl StageTimer {
-    pub fn new(metrics: Arc<Metrics>, throttle: Arc<IoThrottle>) -> Self {
-        let (appends, proposals, applies, forward, question) = Default::default();
-        Self { metrics, throttle, appends, proposals, applies, forward, question }
+    pub fn new(metrics: Arc<Metrics>) -> Self {
+        Self {
+            metrics,
+            appends: Pending::default(),
+            proposals: Pending::default(),
+            applies: Pending::default(),
+            forward: None,
+            read_index: None,
+        }
     }
 
-    /// `proposed` is the last index, if this node leads.
+    /// Entries were submitted to the log. On the leader, `proposed` is the index of the last one.
     pub fn appending(&mut self, ticket: Ticket, proposed: Option<Index>, now: Instant) {
-        start(&mut self.appends, ticket, now);
+        self.appends.start(ticket, now);
         match proposed {
-            Some(index) => start(&mut self.proposals, index, now),
+            Some(index) => self.proposals.start(index, now),
             None => self.proposals.clear(),
         }
     }
 
-    /// The log holds the entries as the tier requires.
+    /// The log has stored the entries up to `ticket` as the durability mode requires.
     pub fn appended(&mut self, ticket: Ticket, now: Instant) {
-        stop(&mut self.appends, &ticket, now, |took| {
-            self.metrics.stage(Stage::Append, took);
-            self.throttle.observe(took);
-        });
+        self.appends.complete(ticket, now, |took| self.metrics.stage(Stage::Append, took));
     }
 
     pub fn committed(&mut self, index: Index, now: Instant) {
-        start(&mut self.applies, index, now);
-        stop(&mut self.proposals, &index, now, |took| {
-            self.metrics.stage(Stage::Commit, took);
-            self.throttle.observe(took);
-        });
+        self.applies.start(index, now);
+        self.proposals.complete(index, now, |took| self.metrics.stage(Stage::Commit, took));
     }
 
     pub fn applied(&mut self, index: Index, now: Instant) {
-        stop(&mut self.applies, &index, now, |took| self.metrics.stage(Stage::Apply, took));
+        self.applies.complete(index, now, |took| self.metrics.stage(Stage::Apply, took));
     }
 
     pub fn sent(&mut self, message: &PeerMessage, now: Instant) {
         let (timed, id) = match *message {
             PeerMessage::Forward { id, .. } => (&mut self.forward, id),
-            PeerMessage::ReadIndexRequest { id, .. } => (&mut self.question, id),
+            PeerMessage::ReadIndexRequest { id, .. } => (&mut self.read_index, id),
             _ => return,
         };
         if timed.is_none_or(|(_, began)| now - began > ANSWER_WAIT_MAX) {
@@ -94,7 +76,9 @@ impl StageTimer {
     pub fn received(&mut self, message: &PeerMessage, now: Instant) {
         let (timed, id, stage) = match *message {
             PeerMessage::Answer { id, .. } => (&mut self.forward, id, Stage::Forward),
-            PeerMessage::ReadIndexResponse { id, .. } => (&mut self.question, id, Stage::ReadIndex),
+            PeerMessage::ReadIndexResponse { id, .. } => {
+                (&mut self.read_index, id, Stage::ReadIndex)
+            }
             _ => return,
         };
         if let Some((_, began)) = timed.take_if(|(timed, _)| *timed == id) {

@@ -4,11 +4,12 @@
 use std::io;
 use std::sync::Arc;
 
-use tidemark_log::{Index, Reader};
+use tidemark_log::{Entry, Index, Reader};
 use tidemark_replica::{DiskId, Name};
+use tidemark_store::StagedCheckpoint;
 use tokio::runtime::Handle;
 
-use crate::event::{Event, Inbox};
+use crate::mailbox::Mailbox;
 use crate::net::tls::Stream;
 use crate::peer::transfer::{Transfer, TransferError};
 use crate::peer::{Handshake, Peer, Purpose};
@@ -17,10 +18,22 @@ use crate::workers::throttle::IoThrottle;
 /// One append's worth. Live entries wait behind it, on the sender's thread and on the disk.
 const READ_BYTES_MAX: usize = 128 << 10;
 
+/// The results of [`CatchUp`]'s work.
+pub(crate) enum CatchUpEvent {
+    /// Old entries for a follower, starting at this index. There are none if the read failed.
+    LogRead(Index, Vec<Entry>),
+    /// The log is unreadable up to this index.
+    LogCorrupted(Index),
+    /// A peer's checkpoint has arrived. Dropping it keeps its files for the next fetch.
+    Fetched(StagedCheckpoint),
+    /// The fetch has ended without a checkpoint.
+    FetchFailed,
+}
+
 #[derive(Clone)]
 pub(crate) struct CatchUp {
     pub runtime: Handle,
-    pub inbox: Inbox,
+    pub events: Mailbox<CatchUpEvent>,
     pub handshake: Handshake,
     pub log: Reader,
     pub throttle: Arc<IoThrottle>,
@@ -29,19 +42,19 @@ pub(crate) struct CatchUp {
 
 impl CatchUp {
     pub fn read_log(&self, from: Index, through: Index) {
-        let (log, throttle, inbox) = (self.log.bulk(), self.throttle.clone(), self.inbox.clone());
+        let (log, throttle, events) = (self.log.bulk(), self.throttle.clone(), self.events.clone());
         self.runtime.spawn_blocking(move || {
             // Many tiny entries are bounded by their number, as an append is.
             let through = through.min(from + READ_BYTES_MAX as u64 / 64);
             let entries = log.entries(from, through, READ_BYTES_MAX).unwrap_or_else(|error| {
                 if let tidemark_log::Error::Damaged { through, .. } = error {
                     tracing::error!("{error}");
-                    inbox.post(Event::Rot(through));
+                    events.post(CatchUpEvent::LogCorrupted(through));
                 }
                 Vec::new()
             });
             throttle.take(entries.iter().map(|entry| entry.payload.len()).sum());
-            inbox.post(Event::LogRead(from, entries));
+            events.post(CatchUpEvent::LogRead(from, entries));
         });
     }
 
@@ -65,10 +78,10 @@ impl CatchUp {
                 }
             };
             match fetched.await {
-                Ok(staged) => this.inbox.post(Event::Fetched(staged)),
+                Ok(staged) => this.events.post(CatchUpEvent::Fetched(staged)),
                 Err(error) => {
                     tracing::warn!("cannot fetch the state from {name}: {error}");
-                    this.inbox.post(Event::FetchFailed);
+                    this.events.post(CatchUpEvent::FetchFailed);
                 }
             }
         });

@@ -18,8 +18,9 @@ use tokio::runtime::Handle;
 
 use super::frame::{Frames, MESSAGE_BYTES_MAX, invalid};
 use super::{Handshake, Peer, PeerEvent, Purpose};
-use crate::event::{Event, Inbox};
+use crate::mailbox::Mailbox;
 use crate::net::connection_pool::ConnectionPool;
+use crate::net::listen::accept;
 use crate::net::tls::Stream;
 use crate::peer::catch_up::CatchUp;
 
@@ -30,7 +31,7 @@ const COMPLAINT_GAP: Duration = Duration::from_secs(5);
 /// Accepts the connections of peers, and serves them for as long as they are trusted.
 pub(crate) struct PeerListener {
     handshake: Handshake,
-    inbox: Inbox,
+    events: Mailbox<PeerEvent>,
     driver: Handle,
     catch_up: CatchUp,
     /// Connections that have sent nothing yet.
@@ -46,10 +47,10 @@ pub(crate) struct PeerListener {
 
 impl PeerListener {
     /// Messages are read on the `driver`'s runtime, and state transfers are served by `catch_up`.
-    pub fn new(driver: Handle, catch_up: CatchUp) -> Self {
+    pub fn new(driver: Handle, events: Mailbox<PeerEvent>, catch_up: CatchUp) -> Self {
         Self {
             handshake: catch_up.handshake.clone(),
-            inbox: catch_up.inbox.clone(),
+            events,
             driver,
             catch_up,
             silent: ConnectionPool::small(CONNECTIONS_MAX),
@@ -64,7 +65,7 @@ impl PeerListener {
     pub async fn run(self, listener: TcpListener) {
         let this = Arc::new(self);
         loop {
-            let (socket, from) = crate::api::accept(&listener).await;
+            let (socket, from) = accept(&listener).await;
             let this = this.clone();
             tokio::spawn(async move {
                 if let Err(error) = this.admit(socket, from).await {
@@ -100,9 +101,9 @@ impl PeerListener {
         if purpose == Purpose::Transfer {
             return self.while_trusted(&peer, self.catch_up.donate(stream, &peer)).await;
         }
-        self.inbox.post(Event::Peer(PeerEvent::InboundOpened(peer.name.clone())));
+        self.events.post(PeerEvent::InboundOpened(peer.name.clone()));
         let ended = self.while_trusted(&peer, self.read_messages(stream, &peer)).await;
-        self.inbox.post(Event::Peer(PeerEvent::InboundClosed(peer.name.clone())));
+        self.events.post(PeerEvent::InboundClosed(peer.name.clone()));
         ended
     }
 
@@ -139,7 +140,7 @@ impl PeerListener {
                 messages.push(message);
             }
             if !messages.is_empty() {
-                self.inbox.post(Event::Peer(PeerEvent::Messages(peer.clone(), messages)));
+                self.events.post(PeerEvent::Messages(peer.clone(), messages));
             }
         }
     }

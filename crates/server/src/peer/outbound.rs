@@ -22,7 +22,7 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use super::occupants::Occupancy;
 use super::{Handshake, PeerEvent, Purpose, frame};
-use crate::event::{Event, Inbox};
+use crate::mailbox::Mailbox;
 use crate::net::tls::Stream;
 use crate::worker::Worker;
 
@@ -45,7 +45,7 @@ struct Weighing {
 /// The connections to every other member.
 pub(crate) struct Links {
     handshake: Handshake,
-    inbox: Inbox,
+    events: Mailbox<PeerEvent>,
     queue_bytes_max: usize,
     /// A node with little memory has none.
     sender: Option<Worker>,
@@ -78,13 +78,13 @@ struct Queue {
 impl Links {
     pub fn new(
         handshake: Handshake,
-        inbox: Inbox,
+        events: Mailbox<PeerEvent>,
         queue_bytes_max: usize,
         sender: Option<Worker>,
     ) -> Self {
         Self {
             handshake,
-            inbox,
+            events,
             queue_bytes_max,
             sender,
             weighing: &WEIGHING,
@@ -97,17 +97,17 @@ impl Links {
         let stale = |name: &Name, link: &mut Link| addresses.get(name) != Some(&link.address);
         for (name, link) in self.by_name.extract_if(.., stale) {
             link.task.abort();
-            self.inbox.post(Event::Peer(PeerEvent::Down(name)));
+            self.events.post(PeerEvent::Down(name));
         }
         for (name, address) in addresses {
             self.by_name.entry(name.clone()).or_insert_with(|| {
                 let lanes = <[Arc<Lane>; 2]>::default();
-                let (handshake, inbox) = (self.handshake.clone(), self.inbox.clone());
+                let (handshake, events) = (self.handshake.clone(), self.events.clone());
                 let sender = self.sender.as_ref().map(|it| (it.handle.clone(), self.weighing));
                 let occupancy = handshake.occupants.start_dialling(&name);
                 let keep = keep_up(
                     handshake,
-                    inbox,
+                    events,
                     name,
                     address.clone(),
                     occupancy,
@@ -150,7 +150,7 @@ impl Links {
 
 async fn keep_up(
     handshake: Handshake,
-    inbox: Inbox,
+    events: Mailbox<PeerEvent>,
     name: Name,
     address: String,
     occupancy: Occupancy,
@@ -173,7 +173,7 @@ async fn keep_up(
                 for lane in &lanes {
                     *lane.queue.lock() = Some(Queue { connection, ..Queue::default() });
                 }
-                inbox.post(Event::Peer(PeerEvent::Up(name.clone())));
+                events.post(PeerEvent::Up(name.clone()));
                 let pump =
                     |lane: &Arc<Lane>, stream| Pump { lane: lane.clone(), connection, stream };
                 let Err(error) = tokio::try_join!(
@@ -183,7 +183,7 @@ async fn keep_up(
                 for lane in &lanes {
                     *lane.queue.lock() = None;
                 }
-                inbox.post(Event::Peer(PeerEvent::Down(name.clone())));
+                events.post(PeerEvent::Down(name.clone()));
                 error
             }
         };

@@ -26,10 +26,9 @@ use tidemark_replica::{
 };
 use tidemark_store::{Store, StoreConfig, StoreError, verify_state};
 
-use crate::NodeError;
 use crate::config::Config;
+use crate::error::NodeError;
 use crate::formats::{self, Entries};
-use crate::open::examine;
 
 /// The upper half of a term is its epoch, so every term of an epoch is above all of the one before.
 const ERA_SHIFT: u32 = 32;
@@ -317,6 +316,19 @@ fn origin_of(old: &Identity, store: &Store) -> Result<Option<Position>, StoreErr
     let membership = store.membership()?.filter(|_| moved_on);
     let origin = membership.and_then(|it| Membership::decode(&it.payload).ok()?.epoch.origin);
     Ok(origin.map(|(held, _)| held))
+}
+
+/// A log with no readable vote is set aside: the node comes back as an empty disk does (rule 7).
+pub(crate) fn examine(config: &tidemark_log::Config) -> Result<Found, tidemark_log::Error> {
+    let examine = || Log::examine(Arc::new(RealDisk), config.clone());
+    match examine() {
+        Err(error @ tidemark_log::Error::MetaLost { .. }) => {
+            tracing::error!("{error}; doing that now");
+            Log::set_aside(Arc::new(RealDisk), config.clone())?;
+            examine()
+        }
+        found => found,
+    }
 }
 
 fn apply_through(log: &Reader, store: &Store, last: Index) -> Result<(), NodeError> {

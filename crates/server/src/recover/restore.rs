@@ -15,8 +15,8 @@ use std::sync::Arc;
 use tidemark_log::Index;
 use tidemark_store::{Checkpoint, Store, StoreConfig, StoreError};
 
-use crate::NodeError;
 use crate::config::Config;
+use crate::error::NodeError;
 use crate::formats::{self, Entries};
 use crate::recover::reseed;
 

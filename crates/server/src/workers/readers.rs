@@ -17,8 +17,8 @@ use tidemark_kv::{
 };
 use tidemark_store::Store;
 
-use crate::api::admission::Caller;
-use crate::event::{Event, Inbox};
+use crate::admission::Caller;
+use crate::mailbox::Mailbox;
 use crate::workers::pool::{Pool, Work};
 
 /// While the state is stalled, a job that has waited this long for a thread is taken back.
@@ -27,6 +27,16 @@ const STALLED_WAIT_MAX: Duration = Duration::from_millis(500);
 const SHORT_RANGE_COST_MAX: Cost = Cost { rows: 8192, bytes: 512 << 10 };
 /// A read of a few keys may load the largest value, but not several of them.
 const KEYS_COST_MAX: Cost = Cost { rows: 8192, bytes: 2 << 20 };
+
+/// The results that reader threads hand to the driver.
+pub(crate) enum ReaderEvent {
+    /// Writes whose rows have been read, and the time when the first of them was submitted.
+    Prefetched(Instant, Vec<(Evaluation<Caller>, Prefetched)>),
+    /// The answer to a call that a peer forwarded is ready to be sent.
+    Served(Origin<Caller>, Answer),
+    /// A costly write has been evaluated.
+    Drafted(Drafting<Caller>, Box<Draft>),
+}
 
 pub(crate) struct Readers {
     /// Narrow, then wide.
@@ -42,15 +52,15 @@ impl Readers {
     pub fn new(
         threads_max: [usize; 2],
         store: &Arc<Store>,
-        inbox: &Inbox,
+        mailbox: &Mailbox<ReaderEvent>,
         watchdog: &Watchdog,
         replies: &ReplyMemory,
     ) -> Self {
-        let prefetcher = || Prefetcher { store: store.clone(), inbox: inbox.clone() };
+        let prefetcher = || Prefetcher { store: store.clone(), mailbox: mailbox.clone() };
         let servers = |name, threads_max, cost_max, ticks_max| {
             let server = Server {
                 store: store.clone(),
-                inbox: inbox.clone(),
+                mailbox: mailbox.clone(),
                 replies: replies.clone(),
                 cost_max,
             };
@@ -69,14 +79,14 @@ impl Readers {
             drafters: Pool::new(
                 "draft",
                 few,
-                Drafter { store: store.clone(), inbox: inbox.clone() },
+                Drafter { store: store.clone(), mailbox: mailbox.clone() },
                 watchdog,
                 LONG_WORK_TICKS,
             ),
             finishers: Pool::new(
                 "finish-draft",
                 few,
-                Finisher { inbox: inbox.clone() },
+                Finisher { mailbox: mailbox.clone() },
                 watchdog,
                 LONG_WORK_TICKS,
             ),
@@ -143,7 +153,7 @@ impl Readers {
 /// Reads what a write will be judged against.
 struct Prefetcher {
     store: Arc<Store>,
-    inbox: Inbox,
+    mailbox: Mailbox<ReaderEvent>,
 }
 
 impl Work for Prefetcher {
@@ -156,14 +166,14 @@ impl Work for Prefetcher {
     }
 
     fn deliver(&self, since: Instant, outputs: Vec<Self::Output>) {
-        self.inbox.post(Event::Prefetched(since, outputs));
+        self.mailbox.post(ReaderEvent::Prefetched(since, outputs));
     }
 }
 
 /// Serves clients' reads.
 struct Server {
     store: Arc<Store>,
-    inbox: Inbox,
+    mailbox: Mailbox<ReaderEvent>,
     replies: ReplyMemory,
     /// A read that needs more fails as too costly.
     cost_max: Cost,
@@ -195,22 +205,22 @@ impl Server {
 
 impl Work for Server {
     type Job = Read<Caller>;
-    type Output = Event;
+    type Output = ReaderEvent;
 
-    fn run(&self, read: Self::Job, lane: &Lane) -> Option<Event> {
+    fn run(&self, read: Self::Job, lane: &Lane) -> Option<ReaderEvent> {
         let answer = self.answer(&read, lane);
         pass_on(read.origin, answer)
     }
 
-    fn deliver(&self, _since: Instant, events: Vec<Event>) {
-        post_all(&self.inbox, events);
+    fn deliver(&self, _since: Instant, events: Vec<ReaderEvent>) {
+        post_all(&self.mailbox, events);
     }
 }
 
 /// Evaluates costly writes.
 struct Drafter {
     store: Arc<Store>,
-    inbox: Inbox,
+    mailbox: Mailbox<ReaderEvent>,
 }
 
 impl Work for Drafter {
@@ -220,7 +230,7 @@ impl Work for Drafter {
     /// It posts the result at once, since the next job may take long.
     fn run(&self, drafting: Self::Job, lane: &Lane) -> Option<()> {
         let draft = Box::new(drafting.run(&self.store.view(), &|rows| lane.note_progress(rows)));
-        self.inbox.post(Event::Drafted(drafting, draft));
+        self.mailbox.post(ReaderEvent::Drafted(drafting, draft));
         None
     }
 
@@ -235,14 +245,14 @@ enum Leftover {
 
 /// Encodes drafts' replies and frees their memory. Both take too long for the driver.
 struct Finisher {
-    inbox: Inbox,
+    mailbox: Mailbox<ReaderEvent>,
 }
 
 impl Work for Finisher {
     type Job = Leftover;
-    type Output = Event;
+    type Output = ReaderEvent;
 
-    fn run(&self, leftover: Leftover, _: &Lane) -> Option<Event> {
+    fn run(&self, leftover: Leftover, _: &Lane) -> Option<ReaderEvent> {
         match leftover {
             Leftover::Reply(origin, reply, reserved) => {
                 pass_on(origin, Ok(Reply::Encoded(EncodedResponse::new(&reply.finish()), reserved)))
@@ -254,24 +264,24 @@ impl Work for Finisher {
         }
     }
 
-    fn deliver(&self, _since: Instant, events: Vec<Event>) {
-        post_all(&self.inbox, events);
+    fn deliver(&self, _since: Instant, events: Vec<ReaderEvent>) {
+        post_all(&self.mailbox, events);
     }
 }
 
 /// Answers a client of this node at once. A peer's answer has to go through the driver.
-fn pass_on(origin: Origin<Caller>, answer: Answer) -> Option<Event> {
+fn pass_on(origin: Origin<Caller>, answer: Answer) -> Option<ReaderEvent> {
     match origin {
         Origin::Client(caller) => {
             caller.answer(answer);
             None
         }
-        origin @ Origin::Peer(..) => Some(Event::Served(origin, answer)),
+        origin @ Origin::Peer(..) => Some(ReaderEvent::Served(origin, answer)),
     }
 }
 
-fn post_all(inbox: &Inbox, events: Vec<Event>) {
+fn post_all(mailbox: &Mailbox<ReaderEvent>, events: Vec<ReaderEvent>) {
     for event in events {
-        inbox.post(event);
+        mailbox.post(event);
     }
 }

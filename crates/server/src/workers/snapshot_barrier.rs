@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::{Condvar, Mutex};
 use tidemark_log::Index;
 
-use crate::event::{Event, Inbox};
+use crate::mailbox::Mailbox;
 
 pub(crate) struct SnapshotBarrier {
-    inbox: Inbox,
+    sync_wanted: Mailbox<()>,
     /// What may be flushed. The driver raises it after every round, so it takes no lock.
     open_through: AtomicU64,
     waiters: AtomicU64,
@@ -18,9 +18,9 @@ pub(crate) struct SnapshotBarrier {
 }
 
 impl SnapshotBarrier {
-    pub fn new(inbox: Inbox) -> Self {
+    pub fn new(sync_wanted: Mailbox<()>) -> Self {
         let (open_through, waiters, shut, changed) = Default::default();
-        Self { inbox, open_through, waiters, shut, changed }
+        Self { sync_wanted, open_through, waiters, shut, changed }
     }
 
     /// Blocks until the log is durable through `index`. Returns `false` if it never will be.
@@ -29,7 +29,7 @@ impl SnapshotBarrier {
         let mut shut = self.shut.lock();
         self.waiters.fetch_add(1, Ordering::SeqCst);
         if !is_open() {
-            self.inbox.post(Event::FlushWanted);
+            self.sync_wanted.post(());
         }
         self.changed.wait_while(&mut shut, |shut| !*shut && !is_open());
         self.waiters.fetch_sub(1, Ordering::SeqCst);

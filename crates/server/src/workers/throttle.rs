@@ -1,17 +1,21 @@
 //! The one budget that all background I/O shares, so that appends come first.
 //!
 //! Catch-up reads, state transfer and the scrub call [`IoThrottle::take`] (or [`IoThrottle::take_async`])
-//! for each piece. Whoever sees a commit or a log flush finish calls [`IoThrottle::observe`]. When more
+//! for each piece. Whoever sees a commit or a log flush finish calls `LatencyFeedback`. When more
 //! than one in a hundred is slow, the budget is cut by a third; while they are not, it climbs
 //! back. It never falls below a floor, because a catch-up slower than the writes never ends.
 //!
 //! Compaction cannot be made to wait here without slowing clients in turn. It has a fixed limit
 //! of its own, and what it writes is [charged](IoThrottle::charge): the others get what is left.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tidemark_log::{Index, Ticket};
+
+use crate::pending::Pending;
 
 /// How often the budget is adjusted.
 const WINDOW: Duration = Duration::from_millis(100);
@@ -82,7 +86,7 @@ impl IoThrottle {
     }
 
     /// Reports how long a commit or a log flush took. It takes no lock.
-    pub fn observe(&self, latency: Duration) {
+    fn observe(&self, latency: Duration) {
         self.observed.fetch_add(1, Ordering::Relaxed);
         if latency > self.latency_target {
             self.slow.fetch_add(1, Ordering::Relaxed);
@@ -117,6 +121,37 @@ impl IoThrottle {
             budget.adjust(now, drain(&self.observed), drain(&self.slow), drain(&self.charged));
         }
         budget.reserve(now, bytes)
+    }
+}
+
+/// The throttle's input: it measures how long appends and commits take, on the driver's thread.
+pub(crate) struct LatencyFeedback {
+    throttle: Arc<IoThrottle>,
+    appends: Pending<Ticket>,
+    proposals: Pending<Index>,
+}
+
+impl LatencyFeedback {
+    pub fn new(throttle: Arc<IoThrottle>) -> Self {
+        Self { throttle, appends: Pending::default(), proposals: Pending::default() }
+    }
+
+    /// Entries were submitted to the log. On the leader, `proposed` is the index of the last one.
+    pub fn appending(&mut self, ticket: Ticket, proposed: Option<Index>, now: Instant) {
+        self.appends.start(ticket, now);
+        match proposed {
+            Some(index) => self.proposals.start(index, now),
+            None => self.proposals.clear(),
+        }
+    }
+
+    /// The log has stored the entries up to `ticket` as the durability mode requires.
+    pub fn appended(&mut self, ticket: Ticket, now: Instant) {
+        self.appends.complete(ticket, now, |took| self.throttle.observe(took));
+    }
+
+    pub fn committed(&mut self, index: Index, now: Instant) {
+        self.proposals.complete(index, now, |took| self.throttle.observe(took));
     }
 }
 
@@ -215,6 +250,22 @@ mod tests {
         throttle.set_suspended(false);
         assert_eq!(throttle.reserve(1 << 40), Duration::ZERO);
         assert!(throttle.reserve(1) > Duration::from_mins(1));
+    }
+
+    #[test]
+    fn feedback_counts_each_append_and_commit_but_not_the_proposals_of_a_deposed_leader() {
+        let throttle = Arc::new(IoThrottle::new(ThrottleConfig::default()));
+        let mut feedback = LatencyFeedback::new(throttle.clone());
+        let start = Instant::now();
+        let late = start + Duration::from_secs(1);
+        feedback.appending(Ticket(1), Some(Index(1)), start);
+        feedback.appending(Ticket(2), Some(Index(2)), start);
+        feedback.appended(Ticket(2), start);
+        feedback.committed(Index(1), late);
+        feedback.appending(Ticket(3), None, late);
+        feedback.committed(Index(2), late);
+        let counts = [&throttle.observed, &throttle.slow].map(|it| it.load(Ordering::Relaxed));
+        assert_eq!(counts, [3, 1]);
     }
 
     #[test]

@@ -11,14 +11,12 @@
 //! Every stream runs on one thread, which bounds the CPU and the disk that watchers can take.
 
 mod progress;
-mod relay;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidemark_core::Failure;
-pub(super) use tidemark_core::watch::Feed;
 use tidemark_core::watch::{BATCH_BYTES, Watchers};
 use tidemark_etcd::pb;
 use tidemark_etcd::pb::watch_request::RequestUnion;
@@ -26,12 +24,10 @@ use tidemark_replica::WatchLimit;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use self::progress::{Confirmations, Due};
-pub(super) use self::relay::Relay;
 use super::budget::Charge;
 use super::call::{Call, Replies, Requests, Room};
-use super::decode;
 use super::service::{Service, header};
-use crate::api::backend::Backend;
+use super::{decode, watch_relay};
 
 /// How often a quiet watcher that asked for it is told how far it has come.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -42,15 +38,15 @@ const TICK: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
 /// Hands a call to the thread that reads files.
-pub(super) fn start<B: Backend>(service: &Arc<Service<B>>, call: Call<'_>, needs_leader: bool) {
-    let access = relay::access(*service.backend.watch_limit().borrow());
+pub(super) fn start(service: &Arc<Service>, call: Call<'_>, needs_leader: bool) {
+    let access = watch_relay::access(*service.backend.watch_limit.borrow());
     if let Err(refusal) = access {
         return call.fail(&refusal);
     }
     let Some((requests, replies)) = call.into_stream() else { return };
     let mut stream = Stream {
         service: Arc::clone(service),
-        header: header(&service.backend.status()),
+        header: header(&service.backend.status.latest()),
         watchers: Watchers::default(),
         confirmations: Confirmations::default(),
         replies,
@@ -60,15 +56,15 @@ pub(super) fn start<B: Backend>(service: &Arc<Service<B>>, call: Call<'_>, needs
     service.readers.spawn(async move {
         let outcome = tokio::select! {
             outcome = stream.run(requests) => outcome,
-            _ = stopping.wait_for(|stopping| *stopping) => Err(relay::shutting_down()),
+            _ = stopping.wait_for(|stopping| *stopping) => Err(watch_relay::shutting_down()),
         };
         stream.replies.end(&outcome);
     });
 }
 
 /// One call of `Watch`, which carries any number of watchers.
-struct Stream<B> {
-    service: Arc<Service<B>>,
+struct Stream {
+    service: Arc<Service>,
     header: pb::ResponseHeader,
     watchers: Watchers<Charge>,
     confirmations: Confirmations,
@@ -76,9 +72,9 @@ struct Stream<B> {
     needs_leader: bool,
 }
 
-impl<B: Backend> Stream<B> {
+impl Stream {
     async fn run(&mut self, mut requests: Requests) -> Result<(), Failure> {
-        let mut access = self.service.relay.subscribe(&*self.service.backend);
+        let mut access = self.service.relay.subscribe(&self.service.backend);
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut leader_seen, mut progress_due) = (Instant::now(), Instant::now());
@@ -113,7 +109,7 @@ impl<B: Backend> Stream<B> {
                     }
                 }
                 _ = ticks.tick() => {
-                    self.header = header(&self.service.backend.status());
+                    self.header = header(&self.service.backend.status.latest());
                     let limit = access.borrow().clone()?;
                     if limit.has_leader() {
                         leader_seen = Instant::now();
@@ -153,8 +149,8 @@ impl<B: Backend> Stream<B> {
 
     /// A write is acknowledged before it is applied here, and a watch that starts "now" should not
     /// show it. Without a majority we settle for what is applied, which shows more and skips nothing.
-    async fn now(service: &Service<B>, exact: bool) -> u64 {
-        let applied = *service.backend.applied().borrow();
+    async fn now(service: &Service, exact: bool) -> u64 {
+        let applied = *service.backend.applied.borrow();
         if !exact {
             return applied;
         }
@@ -171,13 +167,13 @@ impl<B: Backend> Stream<B> {
         }
         let (mut frames, mut old_bytes) = (Vec::new(), 0);
         let Service { backend, feed, .. } = &*self.service;
-        let read = |from| feed.read(backend.log(), from, limit, &mut old_bytes);
+        let read = |from| feed.read(&backend.log, from, limit, &mut old_bytes);
         self.watchers.advance(limit.position().index.0, self.header, read, &mut frames)?;
         if !frames.is_empty() {
             self.replies.send_batch(Bytes::from(frames), room)?;
         }
         if old_bytes > 0 {
-            backend.throttle().take_async(old_bytes).await;
+            backend.throttle.take_async(old_bytes).await;
         }
         tokio::task::yield_now().await;
         Ok(())

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 
-use crate::api::backend::Backend;
 use crate::api::service::Service;
 
 /// The pause after a read that failed.
@@ -38,7 +37,7 @@ impl Confirmations {
         self.waiting.periodic |= due.periodic;
     }
 
-    pub fn start_if_due<B: Backend>(&mut self, service: &Arc<Service<B>>) {
+    pub fn start_if_due(&mut self, service: &Arc<Service>) {
         if self.reading.is_some() || self.waiting == Due::default() {
             return;
         }

@@ -30,7 +30,7 @@ use tokio_util::either::Either;
 
 pub(crate) use self::certificate::PeerCertificate;
 use self::certificate::Validity;
-pub(crate) use self::reload::Reloader;
+pub(crate) use self::reload::{CertificateMetrics, Reloader};
 use self::reload::{FileContents, describe_expiry};
 use crate::config::{Config, TlsFiles};
 

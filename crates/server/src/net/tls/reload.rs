@@ -7,25 +7,35 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use tokio::signal::unix::Signal;
 
 use super::{ClientTls, Credentials, PeerTls, Shared, TlsError};
 use crate::config::TlsFiles;
-use crate::observe::metrics::Metrics;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// `deploy/alerts.yml` opens a ticket equally early.
 const EXPIRY_NOTICE: Duration = Duration::from_hours(14 * 24);
 const EXPIRY_WARNING_GAP: Duration = Duration::from_hours(1);
 
+/// The metrics that the [`Reloader`] maintains. Clones share the same values.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct CertificateMetrics {
+    /// When the first certificate in each file expires, labelled with the flag that names the file.
+    pub expiry: Family<[(&'static str, &'static str); 1], Gauge>,
+    /// 1 while the certificate files have changed and cannot be used.
+    pub reload_failed: Gauge,
+}
+
 /// Keeps all of a node's credentials in step with their files.
 pub(crate) struct Reloader {
     watched: Vec<Watched>,
-    metrics: Arc<Metrics>,
+    metrics: CertificateMetrics,
 }
 
 impl Reloader {
-    pub fn new(client: &ClientTls, peer: &PeerTls, metrics: Arc<Metrics>) -> Self {
+    pub fn new(client: &ClientTls, peer: &PeerTls, metrics: CertificateMetrics) -> Self {
         let sides = [
             (&client.0, ["cert-file", "client-ca-file"]),
             (&peer.0, ["peer-cert-file", "peer-ca-file"]),
@@ -63,7 +73,7 @@ impl Reloader {
 
     fn report(&mut self) {
         let has_failed = self.watched.iter().any(|watched| watched.failure.is_some());
-        self.metrics.certificate_reload_failed.set(has_failed.into());
+        self.metrics.reload_failed.set(has_failed.into());
         for watched in &mut self.watched {
             watched.report_expiry(&self.metrics);
         }
@@ -115,7 +125,7 @@ impl Watched {
         }
     }
 
-    fn report_expiry(&mut self, metrics: &Metrics) {
+    fn report_expiry(&mut self, metrics: &CertificateMetrics) {
         let current = self.shared.borrow().clone();
         let paths = [Some(&current.files.cert), current.files.ca.as_ref()];
         let validities = [current.validity, current.authorities_validity];
@@ -123,7 +133,7 @@ impl Watched {
         for ((flag, path), validity) in self.flags.into_iter().zip(paths).zip(validities) {
             let (Some(path), Some(validity)) = (path, validity) else { continue };
             let seconds = validity.until.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-            metrics.certificate_expiry.get_or_create(&[("file", flag)]).set(seconds.cast_signed());
+            metrics.expiry.get_or_create(&[("file", flag)]).set(seconds.cast_signed());
             if may_warn && validity.until < SystemTime::now() + EXPIRY_NOTICE {
                 self.warned_at = Some(Instant::now());
                 tracing::warn!(

@@ -6,7 +6,7 @@ use tidemark_etcd::pb::PutRequest;
 use tidemark_kv::Request;
 use tidemark_replica::DiskId;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::{sleep, timeout};
 
 use super::*;
@@ -49,7 +49,7 @@ async fn soon<T>(step: impl Future<Output = T>) -> T {
 /// A node's links, and the listener of their one peer.
 struct Pair {
     links: Links,
-    events: UnboundedReceiver<Event>,
+    events: UnboundedReceiver<PeerEvent>,
     listener: TcpListener,
     /// The size of each message that was sent. Its place here is its id.
     sent: Vec<usize>,
@@ -69,9 +69,11 @@ impl Pair {
         let socket = TcpSocket::new_v4().unwrap();
         socket.set_recv_buffer_size(128 << 10).unwrap();
         socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-        let (listener, (inbox, events)) = (socket.listen(8).unwrap(), Inbox::new());
+        let listener = socket.listen(8).unwrap();
+        let (post, events) = unbounded_channel();
+        let mailbox = Mailbox::new(move |event| drop(post.send(event)));
         let sender = Worker::start("sender".into()).unwrap();
-        let mut links = Links::new(handshake("us"), inbox, queue_bytes_max, Some(sender));
+        let mut links = Links::new(handshake("us"), mailbox, queue_bytes_max, Some(sender));
         links.weighing = weighing;
         links.connect_to([("peer".into(), listener.local_addr().unwrap().to_string())].into());
         Self { links, events, listener, sent: Vec::new() }
@@ -86,12 +88,12 @@ impl Pair {
         };
         let control = soon(accept(Purpose::Control)).await;
         let bulk = soon(accept(Purpose::Bulk)).await;
-        assert!(matches!(soon(self.events.recv()).await, Some(Event::Peer(PeerEvent::Up(_)))));
+        assert!(matches!(soon(self.events.recv()).await, Some(PeerEvent::Up(_))));
         Peer { control, bulk, frames: Frames::new(MESSAGE_BYTES_MAX), next: self.sent.len() }
     }
 
     async fn hear_down(&mut self) {
-        assert!(matches!(soon(self.events.recv()).await, Some(Event::Peer(PeerEvent::Down(_)))));
+        assert!(matches!(soon(self.events.recv()).await, Some(PeerEvent::Down(_))));
     }
 
     fn send(&mut self, count: usize, bytes: usize) {

@@ -16,7 +16,8 @@ mod budget;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -29,7 +30,7 @@ use tidemark_store::Store;
 pub(crate) use self::ballast::Ballast;
 use self::budget::Budget;
 use crate::config::Config;
-use crate::event::{Event, Inbox};
+use crate::mailbox::Mailbox;
 
 /// The disk is measured again before writes at this rate could reach the reserve, within limits.
 const FILL_BYTES_PER_SEC: f64 = 2e9;
@@ -82,7 +83,7 @@ impl SpaceMonitor {
         config: &Config,
         log: &Arc<Log>,
         store: &Arc<Store>,
-        inbox: Inbox,
+        room_found: Mailbox<()>,
     ) -> io::Result<Arc<Self>> {
         let monitor = Arc::new(Self::default());
         let mut worker = Worker {
@@ -90,7 +91,7 @@ impl SpaceMonitor {
             ballast: Ballast::in_dir(&config.data_dir),
             log: Arc::downgrade(log),
             store: Arc::downgrade(store),
-            inbox,
+            room_found,
             started: Instant::now(),
             reclaim_at: Instant::now(),
             short_until: Instant::now(),
@@ -110,7 +111,7 @@ impl SpaceMonitor {
     }
 
     /// Notes that the log or the state has stopped for lack of space or of file descriptors.
-    /// [`Event::RoomFound`] follows once a restart would succeed.
+    /// The `room_found` mailbox is told once a restart would succeed.
     pub fn note_exhausted(&self) {
         self.is_exhausted.store(true, Relaxed);
     }
@@ -125,7 +126,7 @@ struct Worker {
     ballast: Ballast,
     log: Weak<Log>,
     store: Weak<Store>,
-    inbox: Inbox,
+    room_found: Mailbox<()>,
     started: Instant,
     reclaim_at: Instant,
     short_until: Instant,
@@ -204,7 +205,7 @@ impl Worker {
             try_write(&self.config.data_dir).and_then(|()| try_write(&self.config.state_dir()))
         };
         match tried.map_err(|error| error.kind()) {
-            Ok(()) if self.started.elapsed() >= UPTIME_MIN => self.inbox.post(Event::RoomFound),
+            Ok(()) if self.started.elapsed() >= UPTIME_MIN => self.room_found.post(()),
             Err(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
                 self.ballast.release_half();
             }

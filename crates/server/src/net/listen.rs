@@ -1,12 +1,14 @@
 //! The sockets that a node listens on, bound before anything else so that a mistake costs nothing.
 
 use std::io;
-use std::net::{TcpListener, ToSocketAddrs};
+use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::time::Duration;
 
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
+use tokio::net::TcpStream;
 
-use crate::config::{Address, Config};
-use crate::net::tls::{ClientTls, TlsError};
+use crate::config::Address;
+use crate::net::tls::TlsError;
 
 /// Thousands of clients reconnect at once when another member dies. The standard library's
 /// backlog of 128 would make most of them wait a second for TCP to try again.
@@ -46,8 +48,7 @@ pub fn listen(flag: &'static str, address: &Address) -> Result<TcpListener, List
 fn bind(address: &Address) -> io::Result<TcpListener> {
     // Trying a name's other addresses would hide a busy port, so there is one choice: IPv4 if any.
     let resolved = (address.host.as_str(), address.port).to_socket_addrs()?;
-    let chosen =
-        resolved.min_by_key(std::net::SocketAddr::is_ipv6).ok_or(io::ErrorKind::NotFound)?;
+    let chosen = resolved.min_by_key(SocketAddr::is_ipv6).ok_or(io::ErrorKind::NotFound)?;
     let family = if chosen.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
     let socket = rustix::net::socket_with(family, SocketType::STREAM, flags, None)?;
@@ -57,24 +58,16 @@ fn bind(address: &Address) -> io::Result<TcpListener> {
     Ok(socket.into())
 }
 
-/// The front's sockets.
-pub struct Listeners {
-    pub(super) client: TcpListener,
-    pub(super) http: TcpListener,
-    pub(super) tls: ClientTls,
-}
-
-impl Listeners {
-    /// Binds `--listen-client` and `--listen-http`, and reads the certificates for the first.
-    pub fn bind(config: &Config) -> Result<Self, ListenError> {
-        let tls = ClientTls::load(config)?;
-        let client = listen("--listen-client", &config.listen_client)?;
-        let http = listen("--listen-http", &config.listen_http)?;
-        Ok(Self { client, http, tls })
-    }
-
-    /// The credentials that the client port will use.
-    pub fn tls(&self) -> &ClientTls {
-        &self.tls
+/// Waits out errors, which mean that descriptors or memory are short for now.
+pub(crate) async fn accept(listener: &tokio::net::TcpListener) -> (TcpStream, SocketAddr) {
+    // Give the connection before this one its turn. Otherwise a full backlog would be accepted in
+    // one go, and displace connections whose requests had arrived but were never read.
+    tokio::task::yield_now().await;
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(why) => tracing::warn!(%why, "cannot accept a connection"),
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }

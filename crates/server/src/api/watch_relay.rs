@@ -17,16 +17,16 @@ const PAUSE: Duration = Duration::from_millis(1);
 pub(super) type Access = Result<WatchLimit, Failure>;
 
 #[derive(Default)]
-pub(in crate::api) struct Relay(Mutex<Option<watch::Sender<Access>>>);
+pub(super) struct Relay(Mutex<Option<watch::Sender<Access>>>);
 
 impl Relay {
     /// Call this on the streams' thread, where the relaying task is to run.
-    pub(super) fn subscribe(&self, backend: &impl Backend) -> watch::Receiver<Access> {
+    pub(super) fn subscribe(&self, backend: &Backend) -> watch::Receiver<Access> {
         let mut running = self.0.lock();
         if let Some(relay) = running.as_ref().filter(|relay| !relay.is_closed()) {
             return relay.subscribe();
         }
-        let mut source = backend.watch_limit();
+        let mut source = backend.watch_limit.clone();
         let (relay, receiver) = watch::channel(access(*source.borrow_and_update()));
         *running = Some(relay.clone());
         tokio::spawn(async move {

@@ -1,0 +1,53 @@
+//! The ways in which a node can end.
+
+use std::io;
+
+use tidemark_replica::BootError;
+use tidemark_store::StoreError;
+
+use crate::formats::FormatError;
+use crate::net::listen::ListenError;
+use crate::net::tls::TlsError;
+
+/// Why a node ended without an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// It was asked to.
+    Stopped,
+    /// It must be started again, on the same command line.
+    Restart,
+}
+
+/// Why a node cannot start, or cannot go on safely. Each says what to do.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each is the error of the part that it names")]
+pub enum NodeError {
+    #[error(transparent)]
+    Listen(#[from] ListenError),
+    #[error(transparent)]
+    Tls(#[from] TlsError),
+    #[error(transparent)]
+    Log(#[from] tidemark_log::Error),
+    #[error(transparent)]
+    State(#[from] StoreError),
+    #[error(transparent)]
+    Format(#[from] FormatError),
+    #[error(transparent)]
+    Boot(#[from] BootError),
+    #[error("{0}")]
+    Refused(String),
+    #[error("the system refused a thread or a socket ({0}): check its limits")]
+    System(#[from] io::Error),
+}
+
+impl NodeError {
+    /// Whether the cause is a lack of disk space or of file descriptors, either of which may pass.
+    pub(crate) fn is_shortage(&self) -> bool {
+        match self {
+            Self::Log(tidemark_log::Error::Stopped(cause)) => cause.is_shortage(),
+            Self::Log(error) => error.is_shortage(),
+            Self::State(error) => error.is_shortage(),
+            _ => false,
+        }
+    }
+}
