@@ -15,7 +15,7 @@ use tidemark_log::Index;
 use crate::evaluate::evaluate;
 use crate::key_set::SortedKeys;
 use crate::prefetch::Rows;
-use crate::request::ops;
+use crate::txn::ops;
 use crate::{Cost, Effect, Meter, Refusal, Request, Response, View, prefetch_within, revision};
 
 /// A write's outcome against one view. It can be large, so drop it on a thread that has time.

@@ -12,10 +12,11 @@ use tidemark_etcd::pb::{
 };
 use tidemark_log::Index;
 
+use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
 use crate::layer::{Latest, Layer, Layered};
-use crate::meter::Metered;
-use crate::range::{self, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES, Room};
-use crate::request::ops;
+use crate::metered::Metered;
+use crate::range;
+use crate::txn::ops;
 use crate::{
     Cost, Effect, Keys, Meta, Meter, Refusal, Request, Response, Span, View, compare, revision,
 };
@@ -48,7 +49,7 @@ pub(crate) fn evaluate(
         effects: Vec::new(),
         own: Layer::default(),
         own_effects: 0,
-        room: Room(RESPONSE_BYTES_MAX),
+        budget: ByteBudget::new(RESPONSE_BYTES_MAX),
     };
     let response = match request {
         Request::Range(range) => Response::Range(evaluation.range(range)?),
@@ -68,7 +69,7 @@ struct Evaluation<'a, K> {
     /// is filled only when one does.
     own: Layer,
     own_effects: usize,
-    room: Room,
+    budget: ByteBudget,
 }
 
 impl<K: Keys> Evaluation<'_, K> {
@@ -83,23 +84,23 @@ impl<K: Keys> Evaluation<'_, K> {
     }
 
     /// The keys as the operations so far have left them.
-    fn now(&mut self) -> (Metered<'_, Layered<'_, K>>, &mut Room) {
+    fn now(&mut self) -> (Metered<'_, Layered<'_, K>>, &mut ByteBudget) {
         let index = self.next_index();
         for effect in &self.effects[self.own_effects..] {
             self.own.insert(effect.key.clone(), Latest { index, content: effect.content.clone() });
         }
         self.own_effects = self.effects.len();
         let keys = Layered { above: &self.own, below: self.before.keys };
-        (Metered { keys, meter: self.before.meter }, &mut self.room)
+        (Metered { keys, meter: self.before.meter }, &mut self.budget)
     }
 
     fn range(&mut self, request: &RangeRequest) -> Result<RangeResponse, Refusal> {
         self.check_revision(request)?;
         let response = if request.revision > 0 {
-            range::answer(&self.before, request, &mut self.room)?
+            range::answer(&self.before, request, &mut self.budget)?
         } else {
-            let (keys, room) = self.now();
-            range::answer(&keys, request, room)?
+            let (keys, budget) = self.now();
+            range::answer(&keys, request, budget)?
         };
         Ok(RangeResponse { header: Some(self.header()), ..response })
     }
@@ -118,14 +119,14 @@ impl<K: Keys> Evaluation<'_, K> {
         }
         let mod_revision = revision(self.next_index());
         let (key, ordinal) = (&request.key, self.effects.len() as u32);
-        let (keys, room) = self.now();
+        let (keys, budget) = self.now();
         let old = meta(&keys, key)?;
         if old.is_none() && (request.ignore_value || request.ignore_lease) {
             return Err(Refusal::KeyNotFound);
         }
         let mut prev_kv = None;
         if let Some(old) = old.filter(|_| request.prev_kv) {
-            room.take(ROW_OVERHEAD_BYTES + key.len() + old.value_len)?;
+            budget.take(ROW_OVERHEAD_BYTES + key.len() + old.value_len)?;
             prev_kv = Some(old.key_value(key.clone(), keys.value(key, old)?));
         }
         let value = match old.filter(|_| request.ignore_value) {
@@ -146,11 +147,11 @@ impl<K: Keys> Evaluation<'_, K> {
 
     fn delete(&mut self, request: &DeleteRangeRequest) -> Result<DeleteRangeResponse, Refusal> {
         let (mut effects, mut prev_kvs) = (Vec::new(), Vec::new());
-        let (keys, room) = self.now();
+        let (keys, budget) = self.now();
         keys.scan(Span::new(&request.key, &request.range_end), &mut |row| {
             let key = Bytes::copy_from_slice(row.key);
             if request.prev_kv {
-                room.take(ROW_OVERHEAD_BYTES + key.len() + row.meta.value_len)?;
+                budget.take(ROW_OVERHEAD_BYTES + key.len() + row.meta.value_len)?;
                 prev_kvs.push(row.meta.key_value(key.clone(), row.load(&keys)?));
             }
             let replaced = Some((row.meta.value_id(), row.meta.value_len));

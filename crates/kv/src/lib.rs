@@ -13,6 +13,7 @@
 //! A request that cannot write needs only [`read`] and a view, on any node. A write's revision is
 //! its log index. Apart from that, the answers are those of etcd 3.4.
 
+mod budget;
 mod compare;
 mod conflicts;
 mod draft;
@@ -23,6 +24,7 @@ pub mod kind;
 mod layer;
 mod memory;
 mod meter;
+mod metered;
 mod prefetch;
 mod progress;
 mod range;
@@ -36,9 +38,11 @@ mod span;
 pub mod testing;
 #[cfg(test)]
 mod tests;
+mod txn;
 mod validate;
 mod view;
 
+pub use budget::RESPONSE_BYTES_MAX;
 pub use draft::{Draft, DraftReply};
 pub use effects::{Effect, Effects, UnreadableEffects, revision};
 pub use evaluate::{read, read_within};
@@ -46,7 +50,6 @@ pub use memory::MemoryState;
 pub use meter::{Cancellation, Cost, Meter};
 pub use prefetch::{Prefetched, prefetch, prefetch_within};
 pub use progress::{HASH_INTERVAL, Membership, Progress};
-pub use range::RESPONSE_BYTES_MAX;
 pub use refusal::Refusal;
 pub use request::Request;
 pub use response::{EncodedResponse, Response};

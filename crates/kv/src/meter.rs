@@ -8,10 +8,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use bytes::Bytes;
-
-use crate::range::ROW_OVERHEAD_BYTES;
-use crate::{Keys, Meta, Refusal, Span, Visitor};
+use crate::Refusal;
 
 /// An amount of work.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -101,33 +98,6 @@ impl<'a> Meter<'a> {
             bytes: used.bytes.saturating_add(bytes),
         });
         if self.used().is_within(self.limit) { Ok(()) } else { Err(Refusal::TooCostly) }
-    }
-}
-
-/// Keys whose every use is charged to a meter.
-pub(crate) struct Metered<'a, K> {
-    pub keys: K,
-    pub meter: &'a Meter<'a>,
-}
-
-impl<K: Keys> Keys for Metered<'_, K> {
-    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
-        self.meter.charge(1, 0)?;
-        self.keys.scan_charging_skips(span, self.meter, &mut |row| {
-            let value_len = row.value.map_or(0, <[u8]>::len);
-            self.meter.charge(1, ROW_OVERHEAD_BYTES + row.key.len() + value_len)?;
-            visit(row)
-        })
-    }
-
-    fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
-        self.meter.charge(0, meta.value_len)?;
-        self.keys.value(key, meta)
-    }
-
-    fn values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
-        self.meter.charge(0, rows.iter().map(|(_, meta)| meta.value_len).sum())?;
-        self.keys.values(rows)
     }
 }
 

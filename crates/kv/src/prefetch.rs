@@ -10,9 +10,10 @@ use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
 use tidemark_log::Index;
 
-use crate::meter::Metered;
-use crate::range::{self, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES, Room};
-use crate::request::ops;
+use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
+use crate::metered::Metered;
+use crate::range;
+use crate::txn::ops;
 use crate::{Cost, Keys, Meta, Meter, Refusal, Request, Row, Span, View, Visitor};
 
 /// Bounds the keys that one write may touch, and so the memory that its draft takes.
@@ -115,11 +116,12 @@ impl<'a> Needs<'a> {
 
     fn fetch(self, view: &impl Keys) -> Result<Rows, Refusal> {
         let mut rows = Vec::new();
-        let (mut key_room, mut value_room) = (Room(KEY_BYTES_MAX), Room(VALUE_BYTES_MAX));
+        let (mut key_budget, mut value_budget) =
+            (ByteBudget::new(KEY_BYTES_MAX), ByteBudget::new(VALUE_BYTES_MAX));
         for (span, values) in self.0 {
             view.scan(span, &mut |row| {
-                key_room.take(ROW_OVERHEAD_BYTES + row.key.len())?;
-                let load = values && value_room.take(row.meta.value_len).is_ok();
+                key_budget.take(ROW_OVERHEAD_BYTES + row.key.len())?;
+                let load = values && value_budget.take(row.meta.value_len).is_ok();
                 let value = load.then(|| row.load(view)).transpose()?;
                 rows.push(Fetched { key: Bytes::copy_from_slice(row.key), meta: row.meta, value });
                 Ok(())

@@ -4,25 +4,10 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
-use tidemark_etcd::pb::{KeyValue, RangeRequest, RangeResponse};
+use tidemark_etcd::pb::{RangeRequest, RangeResponse};
 
+use crate::budget::{ByteBudget, ROW_OVERHEAD_BYTES};
 use crate::{Keys, Meta, Refusal, Row, Span};
-
-/// The most that one response may hold, counting keys, values and [`ROW_OVERHEAD_BYTES`] a key.
-pub const RESPONSE_BYTES_MAX: usize = 32 << 20;
-
-/// What a key costs in memory besides its own bytes and its value's.
-pub(crate) const ROW_OVERHEAD_BYTES: usize = size_of::<KeyValue>();
-
-/// How many more bytes a response may take.
-pub(crate) struct Room(pub usize);
-
-impl Room {
-    pub fn take(&mut self, bytes: usize) -> Result<(), Refusal> {
-        self.0 = self.0.checked_sub(bytes).ok_or(Refusal::RangeTooLarge)?;
-        Ok(())
-    }
-}
 
 /// The response to `request`, without its header.
 ///
@@ -31,9 +16,9 @@ impl Room {
 pub(crate) fn answer(
     keys: &impl Keys,
     request: &RangeRequest,
-    room: &mut Room,
+    budget: &mut ByteBudget,
 ) -> Result<RangeResponse, Refusal> {
-    let mut selection = Selection::new(request, room.0);
+    let mut selection = Selection::new(request, budget.remaining());
     let mut count = 0;
     keys.scan(Span::new(&request.key, &request.range_end), &mut |row| {
         count += 1;
@@ -44,7 +29,7 @@ pub(crate) fn answer(
     let mut unread = Vec::new();
     for Hit { key, meta, value } in &selection.hits {
         let value_len = if request.keys_only { 0 } else { meta.value_len };
-        room.take(ROW_OVERHEAD_BYTES + key.len() + value_len)?;
+        budget.take(ROW_OVERHEAD_BYTES + key.len() + value_len)?;
         if value.is_none() && !request.keys_only {
             unread.push((&key[..], *meta));
         }
@@ -139,7 +124,7 @@ impl<'a> Selection<'a> {
         // The slack keeps a selection that only just fits from being sorted again at every row.
         if self.hits.len() / 2 > self.limit || self.bytes > self.bytes_max + self.bytes_max / 4 {
             self.keep_best();
-            Room(self.bytes_max).take(self.bytes)?;
+            ByteBudget::new(self.bytes_max).take(self.bytes)?;
         }
         Ok(())
     }

@@ -3,8 +3,9 @@
 use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
 use tidemark_etcd::pb::request_op::Request as Op;
-use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest};
+use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
 
+use crate::txn::ops;
 use crate::{Refusal, validate};
 
 pub(crate) const TAG_RANGE: u8 = 1;
@@ -130,11 +131,6 @@ impl Request {
 pub(crate) fn encode_tagged(tag: u8, message: &impl Message, out: &mut impl BufMut) {
     out.put_u8(tag);
     message.encode(out).expect("the buffer grows");
-}
-
-/// The operations of one branch of a transaction.
-pub(crate) fn ops(branch: &[RequestOp]) -> impl Iterator<Item = &Op> {
-    branch.iter().filter_map(|op| op.request.as_ref())
 }
 
 fn has_put(txn: &TxnRequest) -> bool {

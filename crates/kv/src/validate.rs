@@ -8,7 +8,7 @@ use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest};
 
 use crate::key_set::KeyRanges;
-use crate::request::ops;
+use crate::txn::ops;
 use crate::{Refusal, Span};
 
 /// etcd's default `--max-txn-ops`.

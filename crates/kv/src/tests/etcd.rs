@@ -9,8 +9,8 @@ use tidemark_etcd::pb::TxnRequest;
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::{CallError, Client};
 
-use crate::request::ops;
 use crate::testing::{Requests, Serial, everything};
+use crate::txn::ops;
 use crate::{Request, Response, View, kind, revision};
 
 struct Etcd {
