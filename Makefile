@@ -5,7 +5,7 @@ build:
 	cargo build --release
 
 # The crates whose modules are free of import cycles so far.
-ACYCLIC := $(addprefix crates/,cli disk etcd formats mutant task)
+ACYCLIC := $(addprefix crates/,cli disk etcd formats kv mutant task)
 
 lint:
 	scripts/setup test
@@ -19,7 +19,7 @@ lint:
 test: lint
 	@export TIDEMARK_NOT_RUN=$$(mktemp) && trap 'rm -f "$$TIDEMARK_NOT_RUN"' EXIT && \
 	(set -x && cargo test --release --workspace --locked && \
-		cargo test --release --locked -p tidemark-sim --features mutants) && \
+		cargo test --release --locked -p tidemark-sim -p tidemark-kv --features mutants) && \
 	if [ -s "$$TIDEMARK_NOT_RUN" ]; then \
 		echo && cat "$$TIDEMARK_NOT_RUN" && echo && \
 		echo "WARNING: INCOMPLETE. What ran has passed, but POWER CUTS WERE NOT TESTED under the state or the server." && \

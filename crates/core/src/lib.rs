@@ -30,9 +30,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_kv::{
-    Cancellation, Draft, DraftReply, EncodedResponse, Refusal, Request, Response, sabotage,
-};
+use tidemark_kv::{Cancellation, Draft, DraftReply, EncodedResponse, Refusal, Request, Response};
 use tidemark_log::Index;
 use tidemark_replica::{
     Action, Change, DiskId, ELECTION_TICKS, Membership, Name, Replica, Waiting,
@@ -161,12 +159,10 @@ pub enum Rule {
     SawCommitted,
     /// It, and any linearizable read, waits until leadership is confirmed.
     ConfirmLeadership,
-    /// One that its sequencer keeps.
-    Overlay(sabotage::Rule),
 }
 
 impl Rule {
-    /// Every rule but the sequencer's.
+    /// Every rule.
     pub const ALL: [Self; 5] = [
         Self::ApplyFirstEntry,
         Self::OverlayDiesWithTerm,

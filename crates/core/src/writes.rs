@@ -198,13 +198,8 @@ impl<T> Core<T> {
         }
         let (writes, applied) = (&mut self.writes, self.replica.applied());
         let limits = writes.limits;
-        let sequencer = writes.sequencer.get_or_insert_with(|| {
-            let without = match self.without {
-                Some(Rule::Overlay(rule)) => Some(rule),
-                _ => None,
-            };
-            Sequencer::new(applied, limits.entry_bytes_max).without(without)
-        });
+        let sequencer =
+            writes.sequencer.get_or_insert_with(|| Sequencer::new(applied, limits.entry_bytes_max));
         sequencer.applied(applied);
 
         let unapplied = self.replica.next_index().0.saturating_sub(applied.0);

@@ -1,4 +1,4 @@
-//! Judges one condition of a transaction.
+//! Evaluates one condition of a transaction.
 
 use std::cmp::Ordering;
 

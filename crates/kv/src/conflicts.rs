@@ -1,4 +1,4 @@
-//! What other writes have done to the keys of a draft while it was being made.
+//! Records what other writes do to the keys of a [`Draft`](crate::Draft) while it is evaluated.
 //!
 //! A draft may take seconds. If it pinned the sequencer's overlay as a prefetch does, the overlay
 //! would fill and every write would wait. So the sequencer keeps, for each draft, only the changes
@@ -12,11 +12,14 @@ use crate::layer::{Latest, Layer};
 use crate::prefetch::spans;
 use crate::{Effect, Request};
 
+/// Beyond either of these bounds, only the fact of a conflict is kept, and not the changes.
 const KEYS_MAX: usize = 1024;
 const BYTES_MAX: usize = 4 << 20;
 
+/// The changes that other writes have made to the keys of one draft.
 #[derive(Debug)]
 pub(crate) struct Conflicts {
+    /// The keys that the draft's request names.
     named: KeyRanges,
     /// The last entry that changed a named key, or may have.
     last: Index,
@@ -24,6 +27,7 @@ pub(crate) struct Conflicts {
     changes: Layer,
     /// The size of the entries that `changes` keeps alive.
     bytes: usize,
+    /// The changes of the entries up to this index are not in `changes`.
     forgotten_through: Index,
 }
 
@@ -40,7 +44,8 @@ impl Conflicts {
         if !self.named.contains(&effect.key) {
             return;
         }
-        if std::mem::replace(&mut self.last, index) != index {
+        if self.last != index {
+            self.last = index;
             self.bytes += entry.len();
         }
         self.changes.insert(effect.key.clone(), Latest { index, content: effect.content.clone() });

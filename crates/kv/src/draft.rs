@@ -91,7 +91,7 @@ fn lowest_named_revision(txn: &TxnRequest, from: i64) -> Option<i64> {
 /// A draft's effects, encoded as far as that is possible without knowing their index.
 #[derive(Debug, Default)]
 pub(crate) struct DraftEffects {
-    /// The index that the draft took for its own.
+    /// The index that the effects assume for their entry.
     drafted_as: Index,
     pieces: Vec<Piece>,
     pub keys: SortedKeys,
@@ -177,7 +177,7 @@ impl DraftReply {
         Self { encoded_len: response.encoded_len(), response, drafted_after: at, adopted_after: at }
     }
 
-    /// Its size, give or take the width of the corrected revisions.
+    /// The size of the encoded response. Correcting its revisions may change that by a few bytes.
     pub fn encoded_len(&self) -> usize {
         self.encoded_len
     }
@@ -198,7 +198,7 @@ impl DraftReply {
     }
 }
 
-/// Moves a response from after one revision to after another.
+/// Corrects a response that was evaluated at revision `from`, and takes effect at revision `to`.
 #[derive(Clone, Copy)]
 struct Shift {
     from: i64,

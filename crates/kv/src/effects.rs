@@ -1,6 +1,6 @@
-//! What a write changes, as the payload of its log entry.
+//! The *effects* of a write are the changes that it makes. They are the payload of its log entry.
 //!
-//! Effects stand alone: applying them reads nothing, and they are a complete change feed.
+//! Effects are self-contained. Applying them reads nothing, and a watcher needs nothing else.
 //!
 //! ```text
 //! effects  = effect*
@@ -9,8 +9,9 @@
 //! replaced = 0 | index ordinal length
 //! ```
 //!
-//! Numbers are LEB128, and a key or a value follows its length. A put's `mod_revision` is the
-//! entry's index. A key may appear twice; the later effect wins.
+//! Numbers are LEB128, and a key or a value follows its length. `replaced` names the value that the
+//! key held before, if any. A put's `mod_revision` is the entry's index. If a key appears twice, the
+//! later effect wins.
 
 use bytes::{Buf, Bytes};
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
@@ -30,7 +31,8 @@ pub struct Effect {
     pub key: Bytes,
     /// What it holds from now on, or `None` if it is deleted.
     pub content: Option<(Meta, Bytes)>,
-    /// The value that it held, and its length. So the store learns of garbage without a read.
+    /// The value that it held before, and that value's length. This tells the store what has become
+    /// garbage, without a read.
     pub replaced: Option<(ValueId, usize)>,
 }
 
@@ -79,7 +81,7 @@ pub struct UnreadableEffects(pub Index);
 #[derive(Clone, Debug)]
 pub struct Effects {
     index: Index,
-    /// Of the next effect.
+    /// The place of the next effect within the entry, from 0.
     ordinal: u32,
     rest: Bytes,
     /// The entry's kind is unknown, and that has yet to be reported.

@@ -1,7 +1,8 @@
-//! Judges one request against a set of keys, giving its response and its effects.
+//! Evaluates one request against a set of keys, and returns its response and its effects.
 //!
-//! This is the only place that knows what a request means. Followers answering reads, the leader
-//! and the simulator all run it. It changes nothing, so a refusal at any point wrote nothing.
+//! This is the only place that knows what a request means. The leader, followers that answer reads
+//! and the simulator all run it. It changes nothing, so a request that is refused at any point has
+//! written nothing.
 
 use bytes::Bytes;
 use tidemark_etcd::pb::request_op::Request as Op;
@@ -77,7 +78,7 @@ impl<K: Keys> Evaluation<'_, K> {
         Index(self.at.0 + 1)
     }
 
-    /// Names the state so far: the revision rises with the request's first effect.
+    /// The header for an operation at this point. Its revision rises with the request's first effect.
     fn header(&self) -> ResponseHeader {
         let index = if self.effects.is_empty() { self.at } else { self.next_index() };
         ResponseHeader { revision: revision(index), ..ResponseHeader::default() }

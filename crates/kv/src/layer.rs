@@ -1,8 +1,8 @@
-//! Changes laid over keys that do not have them yet.
+//! Shows a set of keys as it will be once some changes have been applied to it.
 //!
-//! The leader stacks two layers on what it read: the entries that are not yet applied, and a
-//! transaction's own earlier writes. The merge happens row by row beneath the evaluation, so
-//! limits, counts and sorting see one set of keys and need not know.
+//! The leader stacks two layers of changes on the rows that it has read: the entries that are not
+//! yet applied, and a transaction's own earlier writes. The layers are merged row by row before the
+//! evaluation sees them, so the code for limits, counts and sorting deals with one set of keys.
 
 use std::collections::HashMap;
 
@@ -23,12 +23,14 @@ pub(crate) struct Latest {
     pub content: Option<(Meta, Bytes)>,
 }
 
-/// Not an ordered map: every write looks up single keys several times, and few name a range. Those
-/// pay with a pass over the layer, which holds only what is on its way. That also bounds what keys
-/// chosen to collide could cost, so the hash is a fast one.
+/// The latest change to each of some keys.
+///
+/// This is a hash map because every write looks up single keys several times, and few name a range.
+/// A range costs a pass over the whole layer, which is small: it holds only changes that are not yet
+/// applied. That also limits what an attacker gains from colliding keys, so the hash is a fast one.
 pub(crate) type Layer = HashMap<Bytes, Latest, foldhash::fast::RandomState>;
 
-/// `below`, as `above` changes it.
+/// The keys of `below`, with the changes of `above` applied.
 pub(crate) struct Layered<'a, K> {
     pub above: &'a Layer,
     pub below: &'a K,

@@ -1,17 +1,22 @@
-//! Tidemark's state machine: requests to effects, with no I/O. `tidemark-store` keeps them.
+//! Tidemark's key-value state machine. This crate does no I/O, starts no thread and reads no clock,
+//! so the server and the simulator run the same code. `tidemark-store` keeps the state on disk.
 //!
-//! **The leader evaluates; the log holds effects.** A write travels like this:
+//! **The leader evaluates each write, and the log holds only the result.** That result is called the
+//! write's *effects*: the keys that it puts or deletes, with their new contents. A write takes these
+//! steps:
 //!
-//! 1. [`Request::validate`], where it enters the cluster.
-//! 2. [`Sequencer::begin`] on the leader, then [`prefetch`] on any thread, from a [`View`].
-//! 3. [`Sequencer::evaluate`] gives its [`Response`] and its [`Effects`], the payload of an entry.
-//! 4. Once that is committed, every node applies it, reading nothing.
+//! 1. The node that receives it calls [`Request::validate`].
+//! 2. The leader calls [`Sequencer::begin`]. Then any thread calls [`prefetch`], which reads from a
+//!    [`View`] of the state all that the write could need.
+//! 3. [`Sequencer::evaluate`] returns the [`Response`], and the [`Effects`] that become the payload
+//!    of a log entry.
+//! 4. Once that entry has committed, every node applies it. Applying reads nothing.
 //!
 //! All work is charged to a [`Meter`]. A write that costs more than the sequencer has time for is
 //! evaluated on another thread instead, as a [`Draft`].
 //!
-//! A request that cannot write needs only [`read`] and a view, on any node. A write's revision is
-//! its log index. Apart from that, the answers are those of etcd 3.4.
+//! A request that cannot write needs only [`read`] and a view, and any node can evaluate it. The
+//! revision of a write is its log index. Apart from that, the answers are those of etcd 3.4.
 
 mod budget;
 mod compare;
@@ -31,7 +36,6 @@ mod range;
 mod refusal;
 mod request;
 mod response;
-pub mod sabotage;
 mod sequencer;
 mod span;
 #[cfg(any(test, feature = "test-util"))]

@@ -1,4 +1,5 @@
-//! The state in memory, for simulation: the same evaluation and the same hash, without a disk.
+//! A state in memory, for tests and the simulator. It gives the same answers and the same hash as
+//! the state on disk.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,8 +1,8 @@
-//! Reads, ahead of its turn, everything that a write could need from the state.
+//! Reads everything that a write could need from the state, before the sequencer evaluates it.
 //!
-//! At 2 TB most reads go to the disk. Done here, on any number of threads, they overlap; the one
-//! thread that orders writes then finds all it needs in memory. Both branches of a transaction
-//! are covered, since entries that are still on their way decide which one runs.
+//! With a state of 2 TB, most reads go to the disk. Prefetches run on many threads, so those reads
+//! overlap, and the one thread that orders writes finds all that it needs in memory. Both branches
+//! of a transaction are read, because entries that are not yet applied may decide which one runs.
 
 use bytes::Bytes;
 use tidemark_etcd::pb::compare::CompareTarget;
@@ -46,7 +46,7 @@ impl Prefetched {
 
 /// Reads what `request` could need. Take `view` after [`Sequencer::begin`](crate::Sequencer::begin).
 ///
-/// A failure travels inside the result, and comes out of the sequencer as a refusal.
+/// If a read fails, the result records that, and the sequencer refuses the request.
 pub fn prefetch(view: &impl View, request: &Request) -> Prefetched {
     prefetch_within(view, request, &Meter::new(Cost::UNLIMITED))
 }
@@ -78,8 +78,8 @@ impl<'a> Needs<'a> {
     }
 
     fn add(&mut self, key: &'a [u8], range_end: &'a [u8], values: bool) {
-        // A claim names its slot two or three times in a row, and reads it once. Only single
-        // keys are merged: each use of a range is work for the sequencer, and must count.
+        // A compare-and-swap names one key two or three times in a row, and it is read once. Ranges
+        // are not merged: each use of one is work for the sequencer, and must be charged.
         match (Span::new(key, range_end), self.0.last_mut()) {
             (span @ Span::Key(_), Some((last, last_values))) if span == *last => {
                 *last_values |= values;

@@ -1,4 +1,4 @@
-//! How far a state has come, and a hash of the way there.
+//! The last entry that a state has applied, and a hash of all the entries up to it.
 
 use bytes::Bytes;
 use tidemark_log::{Entry, Index, Position};
@@ -18,7 +18,7 @@ pub struct Progress {
 }
 
 impl Progress {
-    /// Takes in the next entry.
+    /// Moves on to the next entry, and adds it to the hash.
     pub fn advance(&mut self, entry: &Entry) {
         assert_eq!(entry.index.0, self.position.index.0 + 1, "entries are applied without gaps");
         let head =
@@ -27,7 +27,7 @@ impl Progress {
         self.position = Position { term: entry.term, index: entry.index };
     }
 
-    /// Whether replicas compare their hashes here.
+    /// Whether this is a *milestone*: an index at which replicas compare their hashes.
     pub fn is_milestone(&self) -> bool {
         self.position.index.0.is_multiple_of(HASH_INTERVAL)
     }

@@ -1,4 +1,4 @@
-//! Answers one `Range`, holding no more than it may return.
+//! Answers one `Range` request, using little more memory than its response may take.
 
 use std::cmp::Ordering;
 
@@ -48,6 +48,7 @@ pub(crate) fn reads_values(request: &RangeRequest) -> bool {
     !request.count_only && (!request.keys_only || request.sort_target() == SortTarget::Value)
 }
 
+/// A row that matches the request, and may be returned.
 struct Hit {
     key: Bytes,
     meta: Meta,

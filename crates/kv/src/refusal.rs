@@ -1,4 +1,4 @@
-//! Why a request was turned down. A refused request certainly wrote nothing.
+//! The reasons for which a request is refused. A refused request has certainly written nothing.
 
 /// A request's failure. Its `Display` text is the gRPC message; stock clients recognise errors by
 /// that text, so where etcd has the same error the text and the code are etcd's.
@@ -44,7 +44,7 @@ pub enum Refusal {
     StateUnreadable,
     #[error("tidemark: the leader changed during the request; not applied. Try again")]
     Stale,
-    /// No majority of the members has room on its disk. Reads and deletes are still served.
+    /// No majority of the members has space on its disk. Reads and deletes are still served.
     #[error("etcdserver: mvcc: database space exceeded")]
     NoSpace,
     /// The request's [`Meter`](crate::Meter) ran out. The node tries again with a larger one.

@@ -1,4 +1,4 @@
-//! A client's request, and its form between nodes: a tag byte, then etcd's protobuf.
+//! A client's request. Between nodes it is encoded as a tag byte followed by etcd's protobuf message.
 
 use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
@@ -13,6 +13,7 @@ pub(crate) const TAG_PUT: u8 = 2;
 pub(crate) const TAG_DELETE_RANGE: u8 = 3;
 pub(crate) const TAG_TXN: u8 = 4;
 
+/// A transaction with more compares and operations than this is [wide](Request::is_wide).
 const NARROW_KEYS_MAX: usize = 8;
 
 /// One call of etcd's `KV` service.
@@ -52,7 +53,7 @@ impl Request {
         }
     }
 
-    /// Whether some branch of it puts a key, and so needs room on the disk.
+    /// Whether some branch of it puts a key, and so needs space on the disk.
     pub fn may_put(&self) -> bool {
         match self {
             Self::Range(_) | Self::DeleteRange(_) => false,

@@ -1,4 +1,4 @@
-//! The answer to a [`Request`](crate::Request), and its form between nodes.
+//! The answer to a [`Request`](crate::Request), and its encoding between nodes.
 
 use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
@@ -65,8 +65,8 @@ impl Response {
         }
     }
 
-    /// Reads all of `bytes` as one response. Bad bytes are no [`Refusal`](crate::Refusal): the
-    /// request that they answer may have been written.
+    /// Reads all of `bytes` as one response. Undecodable bytes give `None` and not a
+    /// [`Refusal`](crate::Refusal), because the request that they answer may have been written.
     pub fn decode(mut bytes: Bytes) -> Option<Self> {
         match bytes.try_get_u8().ok()? {
             TAG_RANGE => Message::decode(bytes).map(Self::Range).ok(),

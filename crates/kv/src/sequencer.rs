@@ -1,6 +1,6 @@
-//! The leader's one order of writes. No I/O and no clock.
+//! Puts the leader's writes in one order. It does no I/O and reads no clock.
 //!
-//! A write is judged against rows that were read earlier, on another thread, plus an **overlay**
+//! A write is evaluated against rows that were read earlier, on another thread, plus an **overlay**
 //! of the entries that this leader has produced since. That equals the state at the end of the
 //! log as long as:
 //!
@@ -8,7 +8,7 @@
 //!
 //! A [`ReadTicket`] records the applied index before its view is taken, and the overlay is
 //! pruned no further than the oldest ticket. Without that rule a slot is sold twice: B reads
-//! "free"; A's claim is sequenced, applied and pruned; B is judged on what it read.
+//! "free"; A's claim is sequenced, applied and pruned; B is evaluated against what it read.
 //!
 //! The sequencer runs on the consensus thread, so it spends at most [`Cost::SEQUENCER_MAX`] on a
 //! request. A write that needs more is evaluated elsewhere as a [`Draft`], which pins nothing, and
@@ -22,18 +22,18 @@
 //!   outcome only when `saw` is committed and leadership is confirmed.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry as Slot;
+use std::collections::hash_map::Entry as MapEntry;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use tidemark_log::Index;
+use tidemark_mutant::mutant;
 
 use crate::conflicts::Conflicts;
 use crate::evaluate::evaluate;
 use crate::key_set::SortedKeys;
 use crate::layer::{Latest, Layer, Layered};
-use crate::prefetch::spans;
-use crate::sabotage::Rule;
+use crate::prefetch::{Rows, spans};
 use crate::{
     Cost, Draft, DraftReply, Effect, Effects, Meter, Prefetched, Refusal, Request, Response,
 };
@@ -129,7 +129,6 @@ pub struct Sequencer {
     /// The outstanding drafts, by the numbers of their tickets.
     drafts: Vec<(u64, Conflicts)>,
     drafts_begun: u64,
-    without: Option<Rule>,
 }
 
 impl Sequencer {
@@ -149,14 +148,7 @@ impl Sequencer {
             bulk: VecDeque::new(),
             drafts: Vec::new(),
             drafts_begun: 0,
-            without: None,
         }
-    }
-
-    /// Makes a new sequencer break `rule`, for a test that must notice. It is `None` in a server.
-    #[must_use]
-    pub fn without(self, rule: Option<Rule>) -> Self {
-        Self { without: rule, ..self }
     }
 
     /// Admits a request. Its view must be taken after this call.
@@ -168,7 +160,7 @@ impl Sequencer {
         ReadTicket { sequencer: self.id, applied: self.applied }
     }
 
-    /// Judges `request` as the entry at `next_index`, from what was prefetched for it.
+    /// Evaluates `request` as the entry at `next_index`, from what was prefetched for it.
     ///
     /// Tickets may come back in any order. One from another sequencer is refused as stale.
     pub fn evaluate(
@@ -192,18 +184,15 @@ impl Sequencer {
     ) -> Outcome {
         assert!(next_index > self.last_write, "an index is given to one write only");
         let saw = Index(next_index.0 - 1);
-        let own = ticket.sequencer == self.id || self.lacks(Rule::TicketDiesWithTerm);
         // A view outside these bounds means that the state was replaced, or that it has applied
         // the entries of a later leader.
-        let usable = own && (ticket.applied..=saw).contains(&prefetched.at);
-        let usable = usable && !self.touches_bulk_entry(request);
+        let is_view_usable = (ticket.applied..=saw).contains(&prefetched.at);
+        let usable = self.issued(&ticket) && is_view_usable && !self.touches_bulk_entry(request);
         let rows = if usable { prefetched.rows } else { Err(Refusal::Stale) };
 
         let outcome = rows.and_then(|rows| {
-            let empty = Layer::default();
-            let above = if self.lacks(Rule::OverlayIsConsulted) { &empty } else { &self.overlay };
             let meter = Meter::new(Cost::SEQUENCER_MAX);
-            let keys = Layered { above, below: &rows };
+            let keys = self.with_unapplied_entries(&rows);
             let (response, effects) = evaluate(&keys, saw, request, &meter)?;
             let bytes = response.encoded_len();
             if bytes > reply_bytes_max {
@@ -215,7 +204,27 @@ impl Sequencer {
         outcome.unwrap_or_else(|refusal| Outcome::Refused { refusal, saw })
     }
 
-    /// A request is not judged while a bulk entry that changes its keys is outstanding.
+    /// Rows that were read for another term's sequencer are never evaluated.
+    ///
+    /// A request reads "free" in term 1. Another leader sells the slot in term 2. The overlay of
+    /// term 3 does not hold that sale, so the request would sell the slot again.
+    fn issued(&self, ticket: &ReadTicket) -> bool {
+        mutant!(AcceptForeignTicket => return true);
+        ticket.sequencer == self.id
+    }
+
+    /// A request sees every entry that was sequenced before it, whether or not that is applied.
+    ///
+    /// Otherwise two claims that arrive together would both find their slot free.
+    fn with_unapplied_entries<'a>(&'a self, rows: &'a Rows) -> Layered<'a, Rows> {
+        mutant!(IgnoreOverlay => {
+            static EMPTY: std::sync::LazyLock<Layer> = std::sync::LazyLock::new(Layer::default);
+            return Layered { above: &EMPTY, below: rows };
+        });
+        Layered { above: &self.overlay, below: rows }
+    }
+
+    /// A request is not evaluated while a bulk entry that changes its keys is outstanding.
     ///
     /// Those changes are not in the overlay. The view may lack them, and an older put in the
     /// overlay may hide them. Either way a compare would find a key that the entry has deleted.
@@ -403,26 +412,38 @@ impl Sequencer {
         self.last_write = index;
     }
 
-    fn lacks(&self, rule: Rule) -> bool {
-        self.without == Some(rule)
+    /// An entry stays in the overlay until every outstanding read is sure to have seen it.
+    ///
+    /// B reads "free". Then A's claim is sequenced and applied. If it were pruned now, B would be
+    /// evaluated against what it read, and would buy the slot as well.
+    fn prunable_through(&self) -> Index {
+        mutant!(PruneUnderRead => return self.applied);
+        self.tickets.front().map_or(self.applied, |&(applied, _)| applied)
     }
 
     fn prune(&mut self) {
-        let prunes_all = self.lacks(Rule::PruningSparesLaterWrites);
-        let oldest = self.tickets.front().filter(|_| !self.lacks(Rule::OutstandingReadsPinOverlay));
-        let through = oldest.map_or(self.applied, |&(applied, _)| applied);
+        let through = self.prunable_through();
         while self.bulk.pop_front_if(|(index, _)| *index <= through).is_some() {}
         while let Some(entry) = self.pending.pop_front_if(|entry| entry.index <= through) {
             self.bytes -= entry.bytes;
             for effect in own_effects(entry.index, entry.effects) {
-                if let Slot::Occupied(slot) = self.overlay.entry(effect.key)
-                    && (slot.get().index == entry.index || prunes_all)
+                if let MapEntry::Occupied(slot) = self.overlay.entry(effect.key)
+                    && is_pruned_with(slot.get(), entry.index)
                 {
                     slot.remove();
                 }
             }
         }
     }
+}
+
+/// Pruning an entry leaves a later entry's change to the same key in the overlay.
+///
+/// Entry 5 frees a slot and entry 6 sells it. If pruning entry 5 dropped the key, a claim whose view
+/// is at entry 5 would find the slot free.
+fn is_pruned_with(latest: &Latest, pruned: Index) -> bool {
+    mutant!(PruneLaterWrites => return true);
+    latest.index == pruned
 }
 
 fn own_effects(index: Index, payload: Bytes) -> impl Iterator<Item = Effect> {

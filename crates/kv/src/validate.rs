@@ -1,4 +1,5 @@
-//! The checks that need no state. They refuse what etcd refuses, with the same error first.
+//! The checks of a request that need no state. They refuse what etcd refuses. If a request has
+//! several faults, they report the same one as etcd.
 
 use std::collections::BTreeSet;
 
@@ -42,7 +43,7 @@ pub(crate) fn txn(txn: &TxnRequest) -> Result<(), Refusal> {
 
 pub(crate) fn no_duplicate_keys(txn: &TxnRequest) -> Result<(), Refusal> {
     for branch in [&txn.success, &txn.failure] {
-        // The usual claim has one operation a branch, which has nothing to collide with.
+        // A compare-and-swap has one operation in each branch, so nothing can collide.
         if branch.len() > 1 || ops(branch).any(|op| matches!(op, Op::RequestTxn(_))) {
             Writes::of(branch)?;
         }
@@ -50,7 +51,8 @@ pub(crate) fn no_duplicate_keys(txn: &TxnRequest) -> Result<(), Refusal> {
     Ok(())
 }
 
-/// A nested transaction may have as many operations as its parent's longest list left over.
+/// Checks the operations of `txn`. No list in it may be longer than `allowance`, and its longest
+/// list is subtracted from the allowance of the transactions that are nested in it.
 fn operations(txn: &TxnRequest, allowance: usize) -> Result<(), Refusal> {
     let longest = txn.compare.len().max(txn.success.len()).max(txn.failure.len());
     let left = allowance.checked_sub(longest).ok_or(Refusal::TooManyOps)?;

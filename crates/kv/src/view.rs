@@ -6,7 +6,7 @@ use tidemark_log::{Index, Position};
 
 use crate::{Meter, Refusal, Span};
 
-/// Names a value for good, by the effect that put it.
+/// Identifies a value by the effect that put it. It stays the same when the store moves the value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ValueId {
     /// The entry.
@@ -31,7 +31,7 @@ pub struct Meta {
 }
 
 impl Meta {
-    /// The name of the key's present value.
+    /// Identifies the key's present value.
     pub fn value_id(self) -> ValueId {
         ValueId { index: Index(self.mod_revision.cast_unsigned()), ordinal: self.ordinal }
     }
@@ -63,7 +63,7 @@ impl Row<'_> {
     }
 }
 
-/// Is shown each row of a scan. An error ends the scan.
+/// A function that is called with each row of a scan. An error ends the scan.
 pub type Visitor<'v> = dyn FnMut(Row<'_>) -> Result<(), Refusal> + 'v;
 
 /// Keys that do not change while they are read.
@@ -116,6 +116,6 @@ impl<K: Keys> Keys for &K {
 
 /// The state as it was when one entry had been applied, and no later one.
 pub trait View: Keys {
-    /// That entry.
+    /// The last entry that this view reflects.
     fn applied(&self) -> Position;
 }

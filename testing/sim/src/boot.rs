@@ -105,18 +105,6 @@ impl World {
             Some(Mutant::IgnoreEntryTerm) => Some(tidemark_core::Rule::MatchTerm),
             Some(Mutant::AnswerFromUncommitted) => Some(tidemark_core::Rule::SawCommitted),
             Some(Mutant::SkipLeadershipCheck) => Some(tidemark_core::Rule::ConfirmLeadership),
-            Some(Mutant::IgnoreOverlay) => {
-                Some(tidemark_core::Rule::Overlay(tidemark_kv::sabotage::Rule::OverlayIsConsulted))
-            }
-            Some(Mutant::PruneUnderRead) => Some(tidemark_core::Rule::Overlay(
-                tidemark_kv::sabotage::Rule::OutstandingReadsPinOverlay,
-            )),
-            Some(Mutant::PruneLaterWrites) => Some(tidemark_core::Rule::Overlay(
-                tidemark_kv::sabotage::Rule::PruningSparesLaterWrites,
-            )),
-            Some(Mutant::AcceptForeignTicket) => {
-                Some(tidemark_core::Rule::Overlay(tidemark_kv::sabotage::Rule::TicketDiesWithTerm))
-            }
             _ => None,
         };
         let core = Core::new(replica, self.plan.limits, seed, mutant);

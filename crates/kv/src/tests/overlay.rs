@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 
-use crate::sabotage::Rule;
 use crate::testing::{ENTRY_BYTES_MAX, Requests, Serial, put};
 use crate::{
     MemoryState, Outcome, Prefetched, ReadTicket, Refusal, Request, Sequencer, View, kind,
@@ -23,7 +22,6 @@ struct Leader {
     term: u32,
     sequencer: Sequencer,
     admitted: Vec<Admitted>,
-    without: Option<Rule>,
 }
 
 impl Leader {
@@ -36,8 +34,7 @@ impl Leader {
         self.model.append(kind::EMPTY, Bytes::new());
         self.apply(usize::MAX);
         self.term += 1;
-        self.sequencer =
-            Sequencer::new(self.state.applied().index, ENTRY_BYTES_MAX).without(self.without);
+        self.sequencer = Sequencer::new(self.state.applied().index, ENTRY_BYTES_MAX);
     }
 
     /// Moves a request on by one stage. Returns `false` for a wrong answer.
@@ -67,16 +64,14 @@ impl Leader {
     }
 }
 
-fn agrees_with_the_model(seed: u64, without: Option<Rule>) -> bool {
+fn agrees_with_the_model(seed: u64) -> bool {
     let mut requests = Requests::new(seed);
     let mut leader = Leader {
         model: Serial::default(),
         state: MemoryState::default(),
         term: 0,
-        sequencer: Sequencer::new(MemoryState::default().applied().index, ENTRY_BYTES_MAX)
-            .without(without),
+        sequencer: Sequencer::new(MemoryState::default().applied().index, ENTRY_BYTES_MAX),
         admitted: Vec::new(),
-        without,
     };
     for _ in 0..1000 {
         let admitted = leader.admitted.len();
@@ -115,20 +110,24 @@ fn agrees_with_the_model(seed: u64, without: Option<Rule>) -> bool {
 #[test]
 fn every_interleaving_gives_the_serial_answers() {
     for seed in 0..2000 {
-        assert!(agrees_with_the_model(seed, None), "seed {seed}");
+        assert!(agrees_with_the_model(seed), "seed {seed}");
     }
 }
 
 #[test]
-fn the_model_notices_the_removal_of_each_rule() {
-    for rule in Rule::ALL {
-        let agrees = |seed| agrees_with_the_model(seed, Some(rule));
-        assert!(!(0..50).all(agrees), "nothing depends on {rule:?}");
+#[cfg(feature = "mutants")]
+fn the_model_notices_each_mutant_of_the_sequencer() {
+    use tidemark_mutant::Mutant::{
+        AcceptForeignTicket, IgnoreOverlay, PruneLaterWrites, PruneUnderRead,
+    };
+    for mutant in [IgnoreOverlay, PruneUnderRead, PruneLaterWrites, AcceptForeignTicket] {
+        let _active = tidemark_mutant::activate(Some(mutant));
+        assert!(!(0..50).all(agrees_with_the_model), "nothing notices {mutant:?}");
     }
 }
 
 #[test]
-fn a_view_from_a_replaced_or_later_state_is_never_judged() {
+fn a_view_from_a_replaced_or_later_state_is_never_evaluated() {
     let (mut model, request) = (Serial::default(), put("slot", "mine"));
     let empty = model.state.clone();
     model.run(&request).unwrap();
