@@ -47,17 +47,3 @@ pub enum Action {
     /// This node can never take part as it is configured. Say why and exit.
     Quit(String),
 }
-
-/// What an entry holds: the meaning of `Entry::kind`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[repr(u8)]
-pub enum Kind {
-    /// A leader's first entry.
-    Empty = 0,
-    /// The effects of one write.
-    Effects = 1,
-    /// A whole new membership.
-    Membership = 2,
-    /// Fills an index that a lost write may have had (rule 5).
-    Void = 3,
-}

@@ -48,7 +48,7 @@ mod succession;
 mod waiting;
 mod wire;
 
-pub use action::{Action, Kind};
+pub use action::Action;
 pub use boot::{Boot, BootError, Start, StateFound, boot};
 pub use config::{Config, ELECTION_TICKS, WINDOW_DEFAULT};
 pub use doubt::Doubt;
@@ -61,6 +61,7 @@ pub use replica::{
     Change, ChangeError, CommitStatus, Progress, Replica, Round, WatchLimit, WatchRefusal,
 };
 pub use succession::Refusal;
+pub use tidemark_kv::kind::Kind;
 pub use waiting::{Dispute, Waiting};
 pub use wire::WireError;
 
