@@ -40,3 +40,5 @@ one save of the list that cuts the log lowers the mark too.
 
 It is one `pwrite` to tmpfs for each batch. `mmap` would save the system call, but would bypass the
 file seam and so the crash tests. We did not try it.
+
+An entry is now reported as durable only once this mark covers it: see [A damaged last write](last-write.md).

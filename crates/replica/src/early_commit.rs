@@ -17,18 +17,7 @@ use crate::Mutant;
 /// are never that many, and every entry waits for the mark.
 pub(crate) fn quorum(voters: usize) -> usize {
     let majority = voters / 2 + 1;
-    match design() {
-        "A" => return usize::MAX,
-        "B" => return majority,
-        _ => {}
-    }
     if crate::lacks(Mutant::EarlyCommitByMajority) { majority + 1 } else { majority }
-}
-
-/// The design under comparison: A (always a second fsync), B (never one) or C (the hybrid).
-fn design() -> &'static str {
-    static DESIGN: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    DESIGN.get_or_init(|| std::env::var("TIDEMARK_LAST_WRITE").unwrap_or_default())
 }
 
 /// The highest index that enough voters have synced, given the index that each has.
@@ -69,11 +58,8 @@ impl Testimony {
 pub(crate) fn must_wait(testimonies: &[Testimony]) -> bool {
     let count = |wanted| testimonies.iter().filter(|it| **it == wanted).count();
     let (lost, unheard) = (count(Testimony::MayHaveLost), count(Testimony::MayHold));
-    let may_have_committed = match design() {
-        "A" => false,
-        "B" => lost + unheard > testimonies.len() / 2,
-        _ => lost + unheard > testimonies.len() / 2 + 1,
-    };
+    let majority = testimonies.len() / 2 + 1;
+    let may_have_committed = lost + unheard > majority;
     may_have_committed
         && (unheard > 0 || !crate::lacks(Mutant::AwaitTornWrite))
         && crate::lacks(Mutant::IgnoreEarlyCommit)
