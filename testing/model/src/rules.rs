@@ -140,8 +140,8 @@ impl Rules {
                 is_intact(voter) || voter.membership.is_some_and(|it| it.index <= ours.index)
             });
             let intact = grants.clone().filter(is_intact).count();
-            // If every disk that exists has been asked and none has more, the write was torn.
-            let has_asked_all = willing().count() + gone == voters;
+            // If every voter has been asked and none has more, the write was torn.
+            let has_asked_all = willing().count() == voters;
             let has_won = grants.count() >= majority
                 && (self.rules_out_unmarked_commit(voters, intact) || has_asked_all);
             return if has_won { Outcome::Won } else { Outcome::Lost };

@@ -245,7 +245,16 @@ impl World {
         let destroyed = self.plan.tier == Tier::Relaxed
             && sound < voters().count()
             && self.rebuildable() < self.history.tip().index;
-        (sound < membership.majority() || destroyed) && machines().any(calls_for_operator)
+        // Torn writes call for another vote (rule 10), and the disks that could give it are gone.
+        let has_its_disk = |voter: &&Member| {
+            self.replica(number_of(&voter.name)).is_some_and(|it| it.identity().disk == voter.disk)
+        };
+        let left: Vec<usize> =
+            membership.voters().filter(has_its_disk).map(|it| number_of(&it.name)).collect();
+        let unsettled =
+            left.len() < voters().count() && self.is_torn_twice(&left, voters().count());
+        (sound < membership.majority() || destroyed || unsettled)
+            && machines().any(calls_for_operator)
     }
 
     /// How far the trunk could be rebuilt from all the sound states and readable logs together.

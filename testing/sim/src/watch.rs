@@ -97,9 +97,9 @@ impl World {
                 if machine == leader.machine { Some(leader) } else { it.process.as_deref() };
             // A voter that is down may hold the entry, so a leader had to wait for it.
             process.is_some_and(|process| {
-                let is_gone = process.core.replica().identity().disk != voter.disk;
+                let is_same_disk = process.core.replica().identity().disk == voter.disk;
                 let holds = self.history.ancestor(process.last, position.index) == position;
-                is_gone || (it.harmed && !holds)
+                is_same_disk && it.harmed && !holds
             })
         };
         self.history.unmarked_copies(record).is_some_and(|copies| copies.iter().all(has_lost_it))

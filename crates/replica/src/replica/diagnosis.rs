@@ -85,7 +85,6 @@ impl Replica {
             None if voter.disk == self.identity.disk => {
                 Testimony::of(self.identity.doubt.furthest_lost(), longest)
             }
-            None if voter.name == self.config.name => Testimony::MayHaveLost,
             None => self.testimony_without_vote(voter, longest),
         };
         let testimonies: Vec<Testimony> = self.membership().voters().map(testimony).collect();

@@ -86,15 +86,12 @@ impl Replica {
 
     /// What a voter that does not vote for a log that ends at `last` says about later entries.
     ///
-    /// A disk that is gone has lost them. So has a voter that refuses only because it is in doubt.
-    /// Waiting for either would be waiting for an operator.
+    /// A voter that refuses only because it is in doubt has lost them. A disk that is gone may still
+    /// hold them: if two intact copies were merely unmounted and the other two damaged, taking the
+    /// first two for lost would elect a leader without an acknowledged write.
     pub(super) fn testimony_without_vote(&self, voter: &Member, last: Position) -> Testimony {
         let only_doubts = (self.peers.present(voter, self.now))
             .is_some_and(|report| report.last <= last && report.doubt > Some(last));
-        if only_doubts || self.peers.is_gone(voter, self.now) {
-            Testimony::MayHaveLost
-        } else {
-            Testimony::MayHold
-        }
+        if only_doubts { Testimony::MayHaveLost } else { Testimony::MayHold }
     }
 }

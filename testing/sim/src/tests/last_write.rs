@@ -90,6 +90,22 @@ fn an_intent_outlives_the_repair_of_the_log() {
     needs(Mutant::ForgetIntent, Promise::Durability, &five(), story);
 }
 
+#[test]
+fn disks_that_are_not_mounted_may_still_hold_an_early_commit() {
+    heals(&five(), |world| {
+        let [leader, holder, damaged @ .., behind] = world.come_to_rest()?;
+        world.isolate(&[behind]);
+        world.write(leader, 1)?;
+        world.switch_off(&[leader, holder])?;
+        world.damage_last_writes(&damaged)?;
+        world.restart(&[leader, holder], Stop::PowerLoss, &[Harm::Unmounted])?;
+        world.isolate_only(&[]);
+        world.run_for(A_WHILE)?;
+        assert_eq!(world.leader(), None);
+        world.restart(&[leader, holder], Stop::PowerLoss, &[Harm::Remounted])
+    });
+}
+
 /// Only these machines sync a write, and none of them tells the leader. Returns before any marks it.
 fn sync_without_committing(world: &mut World, leader: usize, machines: &[usize]) -> Checked {
     let reached = machines.to_vec();
