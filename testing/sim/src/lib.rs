@@ -10,28 +10,19 @@
 //! | Scripted runs | `tests` |
 
 mod agenda;
-mod boot;
-mod calls;
-mod conduct;
-mod fault;
-mod harm;
-mod healing;
-mod history;
-mod log;
+mod checks;
+mod coverage;
+mod disks;
+mod faults;
+mod host;
 mod machine;
-mod nemesis;
 mod plan;
-mod process;
 mod run;
-mod sight;
 mod soak;
-mod state;
 #[cfg(test)]
 mod tests;
 mod trace;
 mod violation;
-mod watch;
-mod watchers;
 mod world;
 
 use std::time::Instant;
@@ -39,11 +30,9 @@ use std::time::Instant;
 use anyhow::bail;
 use tidemark_mutant::Mutant;
 
+use self::coverage::CoverageMark;
 use self::run::{digest, simulate_traced};
-use self::sight::Sight;
 use self::soak::Soak;
-#[cfg(test)]
-use crate as sim;
 
 /// Runs the real replica, log and ledger under seeded faults, on a virtual network and clock.
 #[derive(clap::Args)]
@@ -97,8 +86,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             eprintln!("{} of {} seeds; failed: {failed:?}", soak.runs, args.seeds);
         }
     });
-    for (sight, words) in Sight::ALL {
-        println!("{:12}  {words}", soak.tally.of(*sight));
+    for (sight, words) in CoverageMark::ALL {
+        println!("{:12}  {words}", soak.coverage.of(*sight));
     }
     let (runs, failed) = (soak.runs, soak.failures.len());
     println!("{runs} seeds and {} steps in {:.0?}: {failed} failed", soak.steps, began.elapsed());
@@ -112,7 +101,7 @@ fn tell(seed: u64, args: &Args) -> anyhow::Result<()> {
     let (run, mut lines) = simulate_traced(seed, args.mutant);
     if args.detail {
         for line in &mut lines {
-            line.level = trace::Level::Story;
+            line.level = trace::Level::Summary;
         }
     }
     println!("{}", digest(&lines));

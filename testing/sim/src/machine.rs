@@ -7,20 +7,20 @@ use bytes::Bytes;
 use tidemark_log::FaultDisk;
 use tidemark_replica::{Identity, Name, Space};
 
-use super::agenda::Time;
-use super::harm::{Backup, Harm, Rollback, Shelved};
-use super::plan::Plan;
-use super::process::Process;
-use super::state::State;
+use crate::agenda::Time;
+use crate::disks::{Backup, DiskFault, Rollback, UnmountedDisk};
+use crate::host::process::Process;
+use crate::host::state::State;
+use crate::plan::Plan;
 
 pub const LOG_DIR: &str = "/data/log";
 pub const RUNTIME_DIR: &str = "/run";
 
 /// Some of the machines, of which there are at most seven.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Set(u8);
+pub struct MachineSet(u8);
 
-impl Set {
+impl MachineSet {
     pub const NONE: Self = Self(0);
     pub const ALL: Self = Self(u8::MAX);
 
@@ -45,7 +45,7 @@ impl Set {
     }
 }
 
-impl fmt::Debug for Set {
+impl fmt::Debug for MachineSet {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         // The eighth bit marks a complement.
         let (words, listed) = if self.has(7) { ("all but ", self.others()) } else { ("", *self) };
@@ -67,7 +67,7 @@ pub fn number_of(name: &str) -> usize {
 #[derive(Clone, Copy)]
 pub struct CommandLine {
     /// Those in `--initial-cluster`.
-    pub listed: Set,
+    pub listed: MachineSet,
     pub join: bool,
 }
 
@@ -79,7 +79,7 @@ pub struct Machine {
     pub stored: State,
     pub process: Option<Box<Process>>,
     /// Rises at every start and stop, so that work dies with its process. Zero until the first.
-    pub runs: u64,
+    pub incarnation: u64,
     /// When it is started next, if it is down and anyone means to.
     pub boot_at: Option<Time>,
     pub paused_until: Time,
@@ -100,29 +100,29 @@ pub struct Machine {
     /// Whether the runtime directory is as its last process left it.
     pub has_runtime: bool,
     /// What its disk suffers before the next boot.
-    pub harms: Vec<Harm>,
+    pub harms: Vec<DiskFault>,
     /// It has been harmed, and has not yet been seen to be a sound voter again.
     pub harmed: bool,
     /// Its log may have rot that a scrub would find.
     pub rotten: bool,
     pub backup: Option<Backup>,
-    pub shelved: Option<Shelved>,
+    pub shelved: Option<UnmountedDisk>,
     pub rollback: Option<Rollback>,
     /// The latest identity that is known to be on its disk.
     pub saved: Bytes,
 }
 
 impl Machine {
-    pub fn new(number: usize, founders: usize, seed: u64) -> Self {
+    pub fn new(number: usize, initial_members: usize, seed: u64) -> Self {
         let disk = FaultDisk::new(seed);
         disk.mount_volatile(Path::new(RUNTIME_DIR)).expect("a new disk does not fail");
         Self {
             name: name_of(number),
-            command_line: CommandLine { listed: Set::of(0..founders), join: false },
+            command_line: CommandLine { listed: MachineSet::of(0..initial_members), join: false },
             disk,
             stored: State::default(),
             process: None,
-            runs: 0,
+            incarnation: 0,
             boot_at: None,
             paused_until: 0,
             slow: (0, 0),

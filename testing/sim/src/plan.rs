@@ -8,30 +8,30 @@ use tidemark_core::Limits;
 use tidemark_log::Tier;
 use tidemark_mutant::Mutant;
 
-use super::agenda::{Latency, TICK, Time};
+use crate::agenda::{Latency, TICK, Time};
 
 /// How long things take, and how the network misbehaves apart from partitions.
 #[derive(Clone, Copy, Debug)]
-pub struct Weather {
+pub struct LatencyProfile {
     pub network: Latency,
     pub lost_per_mille: u32,
     pub repeated_per_mille: u32,
     pub disk: Latency,
     /// The relaxed tier's timer.
-    pub unflushed_max: Time,
+    pub unsynced_max: Time,
     pub apply: Latency,
     pub read: Latency,
     pub fetch: Latency,
 }
 
-impl Weather {
+impl LatencyProfile {
     /// As it is once everything has healed.
-    pub const FAIR: Self = Self {
+    pub const HEALTHY: Self = Self {
         network: Latency::QUICK,
         lost_per_mille: 0,
         repeated_per_mille: 0,
         disk: Latency::QUICK,
-        unflushed_max: 2 * TICK,
+        unsynced_max: 2 * TICK,
         apply: Latency::QUICK,
         read: Latency::QUICK,
         fetch: Latency { usual_max: 2 * TICK, ..Latency::QUICK },
@@ -51,7 +51,7 @@ impl Weather {
             fetch: latency([500, 2000, 8000, 30_000], [0; 4]),
             lost_per_mille: pick(rng, [0, 0, 0, 10, 80]),
             repeated_per_mille: pick(rng, [0, 10, 100]),
-            unflushed_max: pick(rng, [2, 8, 40]) * TICK,
+            unsynced_max: pick(rng, [2, 8, 40]) * TICK,
         }
     }
 }
@@ -62,7 +62,7 @@ pub struct Plan {
     pub mutant: Option<Mutant>,
     pub tier: Tier,
     /// The initial members. They are the first machines.
-    pub founders: usize,
+    pub initial_members: usize,
     /// Machines that stay off until an operator adds them.
     pub spares: usize,
     pub window: u64,
@@ -77,27 +77,27 @@ pub struct Plan {
     /// One call in this many is made as a costly one, so that drafts meet every fault and check.
     pub costly_every: Option<usize>,
     /// The state is flushed whenever it has applied this many entries.
-    pub flush_entries: u64,
+    pub snapshot_entries: u64,
     /// A relaxed power loss is the worst of this many, since most keep what was written.
     pub power_losses_tried: usize,
     pub keys: u8,
     pub value_bytes_max: usize,
     /// The longest pause between two calls.
     pub call_gap_max: Time,
-    pub weather: Weather,
+    pub latency: LatencyProfile,
 }
 
 impl Plan {
     /// A cluster in fair weather, for a story to start from.
     #[cfg(test)]
-    pub fn plain(tier: Tier, founders: usize) -> Self {
+    pub fn plain(tier: Tier, initial_members: usize) -> Self {
         Self {
             tier,
             keys: 6,
             power_losses_tried: 8,
             pin_bytes_max: 0,
             call_gap_max: TICK,
-            founders,
+            initial_members,
             spares: 2,
             window: 8,
             segment_size: 4 << 10,
@@ -107,9 +107,9 @@ impl Plan {
             lag_entries_max: 64,
             limits: Self::limits(64, 64),
             costly_every: None,
-            flush_entries: 1 << 30,
+            snapshot_entries: 1 << 30,
             value_bytes_max: 300,
-            weather: Weather::FAIR,
+            latency: LatencyProfile::HEALTHY,
             ..Self::draw(0, None)
         }
     }
@@ -120,7 +120,7 @@ impl Plan {
             seed,
             mutant,
             tier: pick(rng, [Tier::Strict, Tier::Relaxed]),
-            founders: pick(rng, [1, 3, 3, 3, 3, 3, 3, 5, 5, 5]),
+            initial_members: pick(rng, [1, 3, 3, 3, 3, 3, 3, 5, 5, 5]),
             spares: pick(rng, [0, 0, 0, 1, 2]),
             window: pick(rng, [2, 4, 8, 32]),
             retain_bytes: pick(rng, [0, 0, 8 << 10, 1 << 30]),
@@ -130,11 +130,11 @@ impl Plan {
             lag_entries_max: pick(rng, [4, 16, 64]),
             limits: Self::limits(pick(rng, [2, 8, 64]), pick(rng, [4, 64, 64])),
             costly_every: Some(7),
-            flush_entries: pick(rng, [1, 8, 32, 1 << 30]),
+            snapshot_entries: pick(rng, [1, 8, 32, 1 << 30]),
             keys: pick(rng, [1, 3, 6]),
             value_bytes_max: pick(rng, [16, 600, 1500]),
             call_gap_max: pick(rng, [1, 2, 2, 4, 12]) * TICK,
-            weather: Weather::draw(rng),
+            latency: LatencyProfile::draw(rng),
             segment_size: pick(rng, [4 << 10, 4 << 10, 12 << 10, 32 << 10]),
             power_losses_tried: pick(rng, [1, 4]),
         }
@@ -154,7 +154,7 @@ impl Plan {
     }
 
     pub fn machines(&self) -> usize {
-        self.founders + self.spares
+        self.initial_members + self.spares
     }
 }
 

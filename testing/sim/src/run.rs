@@ -6,12 +6,12 @@ use std::sync::Once;
 
 use tidemark_mutant::Mutant;
 
-use super::nemesis::Nemesis;
-use super::plan::Plan;
-use super::sight::{Sight, Tally};
-use super::trace::{self, Level, Line, story};
-use super::violation::{Checked, Violation, broken};
-use super::world::World;
+use crate::coverage::{Coverage, CoverageMark};
+use crate::faults::nemesis::Nemesis;
+use crate::plan::Plan;
+use crate::trace::{self, Level, Line, note};
+use crate::violation::{Checked, Violation, broken};
+use crate::world::World;
 
 /// How many of a failure's last lines are shown in full detail.
 const DETAIL_LINES: usize = 40;
@@ -22,7 +22,7 @@ pub struct Run {
     /// The first promise that was broken.
     pub violation: Option<Violation>,
     /// What it reached.
-    pub tally: Tally,
+    pub coverage: Coverage,
     /// How many events it took.
     pub steps: u64,
     /// The same for two runs only if they went the same way.
@@ -33,7 +33,7 @@ pub struct Run {
 pub fn simulate(seed: u64, mutant: Option<Mutant>) -> Run {
     let _activation = tidemark_mutant::activate(mutant);
     let mut world = World::new(Plan::draw(seed, mutant));
-    story!("{:?}", world.plan);
+    note!("{:?}", world.plan);
     let violation = guarded(|| {
         let mut nemesis = Nemesis::new(seed);
         while world.now() < nemesis.ends_at {
@@ -41,14 +41,19 @@ pub fn simulate(seed: u64, mutant: Option<Mutant>) -> Run {
             nemesis.act(&mut world);
         }
         let end = world.heal()?;
-        story!("END: {end:?}{}", world.describe());
-        world.tally.count(end);
+        note!("END: {end:?}{}", world.describe());
+        world.coverage.count(end);
         Ok(())
     })
     .err()
     // The documented limit of rule 10 ends a run, and is counted.
-    .filter(|_| world.tally.of(Sight::EveryCopyDestroyed) == 0);
-    Run { violation, steps: world.steps, fingerprint: world.fingerprint(), tally: world.tally }
+    .filter(|_| world.coverage.of(CoverageMark::EveryCopyDestroyed) == 0);
+    Run {
+        violation,
+        steps: world.steps,
+        fingerprint: world.fingerprint(),
+        coverage: world.coverage,
+    }
 }
 
 /// Runs one seed, and tells what happened.
@@ -62,7 +67,7 @@ pub fn digest(lines: &[Line]) -> String {
     let shown = lines
         .iter()
         .enumerate()
-        .filter(|(at, it)| it.level == Level::Story || *at >= detailed_from);
+        .filter(|(at, it)| it.level == Level::Summary || *at >= detailed_from);
     shown.map(|(_, line)| line.text.as_str()).collect::<Vec<_>>().join("\n")
 }
 

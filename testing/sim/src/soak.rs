@@ -8,9 +8,9 @@ use parking_lot::Mutex;
 
 use tidemark_mutant::Mutant;
 
-use super::run::simulate;
-use super::sight::Tally;
-use super::violation::Violation;
+use crate::coverage::Coverage;
+use crate::run::simulate;
+use crate::violation::Violation;
 
 /// What came of a range of seeds.
 #[derive(Debug, Default)]
@@ -20,7 +20,7 @@ pub struct Soak {
     /// How many events they took.
     pub steps: u64,
     /// What they reached.
-    pub tally: Tally,
+    pub coverage: Coverage,
     /// Those that broke a promise.
     pub failures: BTreeMap<u64, Violation>,
 }
@@ -45,7 +45,7 @@ impl Soak {
                 let mut soak = soak.lock();
                 soak.runs += 1;
                 soak.steps += run.steps;
-                soak.tally.add(&run.tally);
+                soak.coverage.add(&run.coverage);
                 soak.failures.extend(run.violation.map(|violation| (seed, violation)));
                 progress(&soak);
             }

@@ -9,13 +9,13 @@ use tidemark_log::Position;
 use tracing::subscriber::Interest;
 use tracing::{Event, Metadata, Subscriber, span};
 
-use super::agenda::{TICK, Time};
+use crate::agenda::{TICK, Time};
 
 /// How much a line matters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Level {
     /// Faults, boots, elections, and whatever a node logs.
-    Story,
+    Summary,
     /// Every message, call and operation of a log.
     Detail,
 }
@@ -59,7 +59,7 @@ pub fn locate(now: Time, machine: Option<usize>) {
     });
 }
 
-pub fn note(level: Level, what: fmt::Arguments<'_>) {
+pub fn write_line(level: Level, what: fmt::Arguments<'_>) {
     TRACE.with_borrow_mut(|trace| {
         let Some(Trace { now, machine, lines }) = trace else { return };
         let machine = machine.map_or("  ".to_owned(), |machine| format!("n{machine}"));
@@ -68,20 +68,20 @@ pub fn note(level: Level, what: fmt::Arguments<'_>) {
     });
 }
 
-macro_rules! story {
+macro_rules! note {
     ($($what:tt)+) => {
-        $crate::trace::note($crate::trace::Level::Story, format_args!($($what)+))
+        $crate::trace::write_line($crate::trace::Level::Summary, format_args!($($what)+))
     };
 }
 
 macro_rules! detail {
     ($($what:tt)+) => {
-        $crate::trace::note($crate::trace::Level::Detail, format_args!($($what)+))
+        $crate::trace::write_line($crate::trace::Level::Detail, format_args!($($what)+))
     };
 }
 
 pub(super) use detail;
-pub(super) use story;
+pub(super) use note;
 
 /// Shows a position as `term/index`.
 pub struct At(pub Position);
@@ -111,7 +111,7 @@ impl Subscriber for Logs {
                 name => write!(text, " {name}={value:?}"),
             };
         });
-        story!("logs: {text}");
+        note!("logs: {text}");
     }
 
     fn new_span(&self, _: &span::Attributes<'_>) -> span::Id {

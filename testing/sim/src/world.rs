@@ -8,17 +8,17 @@ use fastrand::Rng;
 use tidemark_core::{Answer, Operation, PeerMessage, Reply};
 use tidemark_replica::{Identity, Membership, Replica, Role};
 
-use super::agenda::{Agenda, TICK, Time};
-use super::calls::{Ask, CallId, Calls};
-use super::conduct::Conduct;
-use super::fault::{ConnectionCut, Fault};
-use super::history::History;
-use super::machine::{Machine, Set};
-use super::plan::{Plan, Weather};
-use super::process::Work;
-use super::sight::{Sight, Tally};
-use super::trace::{self, detail};
-use super::violation::{Checked, crash, require};
+use crate::agenda::{Agenda, TICK, Time};
+use crate::checks::calls::{CallChecker, CallId, RequestKind};
+use crate::checks::history::History;
+use crate::checks::votes::VoteChecker;
+use crate::coverage::{Coverage, CoverageMark};
+use crate::faults::{ConnectionCut, Fault};
+use crate::host::process::Work;
+use crate::machine::{Machine, MachineSet};
+use crate::plan::{LatencyProfile, Plan};
+use crate::trace::{self, detail};
+use crate::violation::{Checked, crash, require};
 
 pub enum Event {
     Boot(usize),
@@ -43,18 +43,18 @@ pub enum Event {
 }
 
 /// Says whether a message from one machine to another is lost.
-pub type Censor = Box<dyn Fn(usize, usize, &PeerMessage) -> bool>;
+pub type MessageFilter = Box<dyn Fn(usize, usize, &PeerMessage) -> bool>;
 
 pub struct World {
     pub plan: Plan,
-    pub weather: Weather,
+    pub latency: LatencyProfile,
     pub rng: Rng,
     pub agenda: Agenda<Event>,
     pub machines: Vec<Machine>,
     /// Until when messages from one machine to another are lost.
     pub cut_until: Vec<Vec<Time>>,
     pub connection_cut: Option<ConnectionCut>,
-    pub censor: Option<Censor>,
+    pub censor: Option<MessageFilter>,
     /// When each machine sent the latest message that arrived.
     heard_at: Vec<Time>,
     /// Whether clients call unasked.
@@ -62,16 +62,16 @@ pub struct World {
     /// Whether the faults are over, those still on the agenda included.
     pub healed: bool,
     pub history: History,
-    pub conduct: Conduct,
-    pub calls: Calls,
+    pub votes: VoteChecker,
+    pub calls: CallChecker,
     /// When the latest call began that each machine has answered with a majority behind it.
     pub served_at: Vec<Time>,
     /// The machines whose state has ever strayed.
-    pub strays: Set,
+    pub strays: MachineSet,
 
-    pub tally: Tally,
+    pub coverage: Coverage,
     /// What the last step brought about, and where.
-    pub sights: Vec<(usize, Sight)>,
+    pub sights: Vec<(usize, CoverageMark)>,
     pub steps: u64,
     fingerprint: DefaultHasher,
 }
@@ -81,9 +81,9 @@ impl World {
         let mut rng = Rng::with_seed(!plan.seed);
         let count = plan.machines();
         let mut world = Self {
-            weather: plan.weather,
+            latency: plan.latency,
             machines: (0..count)
-                .map(|number| Machine::new(number, plan.founders, rng.u64(..)))
+                .map(|number| Machine::new(number, plan.initial_members, rng.u64(..)))
                 .collect(),
             rng,
             agenda: Agenda::new(),
@@ -94,18 +94,18 @@ impl World {
             loaded: true,
             healed: false,
             history: History::new(plan.tier),
-            conduct: Conduct::default(),
-            calls: Calls::default(),
+            votes: VoteChecker::default(),
+            calls: CallChecker::default(),
             served_at: vec![0; count],
-            strays: Set::NONE,
+            strays: MachineSet::NONE,
 
-            tally: Tally::default(),
+            coverage: Coverage::default(),
             sights: Vec::new(),
             steps: 0,
             fingerprint: DefaultHasher::new(),
             plan,
         };
-        for machine in 0..world.plan.founders {
+        for machine in 0..world.plan.initial_members {
             let delay = world.rng.u64(..2 * TICK);
             world.boot_after(machine, delay);
         }
@@ -153,7 +153,7 @@ impl World {
                 self.heard_at[from] = self.heard_at[from].max(sent);
                 self.run(to, Work::PeerMessage(from, message))
             }
-            Event::Work { machine, run, work } if self.machines[machine].runs == run => {
+            Event::Work { machine, run, work } if self.machines[machine].incarnation == run => {
                 self.run(machine, work)
             }
             Event::Client => {
@@ -173,8 +173,8 @@ impl World {
         }
     }
 
-    pub fn see(&mut self, machine: usize, sight: Sight) {
-        self.tally.count(sight);
+    pub fn see(&mut self, machine: usize, sight: CoverageMark) {
+        self.coverage.count(sight);
         self.sights.push((machine, sight));
     }
 
@@ -195,7 +195,7 @@ impl World {
 
     pub fn send(&mut self, from: usize, to: usize, mut message: PeerMessage) -> Checked {
         let lost = self.is_cut(from, to)
-            || self.rng.u32(..1000) < self.weather.lost_per_mille
+            || self.rng.u32(..1000) < self.latency.lost_per_mille
             || self.connection_cut.is_some_and(|cut| cut.loses(to, &message, self.now()))
             || self.censor.as_ref().is_some_and(|censor| censor(from, to, &message));
         if lost {
@@ -209,21 +209,22 @@ impl World {
         }
         let sent = self.now();
         if matches!(message, PeerMessage::Replica(_))
-            && self.rng.u32(..1000) < self.weather.repeated_per_mille
+            && self.rng.u32(..1000) < self.latency.repeated_per_mille
         {
-            let delay = self.rng.u64(..=self.weather.network.stall_max);
+            let delay = self.rng.u64(..=self.latency.network.stall_max);
             self.agenda
                 .after(delay, Event::PeerMessage { from, to, sent, message: message.clone() });
         }
-        let delay = self.weather.network.draw(&mut self.rng);
+        let delay = self.latency.network.draw(&mut self.rng);
         self.agenda.after(delay, Event::PeerMessage { from, to, sent, message });
         Ok(())
     }
 
     /// Asks any initial member, and again soon, until the cluster has committed its first entry.
     fn repeat_init(&mut self, cluster_id: u64) {
-        if self.history.tip().index.0 == 0 {
-            let (machine, gap) = (self.rng.usize(..self.plan.founders), self.rng.u64(1..2 * TICK));
+        if self.history.last_committed().index.0 == 0 {
+            let (machine, gap) =
+                (self.rng.usize(..self.plan.initial_members), self.rng.u64(1..2 * TICK));
             self.call(machine, Operation::Init(cluster_id));
             self.agenda.after(gap, Event::Init(cluster_id));
         }
@@ -235,7 +236,7 @@ impl World {
         for _ in 0..burst {
             let (first, second) = (self.any_machine(), self.any_machine());
             let leads = self.replica(second).is_some_and(Replica::is_leader);
-            let ask = Ask::draw(&mut self.rng);
+            let ask = RequestKind::draw(&mut self.rng);
             self.ask(if leads { second } else { first }, ask);
         }
     }
@@ -244,7 +245,7 @@ impl World {
         self.rng.usize(..self.machines.len())
     }
 
-    pub fn ask(&mut self, machine: usize, ask: Ask) -> CallId {
+    pub fn ask(&mut self, machine: usize, ask: RequestKind) -> CallId {
         let request = ask.request(self.calls.all.len(), &self.plan, &mut self.rng);
         detail!("call {} to n{machine}: {ask:?}", self.calls.all.len());
         self.call(machine, Operation::Kv(Arc::new(request)))
@@ -252,7 +253,7 @@ impl World {
 
     pub fn call(&mut self, machine: usize, operation: Operation) -> CallId {
         let id = self.calls.begin(operation, self.now());
-        let run = self.machines[machine].runs;
+        let run = self.machines[machine].incarnation;
         self.agenda.after(0, Event::Work { machine, run, work: Work::Call(id) });
         id
     }

@@ -8,9 +8,9 @@ use fastrand::Rng;
 use tidemark_core::PeerMessage;
 use tidemark_replica::Message;
 
-use crate::sim::nemesis::Nemesis;
-use crate::sim::plan::{Plan, pick};
-use crate::sim::world::World;
+use crate::faults::nemesis::Nemesis;
+use crate::plan::{Plan, pick};
+use crate::world::World;
 
 /// Messages with the same first bytes are of the same kind. A few of each will do.
 const PER_KIND_MAX: usize = 200;
@@ -28,7 +28,7 @@ fn corpus() -> Vec<Vec<Bytes>> {
         let kinds = kinds.clone();
         world.censor(move |_, _, message| {
             let bytes = encoded(message);
-            let pledge = std::mem::discriminant(&super::story::pledge(message));
+            let pledge = std::mem::discriminant(&super::scenario::pledge(message));
             let mut kinds = kinds.borrow_mut();
             let kind =
                 kinds.entry((bytes[0], message.is_bulk(), format!("{pledge:?}"))).or_default();

@@ -3,19 +3,19 @@
 use tidemark_core::{Failure, Operation};
 use tidemark_log::{Index, Tier};
 
-use crate::sim::agenda::{Latency, TICK, Time};
-use crate::sim::calls::Ask;
-use crate::sim::fault::Fault;
-use crate::sim::plan::Plan;
-use crate::sim::violation::Checked;
-use crate::sim::world::World;
+use crate::agenda::{Latency, TICK, Time};
+use crate::checks::calls::RequestKind;
+use crate::faults::Fault;
+use crate::plan::Plan;
+use crate::violation::Checked;
+use crate::world::World;
 
 /// 600 ms at the server's default tick.
 const PAUSE_MAX: Time = 24 * TICK;
 
 /// A cluster in fair weather, all caught up, with no clients but the test's.
-fn settled(founders: usize, seed: u64) -> Checked<World> {
-    let mut world = World::new(Plan { seed, ..Plan::plain(Tier::Strict, founders) });
+fn settled(initial_members: usize, seed: u64) -> Checked<World> {
+    let mut world = World::new(Plan { seed, ..Plan::plain(Tier::Strict, initial_members) });
     world.loaded = false;
     world.until("the cluster is founded", |it| it.has_caught_up(Index(2)))?;
     world.run_for(20 * TICK)?;
@@ -23,8 +23,8 @@ fn settled(founders: usize, seed: u64) -> Checked<World> {
 }
 
 /// From the moment that the leader falls silent until its successor has committed a write.
-fn pause(founders: usize, seed: u64) -> Checked<Time> {
-    let mut world = settled(founders, seed)?;
+fn pause(initial_members: usize, seed: u64) -> Checked<Time> {
+    let mut world = settled(initial_members, seed)?;
     let old = world.leader().expect("it has been founded");
     world.write(old, 1)?;
     world.censor(move |from, to, _| from == old || to == old);
@@ -38,10 +38,14 @@ fn pause(founders: usize, seed: u64) -> Checked<Time> {
 /// More than one of these in a hundred begins with a campaign that fails.
 #[test]
 fn writes_resume_within_two_election_timeouts_of_a_silent_loss() {
-    for founders in [3, 5] {
+    for initial_members in [3, 5] {
         for seed in 0..500 {
-            let pause = pause(founders, seed).unwrap();
-            assert!(pause < PAUSE_MAX, "{founders} nodes, seed {seed}: {} ticks", pause / TICK);
+            let pause = pause(initial_members, seed).unwrap();
+            assert!(
+                pause < PAUSE_MAX,
+                "{initial_members} nodes, seed {seed}: {} ticks",
+                pause / TICK
+            );
         }
     }
 }
@@ -52,11 +56,11 @@ fn writes_resume_within_two_election_timeouts_of_a_silent_loss() {
 fn writes_passed_to_a_silent_leader_are_given_up_as_soon_as_it_has_a_successor() -> Checked {
     for seed in 0..100 {
         let mut world = settled(5, seed)?;
-        let [old, followers @ ..] = world.cast::<5>();
+        let [old, followers @ ..] = world.leader_first::<5>();
         world.censor(move |from, to, _| from == old || to == old);
-        let mut calls = Vec::from(followers.map(|follower| world.ask(follower, Ask::Put)));
+        let mut calls = Vec::from(followers.map(|follower| world.ask(follower, RequestKind::Put)));
         world.run_for(8 * TICK)?;
-        calls.extend(followers.map(|follower| world.ask(follower, Ask::Put)));
+        calls.extend(followers.map(|follower| world.ask(follower, RequestKind::Put)));
         world.until("another leads", |it| it.leader().is_some_and(|leader| leader != old))?;
         world.run_for(2 * TICK)?;
         for call in calls {
@@ -74,12 +78,12 @@ fn writes_passed_to_a_silent_leader_are_given_up_as_soon_as_it_has_a_successor()
 fn a_write_passed_to_a_leader_that_hands_over_waits_for_its_word() -> Checked {
     for seed in 0..100 {
         let mut world = settled(5, seed)?;
-        let [old, successor, follower, ..] = world.cast::<5>();
-        let quick = world.weather.read;
-        world.weather.read = Latency { usual_max: 6 * TICK, ..quick };
-        let call = world.ask(follower, Ask::Put);
+        let [old, successor, follower, ..] = world.leader_first::<5>();
+        let quick = world.latency.read;
+        world.latency.read = Latency { usual_max: 6 * TICK, ..quick };
+        let call = world.ask(follower, RequestKind::Put);
         world.run_for(TICK / 2)?;
-        world.weather.read = quick;
+        world.latency.read = quick;
         world.call(old, Operation::MoveLeader(world.node(successor).identity().disk));
         world.until("it hands over", |it| it.leader() == Some(successor))?;
         let answer = world.answer_to(call)?;
@@ -92,10 +96,10 @@ fn a_write_passed_to_a_leader_that_hands_over_waits_for_its_word() -> Checked {
 fn a_write_passed_to_a_silent_leader_that_has_no_successor_yet_waits_for_its_word() -> Checked {
     for seed in 0..100 {
         let mut world = settled(5, seed)?;
-        let [leader, follower, ..] = world.cast::<5>();
+        let [leader, follower, ..] = world.leader_first::<5>();
         world.censor(move |from, to, _| from != leader && to != leader);
         world.inflict(Fault::Pause { machine: leader, lasts: 20 * TICK })?;
-        let call = world.ask(follower, Ask::Put);
+        let call = world.ask(follower, RequestKind::Put);
         let answer = world.answer_to(call)?;
         assert!(!matches!(answer, Err(Failure::OutcomeUnknown(_))), "seed {seed}: {answer:?}");
     }

@@ -6,20 +6,20 @@ use tidemark_log::Tier::Strict;
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Space, Waiting};
 
-use super::story::{A_WHILE, LONG, Story, breaks, heals};
-use crate::sim::agenda::TICK;
-use crate::sim::calls::Ask;
-use crate::sim::fault::{Fault, Stop};
-use crate::sim::plan::Plan;
-use crate::sim::violation::{Checked, Promise, require};
-use crate::sim::world::World;
+use super::scenario::{A_WHILE, LONG, Scenario, breaks, heals};
+use crate::agenda::TICK;
+use crate::checks::calls::RequestKind;
+use crate::faults::{Fault, Stop};
+use crate::plan::Plan;
+use crate::violation::{Checked, Promise, require};
+use crate::world::World;
 
 fn hang(world: &mut World, machine: usize) -> Checked {
     world.inflict(Fault::HungStateDisk { machine, lasts: LONG })
 }
 
 fn expect_read(world: &mut World, machine: usize) -> Checked {
-    let call = world.ask(machine, Ask::Read);
+    let call = world.ask(machine, RequestKind::Read);
     let answer = world.answer_to(call)?;
     require!(answer.is_ok(), Liveness, "a read failed: {answer:?}");
     Ok(())
@@ -27,8 +27,8 @@ fn expect_read(world: &mut World, machine: usize) -> Checked {
 
 #[test]
 fn a_leader_whose_state_hangs_hands_over_and_its_clients_are_served() {
-    let story: Story = |world| {
-        let [leader, follower, ..] = world.cast::<5>();
+    let scenario: Scenario = |world| {
+        let [leader, follower, ..] = world.leader_first::<5>();
         hang(world, leader)?;
         world.write(leader, 3)?;
         world.write(follower, 3)?;
@@ -38,15 +38,15 @@ fn a_leader_whose_state_hangs_hands_over_and_its_clients_are_served() {
         Ok(())
     };
     let plan = Plan::plain(Strict, 5);
-    heals(&plan, story);
-    heals(&Plan { costly_every: Some(1), ..Plan::plain(Strict, 5) }, story);
-    breaks(Promise::Liveness, Mutant::IgnoreStall, &plan, story);
+    heals(&plan, scenario);
+    heals(&Plan { costly_every: Some(1), ..Plan::plain(Strict, 5) }, scenario);
+    breaks(Promise::Liveness, Mutant::IgnoreStall, &plan, scenario);
 }
 
 #[test]
 fn a_node_whose_state_hangs_is_not_elected_while_another_can_be() {
     heals(&Plan::plain(Strict, 5), |world| {
-        let [leader, first, second, third, well] = world.cast::<5>();
+        let [leader, first, second, third, well] = world.leader_first::<5>();
         [first, second, third].into_iter().try_for_each(|machine| hang(world, machine))?;
         world.write(leader, 3)?;
         world.run_for(A_WHILE)?;
@@ -66,7 +66,7 @@ fn leadership_comes_to_rest_when_every_leader_stalls() {
             world.until("there is a leader", |it| it.leader().is_some())?;
             let leader = world.leader().expect("awaited");
             world.inflict(Fault::HungStateDisk { machine: leader, lasts: 60 * TICK })?;
-            world.ask(leader, Ask::Put);
+            world.ask(leader, RequestKind::Put);
             world.run_for(80 * TICK)?;
         }
         let changes = world.node(0).term().0 - first_term;
@@ -78,7 +78,7 @@ fn leadership_comes_to_rest_when_every_leader_stalls() {
 #[test]
 fn puts_are_refused_only_while_no_majority_has_room() {
     heals(&Plan::plain(Strict, 5), |world| {
-        let [first, second, third, ..] = world.cast::<5>();
+        let [first, second, third, ..] = world.leader_first::<5>();
         world.machines[first].space = Space::Critical;
         world.machines[second].space = Space::Critical;
         world.run_for(A_WHILE)?;
@@ -90,7 +90,7 @@ fn puts_are_refused_only_while_no_majority_has_room() {
         world.machines[third].space = Space::Low;
         world.calls.majority_lacks_room = true;
         world.run_for(A_WHILE)?;
-        let call = world.ask(first, Ask::Put);
+        let call = world.ask(first, RequestKind::Put);
         let answer = world.answer_to(call)?;
         let is_refused = matches!(answer, Err(Failure::Refused(Refusal::NoSpace)));
         require!(is_refused, Liveness, "a put was answered with {answer:?}");

@@ -4,16 +4,16 @@ use tidemark_log::Index;
 use tidemark_log::Tier::Strict;
 use tidemark_mutant::Mutant;
 
-use super::rules::needs;
-use super::story::{A_WHILE, LONG, Story, heals, is_append};
-use crate::sim::agenda::TICK;
-use crate::sim::calls::Ask;
-use crate::sim::fault::{Fault, Stop};
-use crate::sim::harm::{Damage, Harm};
-use crate::sim::plan::Plan;
-use crate::sim::sight::Sight;
-use crate::sim::violation::{Checked, Promise};
-use crate::sim::world::World;
+use super::mutants::needs;
+use super::scenario::{A_WHILE, LONG, Scenario, heals, is_append};
+use crate::agenda::TICK;
+use crate::checks::calls::RequestKind;
+use crate::coverage::CoverageMark;
+use crate::disks::{Damage, DiskFault};
+use crate::faults::{Fault, Stop};
+use crate::plan::Plan;
+use crate::violation::{Checked, Promise};
+use crate::world::World;
 
 fn five() -> Plan {
     Plan { segment_size: 64 << 10, ..Plan::plain(Strict, 5) }
@@ -27,7 +27,7 @@ impl World {
     }
 
     fn damage_last_writes(&mut self, machines: &[usize]) -> Checked {
-        self.restart(machines, Stop::PowerLoss, &[Harm::Tail(Damage::Flipped, 1)])
+        self.restart(machines, Stop::PowerLoss, &[DiskFault::Tail(Damage::Flipped, 1)])
     }
 
     /// Returns once there is a leader that has nothing left to do.
@@ -35,7 +35,7 @@ impl World {
         self.write(0, 3)?;
         self.catch_up()?;
         self.run_for(10 * TICK)?;
-        Ok(self.cast())
+        Ok(self.leader_first())
     }
 }
 
@@ -45,22 +45,22 @@ fn one_damaged_node_meets_two_behind(world: &mut World, damage: Damage, depth: u
     world.isolate(&behind);
     world.write(leader, 1)?;
     world.switch_off(&[leader, holder])?;
-    world.restart(&[damaged], Stop::PowerLoss, &[Harm::Tail(damage, depth)])?;
+    world.restart(&[damaged], Stop::PowerLoss, &[DiskFault::Tail(damage, depth)])?;
     world.isolate_only(&[]);
     world.run_for(A_WHILE)
 }
 
 #[test]
 fn a_write_that_only_a_bare_majority_holds_is_marked_before_it_is_acknowledged() {
-    let stories: [Story; 4] = [
+    let scenarios: [Scenario; 4] = [
         |world| one_damaged_node_meets_two_behind(world, Damage::Flipped, 1),
         |world| one_damaged_node_meets_two_behind(world, Damage::Zeroed, 16),
         |world| one_damaged_node_meets_two_behind(world, Damage::Truncated, 1),
         // This reaches the write before it too.
         |world| one_damaged_node_meets_two_behind(world, Damage::Zeroed, 4800),
     ];
-    for story in stories {
-        needs(Mutant::EarlyCommitByMajority, Promise::Durability, &five(), story);
+    for scenario in scenarios {
+        needs(Mutant::EarlyCommitByMajority, Promise::Durability, &five(), scenario);
     }
 }
 
@@ -80,14 +80,14 @@ fn two_damaged_nodes_meet_one_behind(world: &mut World, restart_again: bool) -> 
 
 #[test]
 fn two_intents_in_a_bare_majority_make_it_wait() {
-    let story: Story = |world| two_damaged_nodes_meet_one_behind(world, false);
-    needs(Mutant::IgnoreEarlyCommit, Promise::Durability, &five(), story);
+    let scenario: Scenario = |world| two_damaged_nodes_meet_one_behind(world, false);
+    needs(Mutant::IgnoreEarlyCommit, Promise::Durability, &five(), scenario);
 }
 
 #[test]
 fn an_intent_outlives_the_repair_of_the_log() {
-    let story: Story = |world| two_damaged_nodes_meet_one_behind(world, true);
-    needs(Mutant::ForgetIntent, Promise::Durability, &five(), story);
+    let scenario: Scenario = |world| two_damaged_nodes_meet_one_behind(world, true);
+    needs(Mutant::ForgetIntent, Promise::Durability, &five(), scenario);
 }
 
 #[test]
@@ -98,11 +98,11 @@ fn disks_that_are_not_mounted_may_still_hold_an_early_commit() {
         world.write(leader, 1)?;
         world.switch_off(&[leader, holder])?;
         world.damage_last_writes(&damaged)?;
-        world.restart(&[leader, holder], Stop::PowerLoss, &[Harm::Unmounted])?;
+        world.restart(&[leader, holder], Stop::PowerLoss, &[DiskFault::Unmounted])?;
         world.isolate_only(&[]);
         world.run_for(A_WHILE)?;
         assert_eq!(world.leader(), None);
-        world.restart(&[leader, holder], Stop::PowerLoss, &[Harm::Remounted])
+        world.restart(&[leader, holder], Stop::PowerLoss, &[DiskFault::Remounted])
     });
 }
 
@@ -111,7 +111,7 @@ fn sync_without_committing(world: &mut World, leader: usize, machines: &[usize])
     let reached = machines.to_vec();
     world.censor(move |from, to, _| to == leader || (from == leader && !reached.contains(&to)));
     let before = world.last(leader);
-    world.ask(leader, Ask::Put);
+    world.ask(leader, RequestKind::Put);
     world.until("they have synced it", |it| {
         let entry = it.history.record(it.last(leader));
         let has_synced = |&machine: &usize| {
@@ -161,7 +161,7 @@ fn an_early_commit_is_lost_if_every_copy_is_damaged_before_it_is_marked() {
     assert_eq!(world.leader(), None, "the fifth node might hold the write");
     world.isolate_only(&[]);
     assert_eq!(world.run_for(A_WHILE).unwrap_err().promise, Promise::Durability);
-    assert_eq!(world.tally.of(Sight::EveryCopyDestroyed), 1);
+    assert_eq!(world.coverage.of(CoverageMark::EveryCopyDestroyed), 1);
 }
 
 /// The mark on disk is exact, so each damaged node can vote for a log that reaches it.
@@ -207,15 +207,15 @@ fn a_membership_commits_only_once_it_is_marked() {
 fn bare_majority_waits(seed: u64, tears: bool, in_unison: bool) -> Checked<bool> {
     let mut world = World::new(Plan { seed, value_bytes_max: 3000, spares: 0, ..five() });
     world.loaded = false;
-    world.until("the cluster is founded", |it| it.history.tip().index.0 >= 2)?;
+    world.until("the cluster is founded", |it| it.history.last_committed().index.0 >= 2)?;
     let is_syncing = |world: &World, machine: usize| {
         world.machines[machine].process.as_ref().is_some_and(|it| it.log.flush_is_due())
     };
-    let (leader, loaded_until) = (world.cast::<5>()[0], world.now() + TICK / 2);
+    let (leader, loaded_until) = (world.leader_first::<5>()[0], world.now() + TICK / 2);
     let mut next_write = world.now();
     while world.now() < loaded_until || (in_unison && !(0..5).all(|it| is_syncing(&world, it))) {
         while next_write <= world.now() {
-            world.ask(leader, Ask::Put);
+            world.ask(leader, RequestKind::Put);
             next_write += 5;
         }
         world.step()?;

@@ -6,15 +6,15 @@ use tidemark_log::Tier::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Change, Pledge};
 
-use super::story::{A_WHILE, Story, breaks, ends_in, heals, is_append, pledge};
-use crate::sim::agenda::TICK;
-use crate::sim::calls::Ask;
-use crate::sim::fault::{Fault, Stop};
-use crate::sim::harm::Harm;
-use crate::sim::plan::Plan;
-use crate::sim::sight::Sight;
-use crate::sim::violation::{Checked, Promise};
-use crate::sim::world::World;
+use super::scenario::{A_WHILE, Scenario, breaks, ends_in, heals, is_append, pledge};
+use crate::agenda::TICK;
+use crate::checks::calls::RequestKind;
+use crate::coverage::CoverageMark;
+use crate::disks::DiskFault;
+use crate::faults::{Fault, Stop};
+use crate::plan::Plan;
+use crate::violation::{Checked, Promise};
+use crate::world::World;
 
 /// When the operator asks for the second removal.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,7 +29,7 @@ enum SecondRemoval {
 /// If `late` then still counted five voters, it could lead the two that were removed, while the
 /// leader and `loyal` commit writes as two of three.
 fn shrink_twice(world: &mut World, second_removal: SecondRemoval) -> Checked {
-    let [leader, loyal, late, first_out, second_out] = world.cast();
+    let [leader, loyal, late, first_out, second_out] = world.leader_first();
     // Reports would tell the others of the membership, so only these two exchange them.
     let is_lost_report = move |from: usize, to: usize, message: &PeerMessage| {
         pledge(message) == Pledge::Nothing
@@ -54,7 +54,7 @@ fn shrink_twice(world: &mut World, second_removal: SecondRemoval) -> Checked {
 
     // The leader gets the longest log, so that it is elected again.
     world.censor(|_, _, message| is_append(message));
-    world.ask(leader, Ask::Put);
+    world.ask(leader, RequestKind::Put);
     world.run_for(2 * TICK)?;
     if second_removal == SecondRemoval::BeforeTheRestart {
         remove(world, second_out)?;
@@ -72,7 +72,7 @@ fn shrink_twice(world: &mut World, second_removal: SecondRemoval) -> Checked {
 
     world.isolate_only(&[leader, loyal]);
     append_only_to(world, loyal);
-    world.ask(leader, Ask::Put);
+    world.ask(leader, RequestKind::Put);
     world.run_for(10 * TICK)?;
     world.censor(is_lost_report);
     world.run_for(A_WHILE)
@@ -80,33 +80,33 @@ fn shrink_twice(world: &mut World, second_removal: SecondRemoval) -> Checked {
 
 #[test]
 fn a_new_leader_changes_no_membership_before_it_has_committed_in_its_term() {
-    let story: Story = |world| shrink_twice(world, SecondRemoval::AfterTheElection);
+    let scenario: Scenario = |world| shrink_twice(world, SecondRemoval::AfterTheElection);
     let plan = Plan::plain(Strict, 5);
-    heals(&plan, story);
-    breaks(Promise::Majority, Mutant::ChangeBeforeCommit, &plan, story);
+    heals(&plan, scenario);
+    breaks(Promise::Majority, Mutant::ChangeBeforeCommit, &plan, scenario);
 }
 
 #[test]
 fn a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both() {
-    let story: Story = |world| shrink_twice(world, SecondRemoval::BeforeTheRestart);
+    let scenario: Scenario = |world| shrink_twice(world, SecondRemoval::BeforeTheRestart);
     let plan = Plan::plain(Strict, 5);
-    heals(&plan, story);
-    breaks(Promise::Durability, Mutant::IgnoreSupersededMembership, &plan, story);
+    heals(&plan, scenario);
+    breaks(Promise::Durability, Mutant::IgnoreSupersededMembership, &plan, scenario);
 }
 
 /// The removal is synced by the leader and the removed node, so only one of the two voters that are
 /// left ever had it. That one then loses it.
 #[test]
 fn a_relaxed_cluster_that_has_just_shrunk_does_not_lose_a_synced_entry() {
-    ends_in(Sight::AwaitsOperator, &Plan::plain(Relaxed, 3), |world| {
-        let [leader, removed, behind] = world.cast();
+    ends_in(CoverageMark::AwaitsOperator, &Plan::plain(Relaxed, 3), |world| {
+        let [leader, removed, behind] = world.leader_first();
         let disk = world.node(removed).identity().disk;
         world.censor(move |_, to, message| is_append(message) && to == behind);
         world.call(leader, Operation::Change(Change::Remove(disk)));
         world.until("the removal is known", |it| {
             it.node(behind).identity().membership.members.len() == 2
         })?;
-        world.tear(&[leader], Stop::PowerLoss)?;
+        world.damage_last_write(&[leader], Stop::PowerLoss)?;
         world.run_for(A_WHILE)
     });
 }
@@ -137,7 +137,7 @@ fn an_old_copy_believes_members_that_it_has_never_known() {
         world.run_for(A_WHILE)?;
 
         world.isolate(&[founder]);
-        let old_copy = Harm::OldCopy { log: Some(Restore::NewFiles), state: true };
+        let old_copy = DiskFault::OldCopy { log: Some(Restore::NewFiles), state: true };
         world.restart(&[returning], Stop::PowerLoss, &[old_copy])?;
         world.until("it joins again", |it| is_voter(it, returning))
     });

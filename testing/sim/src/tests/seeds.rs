@@ -1,8 +1,8 @@
 //! A share of the soak, and what makes it worth running.
 
-use crate::sim::run::{simulate, simulate_traced};
-use crate::sim::sight::Sight;
-use crate::sim::soak::Soak;
+use crate::coverage::CoverageMark;
+use crate::run::{simulate, simulate_traced};
+use crate::soak::Soak;
 
 pub fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
@@ -13,8 +13,10 @@ fn random_runs_keep_every_promise_and_reach_every_rare_branch() {
     let soak = Soak::run(0..3000, None, threads(), 1, |_| {});
     assert!(soak.failures.is_empty(), "replay with `tidemark-sim --seed`: {:#?}", soak.failures);
     // That takes tens of thousands of seeds, so a story in `last_write` reaches it.
-    for (sight, words) in Sight::ALL.iter().filter(|(it, _)| *it != Sight::EveryCopyDestroyed) {
-        assert!(soak.tally.of(*sight) > 0, "no run had any {words}");
+    for (sight, words) in
+        CoverageMark::ALL.iter().filter(|(it, _)| *it != CoverageMark::EveryCopyDestroyed)
+    {
+        assert!(soak.coverage.of(*sight) > 0, "no run had any {words}");
     }
 }
 

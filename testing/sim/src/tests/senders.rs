@@ -8,12 +8,12 @@ use tidemark_log::Position;
 use tidemark_log::Tier::Strict;
 use tidemark_replica::Replica;
 
-use super::story::{A_WHILE, heals};
-use crate::sim::agenda::TICK;
-use crate::sim::calls::Ask;
-use crate::sim::fault::Fault;
-use crate::sim::plan::Plan;
-use crate::sim::world::{Event, World};
+use super::scenario::{A_WHILE, heals};
+use crate::agenda::TICK;
+use crate::checks::calls::RequestKind;
+use crate::faults::Fault;
+use crate::plan::Plan;
+use crate::world::{Event, World};
 
 /// Keeps the last message that `wanted` picks, and loses every such message.
 fn intercept(
@@ -35,8 +35,8 @@ fn intercept(
 #[test]
 fn only_the_node_that_was_asked_can_answer_a_write_or_release_a_read() {
     heals(&Plan::plain(Strict, 3), |world| {
-        let [_, follower, bystander] = world.cast();
-        for ask in [Ask::Put, Ask::Read] {
+        let [_, follower, bystander] = world.leader_first();
+        for ask in [RequestKind::Put, RequestKind::Read] {
             let asked = intercept(world, |_, message| {
                 matches!(
                     message,
@@ -69,7 +69,7 @@ fn only_the_node_that_was_asked_can_answer_a_write_or_release_a_read() {
 #[test]
 fn a_removed_member_that_calls_under_many_names_does_not_keep_a_new_member_out() {
     heals(&Plan::plain(Strict, 3), |world| {
-        let [leader, _, removed] = world.cast();
+        let [leader, _, removed] = world.leader_first();
         world.inflict(Fault::Remove { machine: removed })?;
         world.run_for(A_WHILE)?;
         assert!(!world.node(leader).is_member(&world.machines[removed].name));
@@ -85,7 +85,7 @@ fn a_removed_member_that_calls_under_many_names_does_not_keep_a_new_member_out()
             }
         };
         call_under_many_names(world);
-        let newcomer = world.plan.founders;
+        let newcomer = world.plan.initial_members;
         world.inflict(Fault::Add { machine: newcomer, learner: true })?;
         for _ in 0..2 * A_WHILE / TICK {
             call_under_many_names(world);

@@ -4,29 +4,29 @@ use tidemark_log::Tier::Strict;
 use tidemark_mutant::Mutant;
 use tidemark_replica::{WatchLimit, WatchRefusal};
 
-use super::story::{A_WHILE, LONG, Story, breaks, heals};
-use crate::sim::agenda::TICK;
-use crate::sim::calls::Ask;
-use crate::sim::fault::{Fault, Stop};
-use crate::sim::harm::Harm;
-use crate::sim::machine::Set;
-use crate::sim::plan::Plan;
-use crate::sim::sight::Sight;
-use crate::sim::violation::Promise;
+use super::scenario::{A_WHILE, LONG, Scenario, breaks, heals};
+use crate::agenda::TICK;
+use crate::checks::calls::RequestKind;
+use crate::coverage::CoverageMark;
+use crate::disks::DiskFault;
+use crate::faults::{Fault, Stop};
+use crate::machine::MachineSet;
+use crate::plan::Plan;
+use crate::violation::Promise;
 
 /// With two members away, the old leader may not drop its log before it has the checkpoint.
 #[test]
 fn a_deposed_leader_that_installs_a_checkpoint_never_shows_its_uncommitted_writes() {
-    let story: Story = |world| {
-        let [old, second, third, ..] = world.cast::<5>();
+    let scenario: Scenario = |world| {
+        let [old, second, third, ..] = world.leader_first::<5>();
         world.write(old, 2)?;
         world.catch_up()?;
         world.isolate(&[old]);
         for _ in 0..3 {
-            world.ask(old, Ask::Put);
+            world.ask(old, RequestKind::Put);
         }
         world.until("another leads", |it| it.leader().is_some_and(|it| it != old))?;
-        let [leader, ..] = world.cast::<5>();
+        let [leader, ..] = world.leader_first::<5>();
         while world.node(leader).progress().trimmed <= world.last(old).index {
             world.write(leader, 1)?;
         }
@@ -35,19 +35,19 @@ fn a_deposed_leader_that_installs_a_checkpoint_never_shows_its_uncommitted_write
         world.isolate(&away);
         world.run_for(A_WHILE / 2)?;
         world.isolate_only(&away);
-        let installed = world.tally.of(Sight::Installed);
-        world.until("it installs", |it| it.tally.of(Sight::Installed) > installed)?;
+        let installed = world.coverage.of(CoverageMark::Installed);
+        world.until("it installs", |it| it.coverage.of(CoverageMark::Installed) > installed)?;
         world.run_for(4 * TICK)
     };
-    let plan = Plan { flush_entries: 1, retain_bytes: 0, ..Plan::plain(Strict, 5) };
-    heals(&plan, story);
-    breaks(Promise::Watch, Mutant::WatchUnwritten, &plan, story);
+    let plan = Plan { snapshot_entries: 1, retain_bytes: 0, ..Plan::plain(Strict, 5) };
+    heals(&plan, scenario);
+    breaks(Promise::Watch, Mutant::WatchUnwritten, &plan, scenario);
 }
 
 #[test]
 fn a_removed_member_sends_its_watchers_away_whether_it_led_or_followed() {
     heals(&Plan::plain(Strict, 5), |world| {
-        let [leader, follower, ..] = world.cast::<5>();
+        let [leader, follower, ..] = world.leader_first::<5>();
         for machine in [follower, leader] {
             world.run_for(A_WHILE)?;
             assert!(world.node(machine).watch_limit().is_ok());
@@ -63,10 +63,10 @@ fn a_removed_member_sends_its_watchers_away_whether_it_led_or_followed() {
 #[test]
 fn a_follower_that_hears_the_leader_but_is_not_heard_has_no_leader_for_its_watchers() {
     heals(&Plan::plain(Strict, 3), |world| {
-        let [_, mute, _] = world.cast();
+        let [_, mute, _] = world.leader_first();
         world.run_for(A_WHILE)?;
         assert!(world.node(mute).watch_limit().is_ok_and(WatchLimit::has_leader));
-        world.cut(Set::of([mute]), Set::ALL, LONG);
+        world.cut(MachineSet::of([mute]), MachineSet::ALL, LONG);
         world.run_for(A_WHILE)?;
         assert!(world.node(mute).leader().is_some(), "heartbeats should still arrive");
         assert!(world.node(mute).watch_limit().is_ok_and(|limit| !limit.has_leader()));
@@ -77,7 +77,7 @@ fn a_follower_that_hears_the_leader_but_is_not_heard_has_no_leader_for_its_watch
 #[test]
 fn followers_whose_log_or_state_hangs_send_their_watchers_away() {
     heals(&Plan::plain(Strict, 5), |world| {
-        let [leader, hung_log, hung_state, ..] = world.cast::<5>();
+        let [leader, hung_log, hung_state, ..] = world.leader_first::<5>();
         world.machines[hung_log].writes_from = LONG;
         world.hang_states(&[hung_state], LONG)?;
         world.write(leader, 2)?;
@@ -91,9 +91,9 @@ fn followers_whose_log_or_state_hangs_send_their_watchers_away() {
 #[test]
 fn a_node_that_rejoins_under_a_new_id_serves_no_watcher_until_it_is_a_voter_again() {
     heals(&Plan::plain(Strict, 3), |world| {
-        let [leader, replaced, _] = world.cast();
+        let [leader, replaced, _] = world.leader_first();
         world.write(leader, 2)?;
-        world.restart(&[replaced], Stop::Kill, &[Harm::Emptied])?;
+        world.restart(&[replaced], Stop::Kill, &[DiskFault::Emptied])?;
         assert_eq!(world.node(replaced).watch_limit(), Err(WatchRefusal::Joining));
         world.until("it serves watchers", |it| it.node(replaced).watch_limit().is_ok())?;
         let identity = world.node(replaced).identity();

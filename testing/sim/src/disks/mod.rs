@@ -14,23 +14,23 @@ use tidemark_log::{Error, FaultDisk, Index, Inspection, Log, Meta, Position, Ter
 use tidemark_mutant::Mutant;
 use tidemark_replica::{DiskId, Identity, Pledge};
 
-use super::calls::CallId;
-use super::fault::Stop;
-use super::machine::{LOG_DIR, RUNTIME_DIR, log_config, number_of};
-use super::plan::pick;
-use super::process::Process;
-use super::sight::Sight;
-use super::state::State;
-use super::trace::story;
-use super::violation::{Checked, require};
-use super::world::World;
+use crate::checks::calls::CallId;
+use crate::coverage::CoverageMark;
+use crate::faults::Stop;
+use crate::host::process::Process;
+use crate::host::state::State;
+use crate::machine::{LOG_DIR, RUNTIME_DIR, log_config, number_of};
+use crate::plan::pick;
+use crate::trace::note;
+use crate::violation::{Checked, require};
+use crate::world::World;
 
 /// Where a segment's records begin.
 const RECORDS_OFFSET: u64 = 12 << 10;
 
 /// What a disk suffers while its process is down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Harm {
+pub enum DiskFault {
     /// The last segment is damaged this many bytes before its end.
     Tail(Damage, u64),
     /// The runtime directory is emptied. Alone, that loses nothing.
@@ -60,7 +60,7 @@ pub enum Damage {
     Deleted,
 }
 
-impl Harm {
+impl DiskFault {
     pub fn tail(rng: &mut Rng) -> Self {
         use Damage::{Deleted, Flipped, Truncated, Zeroed};
         let damage = pick(rng, [Flipped, Flipped, Zeroed, Zeroed, Truncated, Truncated, Deleted]);
@@ -79,7 +79,7 @@ pub struct Backup {
 }
 
 /// A disk that is not mounted.
-pub struct Shelved {
+pub struct UnmountedDisk {
     disk: FaultDisk,
     state: State,
     saved: Bytes,
@@ -87,7 +87,7 @@ pub struct Shelved {
 
 /// How far along a disk is, as its witnesses see it.
 #[derive(Clone, Copy, Default, serde::Deserialize)]
-struct Standing {
+struct DurableProgress {
     opens: u64,
     ballot: (Term, bool),
     settled: Index,
@@ -97,14 +97,14 @@ struct Standing {
 pub struct Rollback {
     pub disk: DiskId,
     /// What each other disk had saved about it.
-    witnesses: Vec<(DiskId, Standing)>,
+    witnesses: Vec<(DiskId, DurableProgress)>,
     /// The most that its present process can have been before.
-    standing: Standing,
+    standing: DurableProgress,
 }
 
 impl Rollback {
     pub fn note_boot(&mut self, identity: &Identity, meta: &Meta, last: Position) {
-        self.standing = Standing {
+        self.standing = DurableProgress {
             opens: identity.opens - 1,
             ballot: (meta.term, meta.vote.is_some()),
             settled: last.index.max(identity.doubt.ack_mark().unwrap_or_default().index),
@@ -170,22 +170,23 @@ impl World {
             *at == path && target.is_none_or(|it| (*from..=*through).contains(&it))
         };
         if let Some(error) = after.entries().filter_map(Result::err).find(is_new) {
-            story!("n{machine} rots: {error}");
+            note!("n{machine} rots: {error}");
             let _ = disk.flip_bit(&path, offset);
             (self.machines[machine].rotten, self.machines[machine].harmed) = (true, true);
-            self.history.note_forgetting(machine, self.now());
+            self.history.note_possible_loss(machine, self.now());
         }
     }
 
     pub fn suffer_harms(&mut self, machine: usize) {
         let mut harms = std::mem::take(&mut self.machines[machine].harms);
         // These take the runtime directory with them, which decides what the others may do.
-        harms
-            .sort_by_key(|it| !matches!(it, Harm::RuntimeLost | Harm::Unmounted | Harm::Remounted));
+        harms.sort_by_key(|it| {
+            !matches!(it, DiskFault::RuntimeLost | DiskFault::Unmounted | DiskFault::Remounted)
+        });
         for harm in harms {
-            story!("suffers {harm:?}");
-            if harm.loses_data() && harm != Harm::StateLost {
-                self.history.note_forgetting(machine, self.now());
+            note!("suffers {harm:?}");
+            if harm.loses_data() && harm != DiskFault::StateLost {
+                self.history.note_possible_loss(machine, self.now());
             }
             // A file that is not there cannot be harmed.
             let _ = self.suffer(machine, harm);
@@ -196,42 +197,42 @@ impl World {
         }
     }
 
-    fn suffer(&mut self, machine: usize, harm: Harm) -> std::io::Result<()> {
+    fn suffer(&mut self, machine: usize, harm: DiskFault) -> std::io::Result<()> {
         let it = &mut self.machines[machine];
         let spoil = |name: &str| it.disk.overwrite(&in_log(name), 0, b"spoilt");
         match harm {
-            Harm::Tail(damage, depth) => return self.damage_tail(machine, damage, depth),
-            Harm::RuntimeLost => {
+            DiskFault::Tail(damage, depth) => return self.damage_tail(machine, damage, depth),
+            DiskFault::RuntimeLost => {
                 it.disk.delete(Path::new(RUNTIME_DIR))?;
                 it.has_runtime = false;
             }
             // Only a boot that completed is known to have left both copies good.
-            Harm::OneMetaLost if !it.has_runtime || it.failing_until > 0 => {}
-            Harm::OneMetaLost => {
+            DiskFault::OneMetaLost if !it.has_runtime || it.failing_until > 0 => {}
+            DiskFault::OneMetaLost => {
                 spoil(pick(&mut self.rng, ["meta.a", "meta.b"]))?;
                 it.has_runtime = false;
             }
-            Harm::MetaLost => {
+            DiskFault::MetaLost => {
                 spoil("meta.a").and(spoil("meta.b"))?;
                 it.saved.clear();
             }
-            Harm::ListLost => spoil("list.a").and(spoil("list.b"))?,
-            Harm::StateLost => it.stored = State::default(),
-            Harm::Unmounted if it.rollback.is_none() => {
+            DiskFault::ListLost => spoil("list.a").and(spoil("list.b"))?,
+            DiskFault::StateLost => it.stored = State::default(),
+            DiskFault::Unmounted if it.rollback.is_none() => {
                 let (disk, state, saved) = (scratch(&it.disk), it.stored.clone(), it.saved.clone());
                 disk.set_capacity(None);
-                it.shelved = Some(Shelved { disk, state, saved });
+                it.shelved = Some(UnmountedDisk { disk, state, saved });
                 return self.empty(machine);
             }
-            Harm::Emptied | Harm::Unmounted => return self.empty(machine),
-            Harm::Remounted => {
-                if let Some(Shelved { disk, state, saved }) = it.shelved.take() {
+            DiskFault::Emptied | DiskFault::Unmounted => return self.empty(machine),
+            DiskFault::Remounted => {
+                if let Some(UnmountedDisk { disk, state, saved }) = it.shelved.take() {
                     disk.power_loss();
                     (it.disk, it.stored, it.saved, it.rollback) = (disk, state, saved, None);
                     (it.rotten, it.has_runtime) = (true, false);
                 }
             }
-            Harm::OldCopy { log, state } => return self.restore(machine, log, state),
+            DiskFault::OldCopy { log, state } => return self.restore(machine, log, state),
         }
         Ok(())
     }
@@ -300,7 +301,7 @@ impl World {
                 let standing = saved["witnessed"].get_mut(disk.0.to_string())?.take();
                 Some((other.saved_identity()?.disk, serde_json::from_value(standing).ok()?))
             });
-            Rollback { disk, witnesses: witnesses.collect(), standing: Standing::default() }
+            Rollback { disk, witnesses: witnesses.collect(), standing: DurableProgress::default() }
         });
         self.machines[machine].rollback = rollback;
         Ok(())
@@ -335,9 +336,9 @@ impl World {
             OldDisk,
             "n{machine} takes part, and every majority knows it is old"
         );
-        story!("is an old copy that no majority need know of; it is emptied instead");
-        self.see(machine, Sight::UndetectableCopy);
-        self.machines[machine].harms.push(Harm::Emptied);
+        note!("is an old copy that no majority need know of; it is emptied instead");
+        self.see(machine, CoverageMark::UndetectableCopy);
+        self.machines[machine].harms.push(DiskFault::Emptied);
         process.ended = Some(Stop::Kill);
         Ok(false)
     }

@@ -10,10 +10,10 @@ use tidemark_kv::{Effects, MemoryState};
 use tidemark_log::{Entry, Index, Position, Term, Tier};
 use tidemark_replica::{DiskId, Kind, Loss, Member, Membership};
 
-use super::agenda::Time;
-use super::machine::number_of;
-use super::trace::{At, story};
-use super::violation::{Checked, broken, crash, require};
+use crate::agenda::Time;
+use crate::machine::number_of;
+use crate::trace::{At, note};
+use crate::violation::{Checked, broken, crash, require};
 
 pub struct Record {
     pub entry: Entry,
@@ -23,7 +23,7 @@ pub struct Record {
     /// The last entry on that path that changed a key.
     pub last_write: Index,
     pub ever_committed: bool,
-    born: Time,
+    created_at: Time,
     /// The disks on which it was ever written, ever synced, and ever durable.
     written: Vec<DiskId>,
     pub synced: Vec<DiskId>,
@@ -33,7 +33,7 @@ pub struct Record {
 pub struct History {
     tier: Tier,
     records: BTreeMap<Position, Record>,
-    trunk: Vec<Position>,
+    committed: Vec<Position>,
     /// Committed entries that were lost, by index.
     lost: Vec<Position>,
     /// The losses that any node has reported.
@@ -41,7 +41,7 @@ pub struct History {
     /// The highest tidemark that any node has shown.
     tidemark: Index,
     /// When each machine last had cause to forget entries.
-    forgot_at: BTreeMap<usize, Time>,
+    lost_entries_at: BTreeMap<usize, Time>,
     /// The founding membership and each committed one, oldest first.
     memberships: Vec<Membership>,
 }
@@ -54,7 +54,7 @@ impl History {
             state: MemoryState::default(),
             last_write: Index(0),
             ever_committed: true,
-            born: 0,
+            created_at: 0,
             synced: Vec::new(),
             written: Vec::new(),
             durable: Vec::new(),
@@ -62,11 +62,11 @@ impl History {
         Self {
             tier,
             records: BTreeMap::from([(Position::default(), root)]),
-            trunk: vec![Position::default()],
+            committed: vec![Position::default()],
             lost: Vec::new(),
             reported: Vec::new(),
             tidemark: Index(0),
-            forgot_at: BTreeMap::new(),
+            lost_entries_at: BTreeMap::new(),
             memberships: Vec::new(),
         }
     }
@@ -76,12 +76,12 @@ impl History {
         self.records.get(&position).map_or_else(missing, Ok)
     }
 
-    pub fn tip(&self) -> Position {
-        self.trunk[self.trunk.len() - 1]
+    pub fn last_committed(&self) -> Position {
+        self.committed[self.committed.len() - 1]
     }
 
-    pub fn is_on_trunk(&self, position: Position) -> bool {
-        self.trunk.get(position.index.0 as usize) == Some(&position)
+    pub fn is_committed(&self, position: Position) -> bool {
+        self.committed.get(position.index.0 as usize) == Some(&position)
     }
 
     /// Whether the leader of a later term has put another entry at that index, or before it.
@@ -92,10 +92,10 @@ impl History {
 
     /// The first committed entry that a log which ends at `last` lacks.
     pub fn first_missing(&self, mut last: Position) -> Option<&Record> {
-        while !self.is_on_trunk(last) {
+        while !self.is_committed(last) {
             last = self.records.get(&last)?.parent;
         }
-        self.trunk.get(last.index.0 as usize + 1).map(|position| &self.records[position])
+        self.committed.get(last.index.0 as usize + 1).map(|position| &self.records[position])
     }
 
     /// The voters that synced an entry, if it committed early and no majority ever marked it.
@@ -114,7 +114,7 @@ impl History {
     /// The entries that were ever committed at `index`: one, unless there was a loss.
     pub fn committed_at(&self, index: Index) -> impl Iterator<Item = &Record> {
         let lost = self.lost.iter().filter(move |lost| lost.index == index);
-        self.trunk.get(index.0 as usize).into_iter().chain(lost).map(|at| &self.records[at])
+        self.committed.get(index.0 as usize).into_iter().chain(lost).map(|at| &self.records[at])
     }
 
     /// The latest committed membership.
@@ -156,7 +156,7 @@ impl History {
             state,
             last_write: if writes { entry.index } else { before.last_write },
             ever_committed: false,
-            born: now,
+            created_at: now,
             synced: Vec::new(),
             written: Vec::new(),
             durable: Vec::new(),
@@ -203,8 +203,8 @@ impl History {
         if self.tier == Tier::Strict { &record.durable } else { &record.written }
     }
 
-    pub fn note_forgetting(&mut self, machine: usize, now: Time) {
-        self.forgot_at.insert(machine, now);
+    pub fn note_possible_loss(&mut self, machine: usize, now: Time) {
+        self.lost_entries_at.insert(machine, now);
     }
 
     pub fn note_report(&mut self, loss: Loss) -> bool {
@@ -238,12 +238,12 @@ impl History {
             return Ok((Vec::new(), false));
         }
         let (mut fresh, mut fork) = (Vec::new(), last);
-        while !self.is_on_trunk(fork) {
+        while !self.is_committed(fork) {
             fresh.push(fork);
             fork = self.records[&fork].parent;
         }
         fresh.reverse();
-        let displaces = fork != self.tip();
+        let displaces = fork != self.last_committed();
         if displaces {
             self.lose_after(fork, last)?;
         }
@@ -252,12 +252,12 @@ impl History {
         let behind = self.membership().is_some_and(|latest| latest.position > under);
         let first_membership = self.memberships.len().saturating_sub(1 + usize::from(behind));
         for position in &fresh {
-            self.extend_trunk(*position, first_membership)?;
+            self.extend_committed(*position, first_membership)?;
         }
         Ok((fresh, displaces))
     }
 
-    fn extend_trunk(&mut self, position: Position, first_membership: usize) -> Checked {
+    fn extend_committed(&mut self, position: Position, first_membership: usize) -> Checked {
         let record = &self.records[&position];
         // How many of them must also have the mark shows only in whether an entry is ever lost.
         let holders = if self.tier == Tier::Strict { &record.synced } else { &record.written };
@@ -275,7 +275,7 @@ impl History {
             let membership = Membership::decode(&record.entry.payload);
             self.memberships.push(membership.map_err(crash)?);
         }
-        self.trunk.push(position);
+        self.committed.push(position);
         self.records.entry(position).and_modify(|record| record.ever_committed = true);
         Ok(())
     }
@@ -283,7 +283,7 @@ impl History {
     /// The relaxed tier may lose an entry only if it was durable on no majority, and every voter
     /// that held it has since lost power or been damaged.
     fn lose_after(&mut self, fork: Position, usurper: Position) -> Checked {
-        let lost = self.trunk.split_off(fork.index.0 as usize + 1);
+        let lost = self.committed.split_off(fork.index.0 as usize + 1);
         let (first, last) = (&self.records[&lost[0]], lost[lost.len() - 1]);
         let what = format!(
             "committing {} loses the committed entries {} to {}",
@@ -291,7 +291,7 @@ impl History {
             At(lost[0]),
             At(last)
         );
-        story!("{what}");
+        note!("{what}");
         require!(self.tier == Tier::Relaxed, Durability, "{what}");
         let membership = self.membership().expect("entries were committed");
         let flushed = is_majority(membership, &first.durable);
@@ -300,7 +300,8 @@ impl History {
         require!(fork.index >= tidemark, Durability, "{what}, below the tidemark {tidemark}");
         for voter in membership.voters() {
             let machine = number_of(&voter.name);
-            let forgot = self.forgot_at.get(&machine).is_some_and(|at| *at >= first.born);
+            let forgot =
+                self.lost_entries_at.get(&machine).is_some_and(|at| *at >= first.created_at);
             let kept = first.written.contains(&voter.disk) && !forgot;
             require!(!kept, Durability, "{what}, though n{machine} never lost the first");
         }

@@ -3,16 +3,16 @@
 use tidemark_log::{Position, Term, Tier};
 use tidemark_replica::{Loss, Member, Rejoin, Replica};
 
-use super::machine::number_of;
-use super::process::Process;
-use super::sight::Sight;
-use super::trace::{At, detail, story};
-use super::violation::{Checked, broken, require};
-use super::world::World;
+use crate::coverage::CoverageMark;
+use crate::host::process::Process;
+use crate::machine::number_of;
+use crate::trace::{At, detail, note};
+use crate::violation::{Checked, broken, require};
+use crate::world::World;
 
 /// How a replica stood when it was last looked at.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Seen {
+pub struct ReplicaSummary {
     committed: Position,
     membership: Position,
     leads: Option<Term>,
@@ -21,7 +21,7 @@ pub struct Seen {
     rejoin: Option<Rejoin>,
 }
 
-impl Seen {
+impl ReplicaSummary {
     pub fn of(replica: &Replica) -> Self {
         let identity = replica.identity();
         Self {
@@ -43,35 +43,35 @@ impl Seen {
 impl World {
     pub fn watch(&mut self, process: &mut Process) -> Checked {
         let (machine, replica) = (process.machine, process.core.replica());
-        if process.applier.state.strayed {
+        if process.applier.state.has_diverged {
             self.strays.add(machine);
         }
-        let now = Seen::of(replica);
+        let now = ReplicaSummary::of(replica);
         let before = std::mem::replace(&mut process.seen, now);
         if now == before {
             return Ok(());
         }
         if let Some(term) = now.leads.filter(|_| now.leads != before.leads) {
-            self.conduct
-                .note_leader(term, (replica.identity().disk, self.machines[machine].runs))?;
-            self.see(machine, Sight::Elected);
+            self.votes
+                .note_leader(term, (replica.identity().disk, self.machines[machine].incarnation))?;
+            self.see(machine, CoverageMark::Elected);
             if self.is_every_copy_destroyed(process) {
-                self.see(machine, Sight::EveryCopyDestroyed);
+                self.see(machine, CoverageMark::EveryCopyDestroyed);
                 return broken!(Durability, "every copy of an early commit was destroyed");
             }
         }
         if now.loss.is_some_and(|loss| self.history.note_report(loss)) {
-            self.see(machine, Sight::ElectedInDoubt);
+            self.see(machine, CoverageMark::ElectedInDoubt);
         }
         if before.doubt.is_some() && now.doubt.is_none() {
-            self.see(machine, Sight::DoubtEnded);
+            self.see(machine, CoverageMark::DoubtEnded);
         }
         if now.committed != before.committed {
             detail!("holds {} as committed", At(now.committed));
             self.history.note_cluster(&replica.identity().membership)?;
             let (fresh, displaces) = self.history.note_commit(now.committed, before.membership)?;
             if displaces {
-                self.see(machine, Sight::EntriesLost);
+                self.see(machine, CoverageMark::EntriesLost);
             }
             for position in fresh {
                 self.calls.check_commit(self.history.record(position)?, &self.history)?;
@@ -122,12 +122,12 @@ impl World {
         let caused = self.machines[machine].harmed || unseated || diverged || outvoted_by_strays;
         require!(caused, NoFalseAlarm, "n{machine} is sound, and decided on {rejoin:?}");
         match rejoin {
-            Rejoin::NewId if !unseated => self.see(machine, Sight::CopyWitnessed),
-            Rejoin::Wipe if diverged => self.see(machine, Sight::Diverged),
+            Rejoin::NewId if !unseated => self.see(machine, CoverageMark::CopyWitnessed),
+            Rejoin::Wipe if diverged => self.see(machine, CoverageMark::Diverged),
             _ => {}
         }
         self.machines[machine].harmed = true;
-        self.history.note_forgetting(machine, self.now());
+        self.history.note_possible_loss(machine, self.now());
         Ok(())
     }
 
@@ -143,7 +143,7 @@ impl World {
         let machine = process.machine;
         self.sample_tidemark(process);
         if self.machines[machine].harmed && self.is_sound(process) {
-            story!("is sound again");
+            note!("is sound again");
             self.machines[machine].harmed = false;
         }
     }
@@ -152,14 +152,16 @@ impl World {
     pub fn is_sound(&self, process: &Process) -> bool {
         let (it, replica) = (&self.machines[process.machine], process.core.replica());
         let (identity, applier) = (replica.identity(), &process.applier);
-        let latent =
-            it.rotten || applier.is_rotten() || applier.state.strayed || applier.will_stray;
+        let latent = it.rotten
+            || applier.is_corrupt()
+            || applier.state.has_diverged
+            || applier.will_misapply;
         !latent
             && it.harms.is_empty()
             && it.rollback.is_none()
             && identity.doubt.furthest_lost().is_none()
             && replica.waiting().is_none()
-            && self.history.is_on_trunk(applier.state.position())
+            && self.history.is_committed(applier.state.position())
             && self.history.membership().is_some_and(|it| it.member(identity.disk).is_some())
     }
 }

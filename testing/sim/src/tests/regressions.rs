@@ -6,20 +6,20 @@ use tidemark_log::Index;
 use tidemark_log::Tier::{Relaxed, Strict};
 use tidemark_replica::{Change, Pledge, Waiting};
 
-use super::rules::lazy;
-use super::story::{A_WHILE, LONG, ends_in, heals, is_append, pledge};
-use crate::sim::agenda::TICK;
-use crate::sim::calls::Ask;
-use crate::sim::fault::{Fault, Stop};
-use crate::sim::harm::Harm;
-use crate::sim::plan::{Plan, Weather};
-use crate::sim::sight::Sight;
-use crate::sim::violation::Checked;
-use crate::sim::world::World;
+use super::mutants::lazy;
+use super::scenario::{A_WHILE, LONG, ends_in, heals, is_append, pledge};
+use crate::agenda::TICK;
+use crate::checks::calls::RequestKind;
+use crate::coverage::CoverageMark;
+use crate::disks::DiskFault;
+use crate::faults::{Fault, Stop};
+use crate::plan::{LatencyProfile, Plan};
+use crate::violation::Checked;
+use crate::world::World;
 
 /// It flushes its state at once, and keeps no log behind it.
-fn trimming(founders: usize) -> Plan {
-    Plan { flush_entries: 1, retain_bytes: 0, ..Plan::plain(Strict, founders) }
+fn trimming(initial_members: usize) -> Plan {
+    Plan { snapshot_entries: 1, retain_bytes: 0, ..Plan::plain(Strict, initial_members) }
 }
 
 impl World {
@@ -39,7 +39,7 @@ impl World {
 #[test]
 fn a_follower_that_lost_many_appends_is_sent_them_again_from_the_disk() {
     heals(&Plan { recent_bytes_max: 0, ..Plan::plain(Strict, 3) }, |world| {
-        let [leader, unlucky, _] = world.cast();
+        let [leader, unlucky, _] = world.leader_first();
         world.write(leader, 1)?;
         world.censor(move |_, to, message| to == unlucky && is_append(message));
         // More than the leader keeps in flight, so that the next one is old when its turn comes.
@@ -52,27 +52,27 @@ fn a_leader_with_rot_in_entries_that_it_alone_holds_gives_them_up() {
     heals(
         &Plan { recent_bytes_max: 0, value_bytes_max: 1500, ..Plan::plain(Strict, 3) },
         |world| {
-            let [leader, ..] = world.cast::<3>();
+            let [leader, ..] = world.leader_first::<3>();
             world.censor(|_, _, message| is_append(message));
             for _ in 0..30 {
-                world.ask(leader, Ask::Put);
+                world.ask(leader, RequestKind::Put);
                 world.run_for(TICK)?;
             }
-            world.rot(leader, world.history.tip().index + 1)
+            world.rot(leader, world.history.last_committed().index + 1)
         },
     );
 }
 
 #[test]
 fn a_relaxed_log_that_ends_below_its_exact_mark_is_not_taken_for_a_power_loss() {
-    ends_in(Sight::AwaitsOperator, &Plan::plain(Relaxed, 1), |world| {
+    ends_in(CoverageMark::AwaitsOperator, &Plan::plain(Relaxed, 1), |world| {
         world.run_for(10 * TICK)?;
         world.inflict(Fault::Backup { machine: 0 })?;
         world.write(0, 20)?;
         world.restart(
             &[0],
             Stop::Kill,
-            &[Harm::OldCopy { log: Some(Restore::InPlace), state: true }],
+            &[DiskFault::OldCopy { log: Some(Restore::InPlace), state: true }],
         )
     });
 }
@@ -81,22 +81,22 @@ fn a_relaxed_log_that_ends_below_its_exact_mark_is_not_taken_for_a_power_loss() 
 fn a_relaxed_log_keeps_what_no_majority_has_flushed() {
     heals(
         &Plan {
-            flush_entries: 1,
+            snapshot_entries: 1,
             retain_bytes: 0,
             window: 32,
             value_bytes_max: 1500,
             ..Plan::plain(Relaxed, 3)
         },
         |world| {
-            let [leader, second, third] = world.cast();
+            let [leader, second, third] = world.leader_first();
             world.run_for(10 * TICK)?;
-            world.hang_flushes(&[second, third], LONG)?;
+            world.hang_syncs(&[second, third], LONG)?;
             world.write(leader, 15)?;
             world.run_for(20 * TICK)?;
             world.isolate(&[leader]);
 
             world.restart(&[second, third], Stop::PowerLoss, &[])?;
-            world.restart(&[leader], Stop::Kill, &[Harm::StateLost])
+            world.restart(&[leader], Stop::Kill, &[DiskFault::StateLost])
         },
     );
 }
@@ -104,9 +104,9 @@ fn a_relaxed_log_keeps_what_no_majority_has_flushed() {
 #[test]
 fn a_disk_that_is_back_and_leads_dismisses_its_own_stand_in() {
     heals(&Plan::plain(Strict, 3), |world| {
-        let [leader, seat, _] = world.cast();
+        let [leader, seat, _] = world.leader_first();
         world.hang_states(&[seat], LONG)?;
-        world.restart(&[seat], Stop::Kill, &[Harm::Unmounted])?;
+        world.restart(&[seat], Stop::Kill, &[DiskFault::Unmounted])?;
         world.until("it is admitted", |it| {
             it.history.membership().is_some_and(|it| it.members.len() == 4)
         })?;
@@ -114,7 +114,7 @@ fn a_disk_that_is_back_and_leads_dismisses_its_own_stand_in() {
         world.censor(move |from, to, message| {
             (from, to) == (seat, leader) && pledge(message) == Pledge::Nothing
         });
-        world.restart(&[seat], Stop::Kill, &[Harm::Remounted])?;
+        world.restart(&[seat], Stop::Kill, &[DiskFault::Remounted])?;
         world.hang_states(&[seat], 0)?;
         world.until("it is up to date", |it| it.last(seat) == it.last(leader))?;
         world.isolate(&[leader]);
@@ -125,7 +125,7 @@ fn a_disk_that_is_back_and_leads_dismisses_its_own_stand_in() {
 #[test]
 fn a_witness_remembers_an_old_copy_that_has_counted_its_way_back() {
     heals(&Plan::plain(Strict, 3), |world| {
-        let [_, copy, _] = world.cast();
+        let [_, copy, _] = world.leader_first();
         world.inflict(Fault::Backup { machine: copy })?;
         world.restart(&[copy], Stop::Kill, &[])?;
         world.run_for(2 * A_WHILE)?;
@@ -134,20 +134,20 @@ fn a_witness_remembers_an_old_copy_that_has_counted_its_way_back() {
         world.restart(
             &[copy],
             Stop::PowerLoss,
-            &[Harm::OldCopy { log: Some(Restore::InPlace), state: false }],
+            &[DiskFault::OldCopy { log: Some(Restore::InPlace), state: false }],
         )?;
-        world.until("it is found out", |it| it.tally.of(Sight::CopyWitnessed) > 0)
+        world.until("it is found out", |it| it.coverage.of(CoverageMark::CopyWitnessed) > 0)
     });
 }
 
 #[test]
 fn a_checkpoint_does_not_answer_for_the_hashes_of_the_state_that_it_replaced() {
-    heals(&Plan { flush_entries: 1, ..Plan::plain(Strict, 3) }, |world| {
-        let [leader, stray, away] = world.cast();
+    heals(&Plan { snapshot_entries: 1, ..Plan::plain(Strict, 3) }, |world| {
+        let [leader, stray, away] = world.leader_first();
         world.isolate(&[away]);
-        world.inflict(Fault::Stray { machine: stray })?;
+        world.inflict(Fault::MisapplyEntry { machine: stray })?;
         world.write(leader, 10)?;
-        world.inflict(Fault::RotState { machine: stray })?;
+        world.inflict(Fault::CorruptState { machine: stray })?;
         world.until("it has a sound state", |it| !it.machines[stray].harmed)
     });
 }
@@ -156,9 +156,9 @@ fn a_checkpoint_does_not_answer_for_the_hashes_of_the_state_that_it_replaced() {
 fn hashes_of_lost_entries_outvote_nobody() {
     heals(&Plan { window: 32, ..lazy(3) }, |world| {
         let learner = world.add_learner()?;
-        let [leader, ..] = world.cast::<3>();
+        let [leader, ..] = world.leader_first::<3>();
         world.censor(move |_, to, message| to == learner && is_append(message));
-        world.hang_flushes(&[0, 1, 2], 20 * TICK)?;
+        world.hang_syncs(&[0, 1, 2], 20 * TICK)?;
         world.write(leader, 9)?;
         world.run_for(10 * TICK)?;
         world.restart(&[0, 1, 2], Stop::PowerLoss, &[])?;
@@ -171,14 +171,14 @@ fn hashes_of_lost_entries_outvote_nobody() {
 #[test]
 fn a_disk_that_has_yet_to_record_its_cluster_installs_no_checkpoint() {
     heals(&trimming(3), |world| {
-        let [leader, slow, _] = world.cast();
+        let [leader, slow, _] = world.leader_first();
         world.write_until_trimmed(leader, Index(2))?;
-        world.restart(&[slow], Stop::Kill, &[Harm::Emptied])?;
+        world.restart(&[slow], Stop::Kill, &[DiskFault::Emptied])?;
         world.inflict(Fault::SlowDisk { machine: slow, step: LONG, lasts: 2 * A_WHILE })?;
         world.run_for(20 * TICK)?;
         world.write_until_trimmed(leader, world.last(leader).index + 1)?;
         world.run_for(A_WHILE)?;
-        assert_eq!(world.tally.of(Sight::Installed), 0);
+        assert_eq!(world.coverage.of(CoverageMark::Installed), 0);
         world.restart(&[slow], Stop::Kill, &[])
     });
 }
@@ -186,11 +186,11 @@ fn a_disk_that_has_yet_to_record_its_cluster_installs_no_checkpoint() {
 /// Leaves `skipper` with no state and a log that starts where only the log of `laggard` and the
 /// state of the leader reach. Then the leader goes on without `laggard`, and loses its state.
 fn strand_two_followers(world: &mut World, laggard_forgets_its_commit: bool) -> Checked {
-    let [leader, skipper, laggard] = world.cast();
+    let [leader, skipper, laggard] = world.leader_first();
     world.isolate(&[skipper]);
     world.write_until_trimmed(leader, Index(10))?;
     world.run_for(10 * TICK)?;
-    world.weather.fetch.usual_max = LONG;
+    world.latency.fetch.usual_max = LONG;
     world.isolate_only(&[]);
     world.until("it skips", |it| it.base(skipper) > Index(2))?;
     world.run_for(10 * TICK)?;
@@ -199,11 +199,11 @@ fn strand_two_followers(world: &mut World, laggard_forgets_its_commit: bool) -> 
     if laggard_forgets_its_commit {
         world.restart(&[laggard], Stop::Kill, &[])?;
     }
-    world.inflict(Fault::RotState { machine: leader })?;
+    world.inflict(Fault::CorruptState { machine: leader })?;
     world.until("the rot is found", |it| !it.node(leader).has_complete_state())?;
     world.isolate_only(&[]);
     world.run_for(A_WHILE)?;
-    world.weather = Weather::FAIR;
+    world.latency = LatencyProfile::HEALTHY;
     world.restart(&[skipper], Stop::Kill, &[])
 }
 
@@ -214,13 +214,13 @@ fn a_node_that_waits_for_a_checkpoint_still_gives_its_own() {
 
 #[test]
 fn a_node_applies_as_far_as_another_needs_although_no_leader_can_tell_it_to() {
-    heals(&Plan { flush_entries: 25, ..trimming(3) }, |world| strand_two_followers(world, true));
+    heals(&Plan { snapshot_entries: 25, ..trimming(3) }, |world| strand_two_followers(world, true));
 }
 
 #[test]
 fn a_follower_does_not_wait_for_a_state_that_only_a_lost_leader_had() {
     heals(&trimming(3), |world| {
-        let [first, second, behind] = world.cast();
+        let [first, second, behind] = world.leader_first();
         world.isolate(&[behind]);
         world.write_until_trimmed(first, Index(10))?;
         // `second` goes on acknowledging, and applies no more.
@@ -229,11 +229,11 @@ fn a_follower_does_not_wait_for_a_state_that_only_a_lost_leader_had() {
         // Without reports from `second`, the leader cannot let `behind` skip.
         world.censor(move |from, _, message| from == second && pledge(message) == Pledge::Nothing);
         world.run_for(30 * TICK)?;
-        world.weather.fetch.usual_max = LONG;
+        world.latency.fetch.usual_max = LONG;
         world.isolate_only(&[]);
         world.until("it needs a checkpoint", |it| !it.node(behind).has_complete_state())?;
-        world.weather = Weather::FAIR;
-        world.restart(&[first], Stop::Kill, &[Harm::Emptied])?;
+        world.latency = LatencyProfile::HEALTHY;
+        world.restart(&[first], Stop::Kill, &[DiskFault::Emptied])?;
         // It restarts without knowing what is committed, and cannot commit without `behind`.
         world.restart(&[second], Stop::Kill, &[])
     });
@@ -243,7 +243,7 @@ fn a_follower_does_not_wait_for_a_state_that_only_a_lost_leader_had() {
 /// leader, `other` and the new voter.
 fn promote_behind_ones_back(world: &mut World) -> Checked<[usize; 3]> {
     let new = world.add_learner()?;
-    let [leader, other] = world.cast();
+    let [leader, other] = world.leader_first();
     let identity = world.node(new).identity();
     let id = identity.membership.member(identity.disk).expect("it has joined").public_id();
     let before = world.last(leader);
@@ -272,7 +272,7 @@ fn a_candidate_that_missed_a_promotion_cannot_win_without_the_new_voter() {
     heals(&lazy(2), |world| {
         let [leader, other, new] = promote_behind_ones_back(world)?;
         world.run_for(8 * TICK)?;
-        world.hang_flushes(&[leader], 4 * TICK)?;
+        world.hang_syncs(&[leader], 4 * TICK)?;
         world.write(leader, 1)?;
         world.restart(&[leader], Stop::PowerLoss, &[])?;
         // `other` can only vote and be voted for, and `new` can only report.
@@ -286,13 +286,13 @@ fn a_candidate_that_missed_a_promotion_cannot_win_without_the_new_voter() {
 
 #[test]
 fn a_node_whose_donor_has_lost_its_state_too_calls_for_the_operator() {
-    ends_in(Sight::AwaitsOperator, &trimming(2), |world| {
-        let [leader, other] = world.cast();
+    ends_in(CoverageMark::AwaitsOperator, &trimming(2), |world| {
+        let [leader, other] = world.leader_first();
         world.write_until_trimmed(leader, Index(10))?;
-        world.weather.fetch.usual_max = LONG;
-        world.restart(&[other], Stop::Kill, &[Harm::StateLost])?;
+        world.latency.fetch.usual_max = LONG;
+        world.restart(&[other], Stop::Kill, &[DiskFault::StateLost])?;
         world.until("it picks a donor", |it| it.node(other).identity().donor.is_some())?;
-        world.inflict(Fault::RotState { machine: leader })?;
+        world.inflict(Fault::CorruptState { machine: leader })?;
         world.until("the rot is found", |it| !it.node(leader).has_complete_state())?;
         world.run_for(10 * TICK)?;
         let waiting = world.node(other).waiting();
@@ -304,16 +304,16 @@ fn a_node_whose_donor_has_lost_its_state_too_calls_for_the_operator() {
 #[test]
 fn nodes_that_fetch_at_once_take_different_followers() {
     heals(&trimming(5), |world| {
-        let [leader, one, _, other, _] = world.cast();
+        let [leader, one, _, other, _] = world.leader_first();
         world.write_until_trimmed(leader, Index(20))?;
         world.catch_up()?;
-        world.weather.fetch.usual_max = LONG;
-        world.restart(&[one, other], Stop::Kill, &[Harm::StateLost])?;
+        world.latency.fetch.usual_max = LONG;
+        world.restart(&[one, other], Stop::Kill, &[DiskFault::StateLost])?;
         let donors = |it: &World| [one, other].map(|at| it.node(at).identity().donor.clone());
         world.until("both pick a donor", |it| donors(it).iter().all(Option::is_some))?;
         let (donors, leads) = (donors(world), Some(world.node(leader).identity().name.clone()));
         assert!(donors[0] != donors[1] && !donors.contains(&leads), "{donors:?}, led by {leads:?}");
-        world.weather = Weather::FAIR;
+        world.latency = LatencyProfile::HEALTHY;
         world.restart(&[one, other], Stop::Kill, &[])
     });
 }
@@ -321,15 +321,15 @@ fn nodes_that_fetch_at_once_take_different_followers() {
 #[test]
 fn the_only_voter_that_has_the_state_cannot_be_removed() {
     heals(&trimming(2), |world| {
-        let [leader, other] = world.cast();
+        let [leader, other] = world.leader_first();
         world.write_until_trimmed(leader, Index(10))?;
-        world.weather.fetch.usual_max = LONG;
-        world.restart(&[other], Stop::Kill, &[Harm::StateLost])?;
+        world.latency.fetch.usual_max = LONG;
+        world.restart(&[other], Stop::Kill, &[DiskFault::StateLost])?;
         world.run_for(10 * TICK)?;
         let remove = Change::Remove(world.node(leader).identity().disk);
         let call = world.call(leader, Operation::Change(remove));
         assert!(matches!(world.answer_to(call)?, Err(Failure::Rejected(_))));
-        world.weather = Weather::FAIR;
+        world.latency = LatencyProfile::HEALTHY;
         world.restart(&[other], Stop::Kill, &[])
     });
 }
@@ -338,10 +338,10 @@ fn the_only_voter_that_has_the_state_cannot_be_removed() {
 #[test]
 fn a_leader_does_not_remove_itself_when_the_last_voter_will_need_its_state() {
     heals(&trimming(3), |world| {
-        let [leader, late, other] = world.cast();
+        let [leader, late, other] = world.leader_first();
         world.isolate(&[late]);
         world.write_until_trimmed(leader, Index(10))?;
-        world.weather.fetch.usual_max = LONG;
+        world.latency.fetch.usual_max = LONG;
         // Reports get through first. Only an append shows the leader how far behind it is.
         world.censor(move |_, to, message| to == late && is_append(message));
         world.isolate_only(&[]);
@@ -356,7 +356,7 @@ fn a_leader_does_not_remove_itself_when_the_last_voter_will_need_its_state() {
         }
         world.censor = None;
         world.run_for(A_WHILE)?;
-        world.weather = Weather::FAIR;
+        world.latency = LatencyProfile::HEALTHY;
         world.restart(&[late], Stop::Kill, &[])
     });
 }
@@ -364,14 +364,14 @@ fn a_leader_does_not_remove_itself_when_the_last_voter_will_need_its_state() {
 #[test]
 fn a_hung_leader_does_not_give_way_for_ever_to_a_successor_that_hung_after_it() {
     heals(&Plan::plain(Relaxed, 5), |world| {
-        let [leader, followers @ ..] = world.cast::<5>();
+        let [leader, followers @ ..] = world.leader_first::<5>();
         let favourite = followers.into_iter().max_by_key(|it| world.node(*it).identity().disk);
         world.catch_up()?;
-        world.hang_flushes(&[leader], LONG)?;
+        world.hang_syncs(&[leader], LONG)?;
         world.write(leader, 1)?;
         // It flushes more than the leader has, and so looks fit.
         world.run_for(6 * TICK)?;
-        world.hang_flushes(favourite.as_slice(), LONG)?;
+        world.hang_syncs(favourite.as_slice(), LONG)?;
         world.write(leader, 1)?;
         world.until("another leads", |it| it.leader().is_some_and(|it| it != leader))
     });

@@ -7,15 +7,15 @@ use tidemark_log::{Error, Found, Log, Loss, Step, Verdict};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Boot, Config, Replica, Start, StateFound, boot};
 
-use super::agenda::{Latency, TICK, Time};
-use super::fault::Stop;
-use super::machine::{CommandLine, log_config, name_of};
-use super::process::{Process, Work};
-use super::sight::Sight;
-use super::state::{Applier, State};
-use super::trace::{At, story};
-use super::violation::{Checked, broken};
-use super::world::{Event, World};
+use crate::agenda::{Latency, TICK, Time};
+use crate::coverage::CoverageMark;
+use crate::faults::Stop;
+use crate::host::process::{Process, Work};
+use crate::host::state::{Applier, State};
+use crate::machine::{CommandLine, log_config, name_of};
+use crate::trace::{At, note};
+use crate::violation::{Checked, broken};
+use crate::world::{Event, World};
 
 /// Several rounds of reports, as in the server.
 const LISTEN_TICKS: u64 = 12;
@@ -30,25 +30,25 @@ impl World {
         self.machines[machine].boot_at = None;
         self.suffer_harms(machine);
         let it = &mut self.machines[machine];
-        it.runs += 1;
+        it.incarnation += 1;
         if let Some(changes) = it.boot_trap.take() {
             it.disk.halt_after(changes);
         }
         match self.open(machine)? {
             Ok(process) => self.machines[machine].process = Some(Box::new(process)),
             Err(error) => {
-                story!("fails to start: {error}");
-                self.see(machine, Sight::BootFailed);
+                note!("fails to start: {error}");
+                self.see(machine, CoverageMark::BootFailed);
                 let how = self.stop_after_failure(machine, &error)?;
                 return self.stop_and_restart(machine, how);
             }
         }
-        self.see(machine, Sight::Booted);
+        self.see(machine, CoverageMark::Booted);
         self.schedule(machine, 0, Work::Poll);
         self.schedule(machine, TICK, Work::Tick);
         for peer in (0..self.machines.len()).filter(|peer| *peer != machine) {
-            self.schedule_with(machine, self.weather.network, Work::Link(peer));
-            self.schedule_with(peer, self.weather.network, Work::Link(machine));
+            self.schedule_with(machine, self.latency.network, Work::Link(peer));
+            self.schedule_with(peer, self.latency.network, Work::Link(machine));
         }
         Ok(())
     }
@@ -68,7 +68,7 @@ impl World {
                 Ok(Boot::DiscardState) => self.machines[machine].stored = State::default(),
                 Ok(Boot::Wipe) => {
                     drop(found);
-                    self.see(machine, Sight::Wiped);
+                    self.see(machine, CoverageMark::Wiped);
                     self.machines[machine].stored = State::default();
                     if let Err(error) = self.set_aside(machine) {
                         return Ok(Err(error));
@@ -90,8 +90,8 @@ impl World {
         if let Some(rollback) = &mut it.rollback {
             rollback.note_boot(&start.identity, &meta, terms.last());
         } else {
-            self.conduct.check_boot((machine, disk), &meta)?;
-            for term in self.conduct.annul_terms(disk, meta.term) {
+            self.votes.check_boot((machine, disk), &meta)?;
+            for term in self.votes.annul_terms(disk, meta.term) {
                 self.history.annul(term);
             }
         }
@@ -116,7 +116,7 @@ impl World {
         let examine = || Log::examine(Arc::new(disk.clone()), config.clone());
         match examine() {
             Err(Error::MetaLost { .. }) => {
-                self.see(machine, Sight::MetaLost);
+                self.see(machine, CoverageMark::MetaLost);
                 self.set_aside(machine)?;
                 examine()
             }
@@ -130,7 +130,7 @@ impl World {
 
     fn note_found(&mut self, machine: usize, found: &Found, start: &Start) {
         let (terms, applied) = (&found.terms, self.machines[machine].stored.position());
-        story!(
+        note!(
             "starts as {} in term {}, with its log from {} to {} and its state at {}{}",
             start.identity.disk,
             found.meta.term,
@@ -146,20 +146,20 @@ impl World {
         let mut sights = Vec::new();
         match &found.verdict {
             Verdict::Clean => {}
-            Verdict::Torn { .. } => sights.push(Sight::Torn),
+            Verdict::Torn { .. } => sights.push(CoverageMark::Torn),
             Verdict::PossiblyLost { reason, exact_mark, .. } => {
-                sights.push(Sight::Doubt);
+                sights.push(CoverageMark::Doubt);
                 let again = self.machines[machine]
                     .saved_identity()
                     .is_some_and(|it| it.doubt.ack_mark().is_some());
-                sights.extend(again.then_some(Sight::DoubtAgain));
+                sights.extend(again.then_some(CoverageMark::DoubtAgain));
                 let unmarked = exact_mark.is_none() && *reason != Loss::CacheLost;
-                sights.extend(unmarked.then_some(Sight::DoubtWithoutMark));
+                sights.extend(unmarked.then_some(CoverageMark::DoubtWithoutMark));
             }
         }
-        sights.extend(found.intent.map(|_| Sight::Intent));
-        sights.extend(found.copied.map(|_| Sight::CopyFound));
-        sights.extend((applied.index > terms.last().index).then_some(Sight::StateAhead));
+        sights.extend(found.intent.map(|_| CoverageMark::Intent));
+        sights.extend(found.copied.map(|_| CoverageMark::CopyFound));
+        sights.extend((applied.index > terms.last().index).then_some(CoverageMark::StateAhead));
         for sight in sights {
             self.see(machine, sight);
         }
@@ -216,22 +216,22 @@ impl World {
                 Err(error) => how = self.stop_after_failure(machine, &error)?,
             }
         }
-        story!("n{machine} is down: {how:?}");
+        note!("n{machine} is down: {how:?}");
         let now = self.now();
         if how == Stop::PowerLoss {
             self.lose_power(machine, unflushed);
         }
         let it = &mut self.machines[machine];
-        (it.runs, it.paused_until) = (it.runs + 1, 0);
+        (it.incarnation, it.paused_until) = (it.incarnation + 1, 0);
         if how == Stop::PowerLoss {
             it.has_runtime = false;
-            self.history.note_forgetting(machine, now);
-            self.see(machine, Sight::PowerLost);
+            self.history.note_possible_loss(machine, now);
+            self.see(machine, CoverageMark::PowerLost);
             return Ok(());
         }
         it.disk.crash();
         if how == Stop::Kill {
-            self.see(machine, Sight::Killed);
+            self.see(machine, CoverageMark::Killed);
         }
         // Its kernel closes its connections.
         for peer in 0..self.machines.len() {

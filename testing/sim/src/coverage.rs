@@ -5,9 +5,9 @@ macro_rules! sights {
     ($($name:ident: $words:literal,)+) => {
         /// Something worth counting.
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-        pub enum Sight { $(#[doc = $words] $name,)+ }
+        pub enum CoverageMark { $(#[doc = $words] $name,)+ }
 
-        impl Sight {
+        impl CoverageMark {
             /// Each, with what it means.
             pub const ALL: &[(Self, &str)] = &[$((Self::$name, $words),)+];
         }
@@ -32,8 +32,8 @@ sights! {
     Elected: "leaders elected",
     ElectedInDoubt: "leaders elected with votes in doubt (relaxed)",
     LeaderMoved: "leaders moved on request",
-    Cut: "suffixes cut",
-    Trimmed: "logs trimmed",
+    SuffixTruncated: "suffixes cut",
+    PrefixTruncated: "logs trimmed",
     Reset: "logs restarted past their end",
     OldEntriesRead: "reads of old entries for a follower",
     Replayed: "batches applied from the log",
@@ -50,38 +50,38 @@ sights! {
     CopyWitnessed: "new ids taken on a peer's word",
     Wiped: "disks wiped because their history was wrong",
     Diverged: "of those, after a loss (relaxed)",
-    LogRotFound: "rot found in a log",
-    StateRotFound: "rot found in a state",
+    LogCorruptionFound: "rot found in a log",
+    StateCorruptionFound: "rot found in a state",
     Installed: "checkpoints installed",
     FetchedTooOld: "checkpoints that were too old when they arrived",
     FetchFailed: "fetches failed",
     MembershipAppended: "membership entries appended",
-    Reshaped: "changes of membership by an operator",
+    MembershipChanged: "changes of membership by an operator",
     UndetectableCopy: "left out: rollbacks that too few voters had witnessed",
     EveryCopyDestroyed: "runs cut short: every copy of an early commit was destroyed",
-    UndetectableStray: "runs cut short: a majority's states had strayed",
+    UndetectableDivergence: "runs cut short: a majority's states had strayed",
     MajorityServed: "runs in which a bare majority served",
     Healed: "runs that healed",
     AwaitsOperator: "runs that rightly waited for an operator",
 }
 
-/// How often each [`Sight`] was seen.
+/// How often each [`CoverageMark`] was seen.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Tally([u64; Sight::ALL.len()]);
+pub struct Coverage([u64; CoverageMark::ALL.len()]);
 
-impl Default for Tally {
+impl Default for Coverage {
     fn default() -> Self {
-        Self([0; Sight::ALL.len()])
+        Self([0; CoverageMark::ALL.len()])
     }
 }
 
-impl Tally {
+impl Coverage {
     /// How often it was seen.
-    pub fn of(&self, sight: Sight) -> u64 {
+    pub fn of(&self, sight: CoverageMark) -> u64 {
         self.0[sight as usize]
     }
 
-    pub(super) fn count(&mut self, sight: Sight) {
+    pub(super) fn count(&mut self, sight: CoverageMark) {
         self.0[sight as usize] += 1;
     }
 

@@ -5,19 +5,19 @@ use std::collections::BTreeMap;
 use tidemark_log::{Meta, Term};
 use tidemark_replica::{DiskId, Pledge};
 
-use super::history::History;
-use super::trace::At;
-use super::violation::{Checked, require};
+use crate::checks::history::History;
+use crate::trace::At;
+use crate::violation::{Checked, require};
 
 #[derive(Default)]
-pub struct Conduct {
+pub struct VoteChecker {
     /// The highest term that each disk has spoken in.
     terms: BTreeMap<DiskId, Term>,
     votes: BTreeMap<(DiskId, Term), DiskId>,
     leaders: BTreeMap<Term, (DiskId, u64)>,
 }
 
-impl Conduct {
+impl VoteChecker {
     /// The disk in that machine sends a message.
     pub fn note_pledge(
         &mut self,

@@ -10,12 +10,12 @@ use tidemark_kv::{Keys, MemoryState, Meta, Progress, Refusal, Span, View, Visito
 use tidemark_log::{Entry, Error, Index, Position};
 use tidemark_replica::{DiskId, Kind};
 
-use super::agenda::{Latency, TICK, Time};
-use super::process::{Process, Work};
-use super::sight::Sight;
-use super::trace::{At, detail, story};
-use super::violation::{Checked, crash, require};
-use super::world::World;
+use crate::agenda::{Latency, TICK, Time};
+use crate::coverage::CoverageMark;
+use crate::host::process::{Process, Work};
+use crate::trace::{At, detail, note};
+use crate::violation::{Checked, crash, require};
+use crate::world::World;
 
 /// The server compares hashes every 4,096 entries, which no run would reach.
 const HASH_INTERVAL: u64 = 8;
@@ -26,7 +26,7 @@ const DONOR_WAIT: Time = 40 * TICK;
 pub struct State {
     pub memory: MemoryState,
     /// It once applied something other than the log's entry, so its running hash is wrong.
-    pub strayed: bool,
+    pub has_diverged: bool,
     /// A file of it fails its checksum.
     pub rotten: bool,
 }
@@ -73,7 +73,7 @@ pub struct Applier {
     /// Rot has been found. Nothing is read or applied until the state is replaced.
     halted: bool,
     /// The next entry will be applied wrongly.
-    pub will_stray: bool,
+    pub will_misapply: bool,
     through: Index,
     queue: VecDeque<Entry>,
     applying: bool,
@@ -104,7 +104,7 @@ impl Applier {
         self.flush_wanted = true;
     }
 
-    pub fn is_rotten(&self) -> bool {
+    pub fn is_corrupt(&self) -> bool {
         self.state.rotten
     }
 
@@ -143,9 +143,9 @@ impl World {
             return;
         }
         if applier.through > applied && !std::mem::replace(&mut applier.applying, true) {
-            self.schedule_with(machine, self.weather.apply, Work::State(Chore::Apply));
+            self.schedule_with(machine, self.latency.apply, Work::State(Chore::Apply));
         }
-        let due = applier.flush_wanted || applied >= stored.index + self.plan.flush_entries;
+        let due = applier.flush_wanted || applied >= stored.index + self.plan.snapshot_entries;
         if due && applied > stored.index && applier.gated.is_none() && !applier.flushing {
             (applier.gated, applier.flush_wanted) = (Some(applier.state.clone()), false);
             if applied > applier.gate {
@@ -155,7 +155,7 @@ impl World {
         let gate = applier.gate;
         if let Some(state) = applier.gated.take_if(|state| state.position().index <= gate) {
             applier.flushing = true;
-            self.schedule_with(machine, self.weather.apply, Work::State(Chore::Flushed(state)));
+            self.schedule_with(machine, self.latency.apply, Work::State(Chore::Flushed(state)));
         }
     }
 
@@ -181,7 +181,7 @@ impl World {
                     self.schedule_with(process.machine, Latency::QUICK, install);
                 } else {
                     process.applier.fetching = false;
-                    self.see(process.machine, Sight::FetchedTooOld);
+                    self.see(process.machine, CoverageMark::FetchedTooOld);
                 }
                 return Ok(true);
             }
@@ -220,7 +220,7 @@ impl World {
             Report::FetchFailed => {
                 replica.handle_fetch_ended(false);
                 process.applier.fetching = false;
-                self.see(process.machine, Sight::FetchFailed);
+                self.see(process.machine, CoverageMark::FetchFailed);
             }
             Report::Damaged => replica.handle_state_damaged(),
         }
@@ -253,7 +253,7 @@ impl World {
                     return Ok(());
                 }
             }
-            self.see(machine, Sight::Replayed);
+            self.see(machine, CoverageMark::Replayed);
         }
         for entry in batch {
             self.apply_entry(process, entry)?;
@@ -284,13 +284,13 @@ impl World {
         let right = record.ever_committed && record.entry == entry && record.parent == before;
         require!(right, OneHistory, "n{machine} applied {} after {}", At(position), At(before));
         // The first key's length in two bytes leaves the keys right, so that only the hash can tell.
-        if entry.kind == Kind::Effects as u8 && std::mem::take(&mut applier.will_stray) {
-            story!("applies {} wrongly", At(position));
+        if entry.kind == Kind::Effects as u8 && std::mem::take(&mut applier.will_misapply) {
+            note!("applies {} wrongly", At(position));
             let [tag, key_len, rest @ ..] = &entry.payload[..] else {
                 unreachable!("it has a key")
             };
             entry.payload = [&[*tag, key_len | 0x80, 0], rest].concat().into();
-            applier.state.strayed = true;
+            applier.state.has_diverged = true;
         }
         applier.state.memory.apply(&[entry]).map_err(crash)?;
         if position.index.0.is_multiple_of(HASH_INTERVAL) {
@@ -302,8 +302,8 @@ impl World {
 
     pub fn scrub_state(&mut self, process: &mut Process) {
         if process.applier.state.rotten && !std::mem::replace(&mut process.applier.halted, true) {
-            story!("finds rot in its state");
-            self.see(process.machine, Sight::StateRotFound);
+            note!("finds rot in its state");
+            self.see(process.machine, CoverageMark::StateCorruptionFound);
             self.report(process, Report::Damaged);
         }
     }
@@ -315,7 +315,7 @@ impl World {
         at_least: Index,
     ) -> Checked {
         let machine = process.machine;
-        story!("asks n{} for its state, at {at_least} or later", donor.0);
+        note!("asks n{} for its state, at {at_least} or later", donor.0);
         let idle = !std::mem::replace(&mut process.applier.fetching, true);
         require!(idle, NoCrash, "n{machine} began two fetches at once");
         let fetch = Chore::Fetch(Fetch {
@@ -324,7 +324,7 @@ impl World {
             flushing: false,
             until: self.now() + DONOR_WAIT,
         });
-        self.schedule_with(machine, self.weather.network, Work::State(fetch));
+        self.schedule_with(machine, self.latency.network, Work::State(fetch));
         Ok(())
     }
 
@@ -337,7 +337,7 @@ impl World {
         let serving = giver
             .process
             .as_mut()
-            .filter(|it| it.core.replica().identity().disk == donor.1 && !it.applier.is_rotten());
+            .filter(|it| it.core.replica().identity().disk == donor.1 && !it.applier.is_corrupt());
         let Some(serving) = serving.filter(|_| reachable && in_time) else {
             return self.report(process, Report::FetchFailed);
         };
@@ -349,7 +349,7 @@ impl World {
         }
         if flushing && giver.stored.position().index >= at_least {
             let fetched = Chore::Fetched(giver.stored.clone());
-            return self.schedule_with(machine, self.weather.fetch, Work::State(fetched));
+            return self.schedule_with(machine, self.latency.fetch, Work::State(fetched));
         }
         let fetch = Fetch { donor, at_least, flushing, until };
         self.schedule(machine, TICK, Work::State(Chore::Fetch(fetch)));
@@ -361,12 +361,12 @@ impl World {
         if offered.index < applied || (offered.index == applied && !applier.halted) {
             return self.report(process, Report::FetchFailed);
         }
-        story!("installs a checkpoint at {}", At(offered));
+        note!("installs a checkpoint at {}", At(offered));
         let (progress, membership) = (state.memory.progress(), state.memory.membership());
-        self.machines[machine].harmed |= state.strayed;
+        self.machines[machine].harmed |= state.has_diverged;
         self.machines[machine].stored = state.clone();
         (applier.state, applier.halted, applier.gated) = (state, false, None);
-        self.see(machine, Sight::Installed);
+        self.see(machine, CoverageMark::Installed);
         self.report(process, Report::Installed(offered, membership.map(|it| it.payload)));
         self.report(process, Report::Applied(progress));
     }

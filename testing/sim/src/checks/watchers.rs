@@ -12,13 +12,13 @@ use tidemark_kv::Effects;
 use tidemark_log::{Index, Reader};
 use tidemark_replica::{WatchLimit, WatchRefusal};
 
-use super::agenda::TICK;
-use super::history::{History, Record};
-use super::process::Process;
-use super::sight::Sight;
-use super::trace::detail;
-use super::violation::{Checked, crash, require};
-use super::world::World;
+use crate::agenda::TICK;
+use crate::checks::history::{History, Record};
+use crate::coverage::CoverageMark;
+use crate::host::process::Process;
+use crate::trace::detail;
+use crate::violation::{Checked, crash, require};
+use crate::world::World;
 
 /// Small enough that the feed forgets reads, and large enough that it keeps some.
 const FEED_BYTES: usize = 4 << 10;
@@ -137,11 +137,11 @@ impl World {
                     "n{machine}'s watcher was wrongly told to skip to {first}"
                 );
                 (watcher.stream, watcher.next) = (None, first);
-                self.tally.count(Sight::WatchCompacted);
+                self.coverage.count(CoverageMark::WatchCompacted);
             } else {
                 watcher.receive(machine, &response, &self.history)?;
                 detail!("has shown its watcher everything before {}", watcher.next);
-                self.tally.count(Sight::WatchAnswered);
+                self.coverage.count(CoverageMark::WatchAnswered);
             }
         }
         Ok(())
@@ -149,7 +149,7 @@ impl World {
 
     /// In a healed cluster, the watcher on each sound member must come to have the latest write.
     pub fn await_watchers(&mut self) -> Checked {
-        let last_write = self.history.record(self.history.tip())?.last_write;
+        let last_write = self.history.record(self.history.last_committed())?.last_write;
         let deadline = self.now() + 100 * TICK;
         loop {
             let mut processes = self.machines.iter().filter_map(|it| it.process.as_deref());

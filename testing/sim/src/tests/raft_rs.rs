@@ -8,20 +8,20 @@ use std::rc::Rc;
 use tidemark_core::PeerMessage;
 use tidemark_log::Tier::Strict;
 
-use super::story::{A_WHILE, LONG, heals};
-use crate::sim::agenda::TICK;
-use crate::sim::calls::Ask;
-use crate::sim::fault::{Fault, Stop};
-use crate::sim::harm::Harm;
-use crate::sim::plan::Plan;
-use crate::sim::sight::Sight;
-use crate::sim::world::{Event, World};
+use super::scenario::{A_WHILE, LONG, heals};
+use crate::agenda::TICK;
+use crate::checks::calls::RequestKind;
+use crate::coverage::CoverageMark;
+use crate::disks::DiskFault;
+use crate::faults::{Fault, Stop};
+use crate::plan::Plan;
+use crate::world::{Event, World};
 
 /// Trap 1. The checks of every answer would catch the stale read.
 #[test]
 fn old_confirmations_never_let_a_deposed_leader_answer_a_read() {
     heals(&Plan::plain(Strict, 3), |world| {
-        let [old, follower, _] = world.cast();
+        let [old, follower, _] = world.leader_first();
         let tape = Rc::new(RefCell::new(Vec::new()));
         let recorder = tape.clone();
         world.censor(move |from, to, message| {
@@ -31,7 +31,7 @@ fn old_confirmations_never_let_a_deposed_leader_answer_a_read() {
             false
         });
         for _ in 0..4 {
-            let read = world.ask(old, Ask::Read);
+            let read = world.ask(old, RequestKind::Read);
             assert!(world.answer_to(read)?.is_ok());
             world.run_for(TICK)?;
         }
@@ -46,7 +46,7 @@ fn old_confirmations_never_let_a_deposed_leader_answer_a_read() {
             world.run_for(2 * TICK)?;
             if round == 30 {
                 world.write(follower, 1)?;
-                read = Some(world.ask(old, Ask::Read));
+                read = Some(world.ask(old, RequestKind::Read));
             }
         }
         assert!(world.node(old).is_leader(), "the old answers should have kept it in office");
@@ -63,7 +63,8 @@ fn a_node_campaigns_without_reading_its_backlog() {
         world.catch_up()?;
         world.hang_states(&[0, 1, 2], LONG)?;
         let reads = |world: &World| {
-            [Sight::OldEntriesRead, Sight::Replayed].map(|sight| world.tally.of(sight))
+            [CoverageMark::OldEntriesRead, CoverageMark::Replayed]
+                .map(|sight| world.coverage.of(sight))
         };
         let before = reads(world);
         world.restart(&[0, 1, 2], Stop::Kill, &[])?;
@@ -72,10 +73,10 @@ fn a_node_campaigns_without_reading_its_backlog() {
         })?;
         // The second election is among nodes that know their backlog to be committed.
         world.run_for(4 * TICK)?;
-        let [first, ..] = world.cast::<3>();
+        let [first, ..] = world.leader_first::<3>();
         world.isolate(&[first]);
         world.until("another leads", |it| it.leader().is_some_and(|it| it != first))?;
-        assert_eq!(world.node(world.cast::<3>()[0]).applied().0, 0);
+        assert_eq!(world.node(world.leader_first::<3>()[0]).applied().0, 0);
         assert_eq!(reads(world), before);
         Ok(())
     });
@@ -85,10 +86,10 @@ fn a_node_campaigns_without_reading_its_backlog() {
 #[test]
 fn a_leader_whose_state_stalls_takes_no_more_than_a_bounded_backlog() {
     heals(&Plan { recent_bytes_max: 0, ..Plan::plain(Strict, 3) }, |world| {
-        let [leader, ..] = world.cast::<3>();
+        let [leader, ..] = world.leader_first::<3>();
         world.hang_states(&[0, 1, 2], LONG)?;
         for _ in 0..200 {
-            world.ask(leader, Ask::Put);
+            world.ask(leader, RequestKind::Put);
             world.run_for(TICK / 2)?;
         }
         let (progress, limit) = (world.node(leader).progress(), world.plan.limits.unapplied_max);
@@ -101,14 +102,14 @@ fn a_leader_whose_state_stalls_takes_no_more_than_a_bounded_backlog() {
 /// Trap 5: the log keeps no commit index at all.
 #[test]
 fn a_node_starts_with_its_state_ahead_of_any_commit_that_it_knows() {
-    heals(&Plan { flush_entries: 1, ..Plan::plain(Strict, 3) }, |world| {
+    heals(&Plan { snapshot_entries: 1, ..Plan::plain(Strict, 3) }, |world| {
         world.write(0, 5)?;
         world.catch_up()?;
-        let applied = world.history.tip();
+        let applied = world.history.last_committed();
         world.isolate(&[0]);
         world.restart(&[0], Stop::Clean, &[])?;
         assert_eq!(world.node(0).committed(), applied);
-        world.restart(&[0], Stop::Kill, &[Harm::ListLost])?;
+        world.restart(&[0], Stop::Kill, &[DiskFault::ListLost])?;
         assert_eq!(world.node(0).committed(), applied);
         Ok(())
     });
@@ -118,13 +119,13 @@ fn a_node_starts_with_its_state_ahead_of_any_commit_that_it_knows() {
 #[test]
 fn followers_whose_disks_hang_still_answer_their_leader() {
     heals(&Plan::plain(Strict, 3), |world| {
-        let [leader, second, third] = world.cast();
+        let [leader, second, third] = world.leader_first();
         for machine in [second, third] {
             world.inflict(Fault::SlowDisk { machine, step: LONG, lasts: 2 * A_WHILE })?;
         }
-        let (term, write) = (world.node(leader).term(), world.ask(leader, Ask::Put));
+        let (term, write) = (world.node(leader).term(), world.ask(leader, RequestKind::Put));
         world.run_for(A_WHILE)?;
-        let read = world.ask(second, Ask::Read);
+        let read = world.ask(second, RequestKind::Read);
         assert!(world.answer_to(read)?.is_ok());
         assert!(world.calls.all[write].answer.is_none());
         assert_eq!((world.leader(), world.node(leader).term()), (Some(leader), term));

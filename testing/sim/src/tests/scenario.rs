@@ -5,17 +5,17 @@ use tidemark_log::{Index, Position};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Pledge, Replica};
 
-use crate::sim::agenda::{TICK, Time};
-use crate::sim::calls::{Ask, CallId};
-use crate::sim::fault::{Fault, Stop};
-use crate::sim::harm::{Damage, Harm};
-use crate::sim::machine::Set;
-use crate::sim::plan::Plan;
-use crate::sim::run::{digest, guarded};
-use crate::sim::sight::Sight;
-use crate::sim::trace;
-use crate::sim::violation::{Checked, Promise, require};
-use crate::sim::world::World;
+use crate::agenda::{TICK, Time};
+use crate::checks::calls::{CallId, RequestKind};
+use crate::coverage::CoverageMark;
+use crate::disks::{Damage, DiskFault};
+use crate::faults::{Fault, Stop};
+use crate::machine::MachineSet;
+use crate::plan::Plan;
+use crate::run::{digest, guarded};
+use crate::trace;
+use crate::violation::{Checked, Promise, require};
+use crate::world::World;
 
 /// Until the story says otherwise, or the cluster is healed.
 pub const LONG: Time = 1_000_000 * TICK;
@@ -23,44 +23,44 @@ pub const LONG: Time = 1_000_000 * TICK;
 pub const A_WHILE: Time = 100 * TICK;
 
 /// What a power loss keeps, and who wins an election, is up to the seed. So a story is told often.
-const TELLINGS: u64 = 24;
+const SEEDS: u64 = 24;
 
-pub type Story = fn(&mut World) -> Checked;
+pub type Scenario = fn(&mut World) -> Checked;
 
-fn tell(plan: Plan, story: Story) -> Checked<Sight> {
+fn tell(plan: Plan, scenario: Scenario) -> Checked<CoverageMark> {
     let _activation = tidemark_mutant::activate(plan.mutant);
     let mut world = World::new(plan);
     world.loaded = false;
     guarded(|| {
         world.until("the cluster is founded", |it| it.has_caught_up(Index(2)))?;
-        story(&mut world)?;
+        scenario(&mut world)?;
         world.heal()
     })
 }
 
 /// Every telling keeps every promise, and ends so.
-pub fn ends_in(end: Sight, plan: &Plan, story: Story) {
-    for seed in 0..TELLINGS {
+pub fn ends_in(end: CoverageMark, plan: &Plan, scenario: Scenario) {
+    for seed in 0..SEEDS {
         let plan = Plan { seed, ..plan.clone() };
-        if tell(plan.clone(), story) != Ok(end) {
-            let (outcome, lines) = trace::record(|| tell(plan, story));
+        if tell(plan.clone(), scenario) != Ok(end) {
+            let (outcome, lines) = trace::record(|| tell(plan, scenario));
             panic!("{}\ntelling {seed} ended in {outcome:?}", digest(&lines));
         }
     }
 }
 
-pub fn heals(plan: &Plan, story: Story) {
-    ends_in(Sight::Healed, plan, story);
+pub fn heals(plan: &Plan, scenario: Scenario) {
+    ends_in(CoverageMark::Healed, plan, scenario);
 }
 
 /// With the mutant, some telling breaks that promise. This needs the `mutants` feature, with which
 /// `make test` runs these tests.
-pub fn breaks(promise: Promise, mutant: Mutant, plan: &Plan, story: Story) {
+pub fn breaks(promise: Promise, mutant: Mutant, plan: &Plan, scenario: Scenario) {
     if !tidemark_mutant::ENABLED {
         return;
     }
     let tellings =
-        (0..TELLINGS).map(|seed| tell(Plan { seed, mutant: Some(mutant), ..plan.clone() }, story));
+        (0..SEEDS).map(|seed| tell(Plan { seed, mutant: Some(mutant), ..plan.clone() }, scenario));
     let outcomes: Vec<_> = tellings.collect();
     let broke = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.promise == promise));
     assert!(broke, "with {mutant:?}: {outcomes:#?}");
@@ -98,7 +98,7 @@ impl World {
     }
 
     /// The leader, and then the other founders.
-    pub fn cast<const N: usize>(&self) -> [usize; N] {
+    pub fn leader_first<const N: usize>(&self) -> [usize; N] {
         let leader = self.leader().expect("the story has a leader here");
         std::array::from_fn(|at| (leader + at) % N)
     }
@@ -111,7 +111,7 @@ impl World {
     /// Returns at the moment when the last of them is acknowledged.
     pub fn write(&mut self, machine: usize, count: usize) -> Checked {
         for _ in 0..count {
-            let id = self.ask(machine, Ask::Put);
+            let id = self.ask(machine, RequestKind::Put);
             let answer = self.answer_to(id)?;
             require!(answer.is_ok(), Liveness, "a write failed: {answer:?}");
         }
@@ -119,23 +119,23 @@ impl World {
     }
 
     pub fn catch_up(&mut self) -> Checked {
-        self.until("everyone catches up", |it| it.has_caught_up(it.history.tip().index))
+        self.until("everyone catches up", |it| it.has_caught_up(it.history.last_committed().index))
     }
 
     pub fn isolate(&mut self, side: &[usize]) {
-        let side = Set::of(side.iter().copied());
+        let side = MachineSet::of(side.iter().copied());
         self.cut(side, side.others(), LONG);
         self.cut(side.others(), side, LONG);
     }
 
     /// Ends every partition, except that these are cut off.
     pub fn isolate_only(&mut self, side: &[usize]) {
-        self.cut(Set::ALL, Set::ALL, 0);
+        self.cut(MachineSet::ALL, MachineSet::ALL, 0);
         self.isolate(side);
     }
 
-    pub fn hang_flushes(&mut self, machines: &[usize], lasts: Time) -> Checked {
-        machines.iter().try_for_each(|&machine| self.inflict(Fault::HungFlush { machine, lasts }))
+    pub fn hang_syncs(&mut self, machines: &[usize], lasts: Time) -> Checked {
+        machines.iter().try_for_each(|&machine| self.inflict(Fault::HungSync { machine, lasts }))
     }
 
     pub fn hang_states(&mut self, machines: &[usize], lasts: Time) -> Checked {
@@ -147,18 +147,18 @@ impl World {
     }
 
     /// Stops them all at once, harms their disks, and starts them again.
-    pub fn restart(&mut self, machines: &[usize], how: Stop, harms: &[Harm]) -> Checked {
+    pub fn restart(&mut self, machines: &[usize], how: Stop, harms: &[DiskFault]) -> Checked {
         for &machine in machines {
             self.inflict(Fault::Stop { machine, how, down: 1 })?;
-            harms.iter().try_for_each(|&harm| self.inflict(Fault::Harm { machine, harm }))?;
+            harms.iter().try_for_each(|&harm| self.inflict(Fault::Disk { machine, harm }))?;
         }
         self.until("they start", |it| machines.iter().all(|at| it.replica(*at).is_some()))
     }
 
     /// Loses the last entry, once the mark on disk covers it.
-    pub fn tear(&mut self, machines: &[usize], how: Stop) -> Checked {
+    pub fn damage_last_write(&mut self, machines: &[usize], how: Stop) -> Checked {
         self.run_for(4 * TICK)?;
-        self.restart(machines, how, &[Harm::Tail(Damage::Flipped, 1)])
+        self.restart(machines, how, &[DiskFault::Tail(Damage::Flipped, 1)])
     }
 
     /// Repeats a request to init through this machine for a while, as the command does.
@@ -172,7 +172,7 @@ impl World {
 
     /// Adds a spare, and returns once it has caught up.
     pub fn add_learner(&mut self) -> Checked<usize> {
-        let machine = self.plan.founders;
+        let machine = self.plan.initial_members;
         self.inflict(Fault::Add { machine, learner: true })?;
         self.until("it joins", |it| it.replica(machine).is_some_and(Replica::may_answer))?;
         self.catch_up()?;
@@ -189,6 +189,6 @@ impl World {
                 return Ok(());
             }
         }
-        crate::sim::violation::broken!(Liveness, "entry {index} will not rot")
+        crate::violation::broken!(Liveness, "entry {index} will not rot")
     }
 }

@@ -9,17 +9,17 @@ use std::fmt::Write;
 use tidemark_log::{Index, Tier};
 use tidemark_replica::{Member, Replica, Role, Space, Waiting};
 
-use super::agenda::{TICK, Time};
-use super::calls::Ask;
-use super::fault::Stop;
-use super::harm::Harm;
-use super::machine::{Set, number_of};
-use super::plan::Weather;
-use super::process::Process;
-use super::sight::Sight;
-use super::trace::{self, story};
-use super::violation::{Checked, broken, require};
-use super::world::World;
+use crate::agenda::{TICK, Time};
+use crate::checks::calls::RequestKind;
+use crate::coverage::CoverageMark;
+use crate::disks::DiskFault;
+use crate::faults::Stop;
+use crate::host::process::Process;
+use crate::machine::{MachineSet, number_of};
+use crate::plan::LatencyProfile;
+use crate::trace::{self, note};
+use crate::violation::{Checked, broken, require};
+use crate::world::World;
 
 /// Thirty seconds at the server's default tick.
 const HEALING_MAX: Time = 1200 * TICK;
@@ -39,29 +39,29 @@ impl World {
     }
 
     /// Returns how it ended.
-    pub fn heal(&mut self) -> Checked<Sight> {
+    pub fn heal(&mut self) -> Checked<CoverageMark> {
         self.mend();
         self.serve_without_a_minority()?;
         self.mend();
         let began = self.now();
         // Catching up must not depend on clients: a cluster may have none for hours.
-        if let Some(end) =
-            self.await_healing(None, |world| world.has_caught_up(world.history.tip().index))?
-        {
+        if let Some(end) = self.await_healing(None, |world| {
+            world.has_caught_up(world.history.last_committed().index)
+        })? {
             return Ok(end);
         }
-        let tip = self.history.tip().index;
-        let end = self.await_healing(Some(Ask::Put), |world| {
+        let last_committed = self.history.last_committed().index;
+        let end = self.await_healing(Some(RequestKind::Put), |world| {
             let members = world.history.membership().map_or(&[][..], |it| &it.members);
             let serves = |it: &Member| world.served_at[number_of(&it.peer_address)] > began;
             members.iter().all(serves)
                 && world.calls.has_written_since(began)
-                && world.has_caught_up(tip + 1)
+                && world.has_caught_up(last_committed + 1)
         })?;
         if end.is_none() {
             self.await_watchers()?;
         }
-        Ok(end.unwrap_or(Sight::Healed))
+        Ok(end.unwrap_or(CoverageMark::Healed))
     }
 
     /// A sound majority must serve, whatever keeps the others away, unless rule 4 or 10 needs them.
@@ -73,20 +73,20 @@ impl World {
         voters.sort_by_key(|it| Some(*it) == leader);
         let (present, absent) = voters.split_at(membership.majority());
         for &machine in absent {
-            let (it, how) = (Set::of([machine]), self.rng.u8(..4));
-            story!("n{machine} is {}", ["off", "deaf", "mute", "hung"][usize::from(how)]);
+            let (it, how) = (MachineSet::of([machine]), self.rng.u8(..4));
+            note!("n{machine} is {}", ["off", "deaf", "mute", "hung"][usize::from(how)]);
             match how {
                 0 => {
                     self.stop(machine, Stop::PowerLoss)?;
                     self.boot_after(machine, 2 * HEALING_MAX);
                 }
-                1 => self.cut(Set::ALL, it, Time::MAX),
-                2 => self.cut(it, Set::ALL, Time::MAX),
+                1 => self.cut(MachineSet::ALL, it, Time::MAX),
+                2 => self.cut(it, MachineSet::ALL, Time::MAX),
                 _ => self.machines[machine].writes_from = Time::MAX,
             }
         }
-        let (began, written) = (self.now(), self.tally.of(Sight::WriteAnswered));
-        while self.tally.of(Sight::WriteAnswered) < written + MAJORITY_WRITES {
+        let (began, written) = (self.now(), self.coverage.of(CoverageMark::WriteAnswered));
+        while self.coverage.of(CoverageMark::WriteAnswered) < written + MAJORITY_WRITES {
             let doubts = |at: &usize| {
                 self.replica(*at).is_some_and(|it| it.identity().doubt.ack_mark().is_some())
             };
@@ -100,11 +100,11 @@ impl World {
             let in_time = self.now() < began + HEALING_MAX / 2;
             require!(in_time, Liveness, "{present:?} do not serve alone{}", self.describe());
             for &machine in present.iter().cycle().take(4) {
-                self.ask(machine, Ask::Put);
+                self.ask(machine, RequestKind::Put);
             }
             self.run_for(ROUND / 2)?;
         }
-        self.tally.count(Sight::MajorityServed);
+        self.coverage.count(CoverageMark::MajorityServed);
         Ok(())
     }
 
@@ -120,10 +120,11 @@ impl World {
 
     fn mend(&mut self) {
         trace::locate(self.now(), None);
-        story!("HEALING");
-        self.cut(Set::ALL, Set::ALL, 0);
+        note!("HEALING");
+        self.cut(MachineSet::ALL, MachineSet::ALL, 0);
         self.connection_cut = None;
-        (self.healed, self.loaded, self.weather, self.censor) = (true, false, Weather::FAIR, None);
+        (self.healed, self.loaded, self.latency, self.censor) =
+            (true, false, LatencyProfile::HEALTHY, None);
         for machine in 0..self.machines.len() {
             let it = &mut self.machines[machine];
             (it.slow, it.boot_trap) = ((0, 0), None);
@@ -131,7 +132,7 @@ impl World {
             (it.state_io_from, it.space) = (0, Space::Ample);
             it.disk.set_capacity(None);
             if let Some(process) = &mut it.process {
-                process.applier.will_stray = false;
+                process.applier.will_misapply = false;
                 it.harms.clear();
             }
             if it.boot_at.is_some() {
@@ -143,13 +144,13 @@ impl World {
     /// Reads from every machine, and maybe writes, until `done` or until there is an excuse.
     fn await_healing(
         &mut self,
-        write: Option<Ask>,
+        write: Option<RequestKind>,
         done: impl Fn(&Self) -> bool,
-    ) -> Checked<Option<Sight>> {
+    ) -> Checked<Option<CoverageMark>> {
         let (began, mut excused_since) = (self.now(), None);
         while self.now() < began + HEALING_MAX {
             for machine in 0..self.machines.len() {
-                self.ask(machine, Ask::Read);
+                self.ask(machine, RequestKind::Read);
                 if let Some(write) = write {
                     self.ask(machine, write);
                 }
@@ -160,11 +161,11 @@ impl World {
                 return Ok(None);
             }
             if self.majority_has(true) {
-                return Ok(Some(Sight::UndetectableStray));
+                return Ok(Some(CoverageMark::UndetectableDivergence));
             }
             excused_since = self.has_excuse().then(|| excused_since.unwrap_or(self.now()));
             if excused_since.is_some_and(|since| self.now() >= since + EXCUSE_MIN) {
-                return Ok(Some(Sight::AwaitsOperator));
+                return Ok(Some(CoverageMark::AwaitsOperator));
             }
         }
         broken!(Liveness, "the cluster has not healed{}", self.describe())
@@ -176,7 +177,7 @@ impl World {
     fn empty_disks_of_a_failed_init(&mut self) -> Checked {
         let charter_of = |machine| self.replica(machine)?.identity().membership.cluster;
         let has_no_cluster = self.history.membership().is_none()
-            && (0..self.plan.founders)
+            && (0..self.plan.initial_members)
                 .all(|it| self.replica(it).is_some() && charter_of(it).is_none());
         let is_in_the_way =
             |machine: &usize| match self.replica(*machine).and_then(Replica::waiting) {
@@ -185,9 +186,9 @@ impl World {
                     .is_some_and(|(ours, theirs)| ours.cluster != Some(theirs)),
                 _ => false,
             };
-        let mut harmed = (0..self.plan.founders).filter(|it| self.machines[*it].harmed);
+        let mut harmed = (0..self.plan.initial_members).filter(|it| self.machines[*it].harmed);
         let Some(machine) = harmed.find(is_in_the_way) else { return Ok(()) };
-        self.machines[machine].harms.push(Harm::Emptied);
+        self.machines[machine].harms.push(DiskFault::Emptied);
         self.stop_and_restart(machine, Stop::Kill)
     }
 
@@ -199,7 +200,7 @@ impl World {
             let machine = number_of(&member.peer_address);
             let Some(process) = &self.machines[machine].process else { return false };
             let replica = process.core.replica();
-            (self.is_sound(process) || (tolerated && process.applier.state.strayed))
+            (self.is_sound(process) || (tolerated && process.applier.state.has_diverged))
                 && replica.identity().disk == member.disk
                 && (member.role == Role::Voter || !member.promote)
                 && replica.applied() >= goal
@@ -209,10 +210,10 @@ impl World {
 
     /// Whether a majority of the voters have a state that has strayed, or one that has not. A state
     /// that strays is found out only by a majority that does not.
-    fn majority_has(&self, strayed: bool) -> bool {
+    fn majority_has(&self, has_diverged: bool) -> bool {
         let is_such = |machine: usize| {
             let process = self.machines[machine].process.as_ref();
-            process.is_some_and(|it| it.applier.state.strayed) == strayed
+            process.is_some_and(|it| it.applier.state.has_diverged) == has_diverged
         };
         self.history.membership().is_some_and(|membership| {
             let such = membership.voters().filter(|it| is_such(number_of(&it.name)));
@@ -244,7 +245,7 @@ impl World {
         // A relaxed entry can be on one disk only, if the others that had it lost power.
         let destroyed = self.plan.tier == Tier::Relaxed
             && sound < voters().count()
-            && self.rebuildable() < self.history.tip().index;
+            && self.rebuildable() < self.history.last_committed().index;
         // Torn writes call for another vote (rule 10), and the disks that could give it are gone.
         let has_its_disk = |voter: &&Member| {
             self.replica(number_of(&voter.name)).is_some_and(|it| it.identity().disk == voter.disk)
@@ -261,12 +262,12 @@ impl World {
     fn rebuildable(&self) -> Index {
         let processes = || self.machines.iter().filter_map(|it| it.process.as_ref());
         let states =
-            processes().filter(|it| !it.applier.is_rotten()).map(|it| it.applier.state.position());
+            processes().filter(|it| !it.applier.is_corrupt()).map(|it| it.applier.state.position());
         let mut reached =
-            states.filter(|it| self.history.is_on_trunk(*it)).max().unwrap_or_default().index;
+            states.filter(|it| self.history.is_committed(*it)).max().unwrap_or_default().index;
         let holds = |process: &Process, index| {
             let read = process.log.reader().entries(index, index, 0);
-            read.is_ok_and(|entries| self.history.is_on_trunk(entries[0].position()))
+            read.is_ok_and(|entries| self.history.is_committed(entries[0].position()))
         };
         while processes().any(|it| holds(it, reached + 1)) {
             reached = reached + 1;

@@ -14,18 +14,18 @@ use tidemark_kv::{Cancellation, Draft, Prefetched, Refusal, View, read};
 use tidemark_log::{Entry, Index, Position, Step, SteppedLog};
 use tidemark_replica::{Action, Pledge, Stall};
 
-use super::agenda::{Latency, TICK, Time};
-use super::calls::CallId;
-use super::fault::Stop;
-use super::log::LogThreads;
-use super::machine::{Set, number_of};
-use super::sight::Sight;
-use super::state::{Applier, Chore};
-use super::trace::detail;
-use super::violation::{Checked, broken, require};
-use super::watch::Seen;
-use super::watchers::Watcher;
-use super::world::{Event, World};
+use crate::agenda::{Latency, TICK, Time};
+use crate::checks::calls::CallId;
+use crate::checks::replicas::ReplicaSummary;
+use crate::checks::watchers::Watcher;
+use crate::coverage::CoverageMark;
+use crate::faults::Stop;
+use crate::host::log::LogThreads;
+use crate::host::state::{Applier, Chore};
+use crate::machine::{MachineSet, number_of};
+use crate::trace::detail;
+use crate::violation::{Checked, broken, require};
+use crate::world::{Event, World};
 
 /// The core's deadline does not run while a call is with a reader, which can stall several times.
 const ANSWER_TICKS_MAX: u64 = 2 * CALL_TICKS_MAX;
@@ -91,7 +91,7 @@ pub struct Process {
     pub log: SteppedLog,
     pub applier: Applier,
     pub watcher: Watcher,
-    pub seen: Seen,
+    pub seen: ReplicaSummary,
     /// Why it is over, once it is.
     pub ended: Option<Stop>,
     /// The end of the log, with all that was submitted.
@@ -99,7 +99,7 @@ pub struct Process {
     pub log_threads: LogThreads,
     lanes: Lanes,
     polling: bool,
-    links: Set,
+    links: MachineSet,
     ticks: u64,
     /// The tick at which each open call arrived.
     open_calls: BTreeMap<CallId, u64>,
@@ -110,7 +110,7 @@ impl Process {
         Self {
             machine,
             watcher: Watcher::new(core.replica().identity().disk.0),
-            seen: Seen::at_boot(core.replica()),
+            seen: ReplicaSummary::at_boot(core.replica()),
             last: log.reader().terms().last(),
             core,
             log,
@@ -119,7 +119,7 @@ impl Process {
             log_threads: LogThreads::default(),
             lanes: Lanes::new(),
             polling: false,
-            links: Set::NONE,
+            links: MachineSet::NONE,
             ticks: 0,
             open_calls: BTreeMap::new(),
         }
@@ -128,7 +128,7 @@ impl Process {
 
 impl World {
     pub fn schedule(&mut self, machine: usize, delay: Time, work: Work) {
-        let run = self.machines[machine].runs;
+        let run = self.machines[machine].incarnation;
         self.agenda.after(delay, Event::Work { machine, run, work });
     }
 
@@ -220,13 +220,13 @@ impl World {
             Work::Prefetch(evaluation) => {
                 let prefetched = evaluation.prefetch(&process.applier);
                 let work = Work::Prefetched(evaluation, prefetched);
-                self.schedule_with(machine, self.weather.read, work);
+                self.schedule_with(machine, self.latency.read, work);
                 return Ok(());
             }
             Work::Prefetched(evaluation, rows) => process.core.handle_prefetched(evaluation, rows),
             Work::Draft(drafting) => {
                 let draft = Box::new(drafting.run(&process.applier, &|_| ()));
-                self.schedule_with(machine, self.weather.read, Work::Drafted(drafting, draft));
+                self.schedule_with(machine, self.latency.read, Work::Drafted(drafting, draft));
                 return Ok(());
             }
             Work::Drafted(drafting, draft) => process.core.handle_drafted(drafting, draft),
@@ -321,14 +321,14 @@ impl World {
     }
 
     fn perform(&mut self, process: &mut Process, output: Output<CallId>) -> Checked {
-        let (machine, weather) = (process.machine, self.weather);
+        let (machine, latency) = (process.machine, self.latency);
         match output {
             Output::Send(to, message) => {
                 if let PeerMessage::Replica(message) = &message {
                     let (disk, pledge) = (process.core.replica().identity().disk, message.pledge());
-                    self.conduct.note_pledge((machine, disk), pledge, &self.history)?;
+                    self.votes.note_pledge((machine, disk), pledge, &self.history)?;
                     if let Pledge::Vote(..) = pledge {
-                        self.see(machine, Sight::Voted);
+                        self.see(machine, CoverageMark::Voted);
                     }
                 }
                 self.send(machine, number_of(&to), message)?;
@@ -337,9 +337,9 @@ impl World {
                 process.open_calls.remove(&id);
                 self.answer(machine, process.core.replica(), id, answer)?;
             }
-            Output::Prefetch(it) => self.schedule_with(machine, weather.read, Work::Prefetch(it)),
-            Output::Read(it) => self.schedule_with(machine, weather.read, Work::Read(it)),
-            Output::Draft(it) => self.schedule_with(machine, weather.read, Work::Draft(it)),
+            Output::Prefetch(it) => self.schedule_with(machine, latency.read, Work::Prefetch(it)),
+            Output::Read(it) => self.schedule_with(machine, latency.read, Work::Read(it)),
+            Output::Draft(it) => self.schedule_with(machine, latency.read, Work::Draft(it)),
             Output::Encode(origin, reply, _) => {
                 let served = Work::Served(origin, Ok(Reply::Kv(reply.finish())));
                 self.schedule_with(machine, Latency::QUICK, served);
@@ -352,7 +352,7 @@ impl World {
                 process.applier.enqueue(through, if dropped { Vec::new() } else { entries });
             }
             Output::Replica(Action::ReadLog { from, through }) => {
-                self.schedule_with(machine, weather.read, Work::ReadLog(from, through));
+                self.schedule_with(machine, latency.read, Work::ReadLog(from, through));
             }
             Output::Replica(Action::SnapshotState) => process.applier.want_flush(),
             Output::Replica(Action::FetchState { from, disk, at_least }) => {

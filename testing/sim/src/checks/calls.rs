@@ -19,19 +19,19 @@ use tidemark_kv::{
 };
 use tidemark_log::{Index, Position};
 
-use super::agenda::Time;
-use super::history::{History, Record};
-use super::plan::Plan;
-use super::sight::Sight;
-use super::trace::At;
-use super::violation::{Checked, broken, require};
+use crate::agenda::Time;
+use crate::checks::history::{History, Record};
+use crate::coverage::CoverageMark;
+use crate::plan::Plan;
+use crate::trace::At;
+use crate::violation::{Checked, broken, require};
 
 /// A call's number.
 pub type CallId = usize;
 
 /// What a client can ask of a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ask {
+pub enum RequestKind {
     /// Overwrite it, and learn what it held.
     Put,
     /// Take it if it is free, or else learn who has it.
@@ -46,7 +46,7 @@ pub enum Ask {
     ReadLocally,
 }
 
-impl Ask {
+impl RequestKind {
     pub fn draw(rng: &mut Rng) -> Self {
         match rng.u8(..16) {
             0..4 => Self::Put,
@@ -123,14 +123,14 @@ impl Call {
 }
 
 #[derive(Default)]
-pub struct Calls {
+pub struct CallChecker {
     /// Whether a story has left no majority with room on its disks.
     pub majority_lacks_room: bool,
     pub all: Vec<Call>,
     floor: Index,
 }
 
-impl Calls {
+impl CallChecker {
     pub fn begin(&mut self, operation: Operation, now: Time) -> CallId {
         let (floor, committed, denied, answer) = (self.floor, None, false, None);
         self.all.push(Call { operation, began: now, floor, committed, denied, answer });
@@ -168,11 +168,11 @@ impl Calls {
         id: CallId,
         answer: Answer,
         history: &History,
-    ) -> Checked<Sight> {
+    ) -> Checked<CoverageMark> {
         let call = &mut self.all[id];
         require!(call.answer.is_none(), Liveness, "call {id} was answered twice");
         let sight = match (&call.operation, &answer) {
-            (_, Err(Failure::OutcomeUnknown(_))) => Sight::OutcomeUnknown,
+            (_, Err(Failure::OutcomeUnknown(_))) => CoverageMark::OutcomeUnknown,
             (Operation::Kv(request), Ok(Reply::Kv(response))) => {
                 let shown = check_response(id, call, request, response, history)?;
                 if call.is_linearizable() {
@@ -180,14 +180,14 @@ impl Calls {
                 }
                 call.denied = call.committed.is_none();
                 match call.committed {
-                    Some(_) => Sight::WriteAnswered,
-                    None if request.is_read_only() => Sight::ReadAnswered,
-                    None => Sight::ClaimRefused,
+                    Some(_) => CoverageMark::WriteAnswered,
+                    None if request.is_read_only() => CoverageMark::ReadAnswered,
+                    None => CoverageMark::ClaimRefused,
                 }
             }
             (Operation::Kv(request), Err(failure)) => {
                 if let Some((at, _)) =
-                    call.committed.as_ref().filter(|it| history.is_on_trunk(it.0))
+                    call.committed.as_ref().filter(|it| history.is_committed(it.0))
                 {
                     return broken!(
                         NotApplied,
@@ -202,20 +202,20 @@ impl Calls {
                     check_refusal(id, call, request, *refusal, history)?;
                 }
                 call.denied = true;
-                Sight::NotApplied
+                CoverageMark::NotApplied
             }
             (Operation::Change(_), Ok(Reply::Members(members))) => {
                 let committed = history.memberships().contains(members);
                 require!(committed, Durability, "call {id} was shown a membership that never was");
-                Sight::Reshaped
+                CoverageMark::MembershipChanged
             }
             (Operation::Init(cluster_id), Ok(Reply::Members(members))) => {
                 let is_ours = members.cluster.is_some_and(|it| it.cluster_id == *cluster_id);
                 require!(is_ours, OneHistory, "call {id} was shown another request's cluster");
-                Sight::Created
+                CoverageMark::Created
             }
-            (Operation::MoveLeader(_), Ok(_)) => Sight::LeaderMoved,
-            (_, Err(_)) => Sight::NotApplied,
+            (Operation::MoveLeader(_), Ok(_)) => CoverageMark::LeaderMoved,
+            (_, Err(_)) => CoverageMark::NotApplied,
             (_, Ok(_)) => return broken!(Linearizability, "call {id} got another call's answer"),
         };
         call.answer = Some(answer);

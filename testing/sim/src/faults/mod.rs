@@ -1,16 +1,18 @@
 //! Everything that can be done to the cluster from outside.
 
+pub mod nemesis;
+
 use tidemark_core::{Operation, PeerMessage};
-use tidemark_disk::Fault as DiskFault;
+use tidemark_disk::Fault as IoFault;
 use tidemark_replica::{Change, DiskId, Replica};
 
-use super::agenda::Time;
-use super::boot::address_of;
-use super::harm::Harm;
-use super::machine::{CommandLine, Set, number_of};
-use super::trace::story;
-use super::violation::Checked;
-use super::world::{Event, World};
+use crate::agenda::Time;
+use crate::disks::DiskFault;
+use crate::host::boot::address_of;
+use crate::machine::{CommandLine, MachineSet, number_of};
+use crate::trace::note;
+use crate::violation::Checked;
+use crate::world::{Event, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
@@ -28,13 +30,13 @@ pub enum Fault {
         down: Time,
     },
     /// For a machine that is down, or soon will be.
-    Harm {
+    Disk {
         machine: usize,
-        harm: Harm,
+        harm: DiskFault,
     },
     /// The process dies in the middle of an operation, after so many changes of its disk. If it
     /// is down, the next one does, as it recovers.
-    Trap {
+    CrashAfter {
         machine: usize,
         changes: u64,
     },
@@ -44,18 +46,18 @@ pub enum Fault {
     },
     /// Messages are lost in that direction.
     Cut {
-        from: Set,
-        to: Set,
+        from: MachineSet,
+        to: MachineSet,
         lasts: Time,
     },
     /// And in both.
     Isolate {
-        side: Set,
+        side: MachineSet,
         lasts: Time,
     },
     /// Of the two connections from each peer, only the bulk one or only the control one is cut.
     CutOneConnection {
-        to: Set,
+        to: MachineSet,
         bulk: bool,
         lasts: Time,
     },
@@ -66,7 +68,7 @@ pub enum Fault {
         lasts: Time,
     },
     /// Writes reach the page cache as fast as ever, and no flush of entries ends.
-    HungFlush {
+    HungSync {
         machine: usize,
         lasts: Time,
     },
@@ -86,21 +88,21 @@ pub enum Fault {
     },
     FailingDisk {
         machine: usize,
-        what: DiskFault,
+        what: IoFault,
         after: u64,
         lasts: Time,
     },
-    MendDisk {
+    RestoreCapacity {
         machine: usize,
     },
-    RotLog {
+    CorruptLog {
         machine: usize,
     },
-    RotState {
+    CorruptState {
         machine: usize,
     },
     /// The state applies one entry wrongly, and nothing fails.
-    Stray {
+    MisapplyEntry {
         machine: usize,
     },
     Backup {
@@ -128,7 +130,7 @@ pub enum Fault {
 /// A [`Fault::CutOneConnection`] that is in force.
 #[derive(Clone, Copy)]
 pub struct ConnectionCut {
-    to: Set,
+    to: MachineSet,
     bulk: bool,
     until: Time,
 }
@@ -145,23 +147,23 @@ impl World {
     }
 
     pub fn inflict(&mut self, fault: Fault) -> Checked {
-        if self.healed && !matches!(fault, Fault::MendDisk { .. }) {
+        if self.healed && !matches!(fault, Fault::RestoreCapacity { .. }) {
             return Ok(());
         }
-        story!("FAULT {fault:?}");
+        note!("FAULT {fault:?}");
         let now = self.now();
         match fault {
             // A spare that nobody has started stays off.
-            Fault::Stop { machine, .. } if self.machines[machine].runs == 0 => {}
+            Fault::Stop { machine, .. } if self.machines[machine].incarnation == 0 => {}
             Fault::Stop { machine, how, down } => {
                 self.stop(machine, how)?;
                 self.boot_after(machine, down);
             }
-            Fault::Harm { machine, harm } => {
+            Fault::Disk { machine, harm } => {
                 self.machines[machine].harms.push(harm);
                 self.machines[machine].harmed |= harm.loses_data();
             }
-            Fault::Trap { machine, changes } => match &mut self.machines[machine] {
+            Fault::CrashAfter { machine, changes } => match &mut self.machines[machine] {
                 it if it.process.is_some() => it.disk.halt_after(changes),
                 it => it.boot_trap = Some(changes),
             },
@@ -180,7 +182,7 @@ impl World {
             Fault::SlowDisk { machine, step, lasts } => {
                 self.machines[machine].slow = (now + lasts, step);
             }
-            Fault::HungFlush { machine, lasts } => {
+            Fault::HungSync { machine, lasts } => {
                 self.machines[machine].flushes_from = now + lasts;
             }
             Fault::HungState { machine, lasts } => {
@@ -199,13 +201,13 @@ impl World {
                 self.machines[machine].disk.fail_after(what, after);
                 self.fail_disk(machine, lasts);
             }
-            Fault::MendDisk { machine } => self.machines[machine].disk.set_capacity(None),
-            Fault::RotLog { machine } => self.rot_log(machine, None),
-            Fault::RotState { machine } | Fault::Stray { machine } => {
+            Fault::RestoreCapacity { machine } => self.machines[machine].disk.set_capacity(None),
+            Fault::CorruptLog { machine } => self.rot_log(machine, None),
+            Fault::CorruptState { machine } | Fault::MisapplyEntry { machine } => {
                 let it = &mut self.machines[machine];
                 let Some(process) = &mut it.process else { return Ok(()) };
-                if matches!(fault, Fault::Stray { .. }) {
-                    (process.applier.will_stray, it.harmed) = (true, true);
+                if matches!(fault, Fault::MisapplyEntry { .. }) {
+                    (process.applier.will_misapply, it.harmed) = (true, true);
                 } else if it.stored.position().index.0 > 0 {
                     (process.applier.state.rotten, it.stored.rotten, it.harmed) =
                         (true, true, true);
@@ -225,7 +227,7 @@ impl World {
         Ok(())
     }
 
-    pub fn cut(&mut self, from: Set, to: Set, until: Time) {
+    pub fn cut(&mut self, from: MachineSet, to: MachineSet, until: Time) {
         for (sender, row) in self.cut_until.iter_mut().enumerate() {
             for (receiver, cut) in row.iter_mut().enumerate() {
                 if from.has(sender) && to.has(receiver) {
@@ -239,7 +241,7 @@ impl World {
         let until = self.now() + lasts;
         let it = &mut self.machines[machine];
         it.failing_until = it.failing_until.max(until + 1);
-        self.inflict_after(lasts, Fault::MendDisk { machine });
+        self.inflict_after(lasts, Fault::RestoreCapacity { machine });
     }
 
     fn operate_on(&mut self, machine: usize, operation: impl Fn(DiskId) -> Operation) {
@@ -260,7 +262,7 @@ impl World {
 
     /// Left out while no founder has a sound disk: `init` may then rightly create a new cluster.
     fn init_by_mistake(&mut self, machine: usize) {
-        if self.machines[..self.plan.founders].iter().any(|it| !it.harmed) {
+        if self.machines[..self.plan.initial_members].iter().any(|it| !it.harmed) {
             self.call(machine, Operation::Init(3));
         }
     }
@@ -269,9 +271,9 @@ impl World {
     /// operator may forget `--join`.
     fn add(&mut self, machine: usize, learner: bool) {
         let Some(membership) = self.history.membership() else { return };
-        if self.machines[machine].runs == 0 && self.machines[machine].boot_at.is_none() {
+        if self.machines[machine].incarnation == 0 && self.machines[machine].boot_at.is_none() {
             let members = membership.members.iter().map(|it| number_of(&it.peer_address));
-            let (listed, join) = (Set::of(members.chain([machine])), self.rng.bool());
+            let (listed, join) = (MachineSet::of(members.chain([machine])), self.rng.bool());
             self.machines[machine].command_line = CommandLine { listed, join };
             self.boot_after(machine, 1);
         }

@@ -5,34 +5,34 @@
 //! as a vote or an install.
 
 use fastrand::Rng;
-use tidemark_disk::{Fault as DiskFault, Restore};
+use tidemark_disk::{Fault as IoFault, Restore};
 use tidemark_log::Tier;
 
-use super::agenda::{TICK, Time};
-use super::fault::{Fault, Stop};
-use super::harm::Damage::{Flipped, Truncated, Zeroed};
-use super::harm::Harm;
-use super::machine::{Set, number_of};
-use super::plan::pick;
-use super::sight::Sight;
-use super::world::World;
+use crate::agenda::{TICK, Time};
+use crate::coverage::CoverageMark;
+use crate::disks::Damage::{Flipped, Truncated, Zeroed};
+use crate::disks::DiskFault;
+use crate::faults::{Fault, Stop};
+use crate::machine::{MachineSet, number_of};
+use crate::plan::pick;
+use crate::world::World;
 
-type Trouble = fn(&mut Nemesis, &mut World);
+type FaultPlan = fn(&mut Nemesis, &mut World);
 
-const TROUBLES: [Trouble; 23] = [
+const FAULT_PLANS: [FaultPlan; 23] = [
     Nemesis::crash,
     Nemesis::crash_several,
     Nemesis::crash_several,
     Nemesis::pause,
     Nemesis::partition,
     Nemesis::partition,
-    Nemesis::vex_disk,
+    Nemesis::degrade_disk,
     Nemesis::damage,
     Nemesis::damage,
     Nemesis::rot,
     Nemesis::old_copy,
     Nemesis::unmount,
-    Nemesis::reshape,
+    Nemesis::change_membership,
     Nemesis::move_leader,
     Nemesis::depose,
     Nemesis::forget_among_the_behind,
@@ -42,47 +42,47 @@ const TROUBLES: [Trouble; 23] = [
     Nemesis::leave_behind,
     Nemesis::shrink,
     Nemesis::init_again,
-    Nemesis::empty_the_founders,
+    Nemesis::empty_the_initial_members,
 ];
 
-const MOMENTS: [Sight; 11] = [
-    Sight::Voted,
-    Sight::Elected,
-    Sight::ElectedInDoubt,
-    Sight::Cut,
-    Sight::Trimmed,
-    Sight::Reset,
-    Sight::Doubt,
-    Sight::DoubtEnded,
-    Sight::Installed,
-    Sight::MembershipAppended,
-    Sight::WriteAnswered,
+const TRIGGERS: [CoverageMark; 11] = [
+    CoverageMark::Voted,
+    CoverageMark::Elected,
+    CoverageMark::ElectedInDoubt,
+    CoverageMark::SuffixTruncated,
+    CoverageMark::PrefixTruncated,
+    CoverageMark::Reset,
+    CoverageMark::Doubt,
+    CoverageMark::DoubtEnded,
+    CoverageMark::Installed,
+    CoverageMark::MembershipAppended,
+    CoverageMark::WriteAnswered,
 ];
 
 pub struct Nemesis {
     rng: Rng,
-    troubles: Vec<Trouble>,
-    moments: Vec<Sight>,
+    fault_plans: Vec<FaultPlan>,
+    triggers: Vec<CoverageMark>,
     /// It harms more disks than the cluster is promised to survive unaided.
-    reckless: bool,
+    exceeds_tolerance: bool,
     gap_max: Time,
     next_at: Time,
     /// It strikes at a moment no sooner than this, so that the cluster gets somewhere.
-    lurks_from: Time,
+    next_trigger_from: Time,
     pub ends_at: Time,
 }
 
 impl Nemesis {
     pub fn new(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed.rotate_left(32) ^ u64::from_le_bytes(*b"nemesis!"));
-        let (troubles, moments) = (rng.usize(1..=5), rng.usize(..=3));
+        let (fault_plans, triggers) = (rng.usize(1..=5), rng.usize(..=3));
         Self {
-            troubles: (0..troubles).map(|_| pick(&mut rng, TROUBLES)).collect(),
-            moments: (0..moments).map(|_| pick(&mut rng, MOMENTS)).collect(),
-            reckless: rng.u8(..4) == 0,
+            fault_plans: (0..fault_plans).map(|_| pick(&mut rng, FAULT_PLANS)).collect(),
+            triggers: (0..triggers).map(|_| pick(&mut rng, TRIGGERS)).collect(),
+            exceeds_tolerance: rng.u8(..4) == 0,
             gap_max: pick(&mut rng, [15, 50, 100]) * TICK,
             next_at: pick(&mut rng, [0, 15, 30, 30]) * TICK,
-            lurks_from: 0,
+            next_trigger_from: 0,
             ends_at: rng.u64(120..400) * TICK,
             rng,
         }
@@ -93,24 +93,28 @@ impl Nemesis {
         let now = world.now();
         if now >= self.next_at {
             self.next_at = now + self.rng.u64(1..self.gap_max);
-            self.troubles[self.rng.usize(..self.troubles.len())](self, world);
+            self.fault_plans[self.rng.usize(..self.fault_plans.len())](self, world);
         }
-        let moment = world.sights.iter().find(|(_, sight)| self.moments.contains(sight));
-        if let Some(&(machine, _)) = moment.filter(|_| now >= self.lurks_from && self.rng.bool()) {
-            self.lurks_from = now + self.rng.u64(..50 * TICK);
-            self.ambush(world, machine);
+        let moment = world.sights.iter().find(|(_, sight)| self.triggers.contains(sight));
+        if let Some(&(machine, _)) =
+            moment.filter(|_| now >= self.next_trigger_from && self.rng.bool())
+        {
+            self.next_trigger_from = now + self.rng.u64(..50 * TICK);
+            self.strike(world, machine);
         }
     }
 
-    fn ambush(&mut self, world: &mut World, machine: usize) {
+    fn strike(&mut self, world: &mut World, machine: usize) {
         let soon = pick(&mut self.rng, [0, 0, TICK / 4, TICK, 4 * TICK]);
         let (delay, lasts) = (self.rng.u64(..=soon), self.span());
         match self.rng.u8(..7) {
             0 | 1 => self.stop(world, delay, machine),
-            2 => world.inflict_after(delay, Fault::Trap { machine, changes: self.rng.u64(..12) }),
-            3 => world.inflict_after(delay, Fault::Isolate { side: Set::of([machine]), lasts }),
+            2 => world
+                .inflict_after(delay, Fault::CrashAfter { machine, changes: self.rng.u64(..12) }),
+            3 => world
+                .inflict_after(delay, Fault::Isolate { side: MachineSet::of([machine]), lasts }),
             4 => world.inflict_after(delay, Fault::Pause { machine, lasts }),
-            5 => self.black_out(world, delay, Set::ALL),
+            5 => self.cut_power(world, delay, MachineSet::ALL),
             _ => self.forget(world, delay, machine, lasts / 8),
         }
     }
@@ -125,26 +129,27 @@ impl Nemesis {
         world.leader().filter(|_| self.rng.u8(..3) == 0).unwrap_or(anyone)
     }
 
-    fn some(&mut self, world: &World) -> Set {
-        Set::of((0..world.machines.len()).filter(|_| self.rng.bool()))
+    fn some(&mut self, world: &World) -> MachineSet {
+        MachineSet::of((0..world.machines.len()).filter(|_| self.rng.bool()))
     }
 
     /// The machines of the voters, in any order.
     fn voters(&mut self, world: &World) -> Vec<usize> {
         let mut voters: Vec<usize> = match world.history.membership() {
             Some(membership) => membership.voters().map(|it| number_of(&it.name)).collect(),
-            None => (0..world.plan.founders).collect(),
+            None => (0..world.plan.initial_members).collect(),
         };
         self.rng.shuffle(&mut voters);
         voters
     }
 
-    fn may_harm(&mut self, world: &World, machine: usize) -> bool {
+    fn may_damage(&mut self, world: &World, machine: usize) -> bool {
         let voters = self.voters(world);
         let sound = voters.iter().filter(|it| **it != machine && !world.machines[**it].harmed);
         // If every disk forgot a cluster that has not committed yet, `init` would rightly go on.
-        let is_reckless = self.reckless && world.history.tip().index.0 > 0;
-        is_reckless || sound.count() > voters.len() / 2
+        let exceeds_tolerance =
+            self.exceeds_tolerance && world.history.last_committed().index.0 > 0;
+        exceeds_tolerance || sound.count() > voters.len() / 2
     }
 
     fn stop(&mut self, world: &mut World, delay: Time, machine: usize) {
@@ -155,7 +160,7 @@ impl Nemesis {
         world.inflict_after(delay, Fault::Stop { machine, how, down: self.span() / 2 + 1 });
     }
 
-    fn black_out(&mut self, world: &mut World, delay: Time, machines: Set) {
+    fn cut_power(&mut self, world: &mut World, delay: Time, machines: MachineSet) {
         let down_max = self.span() / 2 + 2;
         for machine in (0..world.machines.len()).filter(|it| machines.has(*it)) {
             let (how, down) = (Stop::PowerLoss, self.rng.u64(1..down_max));
@@ -164,18 +169,25 @@ impl Nemesis {
     }
 
     /// Stops a machine and harms its disk, or only cuts its power if the cluster cannot spare it.
-    fn harm(&mut self, world: &mut World, delay: Time, machine: usize, harm: Harm, down: Time) {
+    fn harm(
+        &mut self,
+        world: &mut World,
+        delay: Time,
+        machine: usize,
+        harm: DiskFault,
+        down: Time,
+    ) {
         let mut how = pick(&mut self.rng, [Stop::Kill, Stop::Kill, Stop::PowerLoss, Stop::Clean]);
-        if !harm.loses_data() || self.may_harm(world, machine) {
+        if !harm.loses_data() || self.may_damage(world, machine) {
             // It counts from now, or several plots could each take the last disk to spare.
             world.machines[machine].harmed |= harm.loses_data();
-            world.inflict_after(delay, Fault::Harm { machine, harm });
+            world.inflict_after(delay, Fault::Disk { machine, harm });
         } else {
             how = Stop::PowerLoss;
         }
         world.inflict_after(delay, Fault::Stop { machine, how, down: down + 1 });
         if self.rng.u8(..5) == 0 {
-            world.inflict_after(delay, Fault::Trap { machine, changes: self.rng.u64(..40) });
+            world.inflict_after(delay, Fault::CrashAfter { machine, changes: self.rng.u64(..40) });
         }
     }
 
@@ -184,28 +196,29 @@ impl Nemesis {
         if world.plan.tier == Tier::Relaxed && self.rng.u8(..4) != 0 {
             return world.inflict_after(delay, Fault::Stop { machine, how: Stop::PowerLoss, down });
         }
-        let harm = if self.rng.u8(..8) == 0 { Harm::Emptied } else { Harm::tail(&mut self.rng) };
+        let harm =
+            if self.rng.u8(..8) == 0 { DiskFault::Emptied } else { DiskFault::tail(&mut self.rng) };
         self.harm(world, delay, machine, harm, down);
     }
 
     fn crash(&mut self, world: &mut World) {
         let machine = self.victim(world);
         if self.rng.u8(..3) == 0 {
-            world.inflict_after(0, Fault::Trap { machine, changes: self.rng.u64(..40) });
+            world.inflict_after(0, Fault::CrashAfter { machine, changes: self.rng.u64(..40) });
         } else {
             self.stop(world, 0, machine);
         }
     }
 
     fn crash_several(&mut self, world: &mut World) {
-        let machines = if self.rng.bool() { Set::ALL } else { self.some(world) };
+        let machines = if self.rng.bool() { MachineSet::ALL } else { self.some(world) };
         if self.rng.u8(..4) != 0 {
             // Sometimes their flushes hang first, so that there is more to lose.
             let lasts = pick(&mut self.rng, [0, 0, 0, 20 * TICK]);
             for machine in (0..world.machines.len()).filter(|it| lasts > 0 && machines.has(*it)) {
-                world.inflict_after(0, Fault::HungFlush { machine, lasts });
+                world.inflict_after(0, Fault::HungSync { machine, lasts });
             }
-            return self.black_out(world, lasts, machines);
+            return self.cut_power(world, lasts, machines);
         }
         for machine in (0..world.machines.len()).filter(|it| machines.has(*it)) {
             self.stop(world, 0, machine);
@@ -218,15 +231,16 @@ impl Nemesis {
     }
 
     fn partition(&mut self, world: &mut World) {
-        let (one, other) = (Set::of([self.victim(world)]), Set::of([self.victim(world)]));
+        let (one, other) =
+            (MachineSet::of([self.victim(world)]), MachineSet::of([self.victim(world)]));
         let (some, lasts) = (self.some(world), self.span());
         let cut = |from, to| Fault::Cut { from, to, lasts };
         let faults = match self.rng.u8(..7) {
             6 => vec![Fault::CutOneConnection { to: some, bulk: self.rng.bool(), lasts }],
             0 => vec![Fault::Isolate { side: one, lasts }],
             1 => vec![Fault::Isolate { side: some, lasts }],
-            2 => vec![cut(one, Set::ALL)],
-            3 => vec![cut(Set::ALL, one)],
+            2 => vec![cut(one, MachineSet::ALL)],
+            3 => vec![cut(MachineSet::ALL, one)],
             4 => vec![cut(one, other), cut(other, one)],
             _ => vec![cut(some, self.some(world))],
         };
@@ -235,16 +249,16 @@ impl Nemesis {
         }
     }
 
-    fn vex_disk(&mut self, world: &mut World) {
+    fn degrade_disk(&mut self, world: &mut World) {
         let (machine, lasts) = (self.victim(world), self.span());
-        let what = pick(&mut self.rng, [DiskFault::Write, DiskFault::Flush]);
+        let what = pick(&mut self.rng, [IoFault::Write, IoFault::Flush]);
         let fault = match self.rng.u8(..6) {
-            4 => Fault::HungFlush { machine, lasts },
+            4 => Fault::HungSync { machine, lasts },
             5 if lasts.is_multiple_of(2) => Fault::HungStateDisk { machine, lasts },
             5 => Fault::HungState { machine, lasts },
             0 => Fault::SlowDisk { machine, step: 6 * TICK, lasts },
             1 => Fault::SlowDisk { machine, step: 10_000 * TICK, lasts },
-            _ if world.plan.tier == Tier::Relaxed && !self.may_harm(world, machine) => return,
+            _ if world.plan.tier == Tier::Relaxed && !self.may_damage(world, machine) => return,
             2 => Fault::FullDisk { machine, lasts },
             _ => Fault::FailingDisk { machine, what, after: self.rng.u64(..10), lasts },
         };
@@ -254,23 +268,25 @@ impl Nemesis {
     fn damage(&mut self, world: &mut World) {
         let (machine, down) = (self.victim(world), self.span() / 2);
         let harm = match self.rng.u8(..12) {
-            0 => Harm::RuntimeLost,
-            1 => Harm::OneMetaLost,
-            2 => Harm::MetaLost,
-            3 => Harm::ListLost,
-            4 | 5 => Harm::StateLost,
-            6 | 7 => Harm::Emptied,
-            _ => Harm::tail(&mut self.rng),
+            0 => DiskFault::RuntimeLost,
+            1 => DiskFault::OneMetaLost,
+            2 => DiskFault::MetaLost,
+            3 => DiskFault::ListLost,
+            4 | 5 => DiskFault::StateLost,
+            6 | 7 => DiskFault::Emptied,
+            _ => DiskFault::tail(&mut self.rng),
         };
         self.harm(world, 0, machine, harm, down);
     }
 
     fn rot(&mut self, world: &mut World) {
         let machine = self.victim(world);
-        let (log, state) = (Fault::RotLog { machine }, Fault::RotState { machine });
-        if self.may_harm(world, machine) {
-            world
-                .inflict_after(0, pick(&mut self.rng, [log, log, state, Fault::Stray { machine }]));
+        let (log, state) = (Fault::CorruptLog { machine }, Fault::CorruptState { machine });
+        if self.may_damage(world, machine) {
+            world.inflict_after(
+                0,
+                pick(&mut self.rng, [log, log, state, Fault::MisapplyEntry { machine }]),
+            );
         }
     }
 
@@ -281,20 +297,20 @@ impl Nemesis {
         }
         let (new_files, in_place) = (Some(Restore::NewFiles), Some(Restore::InPlace));
         let log = pick(&mut self.rng, [new_files, new_files, in_place, in_place, in_place, None]);
-        let harm = Harm::OldCopy { log, state: log.is_none() || self.rng.u8(..4) != 0 };
+        let harm = DiskFault::OldCopy { log, state: log.is_none() || self.rng.u8(..4) != 0 };
         let down = self.span() / 2;
         self.harm(world, 0, machine, harm, down);
     }
 
     fn unmount(&mut self, world: &mut World) {
         let (machine, down, away) = (self.victim(world), self.span() / 4, self.span() / 2);
-        if self.may_harm(world, machine) {
-            self.harm(world, 0, machine, Harm::Unmounted, down);
-            self.harm(world, down + away, machine, Harm::Remounted, down);
+        if self.may_damage(world, machine) {
+            self.harm(world, 0, machine, DiskFault::Unmounted, down);
+            self.harm(world, down + away, machine, DiskFault::Remounted, down);
         }
     }
 
-    fn reshape(&mut self, world: &mut World) {
+    fn change_membership(&mut self, world: &mut World) {
         let Some(membership) = world.history.membership() else { return };
         let machine = self.rng.usize(..world.machines.len());
         let seat = membership.members.iter().find(|it| number_of(&it.peer_address) == machine);
@@ -340,7 +356,7 @@ impl Nemesis {
     fn depose(&mut self, world: &mut World) {
         let Some(machine) = world.leader() else { return };
         let lasts = self.rng.u64(14..40) * TICK;
-        world.inflict_after(0, Fault::Isolate { side: Set::of([machine]), lasts });
+        world.inflict_after(0, Fault::Isolate { side: MachineSet::of([machine]), lasts });
         world.inflict_after(lasts + self.rng.u64(..12 * TICK), Fault::MoveLeader { machine });
     }
 
@@ -355,11 +371,14 @@ impl Nemesis {
         let (lead, lasts) = (self.rng.u64(TICK..20 * TICK), self.rng.u64(20..70) * TICK);
         world.inflict_after(
             0,
-            Fault::Isolate { side: Set::of(behind.iter().copied()), lasts: lead },
+            Fault::Isolate { side: MachineSet::of(behind.iter().copied()), lasts: lead },
         );
 
         let (forgetful, rest) = ahead.split_at(pick(&mut self.rng, [1, 1, 1, ahead.len()]));
-        world.inflict_after(lead, Fault::Isolate { side: Set::of(rest.iter().copied()), lasts });
+        world.inflict_after(
+            lead,
+            Fault::Isolate { side: MachineSet::of(rest.iter().copied()), lasts },
+        );
         for &machine in forgetful {
             let down = self.rng.u64(1..4 * TICK);
             self.forget(world, lead, machine, down);
@@ -372,7 +391,8 @@ impl Nemesis {
         // Sometimes it first hears a little from the old leader.
         if self.rng.u8(..3) == 0 {
             let glimpse = lead + self.rng.u64(..6 * TICK);
-            let (from, to) = (Set::of(rest.iter().copied()), Set::of(forgetful.iter().copied()));
+            let (from, to) =
+                (MachineSet::of(rest.iter().copied()), MachineSet::of(forgetful.iter().copied()));
             world.inflict_after(lead, Fault::Cut { from, to, lasts: 0 });
             world.inflict_after(lead, Fault::Cut { from: to, to: from, lasts: 0 });
             world.inflict_after(glimpse, Fault::Isolate { side: from, lasts });
@@ -386,13 +406,14 @@ impl Nemesis {
         let voters = self.voters(world);
         let Some((&behind, ahead)) = voters.split_first() else { return };
         let (lead, away) = (self.rng.u64(TICK..8 * TICK), self.rng.u64(20..70) * TICK);
-        world.inflict_after(0, Fault::Isolate { side: Set::of([behind]), lasts: lead });
+        world.inflict_after(0, Fault::Isolate { side: MachineSet::of([behind]), lasts: lead });
         for (place, &machine) in ahead.iter().enumerate() {
-            let is_damaged = place < voters.len() / 2 && self.may_harm(world, machine);
+            let is_damaged = place < voters.len() / 2 && self.may_damage(world, machine);
             if is_damaged {
                 let damage = pick(&mut self.rng, [Flipped, Zeroed, Truncated]);
                 world.machines[machine].harmed = true;
-                world.inflict_after(lead, Fault::Harm { machine, harm: Harm::Tail(damage, 8) });
+                world
+                    .inflict_after(lead, Fault::Disk { machine, harm: DiskFault::Tail(damage, 8) });
             }
             let down = if is_damaged { 1 } else { away };
             world.inflict_after(lead, Fault::Stop { machine, how: Stop::PowerLoss, down });
@@ -403,41 +424,46 @@ impl Nemesis {
     /// The voters all lose power, and a learner does not.
     fn lose_what_a_learner_saw(&mut self, world: &mut World) {
         let (machine, voters) = (world.machines.len() - 1, self.voters(world));
-        if world.machines[machine].runs == 0 {
+        if world.machines[machine].incarnation == 0 {
             return world.inflict_after(0, Fault::Add { machine, learner: true });
         }
-        self.black_out(world, 0, Set::of(voters));
+        self.cut_power(world, 0, MachineSet::of(voters));
     }
 
     /// The cluster grows if it can. Then every founder starts on an empty disk at once, because
     /// the disks were replaced or failed to mount. The operator does not run `init` again.
-    fn empty_the_founders(&mut self, world: &mut World) {
-        let (founders, voters) = (world.plan.founders, self.voters(world));
-        if let Some(machine) = (founders..world.machines.len()).find(|it| !voters.contains(it)) {
+    fn empty_the_initial_members(&mut self, world: &mut World) {
+        let (initial_members, voters) = (world.plan.initial_members, self.voters(world));
+        if let Some(machine) =
+            (initial_members..world.machines.len()).find(|it| !voters.contains(it))
+        {
             return world.inflict_after(0, Fault::Add { machine, learner: false });
         }
         let (down, away, come_back) = (self.span() / 4, self.span(), self.rng.u8(..4) != 0);
-        let can_spare_them = voters.iter().filter(|it| **it >= founders).count() > voters.len() / 2;
-        if world.history.tip().index.0 == 0 || !(come_back || can_spare_them || self.reckless) {
+        let can_spare_them =
+            voters.iter().filter(|it| **it >= initial_members).count() > voters.len() / 2;
+        if world.history.last_committed().index.0 == 0
+            || !(come_back || can_spare_them || self.exceeds_tolerance)
+        {
             return;
         }
         let mut restart = |delay, harm| {
-            for machine in 0..founders {
+            for machine in 0..initial_members {
                 let how = pick(&mut self.rng, [Stop::Kill, Stop::PowerLoss, Stop::Clean]);
-                world.inflict_after(delay, Fault::Harm { machine, harm });
+                world.inflict_after(delay, Fault::Disk { machine, harm });
                 world.inflict_after(delay, Fault::Stop { machine, how, down: down + 1 });
             }
         };
-        restart(0, if come_back { Harm::Unmounted } else { Harm::Emptied });
+        restart(0, if come_back { DiskFault::Unmounted } else { DiskFault::Emptied });
         if come_back {
-            restart(down + away, Harm::Remounted);
+            restart(down + away, DiskFault::Remounted);
         }
         self.next_at = self.next_at.max(world.now() + 2 * down + away);
     }
 
     /// One machine is away for long enough to need a checkpoint.
     fn leave_behind(&mut self, world: &mut World) {
-        let (side, lasts) = (Set::of([self.victim(world)]), self.rng.u64(30..100) * TICK);
+        let (side, lasts) = (MachineSet::of([self.victim(world)]), self.rng.u64(30..100) * TICK);
         world.inflict_after(0, Fault::Isolate { side, lasts });
         self.next_at = self.next_at.max(world.now() + lasts);
     }

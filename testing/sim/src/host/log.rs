@@ -6,13 +6,13 @@ use bytes::Bytes;
 use tidemark_log::{Error, Index, Notice, Op, Position, Step, Ticket, Tier};
 use tidemark_replica::Kind;
 
-use super::agenda::{Latency, TICK};
-use super::fault::Stop;
-use super::process::{Process, Work};
-use super::sight::Sight;
-use super::trace::{At, detail, story};
-use super::violation::{Checked, broken, require};
-use super::world::World;
+use crate::agenda::{Latency, TICK};
+use crate::coverage::CoverageMark;
+use crate::faults::Stop;
+use crate::host::process::{Process, Work};
+use crate::trace::{At, detail, note};
+use crate::violation::{Checked, broken, require};
+use crate::world::World;
 
 const STEPS: [Step; 4] = [Step::Write, Step::Flush, Step::Mark, Step::Background];
 
@@ -48,19 +48,19 @@ impl World {
                     process.last = entry.position();
                     if entry.kind == Kind::Membership as u8 {
                         check_proposer(process, entry.position())?;
-                        self.see(machine, Sight::MembershipAppended);
+                        self.see(machine, CoverageMark::MembershipAppended);
                     }
                 }
                 detail!("appends {} to {}", At(entries[0].position()), At(process.last));
                 outcome = Some(Submitted::Entries(process.last));
             }
             Op::Cut { from } => {
-                story!("cuts its log from {from} on; it ended at {}", At(process.last));
+                note!("cuts its log from {from} on; it ended at {}", At(process.last));
                 process.last = self.history.ancestor(process.last, *from - 1);
-                self.see(machine, Sight::Cut);
+                self.see(machine, CoverageMark::SuffixTruncated);
             }
             Op::Reset(base) => {
-                story!("restarts its log after {}; it ended at {}", At(*base), At(process.last));
+                note!("restarts its log after {}; it ended at {}", At(*base), At(process.last));
                 let committed = self.history.record(*base)?.ever_committed;
                 require!(
                     committed,
@@ -70,7 +70,7 @@ impl World {
                 );
                 process.last = *base;
                 outcome = Some(Submitted::Entries(*base));
-                self.see(machine, Sight::Reset);
+                self.see(machine, CoverageMark::Reset);
             }
             Op::Save(meta) => outcome = Some(Submitted::Identity(meta.host.clone())),
             _ => {}
@@ -98,7 +98,7 @@ impl World {
                 0 => 0,
                 left => self.rng.u64(..=slow_max).min(left),
             };
-            let delay = slowness + self.weather.disk.draw(&mut self.rng);
+            let delay = slowness + self.latency.disk.draw(&mut self.rng);
             if step != Step::Flush || process.log.flush_is_due() {
                 process.log_threads.stepping[step as usize] = true;
                 // The mark waits for a lull.
@@ -106,7 +106,7 @@ impl World {
                 let delay = if waits { delay + TICK / 2 } else { delay };
                 self.schedule(machine, delay, Work::Log(step));
             } else if !std::mem::replace(&mut process.log_threads.timing, true) {
-                self.schedule(machine, delay + self.weather.unflushed_max, Work::FlushTimer);
+                self.schedule(machine, delay + self.latency.unsynced_max, Work::FlushTimer);
             }
         }
     }
@@ -123,11 +123,11 @@ impl World {
                 Notice::Durable { ticket } => self.note_done(process, *ticket, true),
                 Notice::Trimmed { base } => {
                     detail!("trims its log through {}", At(*base));
-                    self.see(machine, Sight::Trimmed);
+                    self.see(machine, CoverageMark::PrefixTruncated);
                 }
                 Notice::Failed(error) => {
-                    story!("stops: {error}");
-                    self.see(machine, Sight::LogFailed);
+                    note!("stops: {error}");
+                    self.see(machine, CoverageMark::LogFailed);
                     process.ended = Some(self.stop_after_failure(machine, error)?);
                     return Ok(());
                 }
@@ -150,7 +150,7 @@ impl World {
         if self.plan.tier == Tier::Relaxed {
             // A failed flush may have dropped what was acknowledged.
             it.harmed = true;
-            self.history.note_forgetting(machine, now);
+            self.history.note_possible_loss(machine, now);
         }
         Ok(Stop::Kill)
     }
@@ -196,13 +196,13 @@ impl World {
         if let Err(Error::Damaged { through, .. }) = read {
             self.report_rot(process, through);
         }
-        self.see(process.machine, Sight::OldEntriesRead);
+        self.see(process.machine, CoverageMark::OldEntriesRead);
         let work = Work::LogRead(from, read.unwrap_or_default());
-        self.schedule_with(process.machine, self.weather.read, work);
+        self.schedule_with(process.machine, self.latency.read, work);
     }
 
     pub fn report_rot(&mut self, process: &mut Process, through: Index) {
-        self.see(process.machine, Sight::LogRotFound);
+        self.see(process.machine, CoverageMark::LogCorruptionFound);
         process.core.replica_mut().handle_log_corruption(through);
     }
 
@@ -210,7 +210,7 @@ impl World {
     pub fn scrub(&mut self, process: &mut Process) {
         let machine = process.machine;
         let rotten = self.machines[machine].rotten;
-        if !(rotten || process.applier.is_rotten()) || self.rng.u8(..24) != 0 {
+        if !(rotten || process.applier.is_corrupt()) || self.rng.u8(..24) != 0 {
             return;
         }
         self.scrub_state(process);
