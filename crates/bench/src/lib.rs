@@ -8,7 +8,6 @@
 pub mod attack;
 pub mod bench;
 pub mod chart;
-mod child;
 mod cores;
 mod crew;
 pub mod floor;
@@ -16,9 +15,11 @@ mod latency;
 mod load;
 mod pace;
 mod report;
+mod sizes;
 pub mod sweep;
 
 pub use cores::keep_off_disk_interrupts;
 pub use latency::Percentiles;
-pub use load::{Load, Plan, Traffic, Workload};
+pub use load::{Load, Plan, Traffic};
 pub use report::{Check, Event, Figures, Outcome, Point, Report};
+pub use sizes::{SizeDistribution, Workload};

@@ -3,11 +3,11 @@
 use std::fs;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
+use tidemark_cluster::{NodeSpec, Process, System, node_name};
 use tidemark_etcd::Client;
 use tidemark_server::config::{Durability, default_runtime_dir};
 use tokio::signal::unix::{SignalKind, signal};
@@ -55,9 +55,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let dir = args.data_dir.as_deref().or(temporary.as_ref().map(AsRef::as_ref));
     let dir = std::path::absolute(dir.expect("one of the two is set"))?;
     fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
-    let mut nodes = (0..args.nodes)
-        .map(|number| Node::new(args, &dir, number))
-        .collect::<Result<Vec<_>, _>>()?;
+    let mut nodes = (0..args.nodes).map(|number| Node::new(args, &dir, number)).collect::<Vec<_>>();
 
     let outcome = crate::block_on(async {
         let (mut interrupt, mut terminate) =
@@ -68,22 +66,23 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             _ = terminate.recv() => Ok(()),
         }
     });
-    for process in nodes.iter().filter_map(|node| node.process.as_ref()) {
-        let _ = kill_process(Pid::from_child(process), Signal::TERM);
+    for process in nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
+        process.signal(Signal::TERM);
     }
     let deadline = Instant::now() + STOP_TIME_MAX;
     for node in &mut nodes {
         // A log that was closed has no use for its runtime directory.
         if node.ends_cleanly(deadline) || temporary.is_some() {
-            let _ = fs::remove_dir_all(default_runtime_dir(&node.data_dir));
+            let _ = fs::remove_dir_all(default_runtime_dir(&node.spec.data_dir));
         }
     }
     outcome
 }
 
 async fn supervise(args: &Args, dir: &Path, nodes: &mut [Node]) -> anyhow::Result<()> {
-    nodes.iter_mut().try_for_each(Node::start)?;
-    let clients: Vec<_> = nodes.iter().map(|node| Client::new(&node.endpoint)).collect();
+    let program = std::env::current_exe()?;
+    nodes.iter_mut().try_for_each(|node| node.start(&program))?;
+    let clients: Vec<_> = nodes.iter().map(|node| Client::new(&node.spec.client)).collect();
     let mut init = Init::new(clients.clone());
     let mut explain_at = Instant::now() + Duration::from_secs(10);
     let tier = loop {
@@ -107,7 +106,7 @@ async fn supervise(args: &Args, dir: &Path, nodes: &mut [Node]) -> anyhow::Resul
             explain_at += Duration::from_secs(10);
             for (node, answer) in nodes.iter().zip(answers) {
                 if let Some(why) = answer.map_or_else(Some, |status| status.waiting) {
-                    println!("{}: {why}", node.name);
+                    println!("{}: {why}", node.spec.name);
                 }
             }
         }
@@ -120,8 +119,8 @@ async fn supervise(args: &Args, dir: &Path, nodes: &mut [Node]) -> anyhow::Resul
             println!("{death}");
             if args.restart {
                 tokio::time::sleep(Duration::from_secs(1)).await;
-                node.start()?;
-                println!("{} was started again", node.name);
+                node.start(&program)?;
+                println!("{} was started again", node.spec.name);
             }
         }
         ensure!(nodes.iter().any(|node| node.process.is_some()), "every node has ended");
@@ -130,10 +129,10 @@ async fn supervise(args: &Args, dir: &Path, nodes: &mut [Node]) -> anyhow::Resul
 
 fn announce(tier: tidemark_log::Tier, dir: &Path, nodes: &[Node]) {
     println!("A {tier} cluster is ready, with its data and messages in {}", dir.display());
-    for Node { name, endpoint, process, .. } in nodes {
-        println!("  {name}  {endpoint}  pid {}", process.as_ref().map_or(0, Child::id));
+    for Node { spec: NodeSpec { name, client, .. }, process, .. } in nodes {
+        println!("  {name}  {client}  pid {}", process.as_ref().map_or(0, Process::id));
     }
-    let endpoints: Vec<_> = nodes.iter().map(|node| node.endpoint.as_str()).collect();
+    let endpoints: Vec<_> = nodes.iter().map(|node| node.spec.client.as_str()).collect();
     let endpoints = endpoints.join(",");
     println!("Try these, and stop it with Ctrl-C:");
     println!("  etcdctl --endpoints {endpoints} put slot/1 alice");
@@ -142,78 +141,57 @@ fn announce(tier: tidemark_log::Tier, dir: &Path, nodes: &[Node]) {
 
 /// Beside its data directory `n1` are its messages, `n1.log`, and its process id, `n1.pid`.
 struct Node {
-    name: String,
-    endpoint: String,
-    data_dir: PathBuf,
-    command: Command,
-    process: Option<Child>,
+    spec: NodeSpec,
+    flags: Vec<String>,
+    process: Option<Process>,
 }
 
 impl Node {
-    fn new(args: &Args, dir: &Path, number: u16) -> std::io::Result<Self> {
-        let name = |number| format!("n{}", number + 1);
-        let address =
-            |number, offset| format!("127.0.0.1:{}", args.base_port + 10 * number + offset);
-        let members: Vec<_> =
-            (0..args.nodes).map(|other| format!("{}={}", name(other), address(other, 1))).collect();
-        let data_dir = dir.join(name(number));
-        let mut command = Command::new(std::env::current_exe()?);
-        command
-            .args(["serve", "--name", &name(number), "--data-dir"])
-            .arg(&data_dir)
-            .args(["--listen-client", &address(number, 0)])
-            .args(["--listen-peer", &address(number, 1)])
-            .args(["--listen-http", &address(number, 2)])
-            .args(["--initial-cluster", &members.join(",")])
-            // Only those that were given, since a flag would override a variable or the file.
-            .args(args.durability.map(|tier| format!("--durability={tier}")))
-            .args(args.segment_size.as_ref().map(|size| format!("--segment-size={size}")))
-            .args(args.log_retain.as_ref().map(|size| format!("--log-retain={size}")))
-            .args(&args.serve)
-            .arg("--die-with-parent")
-            // Ctrl-C then reaches us alone, and the nodes get one signal each.
-            .process_group(0)
-            .stdin(Stdio::null());
-        Ok(Self {
-            name: name(number),
-            endpoint: address(number, 0),
-            data_dir,
-            command,
-            process: None,
-        })
+    fn new(args: &Args, dir: &Path, number: u16) -> Self {
+        let spec_of = |number: u16| {
+            let first_port = args.base_port + 10 * number;
+            NodeSpec::on_ports(&node_name(number.into()), dir, "127.0.0.1", first_port)
+        };
+        let members = (0..args.nodes).map(|member| spec_of(member).peer).collect();
+        // Only the flags that were given are passed on, since a flag would override an environment
+        // variable or the configuration file.
+        let given = [
+            args.durability.map(|mode| format!("--durability={mode}")),
+            args.segment_size.as_ref().map(|size| format!("--segment-size={size}")),
+            args.log_retain.as_ref().map(|size| format!("--log-retain={size}")),
+        ];
+        let flags = given.into_iter().flatten().chain(args.serve.iter().cloned()).collect();
+        Self { spec: NodeSpec { members, ..spec_of(number) }, flags, process: None }
     }
 
-    fn start(&mut self) -> anyhow::Result<()> {
-        let path = self.data_dir.with_extension("log");
-        let messages = fs::OpenOptions::new().create(true).append(true).open(&path);
-        let messages = messages.with_context(|| format!("cannot write {}", path.display()))?;
-        let process = self.command.stdout(messages.try_clone()?).stderr(messages).spawn()?;
-        let pid = self.process.insert(process).id();
-        Ok(fs::write(self.data_dir.with_extension("pid"), format!("{pid}\n"))?)
+    fn start(&mut self, program: &Path) -> anyhow::Result<()> {
+        let mut command = self.spec.command(System::Tidemark, program);
+        // In a process group of its own, the node does not get the terminal's Ctrl-C as well as
+        // the signal that we send it.
+        command.args(&self.flags).process_group(0);
+        let pid = self.process.insert(Process::spawn(command, &self.spec.log_path)?).id();
+        Ok(fs::write(self.spec.data_dir.with_extension("pid"), format!("{pid}\n"))?)
     }
 
     /// Waits for the node's end, and kills it at the deadline.
     fn ends_cleanly(&mut self, deadline: Instant) -> bool {
-        let Some(mut process) = self.process.take() else { return false };
-        while matches!(process.try_wait(), Ok(None)) && Instant::now() < deadline {
-            std::thread::sleep(POLL);
-        }
-        let _ = process.kill();
-        process.wait().is_ok_and(|status| status.success())
+        let limit = deadline.saturating_duration_since(Instant::now());
+        let status = self.process.take().and_then(|mut process| process.wait(limit));
+        status.is_some_and(|status| status.success())
     }
 
     /// Says, once, how the node ended.
     fn take_death(&mut self) -> Option<String> {
-        let status = self.process.as_mut()?.try_wait().ok()??;
+        let status = self.process.as_mut()?.exit_status()?;
         self.process = None;
-        let messages = fs::read_to_string(self.data_dir.with_extension("log")).unwrap_or_default();
+        let messages = fs::read_to_string(&self.spec.log_path).unwrap_or_default();
         let reason = messages.lines().last().and_then(|line| line.strip_prefix("tidemark: "));
         Some(match reason {
             Some(busy) if busy.contains("cannot listen") => {
-                format!("{}: {busy} with --base-port", self.name)
+                format!("{}: {busy} with --base-port", self.spec.name)
             }
-            Some(reason) => format!("{}: {reason}", self.name),
-            None => format!("{} has ended ({status})", self.name),
+            Some(reason) => format!("{}: {reason}", self.spec.name),
+            None => format!("{} has ended ({status})", self.spec.name),
         })
     }
 }

@@ -7,7 +7,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use tidemark_harness::cluster::node_name;
+use tidemark_cluster::node_name;
 
 /// Microseconds since the run began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use tidemark_cluster::remove_dir_if_present;
 use tidemark_faults::runner::run_dir;
 use tidemark_faults::trial::Report;
-use tidemark_harness::cluster::remove_dir_if_present;
 use tidemark_harness::mount::{Passage, can_mount};
 
 /// Kept after the test, since a failure's timeline is there.

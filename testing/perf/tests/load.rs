@@ -5,13 +5,14 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tidemark_bench::{Load, Plan};
+use tidemark_cluster::{Cluster, ClusterSpec, System};
 use tidemark_etcd::{Client, pb};
-use tidemark_harness::cluster::{Cluster, Spec, System};
 use tidemark_harness::runtime::runtime;
 
 fn etcd(nodes: usize) -> (Cluster, TempDir) {
     let dir = TempDir::new().unwrap();
-    let mut cluster = Cluster::new(Spec { nodes, ..Spec::new(System::Etcd, dir.path()) }).unwrap();
+    let mut cluster =
+        Cluster::new(ClusterSpec { nodes, ..ClusterSpec::new(System::Etcd, dir.path()) }).unwrap();
     cluster.start_all().unwrap();
     let (began, read) =
         (Instant::now(), pb::RangeRequest { key: "k".into(), ..Default::default() });

@@ -12,15 +12,15 @@ use std::fmt;
 use std::io::{BufRead, BufReader, Write, stdout};
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use serde::Serialize;
+use tidemark_cluster::Process;
 use tidemark_cluster::network::{BitRate, Network, NetworkSettings};
 
-use crate::child::Child;
 use crate::{Percentiles, Workload};
 
 const LOCAL_PEERS: usize = 5;
@@ -118,16 +118,8 @@ impl Floor {
         length: Duration,
         network: NetworkSettings,
     ) -> Result<Self> {
-        let mut command = Command::new(tidemark);
-        command.args(["floor", "--listen", "127.0.0.1:0", "--data-dir"]).arg(dir);
-        let peers = (0..LOCAL_PEERS).map(|_| Child::spawn(command.stdout(Stdio::piped())));
-        let mut peers = peers.collect::<Result<Vec<_>>>()?;
-        let address = |peer: &mut Child| {
-            let mut line = String::new();
-            BufReader::new(peer.0.stdout.as_mut().expect("piped above")).read_line(&mut line)?;
-            Ok(line.trim().strip_prefix(LISTENING).context("a peer did not start")?.to_owned())
-        };
-        let addresses = peers.iter_mut().map(address).collect::<Result<Vec<_>>>()?;
+        let peers = (0..LOCAL_PEERS).map(|_| start_peer(tidemark, dir));
+        let (_processes, addresses): (Vec<_>, Vec<_>) = peers.collect::<Result<_>>()?;
 
         let network = without_saturated_caps(network, rate as f64 * workload.mean_bytes());
         let mut links = Network::new(LOCAL_PEERS, &network);
@@ -153,6 +145,17 @@ impl Floor {
         let (p50_ms, p99_ms) = (quorum.p50_ms + call.p50_ms, quorum.p99_ms + call.p99_ms);
         Ok(Self { p50_ms, p99_ms, quorum, call, network: NetworkSettings::default() })
     }
+}
+
+/// Starts a peer on a free port, and returns its process and its address.
+fn start_peer(tidemark: &Path, dir: &Path) -> Result<(Process, String)> {
+    let mut command = Command::new(tidemark);
+    command.args(["floor", "--listen", "127.0.0.1:0", "--data-dir"]).arg(dir);
+    let (process, output) = Process::spawn_piped(command)?;
+    let mut line = String::new();
+    BufReader::new(output).read_line(&mut line)?;
+    let address = line.trim().strip_prefix(LISTENING).context("a peer did not start")?;
+    Ok((process, address.to_owned()))
 }
 
 /// The floor sends every byte from the leader to each follower. Under a cap that this would

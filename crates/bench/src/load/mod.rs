@@ -26,7 +26,7 @@ pub use self::plan::Plan;
 use self::request::Request;
 use self::session::Session;
 use self::tally::Tally;
-pub use self::traffic::{Traffic, Workload};
+pub use self::traffic::Traffic;
 use crate::crew::Crew;
 use crate::report::{Event, Point, Report};
 

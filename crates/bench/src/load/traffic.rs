@@ -1,6 +1,5 @@
 //! What is asked: the sizes, the mix of requests and the choice of keys.
 
-use std::fmt;
 use std::sync::Arc;
 
 use serde::Serialize;
@@ -8,6 +7,7 @@ use serde::Serialize;
 use super::key::{Class, Key, KeySpace};
 use super::request::Request;
 use super::value::Write;
+use crate::Workload;
 
 const CLAIM_SHARE: f64 = 0.4;
 const NEW_KEY_SHARE: f64 = 0.3;
@@ -19,52 +19,6 @@ const RECENT_KEYS: u64 = 256;
 const BIG_VALUE_BYTES: usize = 64 << 10;
 /// So many requests follow a big write on its connection.
 const REQUESTS_BEHIND_BIG: u32 = 4;
-
-/// The sizes of the values that are written.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
-#[serde(rename_all = "lowercase")]
-pub enum Workload {
-    /// 80% 200 B-1 KB, 17.5% 1-8 KB and 2.5% 8-64 KB: 1.7 KB on average.
-    #[default]
-    Harbor,
-    /// 200-300 B.
-    Small,
-}
-
-impl Workload {
-    /// The share, least size and greatest size of each band. Within one, sizes are log-uniform.
-    fn bands(self) -> &'static [(f64, f64, f64)] {
-        match self {
-            Self::Harbor => &[(0.8, 200., 1024.), (0.175, 1024., 8192.), (0.025, 8192., 65536.)],
-            Self::Small => &[(1.0, 200., 300.)],
-        }
-    }
-
-    /// The size of the average value.
-    pub fn mean_bytes(self) -> f64 {
-        self.bands().iter().map(|(share, low, high)| share * (high - low) / (high / low).ln()).sum()
-    }
-
-    fn draw_bytes(self, rng: &mut fastrand::Rng) -> usize {
-        let mut rest = rng.f64();
-        let mut bands = self.bands().iter();
-        let band = bands.find(|(share, ..)| {
-            rest -= share;
-            rest < 0.0
-        });
-        let (_, low, high) = band.unwrap_or(&self.bands()[0]);
-        (low * (high / low).powf(rng.f64())) as usize
-    }
-}
-
-impl fmt::Display for Workload {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Harbor => "harbor",
-            Self::Small => "small",
-        })
-    }
-}
 
 /// The shape of a load. Writes are 40% claims, 30% puts of new keys and 30% puts of hot keys.
 #[derive(Clone, Debug, Serialize, clap::Args)]
@@ -146,7 +100,7 @@ impl Generator {
             self.behind_big = REQUESTS_BEHIND_BIG;
             BIG_VALUE_BYTES
         } else {
-            self.traffic.workload.draw_bytes(&mut self.rng)
+            self.traffic.workload.sizes().draw(&mut self.rng)
         };
         Write { id: self.rng.u64(1..), value_bytes }
     }
@@ -184,19 +138,5 @@ impl Generator {
         let draw = self.rng.f64() * self.hot_weights.last().expect("there are hot keys");
         let rank = self.hot_weights.partition_point(|weight| *weight < draw);
         Key { class: Class::Hot, number: rank as u64 }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn harbor_values_average_1_7_kb() {
-        let mut rng = fastrand::Rng::with_seed(1);
-        let sizes: Vec<_> = (0..200_000).map(|_| Workload::Harbor.draw_bytes(&mut rng)).collect();
-        assert!(sizes.iter().all(|bytes| (200..=65536).contains(bytes)));
-        assert!((sizes.iter().sum::<usize>() / sizes.len()).abs_diff(1700) < 50);
-        assert!((Workload::Harbor.mean_bytes() - 1700.0).abs() < 20.0);
     }
 }

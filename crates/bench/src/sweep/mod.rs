@@ -13,8 +13,9 @@ use anyhow::{Context, Result};
 use clap::value_parser;
 use serde::Serialize;
 use tidemark_cluster::network::NetworkSettings;
+use tidemark_cluster::{Mode, System};
 
-use self::cluster::Cluster;
+use self::cluster::TemporaryCluster;
 use crate::chart::{Axis, Chart, Line, Panel};
 use crate::floor::Floor;
 use crate::report::COMMIT_P99_MS;
@@ -38,7 +39,7 @@ pub struct Args {
     pub seconds: u64,
     /// What to measure.
     #[arg(long, value_delimiter = ',', default_value = "strict,relaxed,etcd,floor")]
-    pub systems: Vec<System>,
+    pub systems: Vec<Subject>,
     /// The etcd server to compare with.
     #[arg(long, default_value = "etcd", value_name = "PROGRAM")]
     pub etcd: PathBuf,
@@ -56,7 +57,7 @@ pub struct Args {
 /// One line of the picture.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
-pub enum System {
+pub enum Subject {
     /// Tidemark, acknowledging what is flushed.
     Strict,
     /// Tidemark, acknowledging what is written.
@@ -69,7 +70,7 @@ pub enum System {
 
 #[derive(Serialize)]
 struct Point {
-    system: System,
+    system: Subject,
     rate: u64,
     served_per_second: f64,
     p50_ms: f64,
@@ -78,7 +79,7 @@ struct Point {
     sender_was_late: bool,
 }
 
-impl System {
+impl Subject {
     fn name(self) -> &'static str {
         match self {
             Self::Strict => "Tidemark strict",
@@ -120,29 +121,29 @@ pub fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
-fn measure(args: &Args, system: System, rate: u64) -> Result<Point> {
+fn measure(args: &Args, system: Subject, rate: u64) -> Result<Point> {
     let Args { workload, seconds, data_dir, .. } = args;
-    if system == System::Floor {
-        let (tidemark, length) = (std::env::current_exe()?, Duration::from_secs(*seconds));
-        let Floor { p50_ms, p99_ms, .. } = Floor::measure_locally(
-            &tidemark,
-            data_dir,
-            *workload,
-            rate,
-            length,
-            NetworkSettings::default(),
-        )?;
-        return Ok(Point {
-            system,
-            rate,
-            served_per_second: rate as f64,
-            p50_ms,
-            p99_ms,
-            sender_was_late: false,
-        });
-    }
-    let cluster = Cluster::start(system, &args.etcd, data_dir)?;
-    let endpoints = cluster.endpoints.join(",");
+    let tidemark = std::env::current_exe()?;
+    let start = |system, mode, binary| TemporaryCluster::start(system, mode, binary, data_dir);
+    let cluster = match system {
+        Subject::Strict => start(System::Tidemark, Mode::Strict, &tidemark)?,
+        Subject::Relaxed => start(System::Tidemark, Mode::Relaxed, &tidemark)?,
+        Subject::Etcd => start(System::Etcd, Mode::Strict, &args.etcd)?,
+        Subject::Floor => {
+            let (length, loopback) = (Duration::from_secs(*seconds), NetworkSettings::default());
+            let Floor { p50_ms, p99_ms, .. } =
+                Floor::measure_locally(&tidemark, data_dir, *workload, rate, length, loopback)?;
+            return Ok(Point {
+                system,
+                rate,
+                served_per_second: rate as f64,
+                p50_ms,
+                p99_ms,
+                sender_was_late: false,
+            });
+        }
+    };
+    let endpoints = cluster.endpoints().join(",");
     let plan = Plan::from_flags(&format!(
         "--endpoints {endpoints} --workload {workload} --rate {rate} --seconds {seconds} \
          --warm-up 1 --read-back 20000"
@@ -162,7 +163,7 @@ fn measure(args: &Args, system: System, rate: u64) -> Result<Point> {
 
 fn chart(args: &Args, points: &[Point]) -> Chart {
     let panel = |label, figure: fn(&Point) -> f64, limit| {
-        let line = |system: &System| {
+        let line = |system: &Subject| {
             let own =
                 points.iter().filter(|point| point.system == *system && !point.sender_was_late);
             let points = own.map(|point| (point.rate as f64, figure(point))).collect();

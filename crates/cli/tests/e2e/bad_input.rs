@@ -6,6 +6,7 @@ use bytes::Bytes;
 use etcd_client::{GetOptions, Txn, TxnOp};
 use fastrand::Rng;
 use prost::Message;
+use tidemark_cluster::NodeSpec;
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::{CallError, Client, Code, grpc, method, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -82,7 +83,7 @@ async fn garbage_on_any_port_is_harmless() {
     let (mut cluster, mut rng) = (Cluster::start(3, "").await, seeded());
     let openings: [&[u8]; 5] = [b"", b"GET / HTTP/1.1\r\n", PREFACE, b"\x16\x03\x01", &[0xff; 64]];
     let mut left_open = Vec::new();
-    for Node { client, peer, http, .. } in &cluster.nodes {
+    for Node { spec: NodeSpec { client, peer, http, .. }, .. } in &cluster.nodes {
         for (address, opening) in
             [client, peer, http].into_iter().flat_map(|it| openings.map(|op| (it, op)))
         {

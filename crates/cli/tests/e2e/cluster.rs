@@ -1,44 +1,27 @@
 //! A cluster of nodes on ports that no other test is using, and the record of what it acknowledged.
 
 use std::collections::BTreeMap;
-use std::net::TcpListener;
 
 use etcd_client::GetOptions;
 use tempfile::TempDir;
+use tidemark_cluster::PortRange;
 use tidemark_core::status::{Role, Status};
 
 use crate::node::Node;
 use crate::program::{eventually, init};
-
-/// A hundred ports, below those that the kernel gives to outgoing connections.
-pub struct Ports {
-    pub base: u16,
-    /// Whoever listens on the last one owns them all, in this process or another.
-    _claim: TcpListener,
-}
-
-impl Ports {
-    pub fn claim() -> Self {
-        let claim = |_| {
-            let base = 100 * fastrand::u16(230..320);
-            Some(Self { base, _claim: TcpListener::bind(("127.0.0.1", base + 99)).ok()? })
-        };
-        (0..10_000).find_map(claim).expect("no ports are free")
-    }
-}
 
 pub struct Cluster {
     pub nodes: Vec<Node>,
     /// Each key that [`Cluster::write`] was told is written, with its revision and value.
     pub acknowledged: BTreeMap<String, (i64, Vec<u8>)>,
     pub dir: TempDir,
-    pub ports: Ports,
+    pub ports: PortRange,
 }
 
 impl Cluster {
     /// Nodes `n1`, `n2`... on `host`, none of them started.
     pub fn plan(size: u16, host: &str, flags: &str) -> Self {
-        let (dir, ports) = (tempfile::tempdir().unwrap(), Ports::claim());
+        let (dir, ports) = (tempfile::tempdir().unwrap(), PortRange::claim().unwrap());
         let node = |k| Node::new(&format!("n{}", k + 1), dir.path(), host, ports.base + 10 * k);
         let mut nodes: Vec<_> = (0..size).map(node).collect();
         let members: Vec<_> = nodes.iter().map(|it| format!("{}={}", it.name, it.peer)).collect();

@@ -5,31 +5,27 @@
 
 use bytes::Bytes;
 use fastrand::Rng;
+use tidemark_cluster::{ClusterSpec, System};
 use tidemark_etcd::pb::compare::TargetUnion;
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::response_op::Response as Answer;
 use tidemark_etcd::pb::{self, KeyValue, ResponseHeader};
 use tidemark_etcd::{CallError, Client, Status};
 
-use crate::cluster::{Cluster, Ports};
-use crate::program::{PATIENCE, command, eventually};
+use crate::cluster::Cluster;
+use crate::program::{PATIENCE, eventually};
 
 const REQUESTS: usize = 4000;
 
 #[tokio::test]
 async fn random_requests_get_the_answers_that_etcd_gives() {
-    let (ports, dir) = (Ports::claim(), tempfile::tempdir().unwrap());
-    let [client, peer] = [0, 1].map(|offset| format!("http://127.0.0.1:{}", ports.base + offset));
-    let arguments = format!(
-        "--data-dir {} --listen-client-urls {client} --advertise-client-urls {client} \
-         --listen-peer-urls {peer} --initial-advertise-peer-urls {peer} \
-         --initial-cluster default={peer}",
-        dir.path().display()
-    );
-    let _etcd = command("etcd", &arguments).stderr(std::process::Stdio::null()).spawn().unwrap();
+    let dir = tempfile::tempdir().unwrap();
+    let spec = ClusterSpec { nodes: 1, ..ClusterSpec::new(System::Etcd, dir.path()) };
+    let mut etcd_cluster = tidemark_cluster::Cluster::new(spec).unwrap();
+    etcd_cluster.start_new().unwrap();
     // An election would fail a request, and nothing here is tried twice.
     let cluster = Cluster::start(3, "--election-timeout 5s").await;
-    let mut etcd = Side::new(&[&client]).await;
+    let mut etcd = Side::new(&[&etcd_cluster.nodes()[0].client]).await;
     let mut ours = Side::new(&[0, 1, 2].map(|node| cluster.nodes[node].client.as_str())).await;
 
     let seed = std::env::var("SEED").map_or_else(|_| fastrand::u64(..), |it| it.parse().unwrap());

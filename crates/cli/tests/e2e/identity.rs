@@ -67,14 +67,14 @@ async fn a_disk_of_another_cluster_is_refused_and_keeps_its_data() {
     theirs.write(20, 10).await;
     ours.nodes[2].stop().await;
     theirs.nodes[2].stop().await;
-    std::mem::swap(&mut ours.nodes[2].data_dir, &mut theirs.nodes[2].data_dir);
+    ours.nodes[2].swap_disks(&mut theirs.nodes[2]);
     ours.nodes[2].start();
     let says_why = |why: &String| why.contains("cluster");
     ours.nodes[2].await_status("why", |it| it.waiting.iter().any(says_why)).await;
     assert_stays_out(&ours.nodes[2]).await;
     ours.nodes[2].stop().await;
 
-    std::mem::swap(&mut ours.nodes[2].data_dir, &mut theirs.nodes[2].data_dir);
+    ours.nodes[2].swap_disks(&mut theirs.nodes[2]);
     for cluster in [&mut ours, &mut theirs] {
         cluster.start_all().await;
         cluster.assert_nothing_is_lost().await;

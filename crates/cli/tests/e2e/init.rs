@@ -151,8 +151,8 @@ async fn an_empty_disk_does_not_join_a_copy_that_dials_it_from_another_address()
     cluster.nodes[1].kill();
     replace_disks(&mut cluster.nodes[..1]);
 
-    let mut copy = Node::new("n2", cluster.dir.path(), "127.0.0.1", cluster.ports.base + 50);
-    copy.data_dir = cluster.dir.path().join("copy");
+    let mut copy = Node::new("copy", cluster.dir.path(), "127.0.0.1", cluster.ports.base + 50);
+    copy.spec.name = "n2".into();
     copy.flags = format!("--initial-cluster n1={},n2={}", cluster.nodes[0].peer, copy.peer);
     let paths = format!("-a {} {}", cluster.nodes[1].data_dir.display(), copy.data_dir.display());
     crate::program::run(&mut crate::program::command("cp", &paths), "").await.unwrap();

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::BytesMut;
+use tidemark_cluster::PortRange;
 use tidemark_core::{Allowance, Operation, PeerMessage};
 use tidemark_etcd::Tls;
 use tidemark_etcd::pb::PutRequest;
@@ -12,7 +13,6 @@ use tidemark_replica::DiskId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::cluster::Ports;
 use crate::node::Node;
 use crate::program::patiently;
 
@@ -31,7 +31,7 @@ pub struct Opening {
 impl Opening {
     /// Records them from a real node with that name, so that they follow the protocol as it changes.
     pub async fn record(name: &str) -> Self {
-        let (dir, ports) = (tempfile::tempdir().unwrap(), Ports::claim());
+        let (dir, ports) = (tempfile::tempdir().unwrap(), PortRange::claim().unwrap());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut node = Node::new(name, dir.path(), "127.0.0.1", ports.base);
         let recorder = listener.local_addr().unwrap();

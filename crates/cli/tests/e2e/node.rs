@@ -1,10 +1,12 @@
 //! One `tidemark serve`.
 
 use std::fs;
-use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus};
+use std::ops::Deref;
+use std::path::Path;
+use std::process::{Command, ExitStatus};
 
 use rustix::process::{Pid, Signal, kill_process};
+use tidemark_cluster::{NodeSpec, Process, System};
 use tidemark_core::status::Status;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -15,40 +17,39 @@ use crate::program::{TIDEMARK, eventually};
 const SMALL: &str =
     "--segment-size 4MiB --log-retain 16MiB --memory-limit 128MiB --election-timeout 1s";
 
+/// It dereferences to its [`NodeSpec`], which has its name, addresses and paths.
 pub struct Node {
-    pub name: String,
-    pub client: String,
-    pub peer: String,
-    pub http: String,
-    pub data_dir: PathBuf,
+    pub spec: NodeSpec,
     /// Added to its command line, where a later flag overrides an earlier one.
     pub flags: String,
-    process: Option<Child>,
+    process: Option<Process>,
+}
+
+impl Deref for Node {
+    type Target = NodeSpec;
+
+    fn deref(&self) -> &NodeSpec {
+        &self.spec
+    }
 }
 
 impl Node {
     pub fn new(name: &str, dir: &Path, host: &str, port: u16) -> Self {
-        let [client, peer, http] = [0, 1, 2].map(|offset| format!("{host}:{}", port + offset));
-        let (name, data_dir) = (name.to_owned(), dir.join(name));
-        Self { name, client, peer, http, data_dir, flags: String::new(), process: None }
+        let runtime_dir = Some(dir.join(format!("{name}.run")));
+        let spec = NodeSpec { runtime_dir, ..NodeSpec::on_ports(name, dir, host, port) };
+        Self { spec, flags: String::new(), process: None }
     }
 
+    /// Its whole command line, separated by spaces.
     pub fn arguments(&self) -> String {
-        let Self { name, client, peer, http, flags, .. } = self;
-        let dir = self.data_dir.display();
-        format!(
-            "serve --die-with-parent --name {name} --data-dir {dir} --runtime-dir {dir}.run \
-             --listen-client {client} --listen-peer {peer} --listen-http {http} {SMALL} {flags}"
-        )
+        format!("{} {SMALL} {}", self.spec.arguments(System::Tidemark).join(" "), self.flags)
     }
 
     pub fn start(&mut self) {
         assert!(self.process.is_none(), "{} is running", self.name);
-        let path = self.data_dir.with_extension("log");
-        let messages = fs::OpenOptions::new().create(true).append(true).open(path).unwrap();
         let mut command = Command::new(TIDEMARK);
-        command.args(self.arguments().split_whitespace()).stderr(messages);
-        self.process = Some(command.spawn().unwrap());
+        command.args(self.arguments().split_whitespace());
+        self.process = Some(Process::spawn(command, &self.log_path).unwrap());
     }
 
     pub fn is_started(&self) -> bool {
@@ -60,14 +61,11 @@ impl Node {
     }
 
     pub fn signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(self.process.as_ref().unwrap()), signal).unwrap();
+        kill_process(Pid::from_raw(self.pid().cast_signed()).unwrap(), signal).unwrap();
     }
 
     pub fn kill(&mut self) {
-        if let Some(mut process) = self.process.take() {
-            process.kill().unwrap();
-            process.wait().unwrap();
-        }
+        self.process = None;
     }
 
     /// Sends SIGTERM, and expects a clean end.
@@ -78,8 +76,7 @@ impl Node {
 
     pub async fn exit(&mut self) -> ExitStatus {
         let process = self.process.as_mut().unwrap();
-        let status =
-            eventually("its end", async || process.try_wait().unwrap().ok_or("alive")).await;
+        let status = eventually("its end", async || process.exit_status().ok_or("alive")).await;
         self.process = None;
         status
     }
@@ -90,9 +87,15 @@ impl Node {
         fs::remove_dir_all(self.data_dir.with_extension("run")).unwrap();
     }
 
+    /// Gives each of two stopped nodes the other's directories.
+    pub fn swap_disks(&mut self, other: &mut Self) {
+        std::mem::swap(&mut self.spec.data_dir, &mut other.spec.data_dir);
+        std::mem::swap(&mut self.spec.runtime_dir, &mut other.spec.runtime_dir);
+    }
+
     /// All that it has logged, across restarts.
     pub fn messages(&self) -> String {
-        fs::read_to_string(self.data_dir.with_extension("log")).unwrap_or_default()
+        fs::read_to_string(&self.log_path).unwrap_or_default()
     }
 
     pub async fn await_message(&self, words: &str) {

@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 use etcd_client::{Client, Compare, CompareOp, GetOptions, Txn, TxnOp, TxnOpResponse};
 use futures_util::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
+use tidemark_cluster::PortRange;
 use tidemark_core::status::Role;
 
-use crate::cluster::{Cluster, Ports};
+use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{
     TIDEMARK, assert_says, command, etcdctl, eventually, patiently, repository, run,
@@ -208,7 +209,7 @@ async fn the_python_example_retries_a_timed_out_claim_safely() {
     // With both followers frozen, the claim stays in the leader's log, uncommitted.
     let followers = cluster.nodes.iter().filter(|node| node.name != leader.name);
     followers.clone().for_each(|node| node.signal(Signal::STOP));
-    let unused = Ports::claim();
+    let unused = PortRange::claim().unwrap();
     let book = |buyer: &str| {
         // Debian's Python, which is the one that has Debian's client.
         let mut python = command("/usr/bin/python3", "");

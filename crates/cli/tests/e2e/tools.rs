@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use tidemark_cluster::{NodeSpec, PortRange};
 use tidemark_core::status::Status;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
-use crate::cluster::{Cluster, Ports};
+use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{
     TIDEMARK, assert_says, command, etcdctl, eventually, patiently, repository, run, tidemark,
@@ -39,7 +40,7 @@ pub fn flip_a_bit(path: &Path, offset: u64) {
 
 #[tokio::test]
 async fn dev_runs_a_process_a_node_and_ctrl_c_stops_them_all() {
-    let (ports, dir) = (Ports::claim(), tempfile::tempdir().unwrap());
+    let (ports, dir) = (PortRange::claim().unwrap(), tempfile::tempdir().unwrap());
     let arguments = format!(
         "dev --nodes 3 --base-port {} --durability relaxed --segment-size 4MiB --data-dir",
         ports.base
@@ -65,7 +66,7 @@ async fn dev_runs_a_process_a_node_and_ctrl_c_stops_them_all() {
 
 #[tokio::test]
 async fn dev_leaves_to_the_variables_what_it_was_not_given() {
-    let ports = Ports::claim();
+    let ports = PortRange::claim().unwrap();
     for variable in ["TIDEMARK_SEGMENT_SIZE", "TIDEMARK_LOG_RETAIN", "TIDEMARK_DURABILITY"] {
         let dir = tempfile::tempdir().unwrap();
         let arguments = format!("dev --nodes 1 --base-port {} --data-dir", ports.base);
@@ -77,7 +78,7 @@ async fn dev_leaves_to_the_variables_what_it_was_not_given() {
 
 #[tokio::test]
 async fn the_demonstration_sells_each_slot_once() {
-    let (ports, dir) = (Ports::claim(), tempfile::tempdir().unwrap());
+    let (ports, dir) = (PortRange::claim().unwrap(), tempfile::tempdir().unwrap());
     let demo = async |arguments| {
         let mut demo = command(repository("scripts/demo"), arguments);
         demo.env("TIDEMARK", TIDEMARK).env("DEMO_DIR", dir.path().join("demo"));
@@ -232,7 +233,7 @@ async fn bench_checks_its_answers_and_draws_a_plot() {
 #[tokio::test]
 async fn flags_override_variables_and_variables_the_file() {
     let cluster = Cluster::plan(1, "127.0.0.1", "");
-    let node @ Node { client, peer, http, .. } = &cluster.nodes[0];
+    let node @ Node { spec: NodeSpec { client, peer, http, .. }, .. } = &cluster.nodes[0];
     let (dir, file) = (node.data_dir.display(), cluster.dir.path().join("tidemark.toml"));
     let settings = format!(
         "name = 'file'\ndata-dir = '{dir}'\nruntime-dir = '{dir}.run'\ndurability = 'strict'\n\

@@ -10,6 +10,7 @@
 //! emulated, and a lost packet is only a stall.
 
 mod link;
+mod rate;
 mod relay;
 mod settings;
 
@@ -23,8 +24,10 @@ use parking_lot::{Mutex, MutexGuard};
 
 pub use self::link::LinkConditions;
 use self::link::{PACKET_BYTES, Transmitter};
+pub use self::rate::BitRate;
 use self::relay::{CHUNK_BYTES_MAX, Relay, TimerLag};
-pub use self::settings::{BitRate, NetworkSettings};
+pub use self::settings::NetworkSettings;
+use crate::{Cluster, Route};
 
 /// On a capped link, bytes cross in chunks that take about this long to transmit.
 const CHUNK_TIME: Duration = Duration::from_micros(250);
@@ -78,6 +81,16 @@ impl Network {
         let network = Self { links: Arc::new(links), listeners: Vec::new() };
         network.reset(settings);
         network
+    }
+
+    /// Makes the network of a proxied Tidemark cluster, with a proxy on each of its routes.
+    pub fn for_cluster(cluster: &Cluster, settings: &NetworkSettings) -> io::Result<Self> {
+        let mut network = Self::new(cluster.nodes().len(), settings);
+        for &Route { from, to, listen, target } in cluster.routes() {
+            let from = from.ok_or_else(|| io::Error::other("links cannot be emulated for etcd"))?;
+            network.add_proxy(listen, from, to, target)?;
+        }
+        Ok(network)
     }
 
     /// Listens at `address` for the connections that node `from` makes to node `to`, and forwards

@@ -13,7 +13,7 @@ use crate::history::Blackout;
 use crate::load::CALL_TIMEOUT;
 use crate::runner::NODES;
 use crate::trial::{Report, Trial};
-use tidemark_harness::cluster::{Init, Tier};
+use tidemark_cluster::{Init, Mode};
 
 const TICK: Duration = Duration::from_millis(50);
 /// After this long without an acknowledgement, every call from before the silence has ended.
@@ -52,7 +52,7 @@ fn drive(plan: &Plan<'_>, cluster: usize) -> Result<Report> {
     let seats: Vec<_> = (0..NODES).map(|node| plan.seat(cluster, node, Path::new(""))).collect();
     let mut trial = Trial::begin(terms, &seats, &plan.args.cluster_dir(cluster))?;
     trial.timeline.note(format!("the nodes are at {}", seats[0].members.join(" ")));
-    let may_lose = plan.args.spread.blackouts && terms.tier == Tier::Relaxed;
+    let may_lose = plan.args.spread.blackouts && terms.tier == Mode::Relaxed;
     let shows_progress = plan.clusters_driven().next() == Some(cluster);
 
     let (mut writes, mut last_write, mut last_shown) = (0, None, trial.clock.now());

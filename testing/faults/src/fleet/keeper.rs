@@ -12,7 +12,7 @@ use rustix::process::Signal;
 use super::journal::{Event, Journal};
 use super::plan::{Order, Plan};
 use crate::runner::{inspection, node_arguments};
-use tidemark_harness::cluster::{Process, Seat, System, remove_dir_if_present, runtime_root};
+use tidemark_cluster::{NodeSpec, Process, System, remove_dir_if_present, runtime_root};
 
 const TICK: Duration = Duration::from_millis(20);
 /// A node that exits by itself is left down this long, so that it cannot flood the journal.
@@ -22,7 +22,7 @@ const BLOCK_ENTRIES: u64 = 256;
 struct Node {
     cluster: usize,
     number: usize,
-    seat: Seat,
+    seat: NodeSpec,
     process: Option<Process>,
     doing: Order,
     down_until: Duration,
@@ -90,10 +90,11 @@ impl Node {
             (Order::Run, Some(process)) => process.signal(Signal::CONT),
             (Order::Run, None) => {
                 let (args, seat) = (plan.args, &self.seat);
-                fs::create_dir_all(&seat.runtime_dir)?;
-                let mut arguments = seat.arguments(System::Tidemark, args.terms(cluster).tier);
-                arguments.extend(node_arguments(args.rate));
-                self.process = Some(Process::spawn(&args.binary(), &arguments, &seat.log_path)?);
+                seat.runtime_dir.iter().try_for_each(fs::create_dir_all)?;
+                let mut command = seat.command(System::Tidemark, &args.binary());
+                command.arg(format!("--durability={}", args.terms(cluster).tier));
+                command.args(node_arguments(args.rate));
+                self.process = Some(Process::spawn(command, &seat.log_path)?);
             }
         }
         self.doing = order;

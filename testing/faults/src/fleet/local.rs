@@ -2,7 +2,6 @@
 //!
 //! A cluster's proxies and clients take over a hundred descriptors, so one process would run out.
 
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -10,7 +9,7 @@ use anyhow::{Result, ensure};
 use super::Args;
 use crate::runner::{self, Run};
 use crate::trial::{Report, Summary};
-use tidemark_harness::cluster::{MMAP_THRESHOLD, Process};
+use tidemark_cluster::{Process, command_that_dies_with_parent};
 
 const CLUSTERS_PER_PROCESS: usize = 25;
 /// Starting a node costs as much as running it for many seconds, so faults are spaced out.
@@ -66,18 +65,18 @@ pub(super) fn run(args: &Args) -> Result<()> {
 
 fn spawn_share(args: &Args, share: &[Run]) -> Result<Process> {
     let first = &share[0];
+    let mut command = command_that_dies_with_parent(std::env::current_exe()?);
     // Each FUSE thread has a 16 MiB buffer, nearly all unused. Left to itself, glibc soon takes
-    // those from the heap and zeroes them, which makes 300 MB a cluster.
-    let mut arguments = vec![format!("{MMAP_THRESHOLD}={}", 4 << 20)];
-    arguments.extend([std::env::current_exe()?.display().to_string(), "run".to_owned()]);
-    arguments.extend(first.flags());
-    arguments.extend(args.tier.map(|tier| format!("--tier={tier}")));
-    arguments.extend([
+    // those from the heap and zeroes them, which makes 300 MB a cluster. The nodes inherit this
+    // setting but are not affected, since they use mimalloc.
+    command.env("MALLOC_MMAP_THRESHOLD_", (4 << 20).to_string());
+    command.arg("run").args(first.flags()).args(args.tier.map(|tier| format!("--tier={tier}")));
+    command.args([
         format!("--runs={}", share.len()),
         format!("--jobs={}", share.len()),
         format!("--binary={}", first.binary.display()),
         format!("--out={}", args.out.display()),
     ]);
     let output = args.out.join(format!("from-seed-{}.txt", first.terms.seed));
-    Process::spawn(Path::new("env"), &arguments, &output)
+    Process::spawn(command, &output)
 }

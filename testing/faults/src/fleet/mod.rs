@@ -24,7 +24,7 @@ use self::plan::Plan;
 use crate::load::Sizes;
 use crate::runner::{self, Disks};
 use crate::trial::Terms;
-use tidemark_harness::cluster::{System, Tier};
+use tidemark_cluster::{Mode, System};
 
 /// Runs many clusters under load and faults, on this machine or on many, and merges the verdicts.
 #[derive(Clone, Debug, clap::Args)]
@@ -43,7 +43,7 @@ pub struct Args {
     pub rate: u32,
     /// [default: strict for an even seed, relaxed for an odd one]
     #[arg(long)]
-    pub tier: Option<Tier>,
+    pub tier: Option<Mode>,
     /// The server [default: tidemark beside this program]
     #[arg(long)]
     pub binary: Option<PathBuf>,

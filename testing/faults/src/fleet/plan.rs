@@ -11,7 +11,7 @@ use fastrand::Rng;
 
 use super::Args;
 use crate::runner::NODES;
-use tidemark_harness::cluster::{Seat, node_name};
+use tidemark_cluster::{NodeSpec, node_name};
 
 /// Each cluster has one fault of its own in each such period, after a first that is left quiet.
 const PERIOD: Duration = Duration::from_secs(8);
@@ -84,17 +84,17 @@ impl<'a> Plan<'a> {
     }
 
     /// A node as others reach it.
-    pub fn seat(&self, cluster: usize, node: usize, runtime_root: &Path) -> Seat {
+    pub fn seat(&self, cluster: usize, node: usize, runtime_root: &Path) -> NodeSpec {
         let own_dir = format!("{cluster}-{}", node_name(node));
         let at = |node, service| self.address(cluster, node, service);
-        Seat {
+        NodeSpec {
             name: node_name(node),
             client: at(node, 0),
             peer: at(node, 1),
             http: at(node, 2),
             members: (0..NODES).map(|member| at(member, 1)).collect(),
             data_dir: self.data_dir().join(&own_dir),
-            runtime_dir: runtime_root.join(&own_dir),
+            runtime_dir: Some(runtime_root.join(&own_dir)),
             log_path: self.args.cluster_dir(cluster).join(format!("{}.log", node_name(node))),
         }
     }

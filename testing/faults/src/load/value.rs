@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidemark_bench::SizeDistribution;
 
 const NAME_BYTES: usize = 4;
 const OFFSETS: usize = 1 << 20;
@@ -51,14 +52,12 @@ impl Sizes {
 
     fn body(self, id: u32) -> &'static [u8] {
         let mut rng = fastrand::Rng::with_seed(id.into());
-        let (low, high) = match (self, rng.u32(..1000)) {
-            (Self::Light, ..960) => (200.0, 300.0),
-            (Self::Harbor, ..800) => (200.0, 1024.0),
-            (Self::Light, ..998) | (Self::Harbor, ..975) => (1024.0, 8192.0),
-            (Self::Churn, _) => (2048.0, 32768.0),
-            _ => (8192.0_f64, VALUE_BYTES_MAX as f64),
+        let distribution = match self {
+            Self::Light => SizeDistribution::LIGHT,
+            Self::Harbor => SizeDistribution::HARBOR,
+            Self::Churn => SizeDistribution::LARGE,
         };
-        let length = (low * (high / low).powf(rng.f64())) as usize;
+        let length = distribution.draw(&mut rng);
         &NOISE[rng.usize(..OFFSETS)..][..length - NAME_BYTES]
     }
 }

@@ -16,7 +16,7 @@ use super::stage::Stage;
 use crate::check::Promise;
 use crate::history::Amnesia;
 use crate::trial::{RECOVERY_LIMIT, Terms};
-use tidemark_harness::cluster::{node_name, remove_dir_if_present};
+use tidemark_cluster::{node_name, remove_dir_if_present};
 
 /// The most that is damaged of a tail, as a power of two.
 const TAIL_BYTES_LOG2_MAX: u32 = 20;

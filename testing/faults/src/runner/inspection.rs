@@ -9,7 +9,7 @@ use serde::Deserialize;
 
 use super::stage::{ALL, MAJORITY, NODES, Stage};
 use crate::check::Promise;
-use tidemark_harness::cluster::node_name;
+use tidemark_cluster::node_name;
 
 /// The part of `inspect --json` that the promises speak of.
 #[derive(Clone, Debug, Deserialize)]

@@ -11,7 +11,7 @@ use super::stage::{FLUSH_TIME, Life, MAJORITY, Stage, names};
 use crate::check::Promise;
 use crate::history::Blackout;
 use crate::trial::SERVICE_LIMIT;
-use tidemark_harness::cluster::node_name;
+use tidemark_cluster::node_name;
 use tidemark_harness::mount::Mount;
 
 const DISK_FAULTS: [Fault; 3] = [Fault::Read, Fault::Write, Fault::Flush];

@@ -27,7 +27,7 @@ pub use self::run::{Disks, Run};
 pub use self::stage::NODES;
 use crate::load::Sizes;
 use crate::trial::Terms;
-use tidemark_harness::cluster::{System, Tier};
+use tidemark_cluster::{Mode, System};
 use tidemark_harness::mount::Mount;
 
 /// Runs five nodes under load and faults, and checks what clients saw against every promise.
@@ -53,7 +53,7 @@ pub struct Args {
     pub story: Vec<String>,
     /// [default: strict for an even seed, relaxed for an odd one]
     #[arg(long)]
-    pub tier: Option<Tier>,
+    pub tier: Option<Mode>,
     /// Writes a second, with a third as many reads beside them
     #[arg(long, default_value_t = 5000, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
@@ -80,8 +80,8 @@ pub fn story_names() -> impl Iterator<Item = &'static str> {
 }
 
 /// The tier that a seed stands for, unless one is asked for.
-pub fn tier_of(seed: u64) -> Tier {
-    if seed.is_multiple_of(2) { Tier::Strict } else { Tier::Relaxed }
+pub fn tier_of(seed: u64) -> Mode {
+    if seed.is_multiple_of(2) { Mode::Strict } else { Mode::Relaxed }
 }
 
 /// Flags that make a node small, so that it trims, flushes and outruns a laggard within seconds.
@@ -116,7 +116,7 @@ pub fn run(args: &Args) -> Result<()> {
     let &Args { system, rate, sizes, .. } = args;
     let is_tidemark = system == System::Tidemark;
     let runs = (args.seed..args.seed + args.runs).map(|seed| {
-        let tier = if is_tidemark { args.tier.unwrap_or(tier_of(seed)) } else { Tier::Strict };
+        let tier = if is_tidemark { args.tier.unwrap_or(tier_of(seed)) } else { Mode::Strict };
         Run {
             terms: Terms { system, tier, seed, rate, sizes },
             binary: args.binary.clone().unwrap_or_else(|| system.binary()),

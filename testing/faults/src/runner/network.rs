@@ -23,16 +23,16 @@ impl Stage {
 
     /// Mends every link. What was held arrives late or, half of the time, never.
     pub fn mend(&mut self) {
-        let (links, reset) = (self.machines.cluster.links(), self.rng.bool());
+        let (links, reset) = (&self.machines.partitions, self.rng.bool());
         let is_cut = |&node: &usize| ALL.into_iter().any(|to| links.is_cut(node, to));
         let cut: Vec<_> = ALL.into_iter().filter(is_cut).collect();
         if cut.is_empty() {
             return;
         }
         self.end_isolations();
-        let links = self.machines.cluster.links();
+        let links = &self.machines.partitions;
         cut.into_iter().filter(|_| reset).for_each(|node| links.reset(node));
-        links.mend_all();
+        links.restore_all();
         self.begin_isolations();
         let held = if reset { "is lost" } else { "arrives late" };
         self.trial.timeline.note(format!("  the network is mended; what it held {held}"));
@@ -40,7 +40,7 @@ impl Stage {
 
     /// Breaks every connection between this node and its peers.
     pub fn reset_connections(&mut self, node: usize) {
-        self.machines.cluster.links().reset(node);
+        self.machines.partitions.reset(node);
         self.record("connections reset", &[node], "");
     }
 
@@ -67,7 +67,7 @@ impl Stage {
     fn cut_links(&mut self, from: &[usize], to: &[usize]) {
         for &from in from {
             for &to in to {
-                self.machines.cluster.links().cut(from, to);
+                self.machines.partitions.cut(from, to);
             }
         }
         self.begin_isolations();
@@ -75,7 +75,7 @@ impl Stage {
 
     /// How many live nodes are joined to this one, itself included.
     fn reach(&self, node: usize) -> usize {
-        let links = self.machines.cluster.links();
+        let links = &self.machines.partitions;
         let is_live = |node: usize| matches!(self.lives[node], Life::Running | Life::Pausing);
         let joined = |a, b| is_live(a) && is_live(b) && !(links.is_cut(a, b) && links.is_cut(b, a));
         let mut reached = vec![node];

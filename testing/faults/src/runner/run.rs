@@ -15,7 +15,7 @@ use crate::check::Promise;
 use crate::history::Time;
 use crate::load::Sizes;
 use crate::trial::{Report, Terms};
-use tidemark_harness::cluster::{Spec, System, node_name, remove_dir_if_present};
+use tidemark_cluster::{ClusterSpec, System, node_name, remove_dir_if_present};
 use tidemark_harness::mount::{self, Passage};
 
 /// What the nodes keep their files on.
@@ -56,13 +56,13 @@ impl Run {
     pub fn play(&self, progress: &dyn Fn(&str, u64)) -> Result<Report> {
         let deck = self.deck()?;
         self.clear_dir()?;
-        let spec = Spec {
+        let spec = ClusterSpec {
             binary: self.binary.clone(),
-            tier: self.terms.tier,
+            mode: self.terms.tier,
             nodes: NODES,
             arguments: self.arguments.clone(),
             proxied: true,
-            ..Spec::new(self.terms.system, std::path::absolute(&self.dir)?)
+            ..ClusterSpec::new(self.terms.system, std::path::absolute(&self.dir)?)
         };
         let mut stage = Stage::new(spec, self.terms, self.disks != Disks::Plain)?;
         let played = self.play_deck(&mut stage, deck, progress);

@@ -15,8 +15,9 @@ use super::inspection::Inspections;
 use crate::check::Promise;
 use crate::history::Time;
 use crate::trial::{RECOVERY_LIMIT, SERVICE_LIMIT, Terms, Trial};
-use tidemark_harness::cluster::{Cluster, Spec, System, Tier, node_name};
+use tidemark_cluster::{Cluster, ClusterSpec, Mode, System, node_name};
 use tidemark_harness::mount::Mount;
+use tidemark_harness::partitions::Partitions;
 
 /// Every story is written for five nodes.
 pub const NODES: usize = 5;
@@ -51,6 +52,7 @@ pub(super) enum Life {
 /// be unmounted under a process, so the order of teardown is spelt out.
 pub(super) struct Machines {
     pub cluster: Cluster,
+    pub partitions: Partitions,
     /// Empty when the nodes run on plain directories.
     pub mounts: Vec<Mount>,
 }
@@ -84,7 +86,7 @@ pub(super) struct Stage {
 
 impl Stage {
     /// Sets everything up, and starts the load but no node.
-    pub fn new(spec: Spec, terms: Terms, mounted: bool) -> Result<Self> {
+    pub fn new(spec: ClusterSpec, terms: Terms, mounted: bool) -> Result<Self> {
         let mut rng = Rng::with_seed(terms.seed);
         let cluster = Cluster::new(spec)?;
         let mut mounts = Vec::new();
@@ -94,8 +96,8 @@ impl Stage {
             mounts.push(mount);
         }
         Ok(Self {
-            trial: Trial::begin(terms, cluster.seats(), &cluster.spec().dir)?,
-            machines: Machines { cluster, mounts },
+            trial: Trial::begin(terms, cluster.nodes(), &cluster.spec().dir)?,
+            machines: Machines { partitions: Partitions::new(&cluster)?, cluster, mounts },
             rng,
             lives: [Life::Stopped; NODES],
             disk_is_bad: [false; NODES],
@@ -108,7 +110,7 @@ impl Stage {
     }
 
     pub fn is_strict(&self) -> bool {
-        self.trial.terms.tier == Tier::Strict
+        self.trial.terms.tier == Mode::Strict
     }
 
     pub fn is_tidemark(&self) -> bool {
@@ -120,7 +122,7 @@ impl Stage {
     }
 
     pub fn data_dir(&self, node: usize) -> &Path {
-        &self.machines.cluster.seats()[node].data_dir
+        &self.machines.cluster.nodes()[node].data_dir
     }
 
     /// Counts a fault of this kind, and puts it on the timeline.
@@ -235,7 +237,7 @@ impl Stage {
 
     /// Everything that the node has printed, across restarts.
     pub fn output(&self, node: usize) -> String {
-        let output = fs::read(&self.machines.cluster.seats()[node].log_path).unwrap_or_default();
+        let output = fs::read(&self.machines.cluster.nodes()[node].log_path).unwrap_or_default();
         String::from_utf8_lossy(&output).into_owned()
     }
 }

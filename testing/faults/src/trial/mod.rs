@@ -17,8 +17,9 @@ pub use self::timeline::Timeline;
 use crate::check::{Promise, Violation, Violations, check};
 use crate::history::{Clock, History, Operation, Time};
 use crate::load::{Load, REGISTERS, Sizes};
-use tidemark_harness::cluster::{Seat, System, Tier, node_name};
+use tidemark_cluster::{Mode, NodeSpec, System, node_name};
 use tidemark_harness::runtime::runtime;
+use tidemark_harness::status::status_page;
 
 /// How long a cluster with a healthy majority may take to acknowledge a write. Speed is the
 /// benchmarks' business: these limits only tell "slow" from "never", on a busy machine too.
@@ -38,7 +39,7 @@ pub struct Terms {
     /// Tidemark or etcd.
     pub system: System,
     /// The cluster's tier.
-    pub tier: Tier,
+    pub tier: Mode,
     /// The seed of the load.
     pub seed: u64,
     /// Writes a second.
@@ -70,7 +71,7 @@ pub struct Trial {
 
 impl Trial {
     /// Starts the load on these nodes, running or not, and keeps its files in `dir`.
-    pub fn begin(terms: Terms, seats: &[Seat], dir: &Path) -> anyhow::Result<Self> {
+    pub fn begin(terms: Terms, seats: &[NodeSpec], dir: &Path) -> anyhow::Result<Self> {
         let Terms { system, tier, seed, rate, sizes } = terms;
         let clock = Clock::start();
         fs::create_dir_all(dir)?;
@@ -116,7 +117,7 @@ impl Trial {
         self.timeline.note(format!("BROKEN, \"{promise}\": {story}"));
         self.violations.add(promise, self.clock.now(), story);
         for (node, address) in self.http.iter().enumerate() {
-            let page = runtime().block_on(monitor::status_page(address));
+            let page = runtime().block_on(status_page(address, monitor::ASK_TIMEOUT));
             let page = page.as_deref().map_or("does not answer", str::trim);
             self.timeline.note(format!("    {}: {page}", node_name(node)));
         }

@@ -7,17 +7,16 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tidemark_etcd::Client;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tidemark_harness::status::status_page;
 use tokio::task::JoinSet;
 
 use super::Timeline;
 use crate::check::{Promise, Violations};
 use crate::history::{Clock, Time};
-use tidemark_harness::cluster::{Seat, System, node_name};
+use tidemark_cluster::{NodeSpec, System, node_name};
 use tidemark_harness::runtime::runtime;
 
-const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A node's latest account of itself.
 #[derive(Clone, Debug, Default)]
@@ -99,7 +98,7 @@ pub struct Monitor {
 
 impl Monitor {
     pub(super) fn start(
-        seats: &[Seat],
+        seats: &[NodeSpec],
         system: System,
         period: Duration,
         clock: Clock,
@@ -224,22 +223,12 @@ impl Detail {
 async fn ask(client: &Client, http: Option<&str>, at: Time) -> Option<View> {
     let status = client.status().await.ok()?;
     let detail = match http {
-        Some(address) => Some(serde_json::from_str(&status_page(address).await?).ok()?),
+        Some(address) => {
+            Some(serde_json::from_str(&status_page(address, ASK_TIMEOUT).await?).ok()?)
+        }
         None => None,
     };
     let (member, leader) = (status.header?.member_id, status.leader);
     let (term, applied) = (status.raft_term, status.raft_applied_index);
     Some(View { at, member, leader, term, applied, detail })
-}
-
-/// The body of a node's `/status`.
-pub(super) async fn status_page(address: &str) -> Option<String> {
-    let fetch = async {
-        let mut stream = TcpStream::connect(address).await.ok()?;
-        stream.write_all(b"GET /status HTTP/1.0\r\n\r\n").await.ok()?;
-        let mut response = String::new();
-        stream.read_to_string(&mut response).await.ok()?;
-        Some(response.split_once("\r\n\r\n")?.1.to_owned())
-    };
-    tokio::time::timeout(ASK_TIMEOUT, fetch).await.ok()?
 }

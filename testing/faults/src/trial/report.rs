@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
-use tidemark_harness::cluster::Tier;
+use tidemark_cluster::Mode;
 
 const FILE_NAME: &str = "report.json";
 
@@ -20,7 +20,7 @@ pub struct Report {
     /// The seed of its load and faults.
     pub seed: u64,
     /// Its tier.
-    pub tier: Tier,
+    pub tier: Mode,
     /// Where its timeline and its nodes' output are.
     pub dir: PathBuf,
     /// How long it was under load.
@@ -101,7 +101,7 @@ impl Summary<'_> {
             }
         }
         if !rows.is_empty() {
-            writeln!(f, "\n{title:<52}{:>8}{:>9}", Tier::Strict, Tier::Relaxed)?;
+            writeln!(f, "\n{title:<52}{:>8}{:>9}", Mode::Strict, Mode::Relaxed)?;
         }
         rows.iter().try_for_each(|(name, [a, b])| writeln!(f, "  {name:<50}{a:>8}{b:>9}"))
     }

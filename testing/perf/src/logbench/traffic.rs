@@ -3,6 +3,7 @@
 
 use bytes::Bytes;
 use fastrand::Rng;
+use tidemark_bench::SizeDistribution;
 use tidemark_log::{Entry, Index, Reader, Term};
 
 const POOL_BYTES: usize = 32 << 20;
@@ -38,14 +39,7 @@ impl Traffic {
             Sizes::Small => 200,
             Sizes::Medium => 1 << 10,
             Sizes::Large => 64 << 10,
-            Sizes::Harbor => {
-                let (low, high): (f64, f64) = match rng.u16(..1000) {
-                    ..800 => (200.0, 1024.0),
-                    800..975 => (1024.0, 8192.0),
-                    _ => (8192.0, 65536.0),
-                };
-                (low * (high / low).powf(rng.f64())) as usize
-            }
+            Sizes::Harbor => SizeDistribution::HARBOR.draw(&mut rng),
         };
         let at = rng.usize(..POOL_BYTES - len);
         Entry {

@@ -10,10 +10,10 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use tidemark_bench::{Load, Report};
 
-use super::cgroup::Cgroup;
 use super::nodes::{NODES, Nodes, SOON};
 use super::stage::Stage;
-use tidemark_harness::cluster::node_name;
+use tidemark_cluster::node_name;
+use tidemark_harness::cgroup::Cgroup;
 
 /// Between one event and the next.
 const SETTLE: Duration = Duration::from_secs(3);
@@ -209,7 +209,7 @@ pub(super) fn catch_up(stage: &mut Stage) -> Result<()> {
             nodes.wait_trimmed_past(leader.written_index + 1)?;
             kill(nodes, load, wiped);
             // Moved aside, because deleting gigabytes would burden the disk that the others share.
-            let data_dir = &nodes.cluster.seats()[wiped].data_dir;
+            let data_dir = &nodes.cluster.nodes()[wiped].data_dir;
             std::fs::rename(data_dir, data_dir.with_extension("old"))?;
             start(nodes, load, away)?;
             start(nodes, load, wiped)?;

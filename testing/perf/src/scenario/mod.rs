@@ -4,8 +4,6 @@
 //! [`hostile`] (an expensive client), [`loss`] (nodes that go and return) and
 //! [`scale`] (what only shows at size).
 
-mod certificates;
-mod cgroup;
 mod hostile;
 mod loss;
 mod nodes;

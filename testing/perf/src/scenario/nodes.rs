@@ -4,17 +4,17 @@
 //! one of them exits or the disk is about to fill.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{Advice, fadvise, statvfs};
+use tidemark_cluster::network::{Network, NetworkSettings};
 use tidemark_core::status::{Role, Status};
 use tidemark_etcd::{Client, pb};
+use tidemark_harness::status::status_page;
 
 use super::usage::{Meter, each_file};
-use tidemark_harness::cluster::{Cluster, node_name};
+use tidemark_cluster::{Cluster, node_name};
 use tidemark_harness::runtime::runtime;
 
 pub(super) const NODES: usize = 5;
@@ -31,23 +31,24 @@ const FREE_BYTES_MIN: u64 = 3 << 30;
 
 pub(super) struct Nodes {
     pub cluster: Cluster,
+    /// It is `None` if the nodes are connected directly.
+    pub network: Option<Network>,
     pub meter: Meter,
     metered: Instant,
 }
 
 impl Nodes {
-    pub(super) fn new(cluster: Cluster) -> Self {
-        Self { cluster, meter: Meter::default(), metered: Instant::now() }
+    /// Takes over a cluster. If that is proxied, its links follow `settings`.
+    pub(super) fn new(cluster: Cluster, settings: &NetworkSettings) -> Result<Self> {
+        let is_proxied = cluster.spec().proxied;
+        let network = is_proxied.then(|| Network::for_cluster(&cluster, settings)).transpose()?;
+        Ok(Self { cluster, network, meter: Meter::default(), metered: Instant::now() })
     }
 
-    /// `None` if the node does not answer.
+    /// Returns a node's status, or `None` if the node does not answer.
     pub(super) fn status(&self, node: usize) -> Option<Status> {
-        let mut socket = TcpStream::connect(&self.cluster.seats()[node].http).ok()?;
-        socket.set_read_timeout(Some(STATUS_TIMEOUT)).ok()?;
-        socket.write_all(b"GET /status HTTP/1.0\r\n\r\n").ok()?;
-        let mut response = String::new();
-        socket.read_to_string(&mut response).ok()?;
-        serde_json::from_str(response.split_once("\r\n\r\n")?.1).ok()
+        let page = status_page(&self.cluster.nodes()[node].http, STATUS_TIMEOUT);
+        serde_json::from_str(&runtime().block_on(page)?).ok()
     }
 
     /// The node that leads, and what it knows.
@@ -132,7 +133,7 @@ impl Nodes {
 
     /// Waits until a write sent to this node is acknowledged.
     pub(super) fn wait_serving(&mut self, node: usize) -> Result<f64> {
-        let client = Client::new(&self.cluster.seats()[node].client).with_timeout(STATUS_TIMEOUT);
+        let client = Client::new(&self.cluster.nodes()[node].client).with_timeout(STATUS_TIMEOUT);
         let put = pb::PutRequest { key: "probe".into(), ..Default::default() };
         let is_served = |_: &Self| runtime().block_on(client.put(&put)).is_ok();
         self.wait_until("a write to be acknowledged", EVENTUALLY, is_served)
@@ -141,7 +142,7 @@ impl Nodes {
     /// Drops a stopped node's files from the page cache, and nobody else's.
     pub(super) fn chill(&self, node: usize) -> Result<()> {
         let mut paths = Vec::new();
-        each_file(&self.cluster.seats()[node].data_dir, &mut |file| paths.push(file.path()));
+        each_file(&self.cluster.nodes()[node].data_dir, &mut |file| paths.push(file.path()));
         paths.iter().try_for_each(|path| {
             let file = File::open(path)?;
             file.sync_data()?;
@@ -161,7 +162,7 @@ impl Nodes {
         self.metered = Instant::now();
         for node in 0..NODES {
             let exit = self.cluster.take_exit(node);
-            let seat = &self.cluster.seats()[node];
+            let seat = &self.cluster.nodes()[node];
             if let Some(exit) = exit {
                 let messages = fs::read_to_string(&seat.log_path)?;
                 let last = messages.lines().last().unwrap_or_default();

@@ -9,12 +9,12 @@ use anyhow::{Context, Result, ensure};
 use tidemark_bench::{Load, Workload};
 use tidemark_core::status::TransferStatus;
 
-use super::cgroup::Cgroup;
 use super::loss::{avoiding, await_catch_up, kill, start};
 use super::nodes::{EVENTUALLY, NODES, Nodes};
 use super::stage::Stage;
 use super::usage::{Totals, dir_bytes};
-use tidemark_harness::cluster::{node_name, remove_dir_if_present};
+use tidemark_cluster::{node_name, remove_dir_if_present};
+use tidemark_harness::cgroup::Cgroup;
 
 const GB: u64 = 1_000_000_000;
 const SETTLE: Duration = Duration::from_secs(3);
@@ -35,7 +35,7 @@ fn keys_in(stage: &Stage, bytes: u64) -> u64 {
 }
 
 fn log_bytes(nodes: &Nodes, node: usize) -> u64 {
-    dir_bytes(&nodes.cluster.seats()[node].data_dir.join("log"))
+    dir_bytes(&nodes.cluster.nodes()[node].data_dir.join("log"))
 }
 
 /// The log is trimmed a few segments at a time, so a cycle is the time in which its start moves
@@ -139,7 +139,7 @@ pub(super) fn transfer(stage: &mut Stage) -> Result<()> {
 
 /// Writes noise where the next record would begin, as a write that was cut short leaves it.
 fn tear_tail(nodes: &Nodes, node: usize) -> Result<()> {
-    let (tidemark, dir) = (&nodes.cluster.spec().binary, &nodes.cluster.seats()[node].data_dir);
+    let (tidemark, dir) = (&nodes.cluster.spec().binary, &nodes.cluster.nodes()[node].data_dir);
     let output = Command::new(tidemark).arg("inspect").arg(dir).arg("--json").output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let tail = &serde_json::from_slice::<serde_json::Value>(&output.stdout)?["tail"];
@@ -184,7 +184,7 @@ pub(super) fn restart(stage: &mut Stage) -> Result<()> {
             kill(nodes, load, BIG);
             tear_tail(nodes, BIG)?;
             if loses_state {
-                remove_dir_if_present(&nodes.cluster.seats()[BIG].data_dir.join("state"))?;
+                remove_dir_if_present(&nodes.cluster.nodes()[BIG].data_dir.join("state"))?;
             }
             nodes.chill(BIG)?;
             // By then the others know that they have no majority.

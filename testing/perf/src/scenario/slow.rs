@@ -10,12 +10,12 @@ use clap::ValueEnum;
 use tidemark_bench::{Load, Point, Report};
 use tidemark_cluster::network::{BitRate, LinkConditions};
 
-use super::cgroup::Cgroup;
 use super::loss::avoiding;
 use super::nodes::Nodes;
 use super::stage::Stage;
 use super::usage::Totals;
-use tidemark_harness::cluster::node_name;
+use tidemark_cluster::node_name;
+use tidemark_harness::cgroup::Cgroup;
 
 const RETAIN_S: f64 = 20.0;
 /// The load runs this long before the handicap, to show what latency is normal.
@@ -70,7 +70,7 @@ impl Victim {
         let cores = (cpu_s()? - cpu_s_before) / BASELINE.as_secs_f64();
 
         load.mark(format!("{} of {}", self.handicap.name(), node_name(node)));
-        let network = nodes.cluster.network().context("the network is not emulated")?;
+        let network = nodes.network.as_ref().context("the network is not emulated")?;
         match self.handicap {
             Handicap::Delay => network.change_links_from(node, |link| link.delay += ADDED_DELAY),
             Handicap::Bandwidth => {

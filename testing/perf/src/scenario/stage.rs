@@ -14,7 +14,7 @@ use super::nodes::Nodes;
 use super::results::{Comparison, Measurement, Results};
 use super::usage::LinkTraffic;
 use super::{Args, Clients};
-use tidemark_harness::cluster::{Cluster, Spec, System, remove_dir_if_present};
+use tidemark_cluster::{Cluster, ClusterSpec, System, remove_dir_if_present};
 
 /// A load runs until its script is done. This only bounds the checker's tables.
 const LOAD_SECONDS_MAX: u64 = 4 * 3600;
@@ -99,15 +99,15 @@ impl Stage {
         // No cluster pays for what the one before it left to write.
         rustix::fs::syncfs(fs::File::open(self.dir.path())?)?;
         self.clusters_made += 1;
-        let spec = Spec::new(System::Tidemark, self.dir.path().join("cluster"));
+        let spec = ClusterSpec::new(System::Tidemark, self.dir.path().join("cluster"));
         let is_emulated = self.needs_network || !self.args.network.is_plain_loopback();
-        let spec = Spec {
+        let spec = ClusterSpec {
             binary: self.binary.clone(),
             arguments: self.arguments(flags),
-            network: is_emulated.then_some(self.args.network),
+            proxied: is_emulated,
             ..spec
         };
-        Ok(Nodes::new(Cluster::new(spec)?))
+        Nodes::new(Cluster::new(spec)?, &self.args.network)
     }
 
     /// Five nodes that are ready.
@@ -134,11 +134,11 @@ impl Stage {
             self.args.load
         ))?)?;
         nodes.start_meter();
-        let bytes_before = nodes.cluster.network().map(Network::bytes_sent);
+        let bytes_before = nodes.network.as_ref().map(Network::bytes_sent);
         // The plot of a script that failed is the most telling of all, so it is drawn first.
         let outcome = script(nodes, &load).and_then(|()| nodes.look_after());
         load.stop();
-        let bytes_after = nodes.cluster.network().map(Network::bytes_sent);
+        let bytes_after = nodes.network.as_ref().map(Network::bytes_sent);
         let report = load.finish()?;
         let usage = nodes.meter.usage(report.seconds, report.writes.answered);
         println!("\n[{label}] {report}\n{usage}");

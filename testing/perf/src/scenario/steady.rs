@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::Result;
 use tidemark_bench::{Report, Workload};
 
-use super::certificates;
 use super::nodes::NODES;
 use super::stage::Stage;
+use tidemark_harness::certificates;
 
 /// Short enough that trimming goes on through most of a measurement.
 const RETAIN_S: f64 = 5.0;
@@ -99,7 +99,7 @@ pub(super) fn tls(stage: &mut Stage) -> Result<()> {
     for round in 1..=3 {
         let plain = fresh(stage, &format!("plain {round}"), "")?;
         let mut nodes = stage.cluster("")?;
-        let (serve, load) = certificates::issue(&nodes.cluster.spec().dir, nodes.cluster.seats())?;
+        let (serve, load) = certificates::issue(&nodes.cluster.spec().dir, nodes.cluster.nodes())?;
         let arguments = stage.arguments(&format!("{} {serve}", stage.retaining(RETAIN_S)));
         (0..NODES).try_for_each(|node| nodes.cluster.start_with(node, &arguments))?;
         nodes.cluster.bootstrap(&load)?;

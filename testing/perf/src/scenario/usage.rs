@@ -6,7 +6,7 @@ use std::{fmt, fs};
 
 use serde::Serialize;
 
-use tidemark_harness::cluster::node_name;
+use tidemark_cluster::node_name;
 
 /// The unit of `/proc/<pid>/stat`, which Linux fixes whatever its own clock does.
 const TICKS_A_SECOND: f64 = 100.0;

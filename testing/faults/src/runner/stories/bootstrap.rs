@@ -10,7 +10,7 @@ use super::operator::expect_silence;
 use crate::check::Promise;
 use crate::runner::damage::{Backup, Damage};
 use crate::runner::stage::{ALL, Stage};
-use tidemark_harness::cluster::{node_name, remove_dir_if_present};
+use tidemark_cluster::{node_name, remove_dir_if_present};
 
 /// Every node starts before its disk is mounted, and must not serve. Then the disks are back.
 pub(super) fn no_disk_mounted(stage: &mut Stage) -> Result<()> {
@@ -37,7 +37,7 @@ pub(super) fn sole_founder_replaced(stage: &mut Stage) -> Result<()> {
     let [node, ..] = stage.cast();
     stage.strike(&[node])?;
     stage.damage(node, Damage::EmptyDisk, &Backup::default())?;
-    let seat = stage.machines.cluster.seats()[node].clone();
+    let seat = stage.machines.cluster.nodes()[node].clone();
     stage.start_with(&[node], &[format!("--initial-cluster={}={}", seat.name, seat.peer)])?;
     let outcome = stage.machines.cluster.init_through(node)?.finish();
     if !outcome.as_ref().is_err_and(|error| error.to_string().contains("already belongs")) {

@@ -8,7 +8,7 @@ use crate::check::Promise;
 use crate::runner::damage::{Backup, Damage};
 use crate::runner::stage::{ALL, MAJORITY, Stage};
 use crate::trial::RECOVERY_LIMIT;
-use tidemark_harness::cluster::node_name;
+use tidemark_cluster::node_name;
 
 const VALUE_BYTES_MIN: u64 = 200;
 

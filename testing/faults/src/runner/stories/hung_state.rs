@@ -10,7 +10,7 @@ use crate::check::Promise;
 use crate::runner::damage::{Backup, Damage};
 use crate::runner::stage::Stage;
 use crate::trial::RECOVERY_LIMIT;
-use tidemark_harness::cluster::node_name;
+use tidemark_cluster::node_name;
 use tidemark_harness::mount::Mount;
 
 /// The leader must say what is wrong and hand over, and its clients must still be served. Once the

@@ -12,7 +12,7 @@ use crate::load::CALL_TIMEOUT;
 use crate::runner::damage::{Backup, Damage};
 use crate::runner::stage::{ALL, MAJORITY, NODES, Stage};
 use crate::trial::SERVICE_LIMIT;
-use tidemark_harness::cluster::node_name;
+use tidemark_cluster::node_name;
 use tidemark_harness::runtime::runtime;
 
 /// Leadership is passed round, and a successor may be killed as it takes over.
@@ -43,7 +43,7 @@ pub(super) fn remove_and_add(stage: &mut Stage) -> Result<()> {
     stage.damage(node, Damage::EmptyDisk, &Backup::default())?;
     stage.start(&[bystander])?;
 
-    let peer_urls = vec![format!("http://{}", stage.machines.cluster.seats()[node].peer)];
+    let peer_urls = vec![format!("http://{}", stage.machines.cluster.nodes()[node].peer)];
     let add = pb::MemberAddRequest { peer_urls, is_learner: false };
     stage.inspections.seat_was_vacant[node] = true;
     insist(stage, asked, method::MEMBER_ADD, &add, NODES)
@@ -59,7 +59,7 @@ pub(super) fn remove_and_add_back(stage: &mut Stage) -> Result<()> {
     // It comes back under a new id, which has cast none of the old one's votes.
     stage.absolve(node);
     stage.inspections.seat_was_vacant[node] = true;
-    let peer_urls = vec![format!("http://{}", stage.machines.cluster.seats()[node].peer)];
+    let peer_urls = vec![format!("http://{}", stage.machines.cluster.nodes()[node].peer)];
     let add = pb::MemberAddRequest { peer_urls, is_learner: false };
     insist(stage, asked, method::MEMBER_ADD, &add, NODES)
 }
@@ -163,9 +163,9 @@ pub(super) fn expect_silence(stage: &mut Stage, nodes: &[usize]) -> Result<()> {
 
 fn recover(stage: &mut Stage, node: usize, flag: &str) -> Result<()> {
     let cluster = &stage.machines.cluster;
-    let seat = &cluster.seats()[node];
+    let seat = &cluster.nodes()[node];
     let mut command = Command::new(&cluster.spec().binary);
-    command.arg("recover").arg(&seat.data_dir).arg("--runtime-dir").arg(&seat.runtime_dir);
+    command.arg("recover").arg(&seat.data_dir).arg("--runtime-dir").arg(cluster.runtime_dir(node));
     let output = command.arg(flag).output()?;
     let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).replace('\n', " ");
     stage.record(&format!("recover {flag}"), &[node], &said);
@@ -200,7 +200,7 @@ fn insist(
 }
 
 pub(super) fn ask(stage: &Stage, node: usize, path: &'static str, request: &impl Message) {
-    let client = Client::new(&stage.machines.cluster.seats()[node].client);
+    let client = Client::new(&stage.machines.cluster.nodes()[node].client);
     let client = client.with_timeout(CALL_TIMEOUT);
     if let Err(error) = runtime().block_on(client.call::<()>(path, request)) {
         stage.trial.timeline.note(format!("    {path} on {}: {error}", node_name(node)));

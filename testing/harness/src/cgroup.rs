@@ -12,17 +12,17 @@ const ADVICE: &str = "run as root, or name a delegated cgroup with --cgroup";
 /// A cgroup of our own. Drop it after its processes have ended.
 ///
 /// Without a `parent`, it is made below this process's own cgroup, whose limits so still hold.
-pub(super) struct Cgroup(PathBuf);
+pub struct Cgroup(PathBuf);
 
 impl Cgroup {
     /// Counts the page cache too, so that a small state can stand for a huge one.
-    pub(super) fn limiting_memory(parent: Option<&Path>, bytes: u64) -> Result<Self> {
+    pub fn limiting_memory(parent: Option<&Path>, bytes: u64) -> Result<Self> {
         let bytes = bytes.to_string();
         Self::new(parent, "memory", [("memory.limit_in_bytes", &bytes), ("memory.max", &bytes)])
     }
 
     /// Allows so many writes a second to the disk that holds `dir`.
-    pub(super) fn limiting_writes(parent: Option<&Path>, dir: &Path, writes: u64) -> Result<Self> {
+    pub fn limiting_writes(parent: Option<&Path>, dir: &Path, writes: u64) -> Result<Self> {
         let device = fs::metadata(dir)?.dev();
         let mut device =
             PathBuf::from(format!("/sys/dev/block/{}:{}", major(device), minor(device)));
@@ -37,7 +37,7 @@ impl Cgroup {
 
     /// Allows the time of this many cores. It is granted every 10 ms, so that a process which runs
     /// out is slow, and does not look frozen.
-    pub(super) fn limiting_cpu(parent: Option<&Path>, cores: f64) -> Result<Self> {
+    pub fn limiting_cpu(parent: Option<&Path>, cores: f64) -> Result<Self> {
         const PERIOD_US: f64 = 10_000.0;
         let quota_us = (cores * PERIOD_US).round().max(1000.0);
         let (old, new) = (PERIOD_US.to_string(), format!("{quota_us} {PERIOD_US}"));
@@ -49,7 +49,8 @@ impl Cgroup {
         Ok(cgroup)
     }
 
-    pub(super) fn admit(&self, pid: u32) -> Result<()> {
+    /// Moves a process into this cgroup.
+    pub fn admit(&self, pid: u32) -> Result<()> {
         fs::write(self.0.join("cgroup.procs"), pid.to_string()).context(ADVICE)
     }
 

@@ -1,186 +1,163 @@
-//! A cluster of real processes on this machine, each on a loopback address of its own.
-//!
-//! ```no_run
-//! use tidemark_harness::cluster::{Cluster, Spec, System};
-//!
-//! let mut cluster = Cluster::new(Spec::new(System::Tidemark, "/tmp/example"))?;
-//! cluster.start_new()?;
-//! println!("{:?}", cluster.endpoints());
-//! cluster.kill(0);
-//! cluster.start(0)?;
-//! # anyhow::Ok(())
-//! ```
-
-mod block;
-mod init;
-mod links;
-mod process;
-mod system;
+//! Several nodes on this machine, each on a loopback address of its own.
 
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::ExitStatus;
-use std::sync::Arc;
+use std::process::{Command, ExitStatus};
 use std::time::Duration;
 
 use anyhow::ensure;
 use rustix::process::Signal;
 use tempfile::TempDir;
-use tidemark_cluster::network::{Network, NetworkSettings};
 
-use self::block::Block;
-pub use self::init::Init;
-use self::links::Dialler;
-pub use self::links::Links;
-pub use self::process::{MMAP_THRESHOLD, Process};
-pub use self::system::{Seat, System, Tier, node_name};
+use crate::addresses::AddressBlock;
+use crate::{Init, Mode, NodeSpec, Process, System, node_name};
 
-const CLIENT_PORT: u16 = 2379;
-const PEER_PORT: u16 = 2380;
-const HTTP_PORT: u16 = 2381;
-/// Node `k` dials a peer's address at this port plus `k`.
-const PROXY_PORT: u16 = 2400;
+/// A node serves clients on this port, peers on the next and HTTP on the one after. These are not
+/// etcd's usual ports, which a server on this machine may hold on every address.
+const CLIENT_PORT: u16 = 12379;
+const PEER_PORT: u16 = CLIENT_PORT + 1;
+const HTTP_PORT: u16 = CLIENT_PORT + 2;
+/// In a proxied cluster, node `k` dials its peer's address at this port plus `k`.
+const PROXY_PORT: u16 = 12400;
 
-/// What cluster to make.
+/// Describes a cluster that is to be made.
 #[derive(Clone, Debug)]
-pub struct Spec {
-    /// Tidemark or etcd.
+pub struct ClusterSpec {
+    /// Whether the nodes run Tidemark or etcd.
     pub system: System,
-    /// The program to run.
+    /// The server's program.
     pub binary: PathBuf,
-    /// Ignored by etcd.
-    pub tier: Tier,
-    /// How many nodes.
+    /// The durability mode, which etcd ignores.
+    pub mode: Mode,
+    /// The number of nodes.
     pub nodes: usize,
-    /// Node `n1` keeps its data in `n1/data` here, and its output in `n1.log`.
+    /// Node `n1` keeps its data in `n1/data` under this directory, and its output in `n1.log`.
     pub dir: PathBuf,
-    /// Added to every node's command line.
+    /// These are added to every node's command line.
     pub arguments: Vec<String>,
-    /// Whether peers reach each other through [`Links`]. That costs latency and CPU, so
-    /// benchmarks leave it off.
+    /// Whether nodes dial proxies in place of their peers. The caller must then run a proxy on
+    /// each of the [`Cluster::routes`].
     pub proxied: bool,
-    /// If set, peers reach each other through an emulated [`Network`].
-    pub network: Option<NetworkSettings>,
 }
 
-impl Spec {
+impl ClusterSpec {
     /// Five strict nodes with default flags, connected directly.
     pub fn new(system: System, dir: impl Into<PathBuf>) -> Self {
         Self {
             system,
             binary: system.binary(),
-            tier: Tier::Strict,
+            mode: Mode::Strict,
             nodes: 5,
             dir: dir.into(),
             arguments: Vec::new(),
             proxied: false,
-            network: None,
         }
     }
 }
 
-/// The nodes, numbered from zero. Dropping it kills them, and leaves their data and output.
+/// An address that nodes dial, and the node to which a proxy must forward their connections.
+#[derive(Clone, Copy, Debug)]
+pub struct Route {
+    /// The only node that dials this address. It is `None` for etcd, whose members all dial the one
+    /// address that their peer advertises.
+    pub from: Option<usize>,
+    /// The node that is meant.
+    pub to: usize,
+    /// Where the proxy must listen.
+    pub listen: SocketAddr,
+    /// Where the node listens.
+    pub target: SocketAddr,
+}
+
+/// Nodes that are numbered from zero. Dropping it kills them, and leaves their data and output.
 pub struct Cluster {
-    spec: Spec,
-    seats: Vec<Seat>,
+    spec: ClusterSpec,
+    nodes: Vec<NodeSpec>,
+    routes: Vec<Route>,
+    // Fields are dropped in order, so the processes end before their addresses are given up.
     processes: Vec<Option<Process>>,
-    links: Links,
-    network: Option<Network>,
-    _runtime_root: TempDir,
-    _block: Block,
+    runtime_root: TempDir,
+    _addresses: AddressBlock,
 }
 
 impl Cluster {
-    /// Claims addresses and directories. No node is started.
-    pub fn new(spec: Spec) -> anyhow::Result<Self> {
+    /// Claims addresses and makes directories. No node is started.
+    pub fn new(spec: ClusterSpec) -> anyhow::Result<Self> {
         ensure!(
             spec.system == System::Etcd || spec.binary.is_file(),
             "there is no {}: build it with `cargo build --release`",
             spec.binary.display()
         );
-        let block = Block::claim()?;
+        let addresses = AddressBlock::claim()?;
         let runtime_root = runtime_root()?;
-        let at = |node, port| SocketAddr::from((block.address(node), port));
-        let dialled =
-            |from: usize, to: usize| match (spec.proxied || spec.network.is_some(), spec.system) {
-                (true, System::Tidemark) if from != to => at(to, PROXY_PORT + from as u16),
-                (true, System::Etcd) => at(to, PROXY_PORT),
-                _ => at(to, PEER_PORT),
-            };
-        let mut seats = Vec::new();
-        for node in 0..spec.nodes {
+        let at = |node, port| SocketAddr::from((addresses.address(node), port));
+        let route = |from: Option<usize>, to| {
+            let listen = at(to, PROXY_PORT + from.unwrap_or(0) as u16);
+            Route { from, to, listen, target: at(to, PEER_PORT) }
+        };
+        let all = || 0..spec.nodes;
+        let routes: Vec<_> = match spec.system {
+            _ if !spec.proxied => Vec::new(),
+            System::Etcd => all().map(|to| route(None, to)).collect(),
+            System::Tidemark => {
+                let pairs = all().flat_map(|from| all().map(move |to| (from, to)));
+                pairs
+                    .filter(|(from, to)| from != to)
+                    .map(|(from, to)| route(Some(from), to))
+                    .collect()
+            }
+        };
+        let dialled = |from, to| {
+            let route = routes.iter().find(|it| it.to == to && it.from.is_none_or(|it| it == from));
+            route.map_or(at(to, PEER_PORT), |route| route.listen).to_string()
+        };
+
+        let mut nodes = Vec::new();
+        for node in all() {
             let name = node_name(node);
             fs::create_dir_all(spec.dir.join(&name))?;
-            seats.push(Seat {
+            nodes.push(NodeSpec {
                 client: at(node, CLIENT_PORT).to_string(),
                 peer: at(node, PEER_PORT).to_string(),
                 http: at(node, HTTP_PORT).to_string(),
-                members: (0..spec.nodes).map(|to| dialled(node, to).to_string()).collect(),
+                members: all().map(|to| dialled(node, to)).collect(),
                 data_dir: spec.dir.join(&name).join("data"),
-                runtime_dir: runtime_root.path().join(&name),
+                runtime_dir: Some(runtime_root.path().join(&name)),
                 log_path: spec.dir.join(format!("{name}.log")),
                 name,
             });
         }
-        let mut links = Links::new(spec.nodes);
-        for to in (0..spec.nodes).filter(|_| spec.proxied) {
-            let target = at(to, PEER_PORT);
-            if spec.system == System::Etcd {
-                let from = Dialler::NamedInHeader(Arc::from(seats[to].members.clone()));
-                links.add_proxy(dialled(to, to), from, to, target)?;
-                continue;
-            }
-            for from in (0..spec.nodes).filter(|&from| from != to) {
-                links.add_proxy(dialled(from, to), Dialler::Known(from), to, target)?;
-            }
-        }
-        let mut network = spec.network.map(|settings| Network::new(spec.nodes, &settings));
-        if let Some(network) = &mut network {
-            for to in 0..spec.nodes {
-                for from in (0..spec.nodes).filter(|&from| from != to) {
-                    network.add_proxy(dialled(from, to), from, to, at(to, PEER_PORT))?;
-                }
-            }
-        }
-        let processes = seats.iter().map(|_| None).collect();
-        Ok(Self {
-            spec,
-            seats,
-            processes,
-            links,
-            network,
-            _runtime_root: runtime_root,
-            _block: block,
-        })
+        let processes = all().map(|_| None).collect();
+        Ok(Self { spec, nodes, routes, processes, runtime_root, _addresses: addresses })
     }
 
     /// What this cluster was made from.
-    pub fn spec(&self) -> &Spec {
+    pub fn spec(&self) -> &ClusterSpec {
         &self.spec
     }
 
     /// Every node's addresses and paths.
-    pub fn seats(&self) -> &[Seat] {
-        &self.seats
+    pub fn nodes(&self) -> &[NodeSpec] {
+        &self.nodes
     }
 
     /// Every node's client address, as `HOST:PORT`.
     pub fn endpoints(&self) -> Vec<String> {
-        self.seats.iter().map(|seat| seat.client.clone()).collect()
+        self.nodes.iter().map(|node| node.client.clone()).collect()
     }
 
-    /// The network between the nodes. It has an effect only if [`Spec::proxied`] is set.
-    pub fn links(&self) -> &Links {
-        &self.links
+    /// The proxies that the nodes expect. There are none unless [`ClusterSpec::proxied`] is set.
+    pub fn routes(&self) -> &[Route] {
+        &self.routes
     }
 
-    /// The emulated network, if [`Spec::network`] is set.
-    pub fn network(&self) -> Option<&Network> {
-        self.network.as_ref()
+    /// The directory that stands for `/run` on a node's machine.
+    pub fn runtime_dir(&self, node: usize) -> PathBuf {
+        self.runtime_root.path().join(node_name(node))
     }
 
-    /// Starts every node that is not running, and creates the cluster. etcd does that by itself.
+    /// Starts every node that is not running, and creates the cluster.
     pub fn start_new(&mut self) -> anyhow::Result<()> {
         self.start_all()?;
         self.bootstrap("")
@@ -189,7 +166,7 @@ impl Cluster {
     /// Creates the cluster from nodes that were started on empty disks, with these further flags
     /// for `tidemark init`. etcd, and versions of Tidemark without that command, need no such step.
     pub fn bootstrap(&self, flags: &str) -> anyhow::Result<()> {
-        let mut help = std::process::Command::new(&self.spec.binary);
+        let mut help = Command::new(&self.spec.binary);
         let has_init = self.spec.system == System::Tidemark
             && help.args(["init", "--help"]).output()?.status.success();
         if has_init { self.init(flags)?.finish() } else { Ok(()) }
@@ -215,16 +192,19 @@ impl Cluster {
         self.start_with(node, &self.spec.arguments.clone())
     }
 
-    /// Starts a node with these flags in place of [`Spec::arguments`], unless it is running.
+    /// Starts a node with these flags in place of [`ClusterSpec::arguments`], unless it is running.
     pub fn start_with(&mut self, node: usize, flags: &[String]) -> anyhow::Result<()> {
         if self.is_running(node) {
             return Ok(());
         }
-        let seat = &self.seats[node];
-        fs::create_dir_all(&seat.runtime_dir)?;
-        let mut arguments = seat.arguments(self.spec.system, self.spec.tier);
-        arguments.extend_from_slice(flags);
-        self.processes[node] = Some(Process::spawn(&self.spec.binary, &arguments, &seat.log_path)?);
+        let ClusterSpec { system, binary, mode, .. } = &self.spec;
+        fs::create_dir_all(self.runtime_dir(node))?;
+        let mut command = self.nodes[node].command(*system, binary);
+        if *system == System::Tidemark {
+            command.arg(format!("--durability={mode}"));
+        }
+        command.args(flags);
+        self.processes[node] = Some(Process::spawn(command, &self.nodes[node].log_path)?);
         Ok(())
     }
 
@@ -276,12 +256,12 @@ impl Cluster {
 
     /// Empties a stopped node's runtime directory, as a reboot does.
     pub fn clear_runtime_dir(&self, node: usize) -> std::io::Result<()> {
-        remove_dir_if_present(&self.seats[node].runtime_dir)
+        remove_dir_if_present(&self.runtime_dir(node))
     }
 
     /// Leaves a stopped node with an empty disk.
     pub fn wipe(&self, node: usize) -> std::io::Result<()> {
-        remove_dir_if_present(&self.seats[node].data_dir)
+        remove_dir_if_present(&self.nodes[node].data_dir)
     }
 }
 
@@ -296,6 +276,6 @@ pub fn remove_dir_if_present(dir: &Path) -> std::io::Result<()> {
 /// A fresh directory in memory, as `/run` is, or wherever temporary files go if there is none.
 pub fn runtime_root() -> std::io::Result<TempDir> {
     let mut builder = tempfile::Builder::new();
-    builder.prefix("tidemark-harness-");
+    builder.prefix("tidemark-cluster-");
     builder.tempdir_in("/dev/shm").or_else(|_| builder.tempdir())
 }

@@ -6,11 +6,11 @@ use std::path::Path;
 use anyhow::Result;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 
-use tidemark_harness::cluster::Seat;
+use tidemark_cluster::NodeSpec;
 
 /// Writes an authority, and one certificate for all these nodes, into `dir`. Returns the flags
 /// that use them, for `tidemark serve` and for `tidemark bench`.
-pub(super) fn issue(dir: &Path, seats: &[Seat]) -> Result<(String, String)> {
+pub fn issue(dir: &Path, seats: &[NodeSpec]) -> Result<(String, String)> {
     let mut authority = CertificateParams::default();
     authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     authority.distinguished_name.push(DnType::CommonName, "authority");

@@ -1,38 +1,57 @@
-//! One node's process, which never outlives the program that started it.
+//! A child process that is killed when its owner lets go of it.
 
+use std::ffi::OsStr;
 use std::fs::{self, OpenOptions};
 use std::io;
 use std::path::Path;
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
 use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
-/// A setting of glibc's that the runner may have for itself, and does not pass on to a node.
-pub const MMAP_THRESHOLD: &str = "MALLOC_MMAP_THRESHOLD_";
+/// A command for a program that the kernel kills if this process dies first.
+///
+/// It runs through `setpriv` from util-linux, which asks for that and then becomes the program.
+pub fn command_that_dies_with_parent(program: impl AsRef<OsStr>) -> Command {
+    let mut command = Command::new("setpriv");
+    command.args(["--pdeathsig", "KILL", "--"]).arg(program);
+    command
+}
 
-/// A running, paused or just-exited process. Dropping it kills it.
+/// A process that is running, is paused or has just exited.
+///
+/// Dropping it kills the process and waits for it, so its ports and files are free afterwards.
 pub struct Process {
     child: Child,
 }
 
 impl Process {
-    /// Starts `program`, appending its output to `log_path`.
-    pub fn spawn(program: &Path, arguments: &[String], log_path: &Path) -> anyhow::Result<Self> {
+    /// Starts a command, and appends all that it prints to the file at `log_path`.
+    pub fn spawn(mut command: Command, log_path: &Path) -> anyhow::Result<Self> {
         if let Some(dir) = log_path.parent() {
             fs::create_dir_all(dir)?;
         }
-        let log = OpenOptions::new().create(true).append(true).open(log_path)?;
-        // `setpriv` asks the kernel to kill the node if we are killed, and then becomes the node.
-        let mut command = Command::new("setpriv");
-        command.args(["--pdeathsig", "KILL", "--"]).arg(program).args(arguments);
-        command.env("NO_COLOR", "1").env_remove(MMAP_THRESHOLD);
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let child = spawn_from_lasting_thread(command)
-            .with_context(|| format!("cannot start {} through setpriv", program.display()))?;
-        Ok(Self { child })
+        let log = OpenOptions::new().create(true).append(true).open(log_path);
+        let log = log.with_context(|| format!("cannot write {}", log_path.display()))?;
+        command.stdout(log.try_clone()?).stderr(log);
+        Self::start(command)
+    }
+
+    /// Starts a command, and returns a pipe from its standard output.
+    pub fn spawn_piped(mut command: Command) -> anyhow::Result<(Self, ChildStdout)> {
+        command.stdout(Stdio::piped());
+        let mut process = Self::start(command)?;
+        let output = process.child.stdout.take().expect("it was piped above");
+        Ok((process, output))
+    }
+
+    fn start(mut command: Command) -> anyhow::Result<Self> {
+        let program = command.get_program().to_owned();
+        command.stdin(Stdio::null());
+        let child = spawn_from_lasting_thread(command);
+        Ok(Self { child: child.with_context(|| format!("cannot start {}", program.display()))? })
     }
 
     /// The process id.
@@ -88,17 +107,17 @@ fn within(limit: Duration, mut done: impl FnMut() -> bool) -> bool {
 /// The parent-death signal fires when the *thread* that spawned a process ends, so every process
 /// is spawned by one that never does.
 fn spawn_from_lasting_thread(command: Command) -> io::Result<Child> {
-    type Order = (Command, mpsc::Sender<io::Result<Child>>);
-    static SPAWNER: LazyLock<mpsc::Sender<Order>> = LazyLock::new(|| {
-        let (orders, inbox) = mpsc::channel::<Order>();
+    type Request = (Command, mpsc::Sender<io::Result<Child>>);
+    static SPAWNER: LazyLock<mpsc::Sender<Request>> = LazyLock::new(|| {
+        let (requests, inbox) = mpsc::channel::<Request>();
         std::thread::spawn(move || {
             for (mut command, reply) in inbox {
                 let _ = reply.send(command.spawn());
             }
         });
-        orders
+        requests
     });
     let (reply, child) = mpsc::channel();
     SPAWNER.send((command, reply)).expect("the spawner never ends");
-    child.recv().expect("the spawner answers every order")
+    child.recv().expect("the spawner answers every request")
 }

@@ -1,14 +1,18 @@
-//! The network between nodes: a TCP proxy on every link, which can hold bytes in either direction.
+//! Network partitions, made by a TCP proxy on every link that can hold bytes in either direction.
 //!
 //! A cut link is silent, as a real partition is: nothing is refused, and bytes wait. They are
-//! delivered late when the link is mended, unless its connections were reset first.
+//! delivered late when the link is restored, unless its connections were reset first.
 //!
-//! Invariant: once [`Links::cut`] returns, no byte read afterwards crosses that way. The checker
-//! relies on this to say that a request sent later cannot have reached a majority.
+//! Once [`Partitions::cut`] returns, no byte that is read afterwards crosses in that direction. The
+//! history checker relies on this to say that a request sent later cannot have reached a majority.
+//!
+//! These proxies are async tasks, so that a thousand nodes can run on one machine. The emulated
+//! network of `tidemark-cluster` keeps precise time instead, and needs two threads a connection.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use tidemark_cluster::{Cluster, Route};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -17,9 +21,9 @@ use tokio::task::JoinSet;
 
 use crate::runtime::runtime;
 
-/// What the proxies obey.
+/// The faults that are in force. Every proxy watches this.
 #[derive(Default)]
-struct Weather {
+struct LinkState {
     /// `(from, to)` pairs whose bytes are held.
     cut: Vec<(usize, usize)>,
     /// For each node, how many times its connections have been reset.
@@ -28,7 +32,7 @@ struct Weather {
 
 /// Tells a proxy which node dialled it.
 #[derive(Clone)]
-pub(super) enum Dialler {
+enum Dialler {
     /// Only this node knows the proxy's address.
     Known(usize),
     /// etcd's members all dial one address, and name their own in the request's headers.
@@ -36,19 +40,25 @@ pub(super) enum Dialler {
 }
 
 /// The proxies of one cluster. Dropping it closes them.
-pub struct Links {
-    weather: watch::Sender<Weather>,
+pub struct Partitions {
+    state: watch::Sender<LinkState>,
     proxies: JoinSet<()>,
 }
 
-impl Links {
-    pub(super) fn new(nodes: usize) -> Self {
-        let weather = watch::Sender::new(Weather { cut: Vec::new(), resets: vec![0; nodes] });
-        Self { weather, proxies: JoinSet::new() }
+impl Partitions {
+    /// Starts a proxy on each route of a proxied cluster. No link is cut.
+    pub fn new(cluster: &Cluster) -> std::io::Result<Self> {
+        let state = LinkState { cut: Vec::new(), resets: vec![0; cluster.nodes().len()] };
+        let mut partitions = Self { state: watch::Sender::new(state), proxies: JoinSet::new() };
+        for &Route { from, to, listen, target } in cluster.routes() {
+            let named = || Dialler::NamedInHeader(cluster.nodes()[to].members.clone().into());
+            partitions.add_proxy(listen, from.map_or_else(named, Dialler::Known), to, target)?;
+        }
+        Ok(partitions)
     }
 
     /// Forwards connections made to `listen` on to node `to`, at `target`.
-    pub(super) fn add_proxy(
+    fn add_proxy(
         &mut self,
         listen: SocketAddr,
         from: Dialler,
@@ -59,12 +69,12 @@ impl Links {
         listener.set_nonblocking(true)?;
         let _entered = runtime().enter();
         let listener = TcpListener::from_std(listener)?;
-        let weather = self.weather.subscribe();
+        let state = self.state.subscribe();
         self.proxies.spawn(async move {
             let mut connections = JoinSet::new();
             loop {
                 if let Ok((stream, _)) = listener.accept().await {
-                    connections.spawn(carry(stream, from.clone(), to, target, weather.clone()));
+                    connections.spawn(carry(stream, from.clone(), to, target, state.clone()));
                 }
                 while connections.try_join_next().is_some() {}
             }
@@ -74,22 +84,22 @@ impl Links {
 
     /// Holds everything that `from` sends to `to`. The other direction is not affected.
     pub fn cut(&self, from: usize, to: usize) {
-        self.weather.send_modify(|weather| weather.cut.push((from, to)));
+        self.state.send_modify(|state| state.cut.push((from, to)));
     }
 
     /// Whether what `from` sends to `to` is held.
     pub fn is_cut(&self, from: usize, to: usize) -> bool {
-        self.weather.borrow().cut.contains(&(from, to))
+        self.state.borrow().cut.contains(&(from, to))
     }
 
-    /// Mends every link.
-    pub fn mend_all(&self) {
-        self.weather.send_modify(|weather| weather.cut.clear());
+    /// Restores every link.
+    pub fn restore_all(&self) {
+        self.state.send_modify(|state| state.cut.clear());
     }
 
     /// Breaks every connection of `node`, losing whatever was held in them.
     pub fn reset(&self, node: usize) {
-        self.weather.send_modify(|weather| weather.resets[node] += 1);
+        self.state.send_modify(|state| state.resets[node] += 1);
     }
 }
 
@@ -98,16 +108,16 @@ async fn carry(
     from: Dialler,
     to: usize,
     target: SocketAddr,
-    mut weather: watch::Receiver<Weather>,
+    mut state: watch::Receiver<LinkState>,
 ) -> Option<()> {
     let from = match from {
         Dialler::Known(node) => node,
         // A request that names nobody is a health probe, which carries nothing of consensus.
         Dialler::NamedInHeader(addresses) => named_in(&inbound, &addresses).await.unwrap_or(to),
     };
-    let resets = |weather: &Weather| weather.resets[from] + weather.resets[to];
-    let resets_at_start = resets(&weather.borrow());
-    let (forth, back) = (weather.clone(), weather.clone());
+    let resets = |state: &LinkState| state.resets[from] + state.resets[to];
+    let resets_at_start = resets(&state.borrow());
+    let (forth, back) = (state.clone(), state.clone());
     let both_ways = async {
         wait_until_open(&mut forth.clone(), from, to).await?;
         let outbound = TcpStream::connect(target).await.ok()?;
@@ -121,7 +131,7 @@ async fn carry(
     };
     tokio::select! {
         ended = both_ways => ended,
-        _ = weather.wait_for(|weather| resets(weather) != resets_at_start) => None,
+        _ = state.wait_for(|state| resets(state) != resets_at_start) => None,
     }
 }
 
@@ -130,13 +140,13 @@ async fn pump(
     mut sink: OwnedWriteHalf,
     from: usize,
     to: usize,
-    mut weather: watch::Receiver<Weather>,
+    mut state: watch::Receiver<LinkState>,
 ) -> Option<()> {
     let mut buffer = Vec::with_capacity(64 << 10);
     loop {
         let read = source.read_buf(&mut buffer).await.unwrap_or(0);
-        // The end of a connection is news too, and does not cross a cut link either.
-        wait_until_open(&mut weather, from, to).await?;
+        // The end of a connection is information too, and does not cross a cut link either.
+        wait_until_open(&mut state, from, to).await?;
         if read == 0 {
             return None;
         }
@@ -146,11 +156,11 @@ async fn pump(
 }
 
 async fn wait_until_open(
-    weather: &mut watch::Receiver<Weather>,
+    state: &mut watch::Receiver<LinkState>,
     from: usize,
     to: usize,
 ) -> Option<()> {
-    weather.wait_for(|weather| !weather.cut.contains(&(from, to))).await.ok().map(drop)
+    state.wait_for(|state| !state.cut.contains(&(from, to))).await.ok().map(drop)
 }
 
 async fn named_in(stream: &TcpStream, addresses: &[String]) -> Option<usize> {
