@@ -16,7 +16,7 @@
 //! | No voter of the recovery has an intact log and state | refuse |
 //! | The recovered disk held everything that we hold | join |
 //! | Our silent voters could still complete an election | refuse |
-//! | The recovery is established, or all that it lacks is from the last term that it holds | join |
+//! | All that the recovery lacks is from the last term that it holds | join |
 //! | Otherwise | refuse |
 //!
 //! A recovery is *established* once a majority of its seats has joined it. It serves nothing before
@@ -113,7 +113,7 @@ pub(crate) fn decide(ours: &Survey<'_>, speaker: &str, recovered: &Membership) -
     if ours.can_go_on() {
         return Decision::Refuse(Refusal::CanGoOn);
     }
-    if recovered.is_established() || ours.exceeds_only_within_last_term(recovered.epoch) {
+    if ours.exceeds_only_within_last_term(recovered.epoch) {
         return Decision::Join;
     }
     Decision::Refuse(Refusal::HoldsMore)
@@ -188,6 +188,10 @@ impl Survey<'_> {
 
     /// The operator accepted the loss of the writes that the recovered disk missed. Entries of a
     /// later term show that the cluster elected a leader without that disk, perhaps since then.
+    ///
+    /// That holds even for an established recovery. A is recovered and left off, while B to E sell
+    /// slots. Later B and C start with their disks unmounted, and give A its majority. D and E look
+    /// stuck, and must keep those sales all the same.
     fn exceeds_only_within_last_term(&self, recovered: RecoveryEpoch) -> bool {
         recovered.parent == self.membership.epoch.id()
             && self.stakes.iter().all(|stake| stake.last.term <= recovered.held().term)

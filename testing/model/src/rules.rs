@@ -192,10 +192,8 @@ impl Rules {
         let is_whole = recovered.is_none_or(|it| {
             it.history() == Some(recovery.new_history) && it.len() >= recovery.origin.index
         });
-        let is_established =
-            recovered.and_then(|it| it.membership).is_some_and(|it| it.voters_min == 0);
-        let is_stuck = !self.can_work(state, membership)
-            && (is_established || node.last().term == recovery.origin.term);
+        let is_stuck =
+            !self.can_work(state, membership) && node.last().term <= recovery.origin.term;
         self.has(Mutant::JoinAnyRecovery)
             || (answers_at_a_seat
                 && is_whole

@@ -114,12 +114,15 @@ fn one_entry_more_on_any_disk_keeps_a_history_that_can_go_on() {
 }
 
 #[test]
-fn a_stuck_history_gives_up_a_later_term_only_to_an_established_recovery() {
+fn a_stuck_history_keeps_a_later_term_even_from_an_established_recovery() {
     let ours = founded();
     let stuck = |last| Survey { is_stuck: true, ..survey(&ours, &[at(3, 50), last]) };
     assert_eq!(decide(&stuck(at(3, 90)), "n1", &recovery()), Decision::Join);
     assert_eq!(decide(&stuck(at(4, 51)), "n1", &recovery()), Decision::Refuse(Refusal::HoldsMore));
-    assert_eq!(decide(&stuck(at(4, 51)), "n1", &established()), Decision::Join);
+    assert_eq!(
+        decide(&stuck(at(4, 51)), "n1", &established()),
+        Decision::Refuse(Refusal::HoldsMore)
+    );
 }
 
 #[test]
