@@ -44,6 +44,34 @@ async fn a_sole_founder_with_a_replaced_disk_rejoins_the_grown_cluster() {
     cluster.assert_nothing_is_lost().await;
 }
 
+/// Copying onto the files that are there keeps their inodes, as the rollback of a volume does.
+#[tokio::test]
+async fn a_sole_founder_that_is_rolled_back_to_when_it_was_alone_rejoins_the_grown_cluster() {
+    let mut cluster = Cluster::start(1, "").await;
+    let dir = cluster.nodes[0].data_dir.display().to_string();
+    let shell = |script: String| {
+        let status = std::process::Command::new("sh").args(["-ec", &script]).status().unwrap();
+        assert!(status.success(), "{script}");
+    };
+    cluster.nodes[0].kill();
+    shell(format!("cp -r {dir} {dir}.copy"));
+    cluster.start_all().await;
+    for voters in 2..=3 {
+        add_member(&mut cluster, "").await;
+        cluster.start_all().await;
+        await_voters(&cluster, voters).await;
+    }
+    cluster.write(5, 10).await;
+
+    cluster.nodes[0].kill();
+    shell(format!("rm -r {dir}/state {dir}.run; cp -r {dir}.copy/. {dir}"));
+    cluster.nodes[0].start();
+    cluster.nodes[0].await_status("the others", |it| it.members.len() >= 3).await;
+    await_voters(&cluster, 3).await;
+    cluster.write(5, 10).await;
+    cluster.assert_nothing_is_lost().await;
+}
+
 #[tokio::test]
 async fn three_founders_with_replaced_disks_start_no_second_cluster() {
     let mut cluster = grown_from(3).await;

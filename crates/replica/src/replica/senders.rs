@@ -63,24 +63,33 @@ impl Replica {
         self.membership().cluster.is_none() || self.is_member(name) || is_newly_listed
     }
 
-    /// A disk that is no member trusts as an empty disk does, once the members that it knows have
-    /// fallen silent: it believes a caller whose later membership has a seat for them both.
+    /// Whether to believe an outsider whose later membership has a seat for it and for this node.
     ///
-    /// An old copy of a disk, or a node that was removed and added back, may remember none of the
-    /// present members. Without this rule it would ignore their leader for ever.
+    /// A cluster is created on A and grows to five. A's volume is then rolled back to when it was
+    /// alone. If A ignored the four that call it, it would lead a second cluster for ever.
+    ///
+    /// A removed member could make the same claim, under its own name or a new one. So a node that
+    /// knows of a removal believes a new name only once its own members have fallen silent, and a
+    /// removed name only if this disk is no member either, and so has no vote to misuse.
     pub(super) fn may_be_claimed_by(&self, caller: &Name, report: &Report) -> bool {
         let (ours, theirs) = (self.membership(), &report.membership);
-        let hears_a_member =
-            ours.members.iter().any(|it| self.peers.occupant(&it.name, self.now).is_some());
         let calls_from_its_seat = (theirs.members.iter())
             .any(|it| it.name == *caller && it.peer_address == report.peer_address);
-        self.me().is_none()
-            && self.now >= self.config.listen_ticks
-            && !hears_a_member
-            && ours.shares_history_with(theirs)
+        let has_seats_for_both = ours.shares_history_with(theirs)
             && theirs.supersedes(ours)
             && calls_from_its_seat
-            && self.has_seat_in(theirs)
+            && self.has_seat_in(theirs);
+
+        let hears_a_member =
+            ours.members.iter().any(|it| self.peers.occupant(&it.name, self.now).is_some());
+        let is_alone = self.now >= self.config.listen_ticks && !hears_a_member;
+        let known_names = &self.identity.known_names;
+        let is_credible = if known_names.contains(caller) {
+            is_alone && self.me().is_none()
+        } else {
+            is_alone || known_names.iter().all(|name| self.is_member(name))
+        };
+        has_seats_for_both && is_credible
     }
 
     /// Takes from an outsider's report only that it answers at the address of a vacant seat, if it
