@@ -19,7 +19,7 @@ log-bench:
 	$(LOGBENCH) throughput --seconds 2
 	$(LOGBENCH) interference
 
-# The designs that journal/log-*.md compare.
+# The designs that the journal compares for the log.
 log-bench-alternatives:
 	$(LOGBENCH) latency --sizes harbor --contenders bare,bare-growing,bare-fallocated,bare-direct
 	$(LOGBENCH) latency --sizes harbor --contenders bare-linger,bare-mark-within,bare-mark-apart

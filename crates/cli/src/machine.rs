@@ -1,5 +1,5 @@
-//! How the process uses memory and cores. `journal/speed-tail.md` has the stall behind each choice,
-//! and `journal/memory-limit.md` the overrun.
+//! How the process uses memory and cores. `journal/decisions/020-speed-tail.md` has the stall behind each choice,
+//! and `journal/decisions/022-memory-limit.md` the overrun.
 
 use std::time::Duration;
 use std::{fs, io, thread};

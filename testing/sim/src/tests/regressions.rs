@@ -1,4 +1,4 @@
-//! Each bug that the simulator has found, as a story. `journal/sim-bugs-found.md` has the causes.
+//! Each bug that the simulator has found, as a story. `journal/runs/sim-bugs-found.md` has the causes.
 
 use tidemark_core::{Failure, Operation};
 use tidemark_disk::Restore;

@@ -1,0 +1,63 @@
+# The journal
+
+The journal is the project's history, and `docs/` describes its present. An entry is true of the commit
+that it names. It is not rewritten later, so older entries use words and file names that have changed
+since. The [glossary](../docs/glossary.md#older-words) translates them.
+
+## Decisions
+
+Each decision says what the problem was and how we knew, every option that was tried with its numbers, why
+one won, and what we guessed wrong. A decision that has been superseded says so at its top. To add one, take
+the next number.
+
+| | Decision | Outcome |
+|---|---|---|
+| 1 | [The write path: buffered or direct, and whether to linger](decisions/001-log-write-path.md) | Buffered writes, no waiting for a fuller batch. |
+| 2 | [Where the mark lives](decisions/002-log-mark.md) | The ack mark shares the segment file and its fsync. Extended by 27. |
+| 3 | [Crashing the log at every file operation](decisions/003-log-crash-tests.md) | Crash the log at every file operation of random histories. |
+| 4 | [Keeping segment housekeeping away from appends](decisions/004-log-background.md) | Preparing, evicting and deleting segments stay off the append path. |
+| 5 | [Doubt under a Raft library that we do not change](decisions/005-adapters-doubt.md) | How the adapters keep a damaged node from voting. |
+| 6 | [Driving `raft::Raft` without `RawNode`](decisions/006-replica-driving-raft.md) | We call raft-rs's `Raft` directly. |
+| 7 | [Who a disk is, and starting over](decisions/007-replica-identity.md) | A member's id belongs to its disk. Partly superseded by 24 and 26. |
+| 8 | [Catching up from behind the log](decisions/008-replica-catch-up.md) | A lagging node follows the live log while it fetches the state. |
+| 9 | [Resuming after a silent leader](decisions/009-replica-failover.md) | Failed campaigns are repeated early. |
+| 10 | [Where values live, and what the overlay is made of](decisions/010-ledger-layout.md) | The first layout of the state, and the overlay's data structure. Partly superseded by 19. |
+| 11 | [How a transfer and the scrub know that a file is good](decisions/011-ledger-checksums.md) | Each file is checked against the checksum taken when it was written. |
+| 12 | [What a power cut does to RocksDB's MANIFEST](decisions/012-ledger-power-cuts.md) | A half-written MANIFEST is repaired before RocksDB opens. |
+| 13 | [The gRPC server: tonic, or straight on h2](decisions/013-api-grpc-server.md) | gRPC is served directly on `h2`. |
+| 14 | [Which gRPC code says "this write may have happened"](decisions/014-api-errors.md) | Which error says that a write may have happened. |
+| 15 | [Watch: cursors in the log, not queues](decisions/015-api-watch.md) | A watcher is a cursor in the log. |
+| 16 | [A load that is not its own bottleneck](decisions/016-bench-sender.md) | How the load generator keeps its schedule and checks every answer. |
+| 17 | [One driver thread, or hand-offs](decisions/017-speed-threads.md) | One thread runs consensus and the peer sockets. |
+| 18 | [The main job's tail is the disk](decisions/018-speed-disk.md) | The latency tail came from the bytes that the state wrote. Superseded by 19. |
+| 19 | [Each value is written once](decisions/019-ledger-write-once.md) | The state shares the log's sealed segments. |
+| 20 | [The tail was memory and an interrupt](decisions/020-speed-tail.md) | Fresh memory and the disk's interrupt core caused the remaining tail. |
+| 21 | [A second flush in flight, reserved blocks, and a quiet node's hand-offs](decisions/021-speed-flush.md) | A second fsync in flight and reserved blocks gained nothing. Partly superseded by 32. |
+| 22 | [The memory limit did not hold](decisions/022-memory-limit.md) | One allocator, purged when the limit is near. |
+| 23 | [Short ranges, long ranges, and reads that miss the cache](decisions/023-ranges.md) | Short ranges have threads of their own. |
+| 24 | [Creating a cluster is an explicit act](decisions/024-init.md) | Only `tidemark init` creates a cluster. |
+| 25 | [Two changes of membership in a row](decisions/025-membership-two-changes.md) | A voter is never two memberships behind its log. |
+| 26 | [A recovery gives no orders](decisions/026-stale-recovery.md) | Each node decides whether to join a recovery. |
+| 27 | [A damaged last write](decisions/027-last-write.md) | A write commits on a majority of ack marks, or on one more fsync. |
+| 28 | [An exhaustive model of the safety rules](decisions/028-model-checking.md) | The rules are checked exhaustively on a small model. |
+| 29 | [Versions for the state, backups, entries and the peer protocol](decisions/029-formats.md) | Every format has a version, and an unknown one is refused. |
+| 30 | [Joining after a compaction, and other state machines, under raft-rs](decisions/030-adapters-joining.md) | A member can join after the log was compacted. |
+| 31 | [The log on a full disk, and without file descriptors](decisions/031-log-shortages.md) | The log waits for space and for file descriptors. |
+| 32 | [A node that cannot do its work steps aside](decisions/032-stepping-aside.md) | A stalled node hands over, and a full disk refuses only puts. |
+| 33 | [Whom a node believes, and what a flood can do](decisions/033-peer-trust.md) | Certificates are bound to members, and removed members are not believed. |
+| 34 | [Bounding the cost of a request](decisions/034-costly-requests.md) | Every request is metered, and costly writes are evaluated off the consensus thread. |
+| 35 | [Making the log easier to adopt](decisions/035-log-library.md) | An async API, adapters for real state machines, and a salvage tool. |
+
+## Run logs
+
+These record measurements and test runs in the order in which they were made, the bad ones too.
+
+| Log | What it holds |
+|---|---|
+| [The baseline](runs/baseline.md) | Each build against the first complete one. |
+| [Tidemark and etcd on five machines](runs/five-machines.md) | Tidemark, etcd and the floor on five machines. |
+| [The scenarios at size](runs/scale-runs.md) | Catch-up, transfer, restart and trimming at size. |
+| [What the simulator found](runs/sim-bugs-found.md) | The bugs that the simulator found. |
+| [What the fault runner found](runs/faults-bugs-found.md) | The bugs that the fault runner found. |
+| [Tests that were wrong](runs/tests-that-were-wrong.md) | Each test that was replaced, why, and who checked it. |
+| [Where the tests spare the system](runs/what-tests-spare.md) | What the tests leave out that an operator or a client could do. |

@@ -1,0 +1,155 @@
+# Tests that were wrong
+
+When a fault test fails, we fix the system. These are the times when the test was at fault instead. Somebody
+who did not write the change then read each, and asked what the old test would have caught that the new one
+does not. Five were tightened again. One is still weaker, and one is right only for states up to about 3 GB.
+Each says so.
+
+## The fault runner
+
+| What was wrong | What replaced it | Verdict |
+|---|---|---|
+| etcd seemed to have two leaders in a term: it reads its leader and its term at different moments | 5ffed5d: only Tidemark is held to that | Sound. Every answer of Tidemark's is still checked |
+| An election's votes were compared with the leader's member id, but a vote names a disk, and the two differ in a seat that `member add` or `recover` made vacant. A sole voter after `recover` has no votes but its own | 7450453: the leader's own vote gives the name, and that one election is excused | **Tightened.** Once the leader had moved on, a vote for anybody counted; and one node could lead a term under two ids. The member id is used again, except in such a seat, where the votes must agree. A leader is a node *and* an id |
+| After a relaxed blackout, a write was taken for lost although an unanswered swap on it had survived | 46b5dbb: the swap vouches for the write that it named | Stricter: the point above which losses are forgiven can only rise. A planted history shows it |
+| A story deleted four states while unread rot lay in the fifth, so no good copy existed | bf44e97: the scrub must first find and repair the rot, which is a new check | **Tightened.** It also shut the survivor down cleanly before `recover`, which then never had a log to apply. It is killed again, unless its log was given rot |
+
+## The simulator
+
+| What was wrong | What replaced it | Verdict |
+|---|---|---|
+| A founder that answered before the first commit was taken for a disk that had not been swapped in | 0745a80: founders may | Sound. A disk that founds a second cluster fails at its first commit |
+| A sole voter that crashed before flushing its term seemed to lead it twice | 0745a80: that term is annulled | Sound. A term that a disk has spoken in and forgotten fails first |
+| A commit needed a majority of the latest membership, which a leader may not know yet | 0745a80: or of the one before, if the leader was behind. Holders are counted by disk | Sound, and stricter in the count |
+| A node that wiped itself needed a *committed* entry against it | 0745a80: any entry of a later term will do | **Tightened.** That also excused a strict cluster, and a new id. It now excuses only a wipe in a relaxed one |
+| The cluster had to heal after a majority's states had strayed | 0745a80, 462e358: the run ends and is counted; the strays are counted at the wipe | Sound. Nothing tells that majority from a right one |
+| The tidemark was read before the checks had seen the commit under it | b1f9823: such a reading is skipped | **Tightened.** Skipping let it trail. It is now also read after each commit |
+| A relaxed cluster had to heal when a committed entry was on no disk | 2ca6039: it may wait for the operator, if it says so | Sound. Every state and log is searched, and a disk must have been damaged |
+| Damage was judged detectable by a runtime directory that was about to go, or was itself of a rolled-back disk | 2ca6039, 313031c: it is judged as if there were none | Sound. A rollback must still be found whenever every majority has a witness |
+| A majority was counted in a membership that only a lost disk knew to be committed | 313031c: it is counted in the newest that a survivor knows | **Weaker.** See below |
+
+**The one that stays weaker.** A membership takes effect on a node when that node knows it to be committed. If
+the only disk that knew of a removal is lost, the others still count the removed voter, and may see no majority
+where there is one. They say so and wait for the operator, and no answer is wrong. But it is a limit of the
+system and not a mistake of the test, which now excuses it. It is rare: none of seeds 3,000 to 14,999 needed
+the excuse. [docs/doubt.md](../../docs/doubt.md) states it.
+
+The simulator's random constant was changed once, in 0745a80, while four seeds were failing. One is kept as a
+story. The other three were the wipe and the strays above.
+
+## Smaller tests
+
+These were corrected before their first commit, except `inspect`'s (41d53a0), so they were read as they stand.
+
+| Test | What was wrong, and the change | Verdict |
+|---|---|---|
+| A lost sector in the MANIFEST | One offset lay outside the file. They are now taken from its length | Sound: two places in the last write, one early, each with one exact outcome |
+| Power cuts under the state | One cut at each point became three | Stricter |
+| raft-rs members | A forwarded proposal may find no leader, so `ProposalDropped` is allowed | Sound. Only proposals get that error, and Raft may drop them |
+| `inspect` | The leader could append between the status and the kill | Sound. Nothing may be missing, and only membership entries may follow |
+| `etcdctl` does not resend | The leader is frozen, so that the outcome is surely unknown | Sound. A second try would succeed, and fail the test |
+| Metrics | Only a follower times `read_index`, so it is read there | Sound |
+| A node stays out | It waited 2 s for no answer, and the refusal takes 17 s | **Tightened.** A late answer passed. It now waits for the refusal, of a serializable read too |
+
+## The five tightenings, read again
+
+A third person, who wrote neither the tests nor the changes, compared each part of 983ba6c with what it replaced.
+
+| Tightening | At least as strict? |
+|---|---|
+| An election's votes | **Not quite.** It gained the member id and agreement among the votes, but dropped one thing that 7450453 had: a leader whose disk had lost its *own* vote passed, if three others held theirs. 2e41832 requires that vote again. It only adds a condition, and was written by this reader |
+| The survivor of `accept-loss` | Yes, against bf44e97. Against the first version it is still milder in one case: a survivor whose log was ever given rot in that run is shut down cleanly, even if the rot is long gone |
+| A node that wipes itself | Yes. The excuse is the old one with two more conditions |
+| The tidemark | Yes. Every old reading is still taken, and the highest counts |
+| A node stays out | Yes. Silence and any error used to pass; now only "not applied" does, for both kinds of read |
+
+## Changes beside the store of values
+
+Read by someone who wrote none of them.
+
+| Change | At least as strict? |
+|---|---|
+| 6d4f6ec: a dead watch, a survey without its tail, a machine that finishes twice | Yes. Each only adds a way to fail |
+| 8f59051: writes resume within 24 ticks | It is new, and replaces nothing. Without its fix it fails, at 32 ticks. It covers only a strict cluster at rest |
+| 5a723c9: a stray state pads a length, where it repeated its effects | Yes. The keys stay right, and only the hash differs |
+| `.blob` became `.values` in the tests of damage, checkpoints and the fault runner; the counts of files rose; 150 flushes became 250 | Yes. The counts are still exact, and the MANIFEST must still cross a block |
+| The same in the tests of rot in a transfer, and of a disk that does not flush | **Tightened.** A blob file's place is taken by three kinds of file. Both now try `.slots`, and the second the list too |
+| A transfer of six files, with bent bytes | **Tightened.** The first 130 bytes were each bent, and the listing had grown. It is 180 now |
+| The killed process asks for its flushes | **Tightened.** No flush that RocksDB starts by itself had values any more. A test of its own has one |
+| The pressure test uses short values | Yes, for memtables. Nothing tests the pressure from values that are held |
+| "The same answers across flushes and restarts" was not changed | **Tightened.** Rows alone never filled a memtable, so it had stopped flushing. It now flushes, and checks that it did |
+| Without FUSE, the state's power cuts passed in silence, and 120 faults counted as survived | **Tightened.** Each test says NOT RUN, past the harness. A mount that fails after the probe fails the test |
+
+The reader made one change that is not just an addition. "A value stays while a view or the flushed rows name it"
+took a collection as proof of a flush. Collection no longer waits for one, so the test now waits for both.
+
+## A fleet's time to heal, and time to be read
+
+`--settle-seconds` (60) was half for healing and half for the last read of every key. With 1.8 million writes a cluster,
+the runner stopped the nodes in the middle of that read, and then blamed them for it. efe4b0b splits the flag into
+`--heal-seconds` and `--read-seconds`. Someone who did not write the change read it.
+
+| What | At least as strict? |
+|---|---|
+| The defaults, and the test on loopback | Yes. 30 + 30 and 15 + 15 are the old limits exactly, and no check was touched |
+| The limit on healing | Yes. It is still 30 s, and more time to read no longer lengthens it. A scan that fails, or is cut off, still fails the run |
+| `--read-seconds 90` | For every promise, yes, and a read that finishes checks more keys. It is milder in one thing: scans may end 120 s after the faults, not 60. Nothing promises their speed. In the repeat they ended within 38 s, so it did not need the extra time |
+| Faults from outside that end by `--seconds` | Yes. They are the same faults, now all under load. Healing is promised once faults have ended, and three had come after its clock began |
+
+None of this excuses seed 700, whose node needed 30.3 s even from the end of the partition. That was
+[the server's fault](faults-bugs-found.md).
+
+## The wait for the scrub
+
+Before a state becomes the only copy, `await_scrub` restarts its node and allows 120 s for unread rot to be found and
+repaired. Seed 7200 failed that at 40,000 writes/s. f6a2c6a keeps the 120 s, and gives that restart a `--scrub-rate` of
+the state's bytes over 45 s, if that is above the default. Someone who did not write it read and tried it at e9964e4.
+
+| Question | Answer |
+|---|---|
+| Was the old test wrong? | Yes. The scrub promises a rate. After its 30 s of rest, the default reads 755 MB in the time left, and that state had over 1 GB |
+| Is the new one as strict? | Up to 377 MB it is the same test. Above, the limit, the load and the check are the same, and the flag must work too. It is milder in one thing: from 377 to 755 MB a scrub may be up to twice too slow, where it had less room |
+| Can it fail? | Yes. A server whose scrub skips the state failed 8 of 8 runs of `--seed 7310 --runs 8 --rate 1000 --story rot --seconds 60`, and the real one passed all 8. At `--seed 7300 --runs 4 --rate 200 --seconds 45` it passed: no rot there needed the scrub |
+| Does it pass every correct server? | **No.** See below |
+
+The timeline says "unread rot was found and repaired" also when a start finds the rot or drops its file, so that line
+is no proof of the scrub. Nor is the pass of seed 7200 at e9964e4, which never had to wait.
+
+**It allows for no growth.** Only `rot` rests the clients for the wait. Elsewhere a pass reads the files that there are
+30 s after the restart. In a scratch copy, a story put rot in the oldest file of values after 22 s at 40,000 writes/s,
+and the pass took that file last, as a shuffle may. One run a row:
+
+| Rate reckoned from | State at the restart, and in the pass | Rate | Server | Result |
+|---|---|---|---|---|
+| The state, as now | 435 and 979 MB | 9.7 MB/s | As it is | Failed. Even at its full rate that pass would end after 131 s |
+| The state and its growth | 435 and 964 MB | 23.4 MB/s | As it is | Failed, and again when repeated to count its steps |
+| The same | 427 and 960 MB | 23.2 MB/s | Without the log's pass | Found after 70 s, repaired after 88 |
+
+**The second row is the server's fault.** The log's pass and the state's take turns under one rate, and the log's goes
+on to segments that were sealed after it began. Under load it never ends, so the state got 10.4 of 23.3 MB/s. The
+documents promise the state the whole rate. 2f44c59 did not touch this.
+
+**How the test should be.** Keep the 120 s and the load. Reckon the rate from the state's bytes, plus `--log-retain`,
+plus what the load offers in the 30 s of rest (its rate times its mean entry, or nothing if the clients rest), over
+45 s. A pass then ends by 75 s, which leaves 45 for a transfer that took 18. Write the bytes and the rate in the timeline.
+Since the shuffle and the timing decide whether a run meets the worst case, the rate also needs a test of its own:
+beside a log that grows faster than it is read, the state must get what the documents say.
+
+### Read again at a6aaa32
+
+5e2e5d9 reckons the rate in that way, from the whole data directory. a6aaa32 gives the log's pass a rate of its own, and
+adds that test. Someone who wrote neither read both, and staged the same worst case once, with the rate and the scrub as
+committed: `faults --seed 7400 --runs 1 --rate 40000 --story rot`, which had 32,600 writes/s acknowledged.
+
+| Reckoned | State in the pass | Rate | Result |
+|---|---|---|---|
+| 1,062 MB | 965 MB | 23.6 MB/s | Passed. Found after 69 s, so the state had its whole rate, and repaired after 90 |
+
+| Question | Answer |
+|---|---|
+| Is it as strict? | The limit, the load and the check are the same. All 13 waits at 1,000 writes/s kept the default rate, so there it was the same test. The old scrub failed this case at 23.4 MB/s (the second row above), and so would still be caught. It is milder where it reckons too much: shared files count twice, and a churning load counts as 330 MB of growth although its state levels off |
+| Does it pass every correct server? | **Up to about 3 GB.** The 45 s that are left for the repair do not grow with the state. Under load, transfers took 20 s here, 24 s in seed 7200's wait, and 52 s once that state was near 4 GB |
+| Does the new unit test hold the rate? | It holds the schedule, on a virtual clock. It does not run the scrub's loop, or the shared budget |
+
+The same fixed 120 s are allowed for every healing, and seed 7200 [missed them](../../docs/promises.md#earlier-checks) in
+`accept-loss`, with 5.9 GB. That is recorded as a failure, and the test was not changed.
