@@ -78,3 +78,14 @@ file operations and the mark has to come before all of them.
 | Seed 100 of `stale-recovery`, with `decide` changed to always join | 405 violations, the first a lost write |
 
 The simulator has no eras, so it does not exercise these rules, and they have no switches there.
+
+## A later term is never given up after all
+
+We had let nodes that hold a later term join a recovery once it had a majority. An outside check lost 162 of 302
+acknowledged writes through that exception. A node was recovered during an outage and left off, while the other
+four returned and sold slots. After a power cut, two of them started with their disks unmounted, and those empty
+directories gave the stale recovery its majority. The other two then looked stuck, and set their data aside.
+
+An empty disk cannot consent for the disk that it stands in for, so the exception is gone. The price is that a node
+with a later term stays out of a real recovery until the operator runs `recover --rejoin` on it. The model had not
+shown this, because it excuses a loss once disks have failed after the recovery.

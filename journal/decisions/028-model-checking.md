@@ -32,7 +32,8 @@ that was busy with other work, so they show only the order of magnitude.
 | Recovery of five | 12 million | 104 |
 | Relaxed mode over three terms, with three power cuts and an empty disk | 7.3 million | 93 |
 | Two damaged tails while a voter is added or removed | 30 million | 152 |
-| The same with two changes of membership | did not end in 240 s | |
+| Five nodes, with a torn write and two damaged tails | 74 million | 518 |
+| Two damaged tails and two changes of membership | did not end in 240 s | |
 
 ## What it found in the new rules
 

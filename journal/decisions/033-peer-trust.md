@@ -79,3 +79,15 @@ each got 2,000 a second. Every certificate was renewed during the run, and a fol
 - `make audit-advisories` has not been run, because the advisory database could not be reached. The systemd unit has not
   been started under systemd. A node that joined, served, sent a backup and stopped under `strace` made 80 kinds of
   system call, all of which the unit's filter allows.
+
+## Believing only known members sold a slot twice
+
+We took the cost of believing only known members to be availability. It was also safety. A cluster was created on
+one node and grew to five, and that node's volume was then rolled back to when it was alone. It ignored the four
+members that called it, so it never learned that it was an old copy, and it led a second cluster. An outside check
+found this within the hour, and the build from before the rule passed the same test.
+
+A node now believes a name that is new to it, if the caller has a later membership with a seat for both, and either
+the node knows of no removed member or all the members that it knows are silent. That gives some ground back: a
+removed member whose certificate names only its host could take a new name and mislead an isolated node. We chose
+that over a second sale that needs no attacker. A certificate that carries the member's name closes it.
