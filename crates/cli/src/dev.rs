@@ -127,7 +127,7 @@ async fn supervise(args: &Args, dir: &Path, nodes: &mut [Node]) -> anyhow::Resul
     }
 }
 
-fn announce(tier: tidemark_log::Tier, dir: &Path, nodes: &[Node]) {
+fn announce(tier: tidemark_log::Mode, dir: &Path, nodes: &[Node]) {
     println!("A {tier} cluster is ready, with its data and messages in {}", dir.display());
     for Node { spec: NodeSpec { name, client, .. }, process, .. } in nodes {
         println!("  {name}  {client}  pid {}", process.as_ref().map_or(0, Process::id));

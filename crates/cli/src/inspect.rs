@@ -90,10 +90,10 @@ fn summary(found: tidemark_log::Result<Inspection>) -> Value {
         "tail": log.tail.map(|tail| {
             json!({ "path": tail.path.to_string_lossy(), "end_offset": tail.end_offset })
         }),
-        "flushed_mark": log.flushed_mark.index.0,
+        "flushed_mark": log.synced_mark.index.0,
         "intent": log.intent,
         "segments": log.segments,
-        "tier": log.tier.to_string(),
+        "tier": log.mode.to_string(),
         "closed_cleanly": log.closed,
         "verdict": verdict,
         "reason": reason,

@@ -6,7 +6,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tidemark_log::Tier;
+use tidemark_log::Mode;
 use tidemark_replica::{Member, Role as Seat};
 
 /// One node's view.
@@ -21,7 +21,7 @@ pub struct Status {
     /// Its cluster's id; 0 until it has founded or found one.
     pub cluster_id: u64,
     /// The cluster's tier.
-    pub tier: Tier,
+    pub tier: Mode,
     /// What it does in the cluster.
     pub role: Role,
     /// The member that it takes for the leader.

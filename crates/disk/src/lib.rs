@@ -13,4 +13,4 @@ pub use aligned::{AlignedBuf, BLOCK};
 #[cfg(feature = "test-util")]
 pub use fault::{DirImage, Fault, FaultDisk, Restore};
 pub use real::RealDisk;
-pub use seam::{Disk, File, Lock, Mode, Stat};
+pub use seam::{Disk, File, Lock, OpenMode, Stat};

@@ -11,7 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use crate::{BLOCK, Disk, File, Lock, Mode, Stat, platform};
+use crate::{BLOCK, Disk, File, Lock, OpenMode, Stat, platform};
 
 /// Entries may be confidential, so only the owner may use what is created here.
 const FILE_MODE: u32 = 0o600;
@@ -40,11 +40,11 @@ impl Drop for RealLock {
 }
 
 impl Disk for RealDisk {
-    fn open(&self, path: &Path, mode: Mode) -> io::Result<Arc<dyn File>> {
+    fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         let mut options = fs::OpenOptions::new();
-        options.read(true).write(!matches!(mode, Mode::Read | Mode::ReadDirect));
-        options.create(mode == Mode::Create).mode(FILE_MODE);
-        let wants_direct = matches!(mode, Mode::ReadDirect | Mode::WriteDirect);
+        options.read(true).write(!matches!(mode, OpenMode::Read | OpenMode::ReadDirect));
+        options.create(mode == OpenMode::Create).mode(FILE_MODE);
+        let wants_direct = matches!(mode, OpenMode::ReadDirect | OpenMode::WriteDirect);
         if let Some(flag) = platform::DIRECT_FLAG.filter(|_| wants_direct) {
             match options.clone().custom_flags(flag).open(path) {
                 // This file system has no direct I/O.
@@ -53,8 +53,8 @@ impl Disk for RealDisk {
             }
         }
         let file = options.open(path)?;
-        if mode == Mode::Read {
-            // Readers ask for as much as they want. The kernel may add megabytes, and hold up a flush.
+        if mode == OpenMode::Read {
+            // Readers ask for as much as they want. The kernel may add megabytes, and hold up a sync.
             platform::disable_read_ahead(&file);
         }
         Ok(Arc::new(RealFile { file, direct: false }))
@@ -92,7 +92,7 @@ impl Disk for RealDisk {
         fs::hard_link(from, to)
     }
 
-    fn flush_dir(&self, dir: &Path) -> io::Result<()> {
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
         fs::File::open(dir)?.sync_all()
     }
 
@@ -145,7 +145,7 @@ impl File for RealFile {
         self.file.write_all_at(bytes, offset)
     }
 
-    fn flush(&self) -> io::Result<()> {
+    fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
     }
 
@@ -186,7 +186,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let dir = root.path().join("data/log");
         RealDisk.create_dir_all(&dir).unwrap();
-        RealDisk.open(&dir.join("file"), Mode::Create).unwrap();
+        RealDisk.open(&dir.join("file"), OpenMode::Create).unwrap();
         let mode = |path: &Path| fs::metadata(path).unwrap().mode() & 0o777;
         assert_eq!(mode(&root.path().join("data")), 0o700);
         assert_eq!(mode(&dir), 0o700);

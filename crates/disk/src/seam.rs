@@ -1,7 +1,7 @@
 //! What the log asks of a file system.
 //!
-//! Nothing is durable until it is flushed: a file's bytes and length by [`File::flush`], and its
-//! name by [`Disk::flush_dir`] on the directory that holds it.
+//! Nothing is durable until it is synced: a file's bytes and length by [`File::sync`], and its
+//! name by [`Disk::sync_dir`] on the directory that holds it.
 
 use std::fmt::Debug;
 use std::io;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 /// How to open a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Mode {
+pub enum OpenMode {
     /// Read an existing file.
     Read,
     /// Read and write an existing file.
@@ -20,7 +20,7 @@ pub enum Mode {
     /// As `Read`, past the page cache where the file system can. Offsets, lengths and addresses
     /// must be multiples of [`BLOCK`](crate::BLOCK).
     ReadDirect,
-    /// As `Write`, with the rules of `ReadDirect`. Writes still need a flush.
+    /// As `Write`, with the rules of `ReadDirect`. Writes still need a sync.
     WriteDirect,
 }
 
@@ -49,9 +49,9 @@ pub trait File: Debug + Send + Sync {
     /// Writes all of `bytes` at `offset`. After an error, any part of them may have been written.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Makes the file's bytes and length durable. After an error the page cache may hold bytes
-    /// that will never reach the disk, even if a later flush succeeds.
+    /// that will never reach the disk, even if a later sync succeeds.
     #[track_caller]
-    fn flush(&self) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
     /// Truncates the file, or extends it with a hole.
     fn set_len(&self, len: u64) -> io::Result<()>;
     /// Describes the file, even if it has no name any more.
@@ -67,7 +67,7 @@ pub trait File: Debug + Send + Sync {
 /// A file system, and the machine's two other sources of surprise: randomness and reboots.
 pub trait Disk: Debug + Send + Sync {
     /// Opens a file.
-    fn open(&self, path: &Path, mode: Mode) -> io::Result<Arc<dyn File>>;
+    fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>>;
     /// Describes a file or directory.
     fn stat(&self, path: &Path) -> io::Result<Stat>;
     /// The names in a directory, sorted.
@@ -84,7 +84,7 @@ pub trait Disk: Debug + Send + Sync {
     fn hard_link(&self, from: &Path, to: &Path) -> io::Result<()>;
     /// Makes the names in a directory durable.
     #[track_caller]
-    fn flush_dir(&self, dir: &Path) -> io::Result<()>;
+    fn sync_dir(&self, dir: &Path) -> io::Result<()>;
     /// Locks a directory, or fails with [`io::ErrorKind::WouldBlock`].
     fn lock(&self, dir: &Path) -> io::Result<Box<dyn Lock>>;
     /// A number that nobody can predict.
@@ -92,7 +92,7 @@ pub trait Disk: Debug + Send + Sync {
     /// A number that changes when the machine restarts.
     fn boot_id(&self) -> u64;
 
-    /// Creates a directory and its missing parents, flushing none of them.
+    /// Creates a directory and its missing parents, syncing none of them.
     fn create_dir_all(&self, path: &Path) -> io::Result<()> {
         if path.as_os_str().is_empty() || self.stat(path).is_ok_and(|stat| stat.is_dir) {
             return Ok(());
@@ -123,7 +123,7 @@ pub trait Disk: Debug + Send + Sync {
 
     /// Reads a whole file.
     fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
-        let file = self.open(path, Mode::Read)?;
+        let file = self.open(path, OpenMode::Read)?;
         let mut bytes = vec![0; file.stat()?.len as usize];
         let len = file.read_at(0, &mut bytes)?;
         bytes.truncate(len);

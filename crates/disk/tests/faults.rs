@@ -5,17 +5,17 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidemark_disk::{Disk, Fault, FaultDisk, File, Mode, RealDisk, Restore};
+use tidemark_disk::{Disk, Fault, FaultDisk, File, OpenMode, RealDisk, Restore};
 
 fn at(path: &str) -> &Path {
     Path::new(path)
 }
 
 fn durable_file(disk: &FaultDisk, path: &str, bytes: &[u8]) -> Arc<dyn File> {
-    let file = disk.open(at(path), Mode::Create).unwrap();
+    let file = disk.open(at(path), OpenMode::Create).unwrap();
     file.write_at(0, bytes).unwrap();
-    file.flush().unwrap();
-    disk.flush_dir(at(path).parent().unwrap()).unwrap();
+    file.sync().unwrap();
+    disk.sync_dir(at(path).parent().unwrap()).unwrap();
     file
 }
 
@@ -33,7 +33,7 @@ fn outcomes<T: Ord>(before: impl Fn(&FaultDisk), look: impl Fn(&FaultDisk) -> T)
 #[test]
 fn a_crash_keeps_the_page_cache_and_kills_handles_and_locks() {
     let disk = FaultDisk::new(0);
-    let file = disk.open(at("/a"), Mode::Create).unwrap();
+    let file = disk.open(at("/a"), OpenMode::Create).unwrap();
     file.write_at(0, b"written").unwrap();
     let _lock = disk.lock(at("/")).unwrap();
     assert_eq!(disk.lock(at("/")).unwrap_err().kind(), ErrorKind::WouldBlock);
@@ -44,7 +44,7 @@ fn a_crash_keeps_the_page_cache_and_kills_handles_and_locks() {
 }
 
 #[test]
-fn a_power_loss_keeps_unflushed_writes_in_any_order() {
+fn a_power_loss_keeps_unsynced_writes_in_any_order() {
     let write = |disk: &FaultDisk| {
         let file = durable_file(disk, "/a", &[1; 3 * 4096]);
         file.write_at(4096, &[2; 4096]).unwrap();
@@ -66,10 +66,10 @@ fn the_last_write_is_torn_at_any_byte() {
 }
 
 #[test]
-fn unflushed_names_are_undone_but_never_out_of_order() {
+fn unsynced_names_are_undone_but_never_out_of_order() {
     let change = |disk: &FaultDisk| {
         durable_file(disk, "/old", b"");
-        disk.open(at("/a"), Mode::Create).unwrap();
+        disk.open(at("/a"), OpenMode::Create).unwrap();
         disk.rename(at("/a"), at("/b")).unwrap();
         disk.remove_file(at("/old")).unwrap();
     };
@@ -78,14 +78,14 @@ fn unflushed_names_are_undone_but_never_out_of_order() {
 }
 
 #[test]
-fn a_failed_flush_marks_pages_clean() {
+fn a_failed_sync_marks_pages_clean() {
     let lost = (0..50).filter(|&seed| {
         let disk = FaultDisk::new(seed);
         let file = durable_file(&disk, "/a", b"old");
         file.write_at(0, b"new").unwrap();
-        disk.fail_after(Fault::Flush, 0);
-        file.flush().unwrap_err();
-        file.flush().unwrap();
+        disk.fail_after(Fault::Sync, 0);
+        file.sync().unwrap_err();
+        file.sync().unwrap();
         assert_eq!(disk.read(at("/a")).unwrap(), b"new");
         disk.power_loss();
         disk.read(at("/a")).unwrap() == b"old"
@@ -145,8 +145,8 @@ fn operate(disk: &dyn Disk, root: &Path, seed: u64) -> String {
         2 => disk.remove_file(&one),
         3 => disk.rename(&one, &other),
         4 => disk.hard_link(&one, &other),
-        5 => disk.open(&one, Mode::Write).and_then(|file| file.set_len(offset)),
-        _ => disk.open(&one, Mode::Create).and_then(|file| file.write_at(offset, &bytes)),
+        5 => disk.open(&one, OpenMode::Write).and_then(|file| file.set_len(offset)),
+        _ => disk.open(&one, OpenMode::Create).and_then(|file| file.write_at(offset, &bytes)),
     };
     let links = disk.stat(&one).ok().filter(|stat| !stat.is_dir).map(|stat| stat.links);
     format!("{:?}", (outcome.is_ok(), links, disk.list(&one).ok(), disk.read(&other).ok()))

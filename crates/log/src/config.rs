@@ -10,15 +10,15 @@ use crate::{Error, Result};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 #[cfg_attr(feature = "serde", serde(rename_all = "lowercase"))]
-pub enum Tier {
+pub enum Mode {
     /// Once it is durable. It then survives a power loss.
     #[default]
     Strict,
-    /// Once it is written. It then survives the process, and is flushed soon after.
+    /// Once it is written. It then survives the process, and is synced soon after.
     Relaxed,
 }
 
-impl std::fmt::Display for Tier {
+impl std::fmt::Display for Mode {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.pad(match self {
             Self::Strict => "strict",
@@ -37,7 +37,7 @@ pub struct Config {
     /// created if it is missing, and logs may share it.
     pub runtime_dir: PathBuf,
     /// Default: strict.
-    pub tier: Tier,
+    pub mode: Mode,
     /// The room for entries in a segment, from 4 KiB to 1 GiB. Default: 64 MiB.
     pub segment_size: u64,
     /// A batch takes no further operation once it is this large. Default: 4 MiB.
@@ -48,15 +48,15 @@ pub struct Config {
     /// one of its own. [`Notice::Durable`](crate::Notice::Durable) waits for the mark, so only a
     /// host that acts on [`Notice::Synced`](crate::Notice::Synced) gains by this. Default: zero.
     pub mark_delay: Duration,
-    /// Relaxed: how long an entry may stay unflushed. A flush begins at half of this, and of the
+    /// Relaxed: how long an entry may stay unsynced. A sync begins at half of this, and of the
     /// next two, so that a healthy disk has finished before any is reached. Default: 100 ms.
-    pub unflushed_time_max: Duration,
-    /// Relaxed: how many entries may be unflushed. Default: 4,096.
-    pub unflushed_entries_max: u64,
-    /// Relaxed: how many bytes may be unflushed. Default: 8 MiB.
-    pub unflushed_bytes_max: u64,
+    pub unsynced_time_max: Duration,
+    /// Relaxed: how many entries may be unsynced. Default: 4,096.
+    pub unsynced_entries_max: u64,
+    /// Relaxed: how many bytes may be unsynced. Default: 8 MiB.
+    pub unsynced_bytes_max: u64,
     /// The fastest pace at which a new segment is filled with zeroes before use, which makes its
-    /// flushes cheaper. A log that grows faster goes without, and 0 turns it off. Default: 256 MiB.
+    /// syncs cheaper. A log that grows faster goes without, and 0 turns it off. Default: 256 MiB.
     pub prepare_bytes_per_second: u64,
     /// How many trimmed segments wait to be used again. The rest are deleted. Default: 8.
     pub recycled_segments_max: usize,
@@ -69,7 +69,7 @@ pub struct Config {
     /// [`Notice::Stalled`](crate::Notice::Stalled). Default: 1 s.
     pub stall_threshold: Duration,
     /// Where the host leaves files that it is done with, such as segments that it was
-    /// [lent](crate::Reader::lend). The log takes one in place of making a new file. Default: none.
+    /// [lent](crate::Reader::link_segment). The log takes one in place of making a new file. Default: none.
     pub spent_dir: Option<PathBuf>,
 }
 
@@ -79,14 +79,14 @@ impl Config {
         Self {
             dir: dir.into(),
             runtime_dir: runtime_dir.into(),
-            tier: Tier::Strict,
+            mode: Mode::Strict,
             segment_size: 64 << 20,
             batch_bytes_max: 4 << 20,
             queue_bytes_max: 1 << 30,
             mark_delay: Duration::ZERO,
-            unflushed_time_max: Duration::from_millis(100),
-            unflushed_entries_max: 4096,
-            unflushed_bytes_max: 8 << 20,
+            unsynced_time_max: Duration::from_millis(100),
+            unsynced_entries_max: 4096,
+            unsynced_bytes_max: 8 << 20,
             prepare_bytes_per_second: 256 << 20,
             recycled_segments_max: 8,
             cached_segments_max: 2,
@@ -111,8 +111,8 @@ impl Config {
             "the segment size must be from 4 KiB to 1 GiB"
         } else if self.batch_bytes_max == 0 || self.queue_bytes_max == 0 {
             "the limits of a batch and of the queue must be above 0"
-        } else if self.unflushed_time_max.max(self.mark_delay) > Duration::from_secs(3600) {
-            "entries must be flushed within an hour"
+        } else if self.unsynced_time_max.max(self.mark_delay) > Duration::from_secs(3600) {
+            "entries must be synced within an hour"
         } else if self.runtime_dir.starts_with(&self.dir) {
             "the runtime directory must be outside the log's directory"
         } else {

@@ -54,7 +54,7 @@ pub enum Error {
 
     /// A read or cut below the first entry.
     #[error("entry {index} has been trimmed: the log starts after {base}")]
-    Trimmed { index: Index, base: Position },
+    PrefixTruncated { index: Index, base: Position },
     /// A read or cut beyond the last entry.
     #[error("entry {index} is not in the log, which ends at {last}")]
     NotThere { index: Index, last: Index },
@@ -119,7 +119,7 @@ impl<T> Context<T> for io::Result<T> {
     fn context(self, action: &'static str, path: &Path) -> Result<T> {
         self.map_err(|cause| match cause.kind() {
             // A failed fsync may have dropped pages, so it must not pass for a shortage.
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded if action != "flush" => {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded if action != "sync" => {
                 Error::Full { path: path.to_owned() }
             }
             _ => Error::Io { action, path: path.to_owned(), cause: Arc::new(cause) },

@@ -28,9 +28,9 @@ impl Handle {
         self.submit(Op::Append(entries))
     }
 
-    /// Submits [`Op::Cut`].
-    pub fn cut(&self, from: Index) -> Result<Ticket> {
-        self.submit(Op::Cut { from })
+    /// Submits [`Op::TruncateSuffix`].
+    pub fn truncate_suffix(&self, from: Index) -> Result<Ticket> {
+        self.submit(Op::TruncateSuffix { from })
     }
 
     /// Submits [`Op::Reset`].
@@ -38,9 +38,9 @@ impl Handle {
         self.submit(Op::Reset(base))
     }
 
-    /// Submits [`Op::Trim`].
-    pub fn trim(&self, through: Index, retain_bytes: u64) -> Result<Ticket> {
-        self.submit(Op::Trim { through, retain_bytes })
+    /// Submits [`Op::TruncatePrefix`].
+    pub fn truncate_prefix(&self, through: Index, retain_bytes: u64) -> Result<Ticket> {
+        self.submit(Op::TruncatePrefix { through, retain_bytes })
     }
 
     /// Submits [`Op::Save`].
@@ -48,9 +48,9 @@ impl Handle {
         self.submit(Op::Save(meta))
     }
 
-    /// Submits [`Op::Flush`].
-    pub fn flush(&self) -> Result<Ticket> {
-        self.submit(Op::Flush)
+    /// Submits [`Op::Sync`].
+    pub fn sync(&self) -> Result<Ticket> {
+        self.submit(Op::Sync)
     }
 
     /// A reader for any thread. It does not keep the log open.

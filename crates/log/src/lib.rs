@@ -2,7 +2,7 @@
 //!
 //! # The host's duties
 //!
-//! 1. Acknowledge on [`Notice::Durable`] in the strict [`Tier`], and no sooner than
+//! 1. Acknowledge on [`Notice::Durable`] in the strict [`Mode`], and no sooner than
 //!    [`Notice::Written`] in the relaxed one. Send nothing that depends on a term or vote before
 //!    its [`Op::Save`] is durable. ([`Notice::Synced`] comes sooner, and has duties of its own.)
 //! 2. On [`Verdict::PossiblyLost`], put the doubt into the [`Meta`] given to [`Found::open`]: the
@@ -19,7 +19,6 @@
 //! queue and the three workers, without threads: [`Log`] runs them on threads, and `SteppedLog` when
 //! it is told to. `salvage` reads behind damage.
 
-mod bell;
 mod config;
 mod engine;
 mod entry;
@@ -27,9 +26,10 @@ mod error;
 mod format;
 mod handle;
 mod layout;
-mod loan;
 mod log;
+mod mirrored;
 mod mutex;
+mod notify;
 mod op;
 mod open;
 mod position;
@@ -38,26 +38,26 @@ mod reader;
 mod runtime;
 mod salvage;
 mod scanner;
+mod shared_segment;
 mod stall;
 mod stats;
 #[cfg(feature = "test-util")]
 mod stepped;
 mod terms;
-mod twin;
 mod wait;
 
 pub use bytes::Bytes;
-pub use config::{Config, Tier};
+pub use config::{Config, Mode};
 pub use entry::Entry;
 pub use error::{Error, Result};
 pub use handle::Handle;
-pub use loan::Sealed;
 pub use log::Log;
 pub use op::{Meta, Notice, Op, Ticket};
 pub use open::{Copied, Found, Inspection, Loss, Tail, Verdict};
 pub use position::{Index, Position, Term};
 pub use reader::Reader;
 pub use salvage::Salvage;
+pub use shared_segment::SealedSegment;
 pub use stats::{Histogram, Stats};
 #[cfg(feature = "test-util")]
 pub use stepped::{Step, SteppedLog};

@@ -1,8 +1,8 @@
 //! The log on its four threads, which sleep when there is nothing to do.
 //!
-//! In the strict tier the writer's thread flushes too, which saves a hand-off on every batch: what
-//! arrives during one flush is the next batch. The flusher's thread takes over when writes must go
-//! on beside a flush, which is in the relaxed tier and under a backlog.
+//! In the strict mode the writer's thread syncs too, which saves a hand-off on every batch: what
+//! arrives during one sync is the next batch. The syncer's thread takes over when writes must go
+//! on beside a sync, which is in the relaxed mode and under a backlog.
 
 use std::cell::Cell;
 use std::ops::Deref;
@@ -15,17 +15,17 @@ use std::time::{Duration, Instant};
 
 use tidemark_disk::{Disk, Lock};
 
-use crate::bell::Bell;
-use crate::engine::{Engine, Pace, Writer};
+use crate::engine::{Engine, NextStep, Writer};
 use crate::error::Context;
 use crate::mutex::Mutex;
+use crate::notify::Notify;
 use crate::progress::{Progress, Stage};
 use crate::stall::StallDetector;
-use crate::{Config, Error, Found, Handle, Inspection, Notice, Op, Result, Ticket, Tier};
+use crate::{Config, Error, Found, Handle, Inspection, Mode, Notice, Op, Result, Ticket};
 
-/// How long the mark waits for a flush to ride on, when no notice waits for the mark.
+/// How long the mark waits for a sync to ride on, when no notice waits for the mark.
 const MARK_DELAY: Duration = Duration::from_millis(5);
-/// With this much queued, writing it beside the flush saves more than the hand-off costs.
+/// With this much queued, writing it beside the sync saves more than the hand-off costs.
 const BACKLOG_BYTES: u64 = 256 << 10;
 
 /// How soon background work is tried again after a shortage of space or file descriptors.
@@ -45,7 +45,7 @@ thread_local! {
 pub struct Log {
     handle: Handle,
     threads: Vec<JoinHandle<()>>,
-    lease: Option<Arc<Lease>>,
+    guard: Option<Arc<DirectoryGuard>>,
 }
 
 #[derive(Debug)]
@@ -56,19 +56,19 @@ pub(crate) struct Shared {
     /// The highest ticket that has been given out.
     submitted: AtomicU64,
     watchdog_is_idle: AtomicBool,
-    flusher_has_work: AtomicBool,
-    /// When the mark gets a flush of its own. It changes only under the flusher's lock.
+    syncer_has_work: AtomicBool,
+    /// When the mark gets a sync of its own. It changes only under the syncer's lock.
     mark_at: Mutex<Option<Instant>>,
-    writer_bell: Bell,
-    flusher_bell: Bell,
-    keeper_bell: Bell,
-    watchdog_bell: Bell,
+    writer_wakeup: Notify,
+    syncer_wakeup: Notify,
+    allocator_wakeup: Notify,
+    watchdog_wakeup: Notify,
 }
 
 impl Log {
     /// The first half of opening: locks the directory, and finds out what it holds.
     ///
-    /// It changes nothing, except that it creates a missing directory and flushes what a killed
+    /// It changes nothing, except that it creates a missing directory and syncs what a killed
     /// process left. Of all damage, only [`Error::MetaLost`] makes it fail.
     pub fn examine(disk: Arc<dyn Disk>, config: Config) -> Result<Found> {
         Found::examine(disk, config)
@@ -125,19 +125,19 @@ impl Log {
             closing: AtomicBool::new(false),
             submitted: AtomicU64::new(0),
             watchdog_is_idle: AtomicBool::new(false),
-            flusher_has_work: AtomicBool::new(false),
+            syncer_has_work: AtomicBool::new(false),
             mark_at: Mutex::new(None),
-            writer_bell: Bell::default(),
-            flusher_bell: Bell::default(),
-            keeper_bell: Bell::default(),
-            watchdog_bell: Bell::default(),
+            writer_wakeup: Notify::default(),
+            syncer_wakeup: Notify::default(),
+            allocator_wakeup: Notify::default(),
+            watchdog_wakeup: Notify::default(),
         });
-        let lease = Arc::new(Lease { lock: Some(lock), shared: shared.clone() });
+        let guard = Arc::new(DirectoryGuard { lock: Some(lock), shared: shared.clone() });
         let handle = Handle { shared };
-        let mut log = Self { handle, threads: Vec::new(), lease: Some(lease) };
+        let mut log = Self { handle, threads: Vec::new(), guard: Some(guard) };
         log.spawn("log-watchdog", Shared::run_watchdog)?;
-        log.spawn("log-keeper", Shared::run_keeper)?;
-        log.spawn("log-flusher", Shared::run_flusher)?;
+        log.spawn("log-allocator", Shared::run_allocator)?;
+        log.spawn("log-syncer", Shared::run_syncer)?;
         log.spawn("log-writer", move |shared| shared.run_writer(&mut writer))?;
         Ok(log)
     }
@@ -147,14 +147,14 @@ impl Log {
         name: &'static str,
         run: impl FnOnce(&Shared) -> Result<()> + Send + 'static,
     ) -> Result<()> {
-        let lease = self.lease.clone().expect("the log has not been stopped");
+        let guard = self.guard.clone().expect("the log has not been stopped");
         let spawned = thread::Builder::new().name(name.into()).spawn(move || {
-            let shared = &*lease.shared;
+            let shared = &*guard.shared;
             SERVED_LOG.set(shared);
             let outcome = catch_unwind(AssertUnwindSafe(|| run(shared)));
             if let Err(error) = outcome.unwrap_or(Err(Error::Panicked { thread: name })) {
                 shared.engine.fail(error);
-                shared.ring_all();
+                shared.wake_all();
             }
         });
         self.threads.push(spawned.context("start a thread for", &self.config().dir)?);
@@ -164,7 +164,7 @@ impl Log {
     fn stop(&mut self) {
         self.shared.closing.store(true, Ordering::SeqCst);
         self.shared.engine.shortage.set_writer_may_wait(false);
-        self.shared.ring_all();
+        self.shared.wake_all();
         // A thread cannot wait for itself, and the others may be waiting for its callback to end.
         if !self.shared.is_own_thread() {
             for thread in self.threads.drain(..) {
@@ -172,7 +172,7 @@ impl Log {
                 let _ = thread.join();
             }
         }
-        self.lease = None;
+        self.guard = None;
     }
 }
 
@@ -193,12 +193,12 @@ impl Drop for Log {
 /// Held by the [`Log`] and by each of its threads. The directory stays locked until the last of them
 /// has gone, so that no new open can race with a thread that is still writing.
 #[derive(Debug)]
-struct Lease {
+struct DirectoryGuard {
     lock: Option<Box<dyn Lock>>,
     shared: Arc<Shared>,
 }
 
-impl Drop for Lease {
+impl Drop for DirectoryGuard {
     fn drop(&mut self) {
         // A waiter who hears that the log has closed may open it again at once.
         self.lock = None;
@@ -214,17 +214,17 @@ impl Shared {
             return Err(Error::Closed);
         }
         let ticket = self.engine.submit(op)?;
-        self.writer_bell.ring();
+        self.writer_wakeup.notify();
         self.submitted.fetch_max(ticket.0, Ordering::SeqCst);
         if self.watchdog_is_idle.swap(false, Ordering::SeqCst) {
-            self.watchdog_bell.ring();
+            self.watchdog_wakeup.notify();
         }
         Ok(ticket)
     }
 
     pub fn set_short_of_space(&self, short: bool) {
         self.engine.shortage.set_host_needs_space(short);
-        self.keeper_bell.ring();
+        self.allocator_wakeup.notify();
     }
 
     pub fn is_own_thread(&self) -> bool {
@@ -234,9 +234,9 @@ impl Shared {
     /// Watches for stalls. It does no I/O, so it runs when the other threads hang.
     fn run_watchdog(&self) -> Result<()> {
         let config = &self.engine.config;
-        let batching = match config.tier {
-            Tier::Strict => Duration::ZERO,
-            Tier::Relaxed => config.unflushed_time_max / 2,
+        let batching = match config.mode {
+            Mode::Strict => Duration::ZERO,
+            Mode::Relaxed => config.unsynced_time_max / 2,
         };
         let mut detector = StallDetector::new(config.stall_threshold.saturating_add(batching));
         let mut seen_before = Ticket(0);
@@ -251,20 +251,24 @@ impl Shared {
             // It sleeps for good only after a whole interval without work, so that a busy log does
             // not pay for waking it.
             if submitted == seen_before && submitted <= durable {
-                self.watchdog_bell.wait(None);
+                self.watchdog_wakeup.wait(None);
             } else {
                 self.watchdog_is_idle.store(false, Ordering::SeqCst);
-                self.watchdog_bell.wait(Some(Instant::now() + detector.interval()));
+                self.watchdog_wakeup.wait(Some(Instant::now() + detector.interval()));
             }
             seen_before = submitted;
         }
         Ok(())
     }
 
-    fn ring_all(&self) {
-        for bell in [&self.writer_bell, &self.flusher_bell, &self.keeper_bell, &self.watchdog_bell]
-        {
-            bell.ring();
+    fn wake_all(&self) {
+        for wakeup in [
+            &self.writer_wakeup,
+            &self.syncer_wakeup,
+            &self.allocator_wakeup,
+            &self.watchdog_wakeup,
+        ] {
+            wakeup.notify();
         }
     }
 
@@ -275,8 +279,8 @@ impl Shared {
 
     fn run_writer(&self, writer: &mut Writer) -> Result<()> {
         let (engine, config) = (&self.engine, &self.engine.config);
-        let strict = config.tier == Tier::Strict;
-        let mut flush_at = None;
+        let strict = config.mode == Mode::Strict;
+        let mut sync_at = None;
         loop {
             let closing = self.is_closing()?;
             if engine.has_queued() {
@@ -284,99 +288,100 @@ impl Shared {
             } else if closing {
                 return writer.close(engine);
             } else {
-                self.writer_bell.wait(flush_at);
+                self.writer_wakeup.wait(sync_at);
             }
 
-            if flush_at.is_some_and(|at| at <= Instant::now()) {
+            if sync_at.is_some_and(|at| at <= Instant::now()) {
                 writer.hand_over(engine);
             }
-            let due = || flush_at.unwrap_or_else(|| Instant::now() + config.unflushed_time_max / 2);
-            flush_at = writer.has_unflushed().then(due);
+            let due = || sync_at.unwrap_or_else(|| Instant::now() + config.unsynced_time_max / 2);
+            sync_at = writer.has_unsynced().then(due);
 
             if engine.has_handed_over() {
                 if closing || (strict && engine.queued_bytes() < BACKLOG_BYTES) {
-                    self.flush()?;
+                    self.sync()?;
                 } else {
-                    self.flusher_has_work.store(true, Ordering::SeqCst);
-                    self.flusher_bell.ring();
+                    self.syncer_has_work.store(true, Ordering::SeqCst);
+                    self.syncer_wakeup.notify();
                 }
             }
             writer.release();
-            self.call_keeper();
-            // One batch may wait behind the flush in progress. More would only hide the backlog.
+            self.wake_allocator();
+            // One batch may wait behind the sync in progress. More would only hide the backlog.
             while strict
                 && engine.handed_over_bytes() >= config.batch_bytes_max
                 && !self.is_closing()?
             {
-                self.writer_bell.wait(None);
+                self.writer_wakeup.wait(None);
             }
         }
     }
 
-    fn run_flusher(&self) -> Result<()> {
+    fn run_syncer(&self) -> Result<()> {
         while !self.is_closing()? {
             let mark_at = *self.mark_at.lock();
-            if self.flusher_has_work.swap(false, Ordering::SeqCst) {
-                self.flush()?;
-                self.call_keeper();
+            if self.syncer_has_work.swap(false, Ordering::SeqCst) {
+                self.sync()?;
+                self.wake_allocator();
             } else if mark_at.is_some_and(|at| at <= Instant::now()) {
-                let mut flusher = self.engine.flusher.lock();
-                // A flush that held the lock meanwhile has carried the mark.
+                let mut syncer = self.engine.syncer.lock();
+                // A sync that held the lock meanwhile has carried the mark.
                 if *self.mark_at.lock() == mark_at {
-                    flusher.flush_mark(&self.engine)?;
-                    *self.mark_at.lock() = flusher.owes_mark().then(|| Instant::now() + MARK_DELAY);
+                    syncer.sync_mark(&self.engine)?;
+                    *self.mark_at.lock() =
+                        syncer.mark_is_stale().then(|| Instant::now() + MARK_DELAY);
                 }
             } else {
-                self.flusher_bell.wait(mark_at);
+                self.syncer_wakeup.wait(mark_at);
             }
         }
         Ok(())
     }
 
-    fn run_keeper(&self) -> Result<()> {
+    fn run_allocator(&self) -> Result<()> {
         while !self.is_closing()? {
-            let pace = self.engine.keeper.lock().step(&self.engine)?;
-            self.keeper_bell.wait(match pace {
-                Pace::Idle => None,
-                Pace::Postponed => Some(Instant::now() + POSTPONED_WORK_PAUSE),
-                Pace::After(pause) => Some(Instant::now() + pause),
+            let next_step = self.engine.allocator.lock().step(&self.engine)?;
+            self.allocator_wakeup.wait(match next_step {
+                NextStep::Idle => None,
+                NextStep::Postponed => Some(Instant::now() + POSTPONED_WORK_PAUSE),
+                NextStep::After(pause) => Some(Instant::now() + pause),
             });
         }
         Ok(())
     }
 
-    fn flush(&self) -> Result<()> {
-        let mut flusher = self.engine.flusher.lock();
-        let Some(batch) = flusher.take(&self.engine) else { return Ok(()) };
-        self.writer_bell.ring();
-        let Config { tier, mark_delay, .. } = &self.engine.config;
+    fn sync(&self) -> Result<()> {
+        let mut syncer = self.engine.syncer.lock();
+        let Some(batch) = syncer.take(&self.engine) else { return Ok(()) };
+        self.writer_wakeup.notify();
+        let Config { mode, mark_delay, .. } = &self.engine.config;
         let started = Instant::now();
-        if flusher.flush_batch(&self.engine, &batch)? {
+        if syncer.sync_batch(&self.engine, &batch)? {
             let now = Instant::now();
-            self.engine.stats.lock().flush_micros.record((now - started).as_micros() as u64);
+            self.engine.stats.lock().sync_micros.record((now - started).as_micros() as u64);
             // With no delay the mark is urgent, and the timer is left with the second block.
             self.plan_mark(now + if mark_delay.is_zero() { MARK_DELAY } else { *mark_delay });
         }
-        // Another batch will pass through here at once, and its flush carries the mark for free.
-        let flush_follows =
-            self.engine.has_handed_over() || (*tier == Tier::Strict && self.engine.has_queued());
-        if flusher.mark_is_urgent() && !flush_follows {
-            flusher.flush_mark(&self.engine)?;
+        // Another batch will pass through here at once, and its sync carries the mark for free.
+        let sync_follows =
+            self.engine.has_handed_over() || (*mode == Mode::Strict && self.engine.has_queued());
+        if syncer.mark_is_urgent() && !sync_follows {
+            syncer.sync_mark(&self.engine)?;
             self.plan_mark(Instant::now() + MARK_DELAY);
         }
         Ok(())
     }
 
-    /// Sets the mark's timer. The flusher's thread is woken only if it would sleep past it.
+    /// Sets the mark's timer. The syncer's thread is woken only if it would sleep past it.
     fn plan_mark(&self, at: Instant) {
         if self.mark_at.lock().replace(at).is_none_or(|planned| planned > at) {
-            self.flusher_bell.ring();
+            self.syncer_wakeup.notify();
         }
     }
 
-    fn call_keeper(&self) {
-        if self.engine.take_keeper_call() {
-            self.keeper_bell.ring();
+    fn wake_allocator(&self) {
+        if self.engine.take_allocator_work() {
+            self.allocator_wakeup.notify();
         }
     }
 }

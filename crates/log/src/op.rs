@@ -35,15 +35,15 @@ pub enum Op {
     /// Adds entries that follow the last one without a gap.
     Append(Vec<Entry>),
     /// Removes a suffix, for good.
-    Cut {
+    TruncateSuffix {
         /// The first entry to go. It must be above the base, and at most one past the last entry.
         from: Index,
     },
     /// Empties the log and gives it a new base, higher or lower.
     Reset(Position),
     /// Lets whole segments go, in the background. Its ticket says only that the wish was heard:
-    /// [`Notice::Trimmed`] says what went. It costs next to nothing when nothing can go.
-    Trim {
+    /// [`Notice::PrefixTruncated`] says what went. It costs next to nothing when nothing can go.
+    TruncatePrefix {
         /// The last entry that may go.
         through: Index,
         /// How much log to keep at or below `through` all the same.
@@ -51,9 +51,9 @@ pub enum Op {
     },
     /// Replaces the meta record.
     Save(Meta),
-    /// Makes everything before it durable without waiting for a timer: the relaxed tier's, or the
+    /// Makes everything before it durable without waiting for a timer: the relaxed mode's, or the
     /// [`mark_delay`](crate::Config::mark_delay).
-    Flush,
+    Sync,
 }
 
 /// The number of an accepted [`Op`]: 1, 2, 3 and so on since the log was opened.
@@ -87,7 +87,7 @@ pub enum Notice {
     },
     /// Segments are gone, durably. If it arrives between the submission of a `Reset` and its
     /// `Written`, it speaks of the log before the reset.
-    Trimmed {
+    PrefixTruncated {
         /// The new base.
         base: Position,
     },
@@ -102,6 +102,6 @@ pub enum Notice {
         /// For at least this long, nothing has become durable.
         waited: std::time::Duration,
     },
-    /// A write or flush failed, and the log has stopped for good. No notice follows.
+    /// A write or sync failed, and the log has stopped for good. No notice follows.
     Failed(Error),
 }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use tidemark_disk::{AlignedBuf, Disk, File, Mode};
+use tidemark_disk::{AlignedBuf, Disk, File, OpenMode};
 
 use crate::engine::Catalog;
 use crate::format::head::{self, Point, Points};
@@ -91,7 +91,7 @@ impl Reader {
     ///
     /// It returns the first whatever its size, and stops before their payloads add up to more than
     /// `bytes_max`, at the last written entry, and before damage. If it cannot return the first, it
-    /// fails with [`Error::Trimmed`], [`Error::NotThere`] or [`Error::Damaged`].
+    /// fails with [`Error::PrefixTruncated`], [`Error::NotThere`] or [`Error::Damaged`].
     pub fn entries(&self, from: Index, through: Index, bytes_max: usize) -> Result<Vec<Entry>> {
         let entries = Vec::new();
         let mut request =
@@ -110,7 +110,7 @@ impl Reader {
             }
             first_epoch = Some(epoch);
             let (segment, span) = located?;
-            let mode = if is_old { Mode::ReadDirect } else { Mode::Read };
+            let mode = if is_old { OpenMode::ReadDirect } else { OpenMode::Read };
             match self.read(segment, span, mode, &mut request) {
                 Ok(()) => {}
                 Err(_) if !request.entries.is_empty() => break,
@@ -135,7 +135,7 @@ impl Reader {
             through.min(Index(from.0.saturating_add((bytes_max / record::HEADER) as u64)));
         match self.caching(0).entries(from, through, bytes_max) {
             Ok(entries) => Ok(entries.last().map(|entry| entry.index + 1)),
-            Err(Error::Trimmed { base, .. }) => Ok(Some(base.index + 1)),
+            Err(Error::PrefixTruncated { base, .. }) => Ok(Some(base.index + 1)),
             Err(Error::NotThere { .. }) => Ok(None),
             Err(error) => Err(error),
         }
@@ -160,7 +160,7 @@ impl Reader {
         &self,
         segment: Segment,
         open_span: Option<(Point, Option<u64>)>,
-        mode: Mode,
+        mode: OpenMode,
         request: &mut Request,
     ) -> io::Result<()> {
         let path = layout::segment_path(&self.source.dir, segment.id.number);

@@ -1,7 +1,7 @@
 //! The copy of the mark in the runtime directory.
 //!
 //! It is raised before every notice on which the host may acknowledge, so it is exact. It is never
-//! flushed: it lives exactly as long as the page cache does, and that is what it proves.
+//! synced: it lives exactly as long as the page cache does, and that is what it proves.
 //!
 //! ```text
 //! "TDMKrunt": log id u64 | nonce u64 | boot id u64 | meta saves u64 | mark 16 | list epoch u64
@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::BufMut;
-use tidemark_disk::{Disk, File, Mode};
+use tidemark_disk::{Disk, File, OpenMode};
 
 use crate::error::Context;
 use crate::format::frame;
@@ -40,7 +40,7 @@ impl RuntimeCopy {
     /// This log's copy. Having none is always safe, so errors count as that.
     pub fn read(disk: &dyn Disk, dir: &Path, log_id: u64) -> Option<Self> {
         let mut bytes = [0; 128];
-        disk.open(&path(dir, log_id), Mode::Read).ok()?.read_at(0, &mut bytes).ok()?;
+        disk.open(&path(dir, log_id), OpenMode::Read).ok()?.read_at(0, &mut bytes).ok()?;
         let mut fields = frame::decode(MAGIC, &bytes).ok()?;
         Some(Self {
             log_id: fields.u64().filter(|&id| id == log_id)?,
@@ -65,7 +65,7 @@ impl RuntimeFile {
     pub fn create(disk: &dyn Disk, dir: &Path, copy: RuntimeCopy) -> Result<Self> {
         disk.create_dir_all(dir).context("create the runtime directory", dir)?;
         let path = path(dir, copy.log_id);
-        let file = disk.open(&path, Mode::Create).context("create", &path)?;
+        let file = disk.open(&path, OpenMode::Create).context("create", &path)?;
         let runtime = Self { path, file, copy };
         runtime.write()?;
         Ok(runtime)

@@ -14,7 +14,7 @@ use crate::format::record::{self, Header};
 use crate::format::{BLOCK, OFFSET_MAX, Salt};
 use crate::{Entry, Index};
 
-/// Larger reads would be no faster, and would keep a flush waiting for longer.
+/// Larger reads would be no faster, and would keep a sync waiting for longer.
 const READ_BYTES_MAX: u64 = 256 << 10;
 
 pub(crate) struct Scanner {

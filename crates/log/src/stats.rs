@@ -32,15 +32,15 @@ pub struct Stats {
     pub disk_bytes: u64,
     /// How many segments hold entries.
     pub segments: u64,
-    /// How long each flush of entries took, in microseconds. A stepped log has no clock, and
+    /// How long each sync of entries took, in microseconds. A stepped log has no clock, and
     /// leaves this empty.
-    pub flush_micros: Histogram,
-    /// How many entries each flush made durable.
-    pub flush_entries: Histogram,
-    /// How many bytes each flush made durable.
-    pub flush_bytes: Histogram,
-    /// Flushes for the mark alone, which follow the last entries before a pause.
-    pub mark_flushes: u64,
+    pub sync_micros: Histogram,
+    /// How many entries each sync made durable.
+    pub sync_entries: Histogram,
+    /// How many bytes each sync made durable.
+    pub sync_bytes: Histogram,
+    /// Syncs for the mark alone, which follow the last entries before a pause.
+    pub mark_syncs: u64,
     /// Segments that were taken into use before they had been written to their full length.
     pub unprepared_segments: u64,
     /// Times that an append had to wait until a segment was listed.

@@ -4,7 +4,7 @@ use std::sync::mpsc::Receiver;
 
 use tidemark_disk::Lock;
 
-use crate::engine::{Engine, Pace, Writer};
+use crate::engine::{Engine, NextStep, Writer};
 use crate::{Config, Notice, Op, Reader, Result, Stats, Ticket};
 
 /// One piece of work that a [`Log`](crate::Log) does on one of its threads. Any order is safe.
@@ -12,10 +12,10 @@ use crate::{Config, Notice, Op, Reader, Result, Stats, Ticket};
 pub enum Step {
     /// Writes the next batch, or carries out the next cut, reset or save.
     Write,
-    /// Flushes what is due or, if nothing is, all that is written. So it also stands for the
-    /// relaxed tier's timer.
-    Flush,
-    /// Flushes the mark, as happens when no entries follow the last flush.
+    /// Syncs what is due or, if nothing is, all that is written. So it also stands for the
+    /// relaxed mode's timer.
+    Sync,
+    /// Syncs the mark, as happens when no entries follow the last sync.
     Mark,
     /// Lists, seals, trims, prepares or deletes a segment.
     Background,
@@ -30,7 +30,7 @@ pub struct SteppedLog {
     engine: Engine,
     writer: Writer,
     notices: Receiver<Notice>,
-    keeper_is_idle: bool,
+    allocator_is_idle: bool,
     _lock: Box<dyn Lock>,
 }
 
@@ -41,7 +41,7 @@ impl SteppedLog {
         lock: Box<dyn Lock>,
         notices: Receiver<Notice>,
     ) -> Self {
-        Self { engine, writer, notices, keeper_is_idle: false, _lock: lock }
+        Self { engine, writer, notices, allocator_is_idle: false, _lock: lock }
     }
 
     /// See [`Handle::submit`](crate::Handle::submit).
@@ -54,48 +54,48 @@ impl SteppedLog {
         self.engine.check_running().is_ok()
             && match step {
                 Step::Write => self.engine.has_queued(),
-                Step::Flush => self.flush_is_due() || self.writer.has_unflushed(),
-                Step::Mark => self.engine.flusher.lock().owes_mark(),
-                Step::Background => !self.keeper_is_idle,
+                Step::Sync => self.sync_is_due() || self.writer.has_unsynced(),
+                Step::Mark => self.engine.syncer.lock().mark_is_stale(),
+                Step::Background => !self.allocator_is_idle,
             }
     }
 
-    /// Whether a [`Log`](crate::Log) would begin a flush now, without waiting for its timer.
-    pub fn flush_is_due(&self) -> bool {
+    /// Whether a [`Log`](crate::Log) would begin a sync now, without waiting for its timer.
+    pub fn sync_is_due(&self) -> bool {
         self.engine.has_handed_over()
     }
 
-    /// Whether a [`Log`](crate::Log) would flush the mark now, without waiting for its timer.
+    /// Whether a [`Log`](crate::Log) would sync the mark now, without waiting for its timer.
     pub fn mark_is_due(&self) -> bool {
-        self.engine.flusher.lock().mark_is_urgent()
+        self.engine.syncer.lock().mark_is_urgent()
     }
 
     /// Takes one step, and returns the notices that it gave.
     pub fn step(&mut self, step: Step) -> Vec<Notice> {
-        let Self { engine, writer, keeper_is_idle, .. } = self;
+        let Self { engine, writer, allocator_is_idle, .. } = self;
         engine.attempt(|| match step {
             Step::Write => writer.step(engine).map(|()| writer.release()),
-            Step::Flush => {
+            Step::Sync => {
                 if !engine.has_handed_over() {
                     writer.hand_over(engine);
                 }
-                engine.flusher.lock().flush(engine)
+                engine.syncer.lock().sync(engine)
             }
-            Step::Mark => engine.flusher.lock().flush_mark(engine),
+            Step::Mark => engine.syncer.lock().sync_mark(engine),
             Step::Background => {
-                let pace = engine.keeper.lock().step(engine)?;
-                *keeper_is_idle = matches!(pace, Pace::Idle | Pace::Postponed);
+                let next_step = engine.allocator.lock().step(engine)?;
+                *allocator_is_idle = matches!(next_step, NextStep::Idle | NextStep::Postponed);
                 Ok(())
             }
         });
-        *keeper_is_idle &= !engine.take_keeper_call();
+        *allocator_is_idle &= !engine.take_allocator_work();
         self.notices.try_iter().collect()
     }
 
     /// Takes steps until none is wanted.
-    pub fn settle(&mut self) -> Vec<Notice> {
+    pub fn run_until_idle(&mut self) -> Vec<Notice> {
         let mut notices = Vec::new();
-        let steps = [Step::Write, Step::Flush, Step::Mark, Step::Background];
+        let steps = [Step::Write, Step::Sync, Step::Mark, Step::Background];
         while let Some(step) = steps.into_iter().find(|&step| self.wants(step)) {
             notices.extend(self.step(step));
         }
@@ -120,7 +120,7 @@ impl SteppedLog {
     /// See [`Handle::set_short_of_space`](crate::Handle::set_short_of_space).
     pub fn set_short_of_space(&mut self, short: bool) {
         self.engine.shortage.set_host_needs_space(short);
-        self.keeper_is_idle = false;
+        self.allocator_is_idle = false;
     }
 
     /// See [`Handle::stats`](crate::Handle::stats).

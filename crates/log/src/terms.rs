@@ -53,7 +53,7 @@ impl Terms {
     }
 
     /// Forgets the entries from `from` on. The base stays.
-    pub fn cut(&mut self, from: Index) {
+    pub fn truncate_suffix(&mut self, from: Index) {
         let index = Index(from.0.saturating_sub(1));
         let kept = self.term(index).map(|term| Position { term, index });
         self.ends.truncate(self.ends.partition_point(|end| end.index < from));
@@ -63,7 +63,7 @@ impl Terms {
     }
 
     /// Raises the base to `base`, or to the last entry if that is lower.
-    pub fn trim(&mut self, base: Index) {
+    pub fn truncate_prefix(&mut self, base: Index) {
         let index = base.min(self.last().index);
         if let Some(term) = self.term(index) {
             self.ends.drain(..self.ends.partition_point(|end| end.index <= index));

@@ -10,8 +10,8 @@ use std::sync::{Arc, mpsc};
 
 use fastrand::Rng;
 use tidemark_log::{
-    Config, Entry, Error, FaultDisk, Index, Log, Meta, Notice, Op, Position, Reader, Term, Terms,
-    Ticket, Tier, Verdict,
+    Config, Entry, Error, FaultDisk, Index, Log, Meta, Mode, Notice, Op, Position, Reader, Term,
+    Terms, Ticket, Verdict,
 };
 
 /// The log after one entry or one other operation.
@@ -43,7 +43,7 @@ fn race(reader: &Reader, stop: &AtomicBool) {
     while !stop.load(Relaxed) {
         match reader.entries(reader.terms().base().index + 1, Index(u64::MAX), usize::MAX) {
             Ok(entries) => assert_chained(&entries),
-            Err(Error::Trimmed { .. } | Error::NotThere { .. }) => std::thread::yield_now(),
+            Err(Error::PrefixTruncated { .. } | Error::NotThere { .. }) => std::thread::yield_now(),
             Err(error) => panic!("{error}"),
         }
     }
@@ -57,8 +57,8 @@ fn churn(log: &Log, rng: &mut Rng) -> Vec<State> {
         let op = match rng.u8(..20) {
             0 | 1 => {
                 term.0 += 1;
-                now.terms.cut(index + 1);
-                Op::Cut { from: index + 1 }
+                now.terms.truncate_suffix(index + 1);
+                Op::TruncateSuffix { from: index + 1 }
             }
             2 => {
                 term.0 += 1;
@@ -72,9 +72,9 @@ fn churn(log: &Log, rng: &mut Rng) -> Vec<State> {
             }
             5..8 => {
                 now.trimmed = index;
-                Op::Trim { through: index, retain_bytes: 0 }
+                Op::TruncatePrefix { through: index, retain_bytes: 0 }
             }
-            8 => Op::Flush,
+            8 => Op::Sync,
             _ => {
                 let entries = (0..rng.u8(1..8)).map(|_| {
                     let entry = entry(now.terms.last(), term);
@@ -102,7 +102,7 @@ fn check(disk: FaultDisk, config: &Config, states: &[State], promised: Ticket, m
     let base = found.terms.base().index;
     let is_found = |state: &State| {
         let mut terms = state.terms.clone();
-        terms.trim(base);
+        terms.truncate_prefix(base);
         state.ticket >= promised && state.meta == found.meta && terms == found.terms
     };
     let state = states.iter().rfind(|state| is_found(state)).expect("no such state was asked for");
@@ -124,12 +124,12 @@ fn racing_rewinds_lose_nothing_acknowledged_and_bring_nothing_back() {
         let (disk, mut rng) = (FaultDisk::new(seed), Rng::with_seed(seed));
         disk.mount_volatile(Path::new("/run")).unwrap();
         disk.set_garbling(rng.bool());
-        let tier = if seed % 2 == 0 { Tier::Strict } else { Tier::Relaxed };
+        let mode = if seed % 2 == 0 { Mode::Strict } else { Mode::Relaxed };
         let mut config = Config::new("/log", "/run");
-        config.tier = tier;
+        config.mode = mode;
         config.segment_size = 32 << 10;
         config.batch_bytes_max = rng.u64(1..50_000);
-        config.unflushed_entries_max = rng.u64(1..40);
+        config.unsynced_entries_max = rng.u64(1..40);
         config.recycled_segments_max = rng.usize(..3);
         let (sender, moments) = mpsc::channel::<Moment>();
         let (machine, mut written, mut durable) = (disk.clone(), Ticket(0), Ticket(0));
@@ -161,7 +161,7 @@ fn racing_rewinds_lose_nothing_acknowledged_and_bring_nothing_back() {
             killed.crash();
             check(killed, &config, &states, written, false);
             unpowered.power_loss();
-            check(unpowered, &config, &states, durable, tier == Tier::Relaxed);
+            check(unpowered, &config, &states, durable, mode == Mode::Relaxed);
             points += 2;
         }
     }

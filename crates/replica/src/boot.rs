@@ -13,7 +13,7 @@
 //! Whatever the row, an intent that the log does not reach is recorded too (rule 10).
 
 use bytes::Bytes;
-use tidemark_log::{Found, Meta, Position, Term, Tier, Verdict};
+use tidemark_log::{Found, Meta, Mode, Position, Term, Verdict};
 
 use crate::{Config, DiskId, Identity, Membership, Mutant, Name, Rejoin};
 
@@ -61,7 +61,7 @@ pub enum BootError {
     #[error("this data directory belongs to {0}: start it with --name {0}, or change --data-dir")]
     OtherName(Name),
     #[error("this data directory belongs to a {0} cluster: start it with --durability {0}")]
-    OtherTier(Tier),
+    OtherTier(Mode),
     #[error("a recovery or restore of this data directory was interrupted: run it again")]
     Recovering,
     #[error("this node's identity was written by a later version ({0}): upgrade the program")]
@@ -128,10 +128,10 @@ fn note_verdict(config: &Config, found: &Found, identity: &mut Identity) {
         Verdict::Torn { path, offset } => {
             tracing::info!("cutting an unfinished write from {} at {offset}", path.display());
         }
-        Verdict::PossiblyLost { reason, flushed_mark, .. } => {
+        Verdict::PossiblyLost { reason, synced_mark, .. } => {
             tracing::warn!("in doubt: {reason}. This node's vote is limited until it catches up");
             if !crate::lacks(Mutant::TrustStaleMark) {
-                mark = Some(*flushed_mark);
+                mark = Some(*synced_mark);
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_log::Tier;
+use tidemark_log::Mode;
 
 use crate::Name;
 
@@ -24,7 +24,7 @@ pub struct Config {
     /// Where clients reach this node.
     pub client_address: String,
     /// The tier that the cluster must have.
-    pub tier: Tier,
+    pub tier: Mode,
     /// Never help to found a cluster: this node joins one that exists.
     pub join: bool,
     /// How long an empty disk listens for a cluster that counts on it, before `init` may use it.

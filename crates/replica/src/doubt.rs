@@ -1,7 +1,7 @@
 //! What a node may have lost.
 
 use serde::{Deserialize, Serialize};
-use tidemark_log::{Found, Position, Tier, Verdict};
+use tidemark_log::{Found, Mode, Position, Verdict};
 
 use crate::election::end_of;
 
@@ -31,7 +31,7 @@ impl Doubt {
     }
 
     /// Records what an examination of the log found, before the log is repaired.
-    pub fn note_found(&mut self, found: &Found, tier: Tier) {
+    pub fn note_found(&mut self, found: &Found, tier: Mode) {
         self.ack_mark = self.ack_mark.max(Self::ack_mark_for(found, tier));
         self.intent = self.intent.max(found.intent);
     }
@@ -47,15 +47,15 @@ impl Doubt {
     /// flushed (rule 4). Where the log knows no exact mark, the one that it found may be too low, so
     /// once the log is known to be damaged it covers neither. A log that falls short of an exact mark is
     /// damaged, since no power loss explains that.
-    pub fn ack_mark_for(found: &Found, tier: Tier) -> Option<Position> {
+    pub fn ack_mark_for(found: &Found, tier: Mode) -> Option<Position> {
         match found.verdict {
             Verdict::Clean | Verdict::Torn { .. } => None,
             Verdict::PossiblyLost {
-                flushed_mark,
+                synced_mark,
                 exact_mark: None,
-                ended_below_flushed_mark: false,
+                ended_below_synced_mark: false,
                 ..
-            } if tier == Tier::Relaxed => Some(flushed_mark),
+            } if tier == Mode::Relaxed => Some(synced_mark),
             Verdict::PossiblyLost { exact_mark, .. } => {
                 exact_mark.or(Some(end_of(found.meta.term)))
             }

@@ -3,7 +3,7 @@
 //! raft-rs counts every grant alike, the candidate's own included. So grants are held back from it
 //! until this module says that they win.
 
-use tidemark_log::{Index, Position, Term, Tier};
+use tidemark_log::{Index, Mode, Position, Term};
 
 use crate::{Config, Mutant};
 
@@ -52,12 +52,12 @@ pub(crate) fn judge(config: &Config, last: Position, ballots: &[Ballot]) -> Outc
     match config.tier {
         // A strict mark covers everything that its node acknowledged, so a vote for a log that
         // reaches the mark is as good as any.
-        Tier::Strict if sure + in_doubt - above >= majority => Outcome::Won,
-        Tier::Relaxed if sure >= majority => Outcome::Won,
+        Mode::Strict if sure + in_doubt - above >= majority => Outcome::Won,
+        Mode::Relaxed if sure >= majority => Outcome::Won,
         // A committed entry may now be on a single disk, so all that exist must be asked. And if
         // a majority may have flushed more than the winner has, then this is not the loss of
         // unflushed writes that the tier allows.
-        Tier::Relaxed
+        Mode::Relaxed
             if sure + in_doubt >= majority
                 && (sure + in_doubt + gone == ballots.len()
                     || !crate::lacks(Mutant::NoUnanimity))
@@ -66,7 +66,7 @@ pub(crate) fn judge(config: &Config, last: Position, ballots: &[Ballot]) -> Outc
         {
             Outcome::WonInDoubt
         }
-        Tier::Strict | Tier::Relaxed => Outcome::NotWon,
+        Mode::Strict | Mode::Relaxed => Outcome::NotWon,
     }
 }
 
@@ -82,7 +82,7 @@ fn fewest_holders(voters: usize) -> usize {
 pub(crate) mod tests {
     use super::*;
 
-    pub fn config(tier: Tier) -> Config {
+    pub fn config(tier: Mode) -> Config {
         Config {
             name: "n0".into(),
             initial_cluster: [].into(),
@@ -102,7 +102,7 @@ pub(crate) mod tests {
 
     /// One letter for each voter: `S`ure, `G`one, `-` for missing, and in doubt with a mark
     /// `b`elow, `a`t or `o`ver the candidate's log, or with `i`nfinity in its term.
-    fn outcome(tier: Tier, ballots: &str) -> Outcome {
+    fn outcome(tier: Mode, ballots: &str) -> Outcome {
         let at = |index| Position { term: Term(3), index: Index(index) };
         let ballot = |letter| match letter {
             'S' => Ballot::Sure,
@@ -116,7 +116,7 @@ pub(crate) mod tests {
         judge(&config(tier), at(10), &ballots.chars().map(ballot).collect::<Vec<_>>())
     }
 
-    fn assert_all(tier: Tier, expected: Outcome, elections: &[&str]) {
+    fn assert_all(tier: Mode, expected: Outcome, elections: &[&str]) {
         for ballots in elections {
             assert_eq!(outcome(tier, ballots), expected, "{tier}: {ballots}");
         }
@@ -124,7 +124,7 @@ pub(crate) mod tests {
 
     #[test]
     fn a_sure_majority_wins_in_either_tier() {
-        for tier in [Tier::Strict, Tier::Relaxed] {
+        for tier in [Mode::Strict, Mode::Relaxed] {
             assert_all(tier, Outcome::Won, &["S", "SS-", "SSG", "SSS--", "SSSii"]);
             assert_all(tier, Outcome::NotWon, &["S-", "S--", "SGG", "SS--", "SSGGG"]);
         }
@@ -132,25 +132,25 @@ pub(crate) mod tests {
 
     #[test]
     fn a_strict_vote_in_doubt_counts_only_for_a_log_that_reaches_its_mark() {
-        assert_all(Tier::Strict, Outcome::Won, &["a", "Sa-", "ab-", "SSa--", "SSaoo"]);
-        assert_all(Tier::Strict, Outcome::NotWon, &["o", "So-", "Sio", "SSo--", "SSiio"]);
+        assert_all(Mode::Strict, Outcome::Won, &["a", "Sa-", "ab-", "SSa--", "SSaoo"]);
+        assert_all(Mode::Strict, Outcome::NotWon, &["o", "So-", "Sio", "SSo--", "SSiio"]);
     }
 
     #[test]
     fn a_relaxed_vote_in_doubt_counts_only_if_every_disk_that_exists_grants() {
-        assert_all(Tier::Relaxed, Outcome::WonInDoubt, &["a", "Saa", "SaG", "bbbbb", "SaaGG"]);
-        assert_all(Tier::Relaxed, Outcome::NotWon, &["Sa-", "SSaa-", "SaaG-", "aGG"]);
+        assert_all(Mode::Relaxed, Outcome::WonInDoubt, &["a", "Saa", "SaG", "bbbbb", "SaaGG"]);
+        assert_all(Mode::Relaxed, Outcome::NotWon, &["Sa-", "SSaa-", "SaaG-", "aGG"]);
     }
 
     #[test]
     fn nobody_wins_a_relaxed_election_if_a_majority_may_have_flushed_more() {
-        assert_all(Tier::Relaxed, Outcome::WonInDoubt, &["Sao", "aaaoi", "aaaoG"]);
-        assert_all(Tier::Relaxed, Outcome::NotWon, &["o", "Soi", "SoG", "SSooG", "SaiGG"]);
+        assert_all(Mode::Relaxed, Outcome::WonInDoubt, &["Sao", "aaaoi", "aaaoG"]);
+        assert_all(Mode::Relaxed, Outcome::NotWon, &["o", "Soi", "SoG", "SSooG", "SaiGG"]);
     }
 
     #[test]
     fn half_of_an_even_number_of_voters_may_be_all_that_is_left_of_a_majority() {
-        assert_all(Tier::Relaxed, Outcome::WonInDoubt, &["Sa", "Saao", "SaaG"]);
-        assert_all(Tier::Relaxed, Outcome::NotWon, &["So", "SSoo", "SaoG"]);
+        assert_all(Mode::Relaxed, Outcome::WonInDoubt, &["Sa", "Saao", "SaaG"]);
+        assert_all(Mode::Relaxed, Outcome::NotWon, &["So", "SSoo", "SaoG"]);
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_formats::{ENTRY, IDENTITY, UnknownFormat};
-use tidemark_log::{Index, Position, Term, Tier};
+use tidemark_log::{Index, Mode, Position, Term};
 
 use crate::Membership;
 use crate::report::Standing;
@@ -191,7 +191,7 @@ impl Identity {
     }
 
     /// The cluster's tier, once there is a cluster.
-    pub fn tier(&self) -> Option<Tier> {
+    pub fn tier(&self) -> Option<Mode> {
         self.membership.cluster.map(|cluster| cluster.tier)
     }
 

@@ -8,7 +8,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_log::{Position, Tier};
+use tidemark_log::{Mode, Position};
 
 use crate::{DiskId, Name};
 
@@ -18,7 +18,7 @@ pub struct ClusterConfig {
     /// Random, so that two clusters never take each other's messages.
     pub cluster_id: u64,
     /// When a node may acknowledge an entry.
-    pub tier: Tier,
+    pub tier: Mode,
     /// The W of rule 5.
     pub window: u64,
 }

@@ -1,7 +1,7 @@
 //! What every member keeps telling every other, whoever leads and whether or not it has a seat.
 
 use serde::{Deserialize, Serialize};
-use tidemark_log::{Index, Position, Term, Tier};
+use tidemark_log::{Index, Mode, Position, Term};
 
 use crate::health::Health;
 use crate::succession::{Refusal, Stake};
@@ -52,7 +52,7 @@ pub(crate) struct Report {
     /// How far along the sender has seen the disk of `echo`.
     pub remembered: Option<Standing>,
 
-    pub tier: Tier,
+    pub tier: Mode,
     pub peer_address: String,
     pub client_address: String,
     /// Present if the sender is new.

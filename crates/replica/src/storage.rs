@@ -91,14 +91,14 @@ impl Storage {
     }
 
     pub fn cut(&mut self, from: Index) {
-        self.terms.cut(from);
+        self.terms.truncate_suffix(from);
         while let Some(entry) = self.recent.pop_back_if(|entry| entry.index >= from) {
             self.recent_bytes -= weight(&entry);
         }
     }
 
     pub fn trim(&mut self, base: Index) {
-        self.terms.trim(base);
+        self.terms.truncate_prefix(base);
         self.evict(base, 0);
     }
 

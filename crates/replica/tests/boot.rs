@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_log::{
-    Copied, FaultDisk, Found, Index, Log, Loss, Meta, Position, Term, Tier, Verdict,
+    Copied, FaultDisk, Found, Index, Log, Loss, Meta, Mode, Position, Term, Verdict,
 };
 use tidemark_replica::{
     Boot, BootError, ClusterConfig, Config, DiskId, Identity, Membership, Rejoin, Start,
@@ -17,7 +17,7 @@ fn at(term: u64, index: u64) -> Position {
     Position { term: Term(term), index: Index(index) }
 }
 
-fn config(tier: Tier) -> Config {
+fn config(tier: Mode) -> Config {
     Config {
         name: "n0".into(),
         initial_cluster: [].into(),
@@ -40,7 +40,7 @@ fn empty() -> Found {
 }
 
 /// The disk of a member that has voted in term 5.
-fn member(tier: Tier, change: impl FnOnce(&mut Identity)) -> Found {
+fn member(tier: Mode, change: impl FnOnce(&mut Identity)) -> Found {
     let mut identity = Identity::blank("n0".into(), ID, true);
     (identity.has_joined, identity.opens) = (true, 3);
     identity.membership.cluster = Some(ClusterConfig { cluster_id: 1, tier, window: 8 });
@@ -51,12 +51,12 @@ fn member(tier: Tier, change: impl FnOnce(&mut Identity)) -> Found {
 }
 
 /// Its mark on disk is 4/20.
-fn lost(exact_mark: Option<Position>, ended_below_flushed_mark: bool) -> Verdict {
-    let (reason, flushed_mark) = (Loss::CacheLost, at(4, 20));
-    Verdict::PossiblyLost { reason, exact_mark, flushed_mark, ended_below_flushed_mark }
+fn lost(exact_mark: Option<Position>, ended_below_synced_mark: bool) -> Verdict {
+    let (reason, synced_mark) = (Loss::CacheLost, at(4, 20));
+    Verdict::PossiblyLost { reason, exact_mark, synced_mark, ended_below_synced_mark }
 }
 
-fn start(tier: Tier, found: &Found, state: StateFound) -> Start {
+fn start(tier: Mode, found: &Found, state: StateFound) -> Start {
     match boot(&config(tier), found, state) {
         Ok(Boot::Start(start)) => *start,
         other => panic!("{other:?}"),
@@ -65,22 +65,22 @@ fn start(tier: Tier, found: &Found, state: StateFound) -> Start {
 
 #[test]
 fn only_a_disk_that_never_held_anything_is_new() {
-    let new = start(Tier::Strict, &empty(), StateFound::default()).identity;
+    let new = start(Mode::Strict, &empty(), StateFound::default()).identity;
     assert_eq!((new.ever_used, new.has_joined, new.doubt.ack_mark()), (false, false, None));
 
     let mut set_aside = empty();
     set_aside.had_predecessor = true;
-    assert!(start(Tier::Strict, &set_aside, StateFound::default()).identity.ever_used);
+    assert!(start(Mode::Strict, &set_aside, StateFound::default()).identity.ever_used);
     let state = StateFound { applied: at(1, 1), membership: None };
-    assert!(start(Tier::Strict, &empty(), state).identity.ever_used);
+    assert!(start(Mode::Strict, &empty(), state).identity.ever_used);
 }
 
 #[test]
 fn a_clean_or_torn_log_keeps_its_id_and_its_vote() {
     for verdict in [Verdict::Clean, Verdict::Torn { path: "segment".into(), offset: 0 }] {
-        let mut found = member(Tier::Strict, |_| {});
+        let mut found = member(Mode::Strict, |_| {});
         found.verdict = verdict;
-        let start = start(Tier::Strict, &found, StateFound::default());
+        let start = start(Mode::Strict, &found, StateFound::default());
         assert_eq!(
             (start.identity.disk, start.identity.opens, start.identity.doubt.ack_mark()),
             (ID, 4, None)
@@ -93,12 +93,12 @@ fn a_clean_or_torn_log_keeps_its_id_and_its_vote() {
 fn a_log_that_is_possibly_lost_saves_a_mark_that_covers_what_its_tier_promises() {
     let (exact, unknown) = (at(4, 23), at(5, u64::MAX));
     let rows = [
-        (Tier::Strict, lost(Some(exact), true), exact),
-        (Tier::Strict, lost(Some(exact), false), exact),
-        (Tier::Strict, lost(None, true), unknown),
-        (Tier::Relaxed, lost(None, false), at(4, 20)),
-        (Tier::Relaxed, lost(None, true), unknown),
-        (Tier::Relaxed, lost(Some(exact), false), exact),
+        (Mode::Strict, lost(Some(exact), true), exact),
+        (Mode::Strict, lost(Some(exact), false), exact),
+        (Mode::Strict, lost(None, true), unknown),
+        (Mode::Relaxed, lost(None, false), at(4, 20)),
+        (Mode::Relaxed, lost(None, true), unknown),
+        (Mode::Relaxed, lost(Some(exact), false), exact),
     ];
     for (tier, verdict, mark) in rows {
         let mut found = member(tier, |_| {});
@@ -118,10 +118,10 @@ fn a_log_that_is_possibly_lost_saves_a_mark_that_covers_what_its_tier_promises()
 fn a_doubt_outlives_a_restart_and_a_second_one_never_lowers_it() {
     for verdict in [Verdict::Clean, lost(Some(at(4, 23)), true)] {
         let mut found =
-            member(Tier::Strict, |identity| identity.doubt.restore_ack_mark(Some(at(4, 30))));
+            member(Mode::Strict, |identity| identity.doubt.restore_ack_mark(Some(at(4, 30))));
         found.verdict = verdict;
         assert_eq!(
-            start(Tier::Strict, &found, StateFound::default()).identity.doubt.ack_mark(),
+            start(Mode::Strict, &found, StateFound::default()).identity.doubt.ack_mark(),
             Some(at(4, 30))
         );
     }
@@ -129,12 +129,12 @@ fn a_doubt_outlives_a_restart_and_a_second_one_never_lowers_it() {
 
 #[test]
 fn a_copy_takes_a_new_id_and_sets_its_promises_aside() {
-    let mut copied = member(Tier::Strict, |_| {});
+    let mut copied = member(Mode::Strict, |_| {});
     copied.copied = Some(Copied::OtherFiles);
-    let told = member(Tier::Strict, |identity| identity.rejoin = Some(Rejoin::NewId));
+    let told = member(Mode::Strict, |identity| identity.rejoin = Some(Rejoin::NewId));
     for mut found in [copied, told] {
         found.verdict = lost(Some(at(4, 23)), true);
-        let start = start(Tier::Strict, &found, StateFound::default());
+        let start = start(Mode::Strict, &found, StateFound::default());
         assert_eq!(start.meta().vote, None);
         let Identity { disk, ever_used: used, has_joined: seated, doubt, former, rejoin, .. } =
             start.identity;
@@ -147,25 +147,25 @@ fn a_copy_takes_a_new_id_and_sets_its_promises_aside() {
 
 #[test]
 fn a_wrong_history_is_wiped_and_a_foreign_state_discarded() {
-    let config = config(Tier::Strict);
-    let wrong = member(Tier::Strict, |identity| identity.rejoin = Some(Rejoin::Wipe));
+    let config = config(Mode::Strict);
+    let wrong = member(Mode::Strict, |identity| identity.rejoin = Some(Rejoin::Wipe));
     assert!(matches!(boot(&config, &wrong, StateFound::default()), Ok(Boot::Wipe)));
 
-    let cluster = Some(ClusterConfig { cluster_id: 2, tier: Tier::Strict, window: 8 });
+    let cluster = Some(ClusterConfig { cluster_id: 2, tier: Mode::Strict, window: 8 });
     let membership = Some(Membership { cluster, ..Membership::default() }.encode());
     let foreign = StateFound { applied: at(1, 2), membership };
     assert!(matches!(
-        boot(&config, &member(Tier::Strict, |_| {}), foreign),
+        boot(&config, &member(Mode::Strict, |_| {}), foreign),
         Ok(Boot::DiscardState)
     ));
 }
 
 #[test]
 fn a_command_line_that_contradicts_the_disk_is_refused() {
-    let refusal = |found| boot(&config(Tier::Strict), &found, StateFound::default()).unwrap_err();
-    assert!(matches!(refusal(member(Tier::Relaxed, |_| {})), BootError::OtherTier(Tier::Relaxed)));
-    let renamed = member(Tier::Strict, |identity| identity.name = "n1".into());
+    let refusal = |found| boot(&config(Mode::Strict), &found, StateFound::default()).unwrap_err();
+    assert!(matches!(refusal(member(Mode::Relaxed, |_| {})), BootError::OtherTier(Mode::Relaxed)));
+    let renamed = member(Mode::Strict, |identity| identity.name = "n1".into());
     assert!(matches!(refusal(renamed), BootError::OtherName(_)));
-    let interrupted = member(Tier::Strict, |identity| identity.rejoin = Some(Rejoin::Recovering));
+    let interrupted = member(Mode::Strict, |identity| identity.rejoin = Some(Rejoin::Recovering));
     assert!(matches!(refusal(interrupted), BootError::Recovering));
 }

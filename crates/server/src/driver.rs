@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use tidemark_core::watchdog::Watchdog;
 use tidemark_core::{Core, Output};
-use tidemark_log::{Log, Notice, Op, Tier};
+use tidemark_log::{Log, Mode, Notice, Op};
 use tidemark_replica::{Action, Stall, WatchLimit, WatchRefusal};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
@@ -162,8 +162,8 @@ impl Driver {
             Event::Peer(PeerEvent::InboundClosed(name)) => self.core.handle_messages_lost(&name),
             Event::Log(Notice::Failed(error)) => self.handle_failure(error.into())?,
             Event::Log(notice) => {
-                if let (Notice::Synced { ticket } | Notice::Durable { ticket }, Tier::Strict)
-                | (Notice::Written { ticket }, Tier::Relaxed) = (&notice, self.log.config().tier)
+                if let (Notice::Synced { ticket } | Notice::Durable { ticket }, Mode::Strict)
+                | (Notice::Written { ticket }, Mode::Relaxed) = (&notice, self.log.config().mode)
                 {
                     self.stage_timer.appended(*ticket, now);
                     self.throttle_feedback.appended(*ticket, now);

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use tidemark_core::{Limits, PART_BYTES_MAX, SMALL_REPLY_BYTES_MAX};
-use tidemark_log::Tier;
+use tidemark_log::Mode;
 use tidemark_replica::{ELECTION_TICKS, WINDOW_DEFAULT};
 use tidemark_store::{Store, StoreConfig};
 
@@ -28,7 +28,7 @@ const MIB: usize = 1 << 20;
 /// and fits the smallest segment that one may have.
 const ENTRY_BYTES_MAX: usize = 2 * MIB - (64 << 10);
 
-impl From<Durability> for Tier {
+impl From<Durability> for Mode {
     fn from(durability: Durability) -> Self {
         match durability {
             Durability::Strict => Self::Strict,
@@ -68,7 +68,7 @@ impl Config {
 
     pub(crate) fn for_log(&self) -> tidemark_log::Config {
         let mut config = tidemark_log::Config::new(self.log_dir(), &self.runtime_dir);
-        config.tier = self.durability.into();
+        config.mode = self.durability.into();
         config.segment_size = self.segment_bytes;
         // The state keeps most segments of a busy log, so zeroes would double what is written.
         config.prepare_bytes_per_second = 32 * MIB as u64;

@@ -11,7 +11,7 @@ use tidemark_disk::FaultDisk;
 use tidemark_etcd::pb::{KeyValue, PutRequest, RangeRequest};
 use tidemark_harness::mount::{Mount, can_mount};
 use tidemark_kv::{MemoryState, Outcome, Request, Response, Sequencer, View, kind, prefetch, read};
-use tidemark_log::{Entry, Found, Index, Log, Meta, Op, Position, RealDisk, Term, Tier};
+use tidemark_log::{Entry, Found, Index, Log, Meta, Mode, Op, Position, RealDisk, Term};
 use tidemark_replica::{
     Boot, BootError, ClusterConfig, DiskId, Identity, Member, RecoveryEpoch, Role, Start,
     StateFound, WINDOW_DEFAULT, boot,
@@ -52,11 +52,11 @@ impl Machine {
         (identity.has_joined, identity.opens) = (true, 1);
         identity.membership.members = (1..=3).map(voter).collect();
         identity.membership.cluster =
-            Some(ClusterConfig { cluster_id: 7, tier: Tier::Strict, window: WINDOW_DEFAULT });
+            Some(ClusterConfig { cluster_id: 7, tier: Mode::Strict, window: WINDOW_DEFAULT });
         let meta = Meta { term: TERM, vote: VOTE, host: identity.encode() };
         let mut log = machine.examine().accept_stepped(meta).unwrap();
         log.submit(Op::Append(entries.clone())).unwrap();
-        log.settle();
+        log.run_until_idle();
         let store = machine.store();
         store.apply(&entries[..APPLIED]).unwrap();
         store.snapshot_and_wait().unwrap();
@@ -130,7 +130,7 @@ impl Machine {
             name: "n1".into(),
             initial_cluster: BTreeMap::new(),
             client_address: String::new(),
-            tier: Tier::Strict,
+            tier: Mode::Strict,
             join: false,
             listen_ticks: 0,
             window: WINDOW_DEFAULT,

@@ -173,7 +173,7 @@ impl World {
             store.apply(batch).unwrap();
         }
         store.snapshot_and_wait().unwrap();
-        settle(log, Op::Trim { through: Index(last as u64), retain_bytes: 0 });
+        settle(log, Op::TruncatePrefix { through: Index(last as u64), retain_bytes: 0 });
     }
 
     /// The log must take up where the state ends, and then spare it as it uses all its files again.
@@ -192,7 +192,7 @@ impl World {
         }
         for index in (1..=12).map(|count| last + count) {
             settle(&mut log, Op::Append(vec![Entry { index, ..self.log[0].clone() }]));
-            settle(&mut log, Op::Trim { through: index, retain_bytes: 0 });
+            settle(&mut log, Op::TruncatePrefix { through: index, retain_bytes: 0 });
         }
         verify_state(&state, |_| {}).map(drop).map_err(|error| format!("afterwards: {error}"))
     }
@@ -213,7 +213,7 @@ fn open_log(dir: &Path, runtime_dir: &Path, segment_size: u64) -> Result<Stepped
 
 fn settle(log: &mut SteppedLog, op: Op) {
     log.submit(op).unwrap();
-    let notices = log.settle();
+    let notices = log.run_until_idle();
     assert!(!notices.iter().any(|notice| matches!(notice, Notice::Failed(_))), "{notices:?}");
 }
 
@@ -340,7 +340,7 @@ fn the_power_cuts_would_notice_a_disk_that_does_not_flush() {
     ];
     for (number, ignored) in ignored.into_iter().enumerate() {
         let (mount, dir) = &mounted(2);
-        mount.disk().filter_flushes(move |_, path| !ignored(path));
+        mount.disk().filter_syncs(move |_, path| !ignored(path));
         let caught = world.cut_power_everywhere(mount, dir.path());
         println!("filter {number}: {}", caught.expect_err("a missing flush went unnoticed"));
     }
@@ -351,7 +351,7 @@ fn fail_and_restart(world: &World, step: u64) -> bool {
     let (mount, dir) = &mounted(step);
     match step % 3 {
         0 => mount.disk().fail_after(Fault::Write, step * 2),
-        1 => mount.disk().fail_after(Fault::Flush, step),
+        1 => mount.disk().fail_after(Fault::Sync, step),
         _ => mount.disk().set_capacity(Some(step * 5000)),
     }
     let mut steps = vec![0];

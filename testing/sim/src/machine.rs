@@ -151,7 +151,7 @@ impl Machine {
 
 pub fn log_config(plan: &Plan) -> tidemark_log::Config {
     let mut config = tidemark_log::Config::new(LOG_DIR, RUNTIME_DIR);
-    config.tier = plan.tier;
+    config.mode = plan.tier;
     config.segment_size = plan.segment_size;
     config.recycled_segments_max = 2;
     // As in the server. The simulator keeps the time itself, so any delay will do.

@@ -5,7 +5,7 @@
 
 use fastrand::Rng;
 use tidemark_core::Limits;
-use tidemark_log::Tier;
+use tidemark_log::Mode;
 use tidemark_mutant::Mutant;
 
 use crate::agenda::{Latency, TICK, Time};
@@ -60,7 +60,7 @@ impl LatencyProfile {
 pub struct Plan {
     pub seed: u64,
     pub mutant: Option<Mutant>,
-    pub tier: Tier,
+    pub tier: Mode,
     /// The initial members. They are the first machines.
     pub initial_members: usize,
     /// Machines that stay off until an operator adds them.
@@ -90,7 +90,7 @@ pub struct Plan {
 impl Plan {
     /// A cluster in fair weather, for a story to start from.
     #[cfg(test)]
-    pub fn plain(tier: Tier, initial_members: usize) -> Self {
+    pub fn plain(tier: Mode, initial_members: usize) -> Self {
         Self {
             tier,
             keys: 6,
@@ -119,7 +119,7 @@ impl Plan {
         Self {
             seed,
             mutant,
-            tier: pick(rng, [Tier::Strict, Tier::Relaxed]),
+            tier: pick(rng, [Mode::Strict, Mode::Relaxed]),
             initial_members: pick(rng, [1, 3, 3, 3, 3, 3, 3, 5, 5, 5]),
             spares: pick(rng, [0, 0, 0, 1, 2]),
             window: pick(rng, [2, 4, 8, 32]),

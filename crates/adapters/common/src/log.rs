@@ -51,8 +51,8 @@ impl MemberLog {
     }
 
     /// Removes the entries from `from` on.
-    pub fn cut(&mut self, from: Index) -> Result<Ticket> {
-        self.remove(|log| log.cut(from), |terms| terms.cut(from))
+    pub fn truncate_suffix(&mut self, from: Index) -> Result<Ticket> {
+        self.remove(|log| log.truncate_suffix(from), |terms| terms.truncate_suffix(from))
     }
 
     /// Empties the log, to go on after `base`.
@@ -62,8 +62,8 @@ impl MemberLog {
 
     /// Hides the entries up to `through` at once. Only whole segments leave the disk, so some may
     /// be back after the next open.
-    pub fn trim(&mut self, through: Index) -> Result<Ticket> {
-        self.remove(|log| log.trim(through, 0), |terms| terms.trim(through))
+    pub fn truncate_prefix(&mut self, through: Index) -> Result<Ticket> {
+        self.remove(|log| log.truncate_prefix(through, 0), |terms| terms.truncate_prefix(through))
     }
 
     /// Replaces the meta record.
@@ -111,10 +111,10 @@ mod tests {
                 log.reset(Position { term: Term(step), index }).unwrap();
                 model.clear();
             } else if step % 300 == 0 {
-                log.trim(index - 1).unwrap();
+                log.truncate_prefix(index - 1).unwrap();
                 model.retain(|entry| entry.index >= index);
             } else if step % 170 == 0 {
-                log.cut(index).unwrap();
+                log.truncate_suffix(index).unwrap();
                 model.retain(|entry| entry.index < index);
             } else {
                 let payload = vec![rng.u8(..); rng.usize(..400_000)].into();

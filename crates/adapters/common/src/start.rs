@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidemark_log::{Config, Disk, Found, Log, Tier};
+use tidemark_log::{Config, Disk, Found, Log, Mode};
 
 use crate::{Error, Result};
 
@@ -28,8 +28,8 @@ pub enum Start {
 impl Start {
     /// Examines a log, and refuses one that does not fit this start.
     pub fn examine(self, disk: Arc<dyn Disk>, config: Config) -> Result<Found> {
-        if config.tier != Tier::Strict {
-            let problem = "the relaxed tier needs election rules that this Raft library lacks";
+        if config.mode != Mode::Strict {
+            let problem = "the relaxed mode needs election rules that this Raft library lacks";
             return Err(tidemark_log::Error::Config(problem).into());
         }
         let dir = config.dir.clone();

@@ -24,8 +24,8 @@
 //!
 //! # Limits
 //!
-//! - Only the strict tier.
-//! - The commit index is not saved, since that would cost two more flushes each time. With a state
+//! - Only the strict mode.
+//! - The commit index is not saved, since that would cost two more syncs each time. With a state
 //!   machine that a restart sets back, call `Raft::wait_for_recovery` before serving reads.
 //! - openraft reads every unapplied entry before it starts, which the log's quick open cannot hide.
 

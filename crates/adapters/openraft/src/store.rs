@@ -97,7 +97,7 @@ impl<C: RaftTypeConfig> LogStore<C> {
     fn drop_purged(&mut self) -> tidemark_log::Result<()> {
         match self.record.purged.as_ref().map(|id| place(id.index())) {
             Some(base) if base > self.log.view().last() => self.log.reset(base).map(drop),
-            Some(base) => self.log.trim(base.index).map(drop),
+            Some(base) => self.log.truncate_prefix(base.index).map(drop),
             None => Ok(()),
         }
     }
@@ -173,7 +173,7 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
         let view = self.log.view();
         let kept = last_log_id.map_or(Index(0), |id| place(id.index()).index);
         let from = kept.clamp(view.base().index, view.last().index) + 1;
-        self.durably(|log| log.cut(from)).await
+        self.durably(|log| log.truncate_suffix(from)).await
     }
 
     /// It does not wait: if a crash undoes a purge, openraft repeats it.

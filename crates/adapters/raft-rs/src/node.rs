@@ -100,7 +100,7 @@ impl Node {
         (position(log.last_term(), log.last_index()) < floor).then_some(floor)
     }
 
-    /// Whether the log owes a flush, so that the host is going to be woken.
+    /// Whether the log owes a sync, so that the host is going to be woken.
     pub fn is_persisting(&self) -> bool {
         self.durable < self.store().submitted
     }
@@ -249,7 +249,7 @@ impl Node {
         let commit = self.raft.raft_log.committed;
         self.raw.mut_store().persist(&ready, commit)?;
         let Store { submitted, voted, .. } = *self.store();
-        // A leader replicates beside its own flush. It waits only for its term, which matters to a
+        // A leader replicates beside its own sync. It waits only for its term, which matters to a
         // sole voter: that wins before its vote is durable.
         self.held.extend(ready.take_messages().into_iter().map(|message| (voted, message)));
         self.held.extend(ready.take_persisted_messages().into_iter().map(|m| (submitted, m)));

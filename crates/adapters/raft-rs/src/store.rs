@@ -138,7 +138,7 @@ impl Store {
 
         let entries = ready.entries();
         if let Some(first) = entries.first().filter(|e| e.index <= self.log.view().last().index.0) {
-            self.submitted = self.log.cut(Index(first.index))?;
+            self.submitted = self.log.truncate_suffix(Index(first.index))?;
         }
         for run in entries.chunk_by(|_, next| next.get_entry_type() == EntryType::EntryNormal) {
             // A change of membership takes effect when it is applied. A node that restarted with two
@@ -160,7 +160,7 @@ impl Store {
         self.log.save(record.encode())?;
         self.record = record;
         let through = self.record.snapshot_position().index.0.saturating_sub(kept);
-        self.submitted = self.log.trim(Index(through))?;
+        self.submitted = self.log.truncate_prefix(Index(through))?;
         Ok(())
     }
 

@@ -69,7 +69,7 @@ impl Feed {
         let log = if is_old { &log.bulk() } else { log };
         let entries = match log.entries(Index(from), Index(through), BATCH_BYTES) {
             Ok(entries) => entries,
-            Err(Error::Trimmed { base, .. }) => {
+            Err(Error::PrefixTruncated { base, .. }) => {
                 return Ok(Read::Trimmed { first: base.index.0 + 1 });
             }
             Err(why) => return Err(unreadable(why)),

@@ -1,6 +1,6 @@
 //! One file's bytes: what the page cache shows, and what the medium holds.
 //!
-//! Pages are shared and never changed in place, so a flush or a copy moves pointers only. A page
+//! Pages are shared and never changed in place, so a sync or a copy moves pointers only. A page
 //! that is in neither `dirty` nor `abandoned` is the same in `cached` and `durable`.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -78,9 +78,9 @@ pub(super) struct Content {
     len: u64,
     durable: Pages,
     durable_len: u64,
-    /// Unflushed pages, each with the version before its latest, which writeback may have caught.
+    /// Unsynced pages, each with the version before its latest, which writeback may have caught.
     dirty: BTreeMap<u64, Page>,
-    /// Pages that a failed flush marked clean without writing them.
+    /// Pages that a failed sync marked clean without writing them.
     abandoned: BTreeSet<u64>,
     last_write: Range<u64>,
 }
@@ -128,7 +128,7 @@ impl Content {
         self.len = len;
     }
 
-    pub fn flush(&mut self) {
+    pub fn sync(&mut self) {
         for number in std::mem::take(&mut self.dirty).into_keys() {
             self.durable.set(number, self.cached.get(number));
         }
@@ -137,7 +137,7 @@ impl Content {
     }
 
     /// As Linux does: some pages reach the medium, and all of them count as clean.
-    pub fn fail_flush(&mut self, rng: &mut Rng) {
+    pub fn fail_sync(&mut self, rng: &mut Rng) {
         let none = rng.bool();
         for number in std::mem::take(&mut self.dirty).into_keys() {
             // Pages from the end on carry a truncation, which is not the failed writes' to undo.
@@ -169,7 +169,7 @@ impl Content {
         }
     }
 
-    pub fn forget_unflushed(&mut self) {
+    pub fn forget_unsynced(&mut self) {
         self.durable.truncate(self.durable_len);
         let (durable, len) = (self.durable.clone(), self.durable_len);
         *self = Self { cached: durable.clone(), len, durable, durable_len: len, ..Self::default() };
@@ -183,7 +183,7 @@ impl Content {
         let mut changed: Vec<u64> = self.dirty.keys().copied().collect();
         match rng.u8(..8) {
             0 | 1 => self.len = self.durable_len,
-            2 => self.flush(),
+            2 => self.sync(),
             3 | 4 => self.tear_last_write(rng, garble),
             _ => self.scatter(rng, garble),
         }
@@ -194,7 +194,7 @@ impl Content {
             self.cached.set(number, self.durable.get(number));
         }
         self.dirty.clear();
-        self.flush();
+        self.sync();
     }
 
     /// Keeps every write in order, and the last one up to any byte.

@@ -51,7 +51,7 @@ impl FaultDisk {
         let tree = &mut self.0.lock().tree;
         let content = tree.content(tree.find(path)?)?;
         content.set_len(len);
-        content.flush();
+        content.sync();
         Ok(())
     }
 
@@ -66,7 +66,7 @@ impl FaultDisk {
         delete(tree, path)
     }
 
-    /// Copies a directory, unflushed bytes included.
+    /// Copies a directory, unsynced bytes included.
     pub fn copy_dir(&self, dir: &Path) -> io::Result<DirImage> {
         let tree = &self.0.lock().tree;
         Ok(DirImage(copy(tree, tree.find(dir)?)))
@@ -86,7 +86,7 @@ fn copy(tree: &Tree, inode: u64) -> Image {
     match &tree.inodes[&inode].body {
         Body::File(content) => {
             let mut content = content.clone();
-            content.flush();
+            content.sync();
             Image::File(content)
         }
         Body::Dir(names) => {
@@ -102,7 +102,7 @@ fn delete(tree: &mut Tree, path: &Path) -> io::Result<()> {
         delete(tree, &path.join(name))?;
     }
     tree.remove(path, names.is_some())?;
-    flush_name(tree, path)
+    sync_name(tree, path)
 }
 
 fn restore(tree: &mut Tree, path: &Path, image: &Image) -> io::Result<()> {
@@ -122,11 +122,11 @@ fn restore(tree: &mut Tree, path: &Path, image: &Image) -> io::Result<()> {
             }
         }
     }
-    flush_name(tree, path)
+    sync_name(tree, path)
 }
 
-fn flush_name(tree: &mut Tree, path: &Path) -> io::Result<()> {
+fn sync_name(tree: &mut Tree, path: &Path) -> io::Result<()> {
     let ((parent, _), _) = tree.slot(path)?;
-    tree.flush_where(|dir| dir == parent);
+    tree.sync_where(|dir| dir == parent);
     Ok(())
 }

@@ -12,7 +12,7 @@ use rustix::io::Errno;
 use super::content::Content;
 use super::tree::Body;
 use super::{Fault, FaultDisk, State, broken};
-use crate::{BLOCK, Disk, File, Lock, Mode, Stat};
+use crate::{BLOCK, Disk, File, Lock, OpenMode, Stat};
 
 #[derive(Debug)]
 struct Handle {
@@ -20,7 +20,7 @@ struct Handle {
     process: u64,
     inode: u64,
     path: PathBuf,
-    mode: Mode,
+    mode: OpenMode,
 }
 
 #[derive(Debug)]
@@ -46,11 +46,11 @@ impl FaultDisk {
 }
 
 impl Disk for FaultDisk {
-    fn open(&self, path: &Path, mode: Mode) -> io::Result<Arc<dyn File>> {
+    fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         let mut state = self.looking()?;
         state.take_descriptor()?;
         let inode = match state.tree.find(path) {
-            Err(error) if mode == Mode::Create && error.kind() == io::ErrorKind::NotFound => {
+            Err(error) if mode == OpenMode::Create && error.kind() == io::ErrorKind::NotFound => {
                 state.begin_change()?;
                 state.inject(Fault::Write)?;
                 state.tree.create(path, Body::File(Content::default()))?
@@ -94,14 +94,14 @@ impl Disk for FaultDisk {
         self.changing()?.tree.link(from, to)
     }
 
-    fn flush_dir(&self, dir: &Path) -> io::Result<()> {
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
         let mut state = self.0.lock();
         state.take_descriptor()?;
         state.begin_change()?;
         let inode = state.tree.find(dir)?;
-        state.inject(Fault::Flush)?;
-        if state.keeps_flush(Location::caller(), dir) {
-            state.tree.flush_where(|dir| dir == inode);
+        state.inject(Fault::Sync)?;
+        if state.keeps_sync(Location::caller(), dir) {
+            state.tree.sync_where(|dir| dir == inode);
         }
         Ok(())
     }
@@ -131,7 +131,7 @@ impl Handle {
     }
 
     fn changing(&self) -> io::Result<MutexGuard<'_, State>> {
-        if matches!(self.mode, Mode::Read | Mode::ReadDirect) {
+        if matches!(self.mode, OpenMode::Read | OpenMode::ReadDirect) {
             return Err(Errno::BADF.into());
         }
         let mut state = self.looking()?;
@@ -140,7 +140,7 @@ impl Handle {
     }
 
     fn is_direct(&self) -> bool {
-        matches!(self.mode, Mode::ReadDirect | Mode::WriteDirect)
+        matches!(self.mode, OpenMode::ReadDirect | OpenMode::WriteDirect)
     }
 
     fn check_alignment(&self, offset: u64, buf: &[u8]) -> io::Result<()> {
@@ -170,15 +170,15 @@ impl File for Handle {
         outcome
     }
 
-    fn flush(&self) -> io::Result<()> {
+    fn sync(&self) -> io::Result<()> {
         let state = &mut *self.looking()?;
         state.begin_change()?;
-        if let Err(error) = state.inject(Fault::Flush) {
-            state.tree.content(self.inode)?.fail_flush(&mut state.rng);
+        if let Err(error) = state.inject(Fault::Sync) {
+            state.tree.content(self.inode)?.fail_sync(&mut state.rng);
             return Err(error);
         }
-        if state.keeps_flush(Location::caller(), &self.path) {
-            state.tree.content(self.inode)?.flush();
+        if state.keeps_sync(Location::caller(), &self.path) {
+            state.tree.content(self.inode)?.sync();
         }
         Ok(())
     }

@@ -26,17 +26,17 @@ pub enum Fault {
     Read,
     /// Writing a file, which leaves any prefix of the write behind; or changing a name or length.
     Write,
-    /// Flushing a file or directory. The file's pages count as clean afterwards, written or not:
-    /// they stay readable until they are evicted, and a later flush does not write them.
-    Flush,
+    /// Syncing a file or directory. The file's pages count as clean afterwards, written or not:
+    /// they stay readable until they are evicted, and a later sync does not write them.
+    Sync,
 }
 
-type FlushFilter = Arc<dyn Fn(&'static Location<'static>, &Path) -> bool + Send + Sync>;
+type SyncFilter = Arc<dyn Fn(&'static Location<'static>, &Path) -> bool + Send + Sync>;
 
 /// A seeded, fault-injecting [`Disk`](crate::Disk). Clones share one file system.
 ///
 /// It tells a [process crash](Self::crash) from a [power loss](Self::power_loss). Writes and
-/// flushes cost in proportion to the bytes that they touch, and pages of zeroes take no memory.
+/// syncs cost in proportion to the bytes that they touch, and pages of zeroes take no memory.
 #[derive(Clone)]
 pub struct FaultDisk(Arc<Mutex<State>>);
 
@@ -58,7 +58,7 @@ struct State {
     garble: bool,
     forgetting: bool,
     forks: Option<Vec<FaultDisk>>,
-    flush_filter: Option<FlushFilter>,
+    sync_filter: Option<SyncFilter>,
 }
 
 impl FaultDisk {
@@ -79,7 +79,7 @@ impl FaultDisk {
             garble: false,
             forgetting: false,
             forks: None,
-            flush_filter: None,
+            sync_filter: None,
         })
     }
 
@@ -95,16 +95,16 @@ impl FaultDisk {
 
     /// Cuts the power, and boots again. Besides what [`crash`](Self::crash) does:
     ///
-    /// - each file's unflushed writes are dropped, kept, kept with the last one torn at any byte,
+    /// - each file's unsynced writes are dropped, kept, kept with the last one torn at any byte,
     ///   or kept sector by sector in any order;
-    /// - any of the unflushed creates, renames and unlinks are undone;
+    /// - any of the unsynced creates, renames and unlinks are undone;
     /// - volatile directories are emptied.
     pub fn power_loss(&self) {
         let state = &mut *self.0.lock();
         state.crash();
         state.boot += 1;
         if state.forgetting {
-            state.tree.forget_unflushed_writes();
+            state.tree.forget_unsynced_writes();
         }
         state.tree.lose_power(&mut state.rng, state.garble);
     }
@@ -115,7 +115,7 @@ impl FaultDisk {
         self.0.lock().garble = garble;
     }
 
-    /// Whether a power loss drops every unflushed write, rather than a seeded choice of them. Losing
+    /// Whether a power loss drops every unsynced write, rather than a seeded choice of them. Losing
     /// a replicated write takes several disks at their worst at once, which chance seldom gives.
     pub fn set_forgetting(&self, forgetting: bool) {
         self.0.lock().forgetting = forgetting;
@@ -127,11 +127,11 @@ impl FaultDisk {
         let tree = &mut self.0.lock().tree;
         let path = dir.ancestors().map(|dir| tree.find(dir)).collect::<io::Result<Vec<_>>>()?;
         tree.inode(path[0]).volatile = true;
-        tree.flush_where(|dir| path.contains(&dir));
+        tree.sync_where(|dir| path.contains(&dir));
         Ok(())
     }
 
-    /// How many writes, flushes and changes of names or lengths there have been.
+    /// How many writes, syncs and changes of names or lengths there have been.
     pub fn changes(&self) -> u64 {
         self.0.lock().changes
     }
@@ -174,7 +174,7 @@ impl FaultDisk {
         self.0.lock().tree.used_bytes()
     }
 
-    /// An independent copy of the whole machine, with its unflushed state and a seed of its own.
+    /// An independent copy of the whole machine, with its unsynced state and a seed of its own.
     #[must_use]
     pub fn fork(&self) -> Self {
         self.0.lock().fork()
@@ -191,13 +191,13 @@ impl FaultDisk {
         self.0.lock().forks.as_mut().map(std::mem::take).unwrap_or_default()
     }
 
-    /// Shows `keep` the source line and the path of every flush. Those that it refuses succeed and
+    /// Shows `keep` the source line and the path of every sync. Those that it refuses succeed and
     /// do nothing, which tells whether a crash test would notice their absence. Forks inherit it.
-    pub fn filter_flushes(
+    pub fn filter_syncs(
         &self,
         keep: impl Fn(&'static Location<'static>, &Path) -> bool + Send + Sync + 'static,
     ) {
-        self.0.lock().flush_filter = Some(Arc::new(keep));
+        self.0.lock().sync_filter = Some(Arc::new(keep));
     }
 }
 
@@ -251,8 +251,8 @@ impl State {
         if due || self.failing[fault as usize] { Err(broken()) } else { Ok(()) }
     }
 
-    fn keeps_flush(&self, caller: &'static Location<'static>, path: &Path) -> bool {
-        self.flush_filter.as_ref().is_none_or(|keep| keep(caller, path))
+    fn keeps_sync(&self, caller: &'static Location<'static>, path: &Path) -> bool {
+        self.sync_filter.as_ref().is_none_or(|keep| keep(caller, path))
     }
 
     /// Fails if a file cannot grow to `len`.

@@ -1,7 +1,7 @@
-//! Names and inodes, with the changes of names that no flush has yet made durable.
+//! Names and inodes, with the changes of names that no sync has yet made durable.
 //!
 //! A change is atomic, even a rename between directories. A power loss undoes any set of the
-//! unflushed ones, except that a change never outlives an earlier one that it builds on.
+//! unsynced ones, except that a change never outlives an earlier one that it builds on.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -16,7 +16,7 @@ use crate::Stat;
 const ROOT: u64 = 1;
 /// A real journal commits by itself now and then. Ours does when it pins this much deleted data.
 const PINNED_BYTES_MAX: u64 = 256 << 20;
-const UNFLUSHED_CHANGES_MAX: usize = 1024;
+const UNSYNCED_CHANGES_MAX: usize = 1024;
 
 #[derive(Clone, Debug)]
 pub(super) enum Body {
@@ -58,14 +58,14 @@ impl Change {
 pub(super) struct Tree {
     pub inodes: BTreeMap<u64, Inode>,
     next_inode: u64,
-    unflushed: Vec<Change>,
+    unsynced: Vec<Change>,
 }
 
 impl Tree {
     pub fn new() -> Self {
         let root =
             Inode { body: Body::Dir(BTreeMap::new()), links: 1, handles: 0, volatile: false };
-        Self { inodes: [(ROOT, root)].into(), next_inode: ROOT + 1, unflushed: Vec::new() }
+        Self { inodes: [(ROOT, root)].into(), next_inode: ROOT + 1, unsynced: Vec::new() }
     }
 
     pub fn inode(&mut self, number: u64) -> &mut Inode {
@@ -178,13 +178,13 @@ impl Tree {
 
     fn change<const N: usize>(&mut self, edits: [(Slot, Option<u64>); N]) {
         let edits = edits.map(|(slot, after)| Edit { before: self.put(&slot, after), slot });
-        self.unflushed.push(Change(edits.into()));
-        let displaced = self.unflushed.iter().flat_map(|change| &change.0).filter_map(|e| e.before);
+        self.unsynced.push(Change(edits.into()));
+        let displaced = self.unsynced.iter().flat_map(|change| &change.0).filter_map(|e| e.before);
         let deleted = displaced.map(|number| self.stat(number)).filter(|stat| stat.links == 0);
         if deleted.map(|stat| stat.len).sum::<u64>() > PINNED_BYTES_MAX
-            || self.unflushed.len() > UNFLUSHED_CHANGES_MAX
+            || self.unsynced.len() > UNSYNCED_CHANGES_MAX
         {
-            self.flush_where(|_| true);
+            self.sync_where(|_| true);
         }
     }
 
@@ -204,17 +204,17 @@ impl Tree {
     }
 
     /// Makes durable the changes in the directories that `wanted` picks, and those they build on.
-    pub fn flush_where(&mut self, wanted: impl Fn(u64) -> bool) {
-        let mut flushed: Vec<Change> = Vec::new();
-        for at in (0..self.unflushed.len()).rev() {
-            let change = &self.unflushed[at];
+    pub fn sync_where(&mut self, wanted: impl Fn(u64) -> bool) {
+        let mut synced: Vec<Change> = Vec::new();
+        for at in (0..self.unsynced.len()).rev() {
+            let change = &self.unsynced[at];
             if change.0.iter().any(|edit| wanted(edit.slot.0))
-                || flushed.iter().any(|later| later.builds_on(change))
+                || synced.iter().any(|later| later.builds_on(change))
             {
-                flushed.push(self.unflushed.remove(at));
+                synced.push(self.unsynced.remove(at));
             }
         }
-        for number in flushed.iter().flat_map(|change| &change.0).filter_map(|edit| edit.before) {
+        for number in synced.iter().flat_map(|change| &change.0).filter_map(|edit| edit.before) {
             self.collect(number);
         }
     }
@@ -222,7 +222,7 @@ impl Tree {
     /// Frees an inode if no name, handle or undo can reach it.
     pub fn collect(&mut self, number: u64) {
         let unused = self.inodes.get(&number).is_some_and(|inode| inode.links + inode.handles == 0);
-        let mut edits = self.unflushed.iter().flat_map(|change| &change.0);
+        let mut edits = self.unsynced.iter().flat_map(|change| &change.0);
         if unused && !edits.any(|edit| edit.before == Some(number) || edit.slot.0 == number) {
             self.inodes.remove(&number);
         }
@@ -235,10 +235,10 @@ impl Tree {
         }
     }
 
-    pub fn forget_unflushed_writes(&mut self) {
+    pub fn forget_unsynced_writes(&mut self) {
         for inode in self.inodes.values_mut() {
             if let Body::File(content) = &mut inode.body {
-                content.forget_unflushed();
+                content.forget_unsynced();
             }
         }
     }
@@ -246,7 +246,7 @@ impl Tree {
     pub fn lose_power(&mut self, rng: &mut Rng, garble: bool) {
         let undo_in_4 = [0, 1, 2, 4, 4][rng.usize(..5)];
         let mut undone: Vec<Change> = Vec::new();
-        for change in std::mem::take(&mut self.unflushed) {
+        for change in std::mem::take(&mut self.unsynced) {
             if rng.u8(..4) < undo_in_4 || undone.iter().any(|earlier| change.builds_on(earlier)) {
                 undone.push(change);
             }

@@ -102,7 +102,7 @@ fn report(salvage: &Salvage, base: Option<Position>) -> bool {
     for index in salvage.corrected() {
         println!("One flipped bit was corrected in entry {index}.");
     }
-    let mark = salvage.flushed_mark();
+    let mark = salvage.synced_mark();
     if next.unwrap_or(Index(1)) <= mark.index {
         println!("The end is missing: the log had reached {mark}.");
     }

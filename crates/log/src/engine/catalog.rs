@@ -9,7 +9,7 @@ use std::sync::Arc;
 use super::spare::{SegmentFile, Spare};
 use crate::format::head::{Point, Points};
 use crate::format::list::{List, Segment};
-use crate::{Error, Index, Position, Result, Stats, Terms, Tier};
+use crate::{Error, Index, Mode, Position, Result, Stats, Terms};
 
 #[derive(Debug)]
 pub(crate) struct Catalog {
@@ -26,7 +26,7 @@ pub(crate) struct Catalog {
     pub(super) trim: Option<(Index, u64)>,
     /// The size of the files that are in no list.
     pub(super) free_bytes: u64,
-    pub(super) calls_keeper: bool,
+    pub(super) allocator_has_work: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -53,14 +53,14 @@ impl Catalog {
             spares: VecDeque::new(),
             trim: None,
             free_bytes: 0,
-            calls_keeper: false,
+            allocator_has_work: false,
         }
     }
 
     pub fn locate(&self, index: Index, through: Index) -> Result<Location> {
         let base = self.terms.base();
         if index <= base.index {
-            return Err(Error::Trimmed { index, base });
+            return Err(Error::PrefixTruncated { index, base });
         }
         if let Some(&sealed) = self.sealed.get(self.sealed.partition_point(|s| s.last < index)) {
             return Ok((sealed, None));
@@ -71,13 +71,15 @@ impl Catalog {
         }
     }
 
-    pub(super) fn to_list(&self, tier: Tier) -> List {
+    pub(super) fn to_list(&self, mode: Mode) -> List {
         let mut terms = self.terms.clone();
-        terms.cut(self.sealed.back().map_or(terms.base().index, |segment| segment.last) + 1);
+        terms.truncate_suffix(
+            self.sealed.back().map_or(terms.base().index, |segment| segment.last) + 1,
+        );
         let open = self.open.iter().map(|open| open.segment.id);
         List {
             epoch: self.epoch,
-            tier,
+            mode,
             closed: false,
             mark: self.durable,
             terms,
@@ -93,7 +95,7 @@ impl Catalog {
     }
 
     /// How many open segments can be sealed. A later entry must be durable, and not only their
-    /// own: then the flusher has moved its mark on, and will never touch these files again.
+    /// own: then the syncer has moved its mark on, and will never touch these files again.
     pub(super) fn sealable(&self) -> usize {
         self.open.iter().take_while(|open| open.segment.last < self.durable.index).count()
     }

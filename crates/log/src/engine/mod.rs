@@ -1,18 +1,18 @@
 //! An open log, without threads or a clock.
 //!
-//! The **writer** turns queued operations into written bytes. The **flusher** makes them durable
-//! and keeps the mark. The **keeper** does all that an append should not wait for: it lists,
+//! The **writer** turns queued operations into written bytes. The **syncer** makes them durable
+//! and keeps the mark. The **allocator** does all that an append should not wait for: it lists,
 //! prepares, seals, trims and deletes segments. Each takes one bounded step at a time.
 //!
 //! Locks are taken in the order of [`Engine`]'s fields. Those of the queue, the catalog and the
 //! statistics are never held across I/O or a notice.
 
+mod allocator;
 mod catalog;
-mod flusher;
-mod keeper;
 mod queue;
 mod shortage;
 mod spare;
+mod syncer;
 mod tail;
 mod writer;
 
@@ -21,9 +21,9 @@ use std::sync::{Arc, OnceLock};
 
 use tidemark_disk::Disk;
 
+pub(crate) use allocator::{NextStep, SegmentAllocator, shorten};
 pub(crate) use catalog::Catalog;
-pub(crate) use flusher::Flusher;
-pub(crate) use keeper::{Keeper, Pace, shorten};
+pub(crate) use syncer::Syncer;
 pub(crate) use writer::Writer;
 
 use crate::mutex::Mutex;
@@ -35,12 +35,12 @@ pub(crate) type Listener = Box<dyn FnMut(Notice) + Send>;
 pub(crate) struct Engine {
     pub disk: Arc<dyn Disk>,
     pub config: Config,
-    pub flusher: Mutex<Flusher>,
-    pub keeper: Mutex<Keeper>,
+    pub syncer: Mutex<Syncer>,
+    pub allocator: Mutex<SegmentAllocator>,
     runtime: Mutex<RuntimeFile>,
     listener: Mutex<Listener>,
-    /// What the writer has handed over and the flusher has not yet taken.
-    handed_over: Mutex<Option<flusher::Batch>>,
+    /// What the writer has handed over and the syncer has not yet taken.
+    handed_over: Mutex<Option<syncer::Batch>>,
     queue: Mutex<queue::Queue>,
     catalog: Arc<Mutex<Catalog>>,
     pub stats: Mutex<Stats>,
@@ -54,7 +54,7 @@ impl Engine {
         disk: Arc<dyn Disk>,
         config: Config,
         catalog: Catalog,
-        keeper: Keeper,
+        allocator: SegmentAllocator,
         runtime: RuntimeFile,
         listener: Listener,
     ) -> Self {
@@ -69,8 +69,8 @@ impl Engine {
             ),
             disk,
             config,
-            flusher: Mutex::default(),
-            keeper: Mutex::new(keeper),
+            syncer: Mutex::default(),
+            allocator: Mutex::new(allocator),
             runtime: Mutex::new(runtime),
             listener: Mutex::new(listener),
             handed_over: Mutex::default(),
@@ -103,9 +103,9 @@ impl Engine {
         self.handed_over.lock().as_ref().map_or(0, |batch| batch.bytes)
     }
 
-    /// Whether the keeper has been given something to look at since this was last asked.
-    pub fn take_keeper_call(&self) -> bool {
-        std::mem::take(&mut self.catalog.lock().calls_keeper)
+    /// Whether the allocator has been given something to look at since this was last asked.
+    pub fn take_allocator_work(&self) -> bool {
+        std::mem::take(&mut self.catalog.lock().allocator_has_work)
     }
 
     pub fn stats(&self) -> Stats {

@@ -29,15 +29,15 @@ pub(super) struct Queued {
 
 impl Queued {
     /// If this is a trim: through which entry, and how many bytes to retain.
-    pub fn trim(&self) -> Option<(Index, u64)> {
+    pub fn truncate_prefix(&self) -> Option<(Index, u64)> {
         match self.op {
-            Op::Trim { through, retain_bytes } => Some((through, retain_bytes)),
+            Op::TruncatePrefix { through, retain_bytes } => Some((through, retain_bytes)),
             _ => None,
         }
     }
 
     fn is_barrier(&self) -> bool {
-        matches!(self.op, Op::Cut { .. } | Op::Reset(_) | Op::Save(_))
+        matches!(self.op, Op::TruncateSuffix { .. } | Op::Reset(_) | Op::Save(_))
     }
 }
 
@@ -60,14 +60,14 @@ impl Queue {
                     self.terms.push(run[run.len() - 1].position());
                 }
             }
-            &mut Op::Cut { from: index } if index <= base.index => {
-                return Err(Error::Trimmed { index, base });
+            &mut Op::TruncateSuffix { from: index } if index <= base.index => {
+                return Err(Error::PrefixTruncated { index, base });
             }
-            &mut Op::Cut { from: index } if index > last + 1 => {
+            &mut Op::TruncateSuffix { from: index } if index > last + 1 => {
                 return Err(Error::NotThere { index, last });
             }
-            Op::Cut { from } => {
-                self.terms.cut(*from);
+            Op::TruncateSuffix { from } => {
+                self.terms.truncate_suffix(*from);
                 self.rewinds += 1;
             }
             &mut Op::Reset(base) if base.index > Index::BASE_MAX => {
@@ -78,9 +78,9 @@ impl Queue {
                 self.rewinds += 1;
             }
             // The wish stands until the next, and must not cover entries that come after it.
-            Op::Trim { through, .. } => *through = last.min(*through),
+            Op::TruncatePrefix { through, .. } => *through = last.min(*through),
             Op::Save(meta) => meta.validate()?,
-            Op::Flush => {}
+            Op::Sync => {}
         }
         self.last_ticket.0 += 1;
         self.bytes += bytes;
@@ -106,7 +106,7 @@ impl Queue {
     /// The latest trim that has no cut, reset or save queued before it, as (through, retain bytes).
     pub fn trim_before_any_barrier(&self) -> Option<(Index, u64)> {
         let before_barrier = self.ops.iter().take_while(|queued| !queued.is_barrier());
-        before_barrier.filter_map(Queued::trim).last()
+        before_barrier.filter_map(Queued::truncate_prefix).last()
     }
 
     fn check_append(&self, entries: &[Entry], config: &Config) -> Result<u64> {

@@ -49,7 +49,7 @@ impl Engine {
     ///
     /// On a full disk the log first gives up all the space that it can do without. The caller must
     /// hold no lock, and a refused attempt must leave nothing half done.
-    pub(super) fn outlast_shortage<T>(
+    pub(super) fn retry_on_shortage<T>(
         &self,
         trims: QueuedTrims,
         mut attempt: impl FnMut() -> Result<T>,
@@ -82,6 +82,6 @@ impl Engine {
         if trims == QueuedTrims::MayOvertake && queued_trim.is_some() {
             self.catalog.lock().trim = queued_trim;
         }
-        self.keeper.lock().make_room(self)
+        self.allocator.lock().make_room(self)
     }
 }

@@ -1,6 +1,6 @@
 //! A segment before its first entry.
 //!
-//! A flush is about twice as fast in blocks that have been written before, because the file system
+//! A sync is about twice as fast in blocks that have been written before, because the file system
 //! has nothing to record. So a new file is filled with zeroes, and a trimmed one is used again as
 //! it is. The writer may take a spare at any stage of that: it is then slower, never wrong.
 
@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tidemark_disk::{Disk, File, Mode};
+use tidemark_disk::{Disk, File, OpenMode};
 
 use crate::error::Context;
 use crate::format::list::SegmentId;
@@ -30,8 +30,8 @@ impl SegmentFile {
     }
 
     #[track_caller]
-    pub fn flush(&self) -> Result<()> {
-        self.handle.flush().context("flush", &self.path)
+    pub fn sync(&self) -> Result<()> {
+        self.handle.sync().context("sync", &self.path)
     }
 }
 
@@ -49,8 +49,8 @@ impl Spare {
     pub fn create(disk: &dyn Disk, config: &Config, number: u64) -> Result<Self> {
         let path = layout::segment_path(&config.dir, number);
         let is_new = disk.stat(&path).is_err();
-        let handle = disk.open(&path, Mode::Create).context("create", &path)?;
-        let filler = disk.open(&path, Mode::WriteDirect).context("open", &path)?;
+        let handle = disk.open(&path, OpenMode::Create).context("create", &path)?;
+        let filler = disk.open(&path, OpenMode::WriteDirect).context("open", &path)?;
         let len = handle.stat().context("examine", &path)?.len;
         if len > config.file_len() {
             handle.set_len(config.file_len()).context("shorten", &path)?;
@@ -60,9 +60,9 @@ impl Spare {
         for offset in head::MARK_OFFSETS.into_iter().chain([head::INDEX_OFFSET]) {
             file.write(offset, &head::MarkBlock::default().encode(file.id.salt))?;
         }
-        file.flush()?;
+        file.sync()?;
         if is_new {
-            disk.flush_dir(&config.dir).context("flush", &config.dir)?;
+            disk.sync_dir(&config.dir).context("sync", &config.dir)?;
         }
         let prepared = (len / BLOCK * BLOCK).clamp(head::LEN, config.file_len());
         let filler = Mutex::new(Some(filler));
@@ -83,7 +83,7 @@ impl Spare {
         file.write_at(offset, &zeroes[..(end - offset) as usize]).context("prepare", path)?;
         if end == file_len {
             // For speed alone: otherwise the first append would pay for recording the length.
-            file.flush().context("flush", path)?;
+            file.sync().context("sync", path)?;
         }
         self.prepared.store(end, Ordering::Relaxed);
         Ok(())

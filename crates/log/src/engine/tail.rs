@@ -1,7 +1,7 @@
 //! The segment that is being appended to.
 //!
 //! Records gather in a buffer that starts at a block boundary, and go out in whole blocks. A partly
-//! filled block stays in the buffer and is written again with the next records, until a flush is
+//! filled block stays in the buffer and is written again with the next records, until a sync is
 //! asked for. Then it is padded and left alone for good, so that no torn write can harm it.
 
 use tidemark_disk::AlignedBuf;

@@ -1,53 +1,55 @@
 //! Turns queued operations into written bytes, in order.
 //!
-//! The writer also decides what each flush covers, because only it can pad the last block first.
+//! The writer also decides what each sync covers, because only it can pad the last block first.
 
 use std::sync::Arc;
 
 use super::Engine;
-use super::flusher::Batch;
 use super::queue::Queued;
 use super::shortage::QueuedTrims;
+use super::syncer::Batch;
 use super::tail::Tail;
 use crate::format::meta::MetaRecord;
 use crate::format::record;
-use crate::twin::Twin;
-use crate::{Entry, Index, Meta, Notice, Op, Position, Result, Terms, Ticket, Tier};
+use crate::mirrored::MirroredFile;
+use crate::{Entry, Index, Meta, Mode, Notice, Op, Position, Result, Terms, Ticket};
 
 /// A large batch goes out in pieces that stay in the processor's cache between encoding and copying.
 const WRITE_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Debug)]
 pub(crate) struct Writer {
-    meta_files: Twin,
+    meta_files: MirroredFile,
     meta: MetaRecord,
     /// None after an open, a cut or a reset: each seals the segment before it.
     tail: Option<Tail>,
     /// The last entry of each term among those that readers cannot see yet.
     unpublished: Vec<Position>,
     /// What has been written since the last hand-over.
-    unflushed: Option<Batch>,
+    unsynced: Option<Batch>,
     taken: Vec<Queued>,
 }
 
 impl Writer {
-    pub fn new(meta_files: Twin, meta: MetaRecord) -> Self {
+    pub fn new(meta_files: MirroredFile, meta: MetaRecord) -> Self {
         let (unpublished, taken) = (Vec::new(), Vec::new());
-        Self { meta_files, meta, tail: None, unpublished, unflushed: None, taken }
+        Self { meta_files, meta, tail: None, unpublished, unsynced: None, taken }
     }
 
-    pub fn has_unflushed(&self) -> bool {
-        self.unflushed.is_some()
+    pub fn has_unsynced(&self) -> bool {
+        self.unsynced.is_some()
     }
 
-    /// Writes the next batch, and hands it over if a flush is due by anything but the time.
+    /// Writes the next batch, and hands it over if a sync is due by anything but the time.
     pub fn step(&mut self, engine: &Engine) -> Result<()> {
         self.release();
         let mut taken = std::mem::take(&mut self.taken);
         engine.queue.lock().take(engine.config.batch_bytes_max, &mut taken);
         let Some(Queued { op, ticket, .. }) = taken.last() else { return Ok(()) };
         match op {
-            Op::Cut { from } => self.barrier(engine, *ticket, |w| w.cut(engine, *from))?,
+            Op::TruncateSuffix { from } => {
+                self.barrier(engine, *ticket, |w| w.truncate_suffix(engine, *from))?;
+            }
             Op::Reset(base) => self.barrier(engine, *ticket, |w| w.reset(engine, *base))?,
             Op::Save(meta) => self.barrier(engine, *ticket, |w| w.save(engine, meta))?,
             _ => self.write_batch(engine, &taken, *ticket)?,
@@ -56,14 +58,14 @@ impl Writer {
         Ok(())
     }
 
-    /// Frees the payloads of the last batch. It can wait until their flush is done.
+    /// Frees the payloads of the last batch. It can wait until their sync is done.
     pub fn release(&mut self) {
         self.taken.clear();
     }
 
-    /// Gives the flusher all that is written.
+    /// Gives the syncer all that is written.
     pub fn hand_over(&mut self, engine: &Engine) {
-        let Some(batch) = self.unflushed.take() else { return };
+        let Some(batch) = self.unsynced.take() else { return };
         if let Some(tail) = &mut self.tail {
             tail.pad();
         }
@@ -76,63 +78,65 @@ impl Writer {
 
     /// Makes all that is written durable, seals it, and records that nothing will follow.
     pub fn close(&mut self, engine: &Engine) -> Result<()> {
-        self.flush(engine)?;
-        engine.keeper.lock().close(engine)?;
-        engine.flusher.lock().report_marked(engine);
+        self.sync(engine)?;
+        engine.allocator.lock().close(engine)?;
+        engine.syncer.lock().report_marked(engine);
         Ok(())
     }
 
-    fn flush(&mut self, engine: &Engine) -> Result<()> {
+    fn sync(&mut self, engine: &Engine) -> Result<()> {
         self.hand_over(engine);
-        engine.flusher.lock().flush(engine)
+        engine.syncer.lock().sync(engine)
     }
 
     fn write_batch(&mut self, engine: &Engine, ops: &[Queued], ticket: Ticket) -> Result<()> {
         let config = &engine.config;
         let bytes = ops.iter().map(|queued| queued.bytes).sum();
         // Trims go first, because the appends of the same batch may need the room.
-        if let Some(trim) = ops.iter().rev().find_map(Queued::trim) {
+        if let Some(trim) = ops.iter().rev().find_map(Queued::truncate_prefix) {
             let mut catalog = engine.catalog.lock();
             catalog.trim = Some(trim);
-            catalog.calls_keeper |= catalog.trimmable() > 0;
+            catalog.allocator_has_work |= catalog.trimmable() > 0;
         }
         self.leave_tail_early(engine, bytes)?;
         let mut is_urgent = false;
         for queued in ops {
             match &queued.op {
                 Op::Append(entries) => entries.iter().try_for_each(|e| self.append(engine, e))?,
-                Op::Trim { .. } => {}
-                Op::Flush => is_urgent = true,
-                Op::Cut { .. } | Op::Reset(_) | Op::Save(_) => unreachable!("a barrier is alone"),
+                Op::TruncatePrefix { .. } => {}
+                Op::Sync => is_urgent = true,
+                Op::TruncateSuffix { .. } | Op::Reset(_) | Op::Save(_) => {
+                    unreachable!("a barrier is alone")
+                }
             }
         }
         self.publish(engine)?;
         let last = engine.catalog.lock().terms.last();
-        if config.tier == Tier::Relaxed {
+        if config.mode == Mode::Relaxed {
             engine.runtime.lock().set_mark(last)?;
         }
         engine.queue.lock().bytes -= bytes;
         engine.notify(Notice::Written { ticket });
 
-        let batch = self.unflushed.get_or_insert_default();
+        let batch = self.unsynced.get_or_insert_default();
         (batch.last, batch.ticket) = (last, ticket);
         batch.is_urgent |= is_urgent;
         if is_urgent
-            || config.tier == Tier::Strict
+            || config.mode == Mode::Strict
             || batch.entries == 0
-            || batch.entries >= config.unflushed_entries_max / 2
-            || batch.bytes >= config.unflushed_bytes_max / 2
+            || batch.entries >= config.unsynced_entries_max / 2
+            || batch.bytes >= config.unsynced_bytes_max / 2
         {
             self.hand_over(engine);
         }
         Ok(())
     }
 
-    /// Moves on between two batches, if that makes flushes cheaper.
+    /// Moves on between two batches, if that makes syncs cheaper.
     fn leave_tail_early(&mut self, engine: &Engine, batch_bytes: u64) -> Result<()> {
         let Some(tail) = self.tail.as_ref().filter(|_| batch_bytes > 0) else { return Ok(()) };
         let config = &engine.config;
-        // A batch in two files needs two flushes.
+        // A batch in two files needs two syncs.
         let straddles = batch_bytes > tail.room() && tail.room() < config.segment_size / 16;
         let next_is_prepared = || {
             let catalog = engine.catalog.lock();
@@ -153,7 +157,7 @@ impl Writer {
         tail.push(entry);
         self.unpublished.pop_if(|last| last.term == entry.term);
         self.unpublished.push(entry.position());
-        let batch = self.unflushed.get_or_insert_default();
+        let batch = self.unsynced.get_or_insert_default();
         batch.entries += 1;
         batch.bytes += len;
         if tail.unwritten_bytes() >= WRITE_BYTES_MAX { self.publish(engine) } else { Ok(()) }
@@ -164,8 +168,8 @@ impl Writer {
         let Some(tail) = self.tail.as_mut().filter(|tail| tail.unwritten_bytes() > 0) else {
             return Ok(());
         };
-        engine.outlast_shortage(QueuedTrims::MayOvertake, || tail.write())?;
-        self.unflushed.get_or_insert_default().add_file(&tail.open.file);
+        engine.retry_on_shortage(QueuedTrims::MayOvertake, || tail.write())?;
+        self.unsynced.get_or_insert_default().add_file(&tail.open.file);
         let mut catalog = engine.catalog.lock();
         let open = catalog.open.back_mut().expect("the tail is the last open segment");
         open.segment = tail.open.segment;
@@ -174,14 +178,14 @@ impl Writer {
         Ok(())
     }
 
-    /// Starts the next segment. It is listed already, unless the keeper has fallen behind.
+    /// Starts the next segment. It is listed already, unless the allocator has fallen behind.
     fn roll(&mut self, engine: &Engine, first: Index) -> Result<()> {
         self.publish(engine)?;
         let next_spare = || engine.catalog.lock().spares.front().map(Arc::clone);
         if next_spare().is_none() {
             engine.stats.lock().segment_waits += 1;
-            let provide = || engine.keeper.lock().provide_spare(engine);
-            engine.outlast_shortage(QueuedTrims::MayOvertake, provide)?;
+            let provide = || engine.allocator.lock().provide_spare(engine);
+            engine.retry_on_shortage(QueuedTrims::MayOvertake, provide)?;
         }
         let spare = next_spare().expect("only the writer takes spares");
         let tail = Tail::new(&spare, first, engine.config.file_len(), self.tail.take());
@@ -191,7 +195,7 @@ impl Writer {
         let mut catalog = engine.catalog.lock();
         catalog.spares.pop_front();
         catalog.open.push_back(tail.open.clone());
-        catalog.calls_keeper = true;
+        catalog.allocator_has_work = true;
         self.tail = Some(tail);
         Ok(())
     }
@@ -202,19 +206,19 @@ impl Writer {
         ticket: Ticket,
         apply: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
-        self.flush(engine)?;
+        self.sync(engine)?;
         apply(self)?;
         // Each of these operations saves the list or the meta record, and both repeat the mark.
-        engine.flusher.lock().report_marked(engine);
+        engine.syncer.lock().report_marked(engine);
         engine.notify(Notice::Written { ticket });
         engine.notify(Notice::Durable { ticket });
         Ok(())
     }
 
-    fn cut(&mut self, engine: &Engine, from: Index) -> Result<()> {
+    fn truncate_suffix(&mut self, engine: &Engine, from: Index) -> Result<()> {
         let mut terms = engine.catalog.lock().terms.clone();
-        terms.cut(from);
-        self.rewind(engine, terms.last(), |terms| terms.cut(from))
+        terms.truncate_suffix(from);
+        self.rewind(engine, terms.last(), |terms| terms.truncate_suffix(from))
     }
 
     fn reset(&mut self, engine: &Engine, base: Position) -> Result<()> {
@@ -230,17 +234,17 @@ impl Writer {
         last: Position,
         change: impl FnOnce(&mut Terms),
     ) -> Result<()> {
-        let reserve = || engine.keeper.lock().reserve_list(engine);
-        engine.outlast_shortage(QueuedTrims::MustWait, reserve)?;
+        let reserve = || engine.allocator.lock().reserve_list(engine);
+        engine.retry_on_shortage(QueuedTrims::MustWait, reserve)?;
         self.tail = None;
-        engine.flusher.lock().forget_segment();
+        engine.syncer.lock().forget_segment();
         // Whichever list a crash leaves, the runtime mark must not be beyond its end.
         if last.index < engine.catalog.lock().durable.index {
             engine.runtime.lock().set_mark(last)?;
         }
-        engine.keeper.lock().rewind(engine, change)?;
+        engine.allocator.lock().rewind(engine, change)?;
         engine.queue.lock().rewinds -= 1;
-        engine.catalog.lock().calls_keeper = true;
+        engine.catalog.lock().allocator_has_work = true;
         let epoch = engine.catalog.lock().epoch;
         engine.runtime.lock().set_epoch(epoch, last)
     }
@@ -251,7 +255,8 @@ impl Writer {
         drop(catalog);
         self.meta.meta = meta.clone();
         let record = self.meta.encode();
-        engine.outlast_shortage(QueuedTrims::MustWait, || self.meta_files.reserve(record.len()))?;
+        engine
+            .retry_on_shortage(QueuedTrims::MustWait, || self.meta_files.reserve(record.len()))?;
         self.meta_files.save(&record)?;
         engine.runtime.lock().set_meta_saves(self.meta_files.saves)
     }

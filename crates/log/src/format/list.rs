@@ -14,7 +14,7 @@ use bytes::BufMut;
 use super::frame::{self, Fields};
 use super::{OFFSET_MAX, Salt, head};
 use crate::layout::SEGMENT_NUMBER_MAX;
-use crate::{Index, Position, Terms, Tier};
+use crate::{Index, Mode, Position, Terms};
 
 pub(crate) const MAGIC: frame::Magic = b"TDMKlist";
 
@@ -39,8 +39,8 @@ pub(crate) struct Segment {
 pub(crate) struct List {
     /// Rises whenever the marks may fall: at every open, cut and reset.
     pub epoch: u64,
-    /// The tier in which the log was last opened.
-    pub tier: Tier,
+    /// The mode in which the log was last opened.
+    pub mode: Mode,
     /// The log was closed cleanly, so that `mark` is exact.
     pub closed: bool,
     /// The log was durable this far.
@@ -66,7 +66,7 @@ impl List {
         };
         let mut body = Vec::new();
         body.put_u64_le(self.epoch);
-        body.put_u8((self.tier == Tier::Relaxed).into());
+        body.put_u8((self.mode == Mode::Relaxed).into());
         body.put_u8(self.closed.into());
         frame::put_position(&mut body, self.mark);
         frame::put_position(&mut body, self.terms.base());
@@ -96,7 +96,7 @@ impl List {
             (id.number <= SEGMENT_NUMBER_MAX && numbers.insert(id.number)).then_some(id)
         };
         let epoch = fields.counter()?;
-        let tier = if fields.flag()? { Tier::Relaxed } else { Tier::Strict };
+        let mode = if fields.flag()? { Mode::Relaxed } else { Mode::Strict };
         let (closed, mark) = (fields.flag()?, fields.position()?);
         let mut terms = Terms::new(fields.position()?);
         for _ in 0..fields.u32()? {
@@ -114,7 +114,7 @@ impl List {
         }
         let open = (0..fields.u32()?).map(|_| take_id(&mut fields)).collect::<Option<_>>()?;
         let consistent = first == terms.last().index + 1 && mark.index >= terms.last().index;
-        consistent.then_some(Self { epoch, tier, closed, mark, terms, sealed, open })
+        consistent.then_some(Self { epoch, mode, closed, mark, terms, sealed, open })
     }
 
     /// Every file that it names.

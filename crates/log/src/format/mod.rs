@@ -8,7 +8,7 @@ pub(crate) mod list;
 pub(crate) mod meta;
 pub(crate) mod record;
 
-/// Every write covers whole blocks, and a block of flushed entries is never written again.
+/// Every write covers whole blocks, and a block of synced entries is never written again.
 pub(crate) const BLOCK: u64 = tidemark_disk::BLOCK as u64;
 /// So that offsets fit 32 bits.
 pub(crate) const SEGMENT_SIZE_MAX: u64 = 1 << 30;

@@ -6,7 +6,7 @@
 //!
 //! `check` is the CRC-32C of everything from `kind` on, XOR the low half of the salt. `stamp` is
 //! three more bytes of the salt: it tells a torn record from what an earlier use of the file left.
-//! A record follows the one before it directly or, after a flush, at the next block.
+//! A record follows the one before it directly or, after a sync, at the next block.
 
 use crc_fast::{CrcAlgorithm, Digest};
 

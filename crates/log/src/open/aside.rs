@@ -16,7 +16,7 @@ pub(crate) fn set_aside(disk: &dyn Disk, config: &Config) -> Result<()> {
     let _lock = super::lock(disk, dir)?;
     let unfinished = dir.join(ASIDE_UNFINISHED);
     disk.create_dir_all(&unfinished).context("create", &unfinished)?;
-    disk.flush_dir(dir).context("flush", dir)?;
+    disk.sync_dir(dir).context("sync", dir)?;
     finish(disk, dir)
 }
 
@@ -34,8 +34,8 @@ pub(super) fn finish(disk: &dyn Disk, dir: &Path) -> Result<()> {
         disk.rename(&dir.join(name), &unfinished.join(name)).context("move", &dir.join(name))?;
     }
     // No old file may come back once the directory no longer says that it is being emptied,
-    disk.flush_dir(dir).context("flush", dir)?;
+    disk.sync_dir(dir).context("sync", dir)?;
     disk.rename(&unfinished, &aside).context("move", &unfinished)?;
     // and it must not say so again once a new log is in it.
-    disk.flush_dir(dir).context("flush", dir)
+    disk.sync_dir(dir).context("sync", dir)
 }

@@ -10,8 +10,8 @@ use super::verdict::{self, Evidence, Verdict};
 use crate::error::Context;
 use crate::format::list;
 use crate::format::meta::{self, MetaRecord};
+use crate::mirrored::{Access, MirroredFile};
 use crate::runtime::RuntimeCopy;
-use crate::twin::{Look, Twin};
 use crate::{Config, Error, Log, Meta, Notice, Position, Result, Terms, layout};
 
 /// A sign that the directory is an old copy, which may have forgotten entries and votes.
@@ -55,16 +55,16 @@ pub struct Found {
     pub terms: Terms,
     /// Whether it looks like an old copy. The verdict does not take this into account.
     pub copied: Option<Copied>,
-    pub(super) site: Site,
+    pub(super) plan: RepairPlan,
 }
 
 /// What the repair needs to know.
 #[derive(Debug)]
-pub(super) struct Site {
+pub(super) struct RepairPlan {
     pub disk: Arc<dyn Disk>,
     pub config: Config,
     pub lock: Box<dyn Lock>,
-    pub meta_files: Twin,
+    pub meta_files: MirroredFile,
     pub record: Option<MetaRecord>,
     /// The nonce of the runtime copy, if that was trusted.
     pub trusted_nonce: Option<u64>,
@@ -83,7 +83,7 @@ impl Found {
         let dir = &config.dir;
         let lock = super::lock(&*disk, dir)?;
         // A killed process may have left names that are not durable.
-        disk.flush_dir(dir).context("flush", dir)?;
+        disk.sync_dir(dir).context("sync", dir)?;
         let names = disk.list(dir).context("list", dir)?;
         let has = |wanted| names.iter().any(|name| name == wanted);
         if has(layout::ASIDE_UNFINISHED) || !names.iter().any(|name| layout::is_log_file(name)) {
@@ -99,9 +99,9 @@ impl Found {
 
         let files = (layout::META, meta::MAGIC);
         let (mut meta_files, record) =
-            Twin::read(&disk, dir, files, Look::Settle, MetaRecord::decode)?;
+            MirroredFile::read(&disk, dir, files, Access::Recover, MetaRecord::decode)?;
         let record = record.ok_or_else(|| Error::MetaLost { dir: dir.clone() })?;
-        let survey = Survey::take(&disk, dir, Some(&record), Look::Settle)?;
+        let survey = Survey::take(&disk, dir, Some(&record), Access::Recover)?;
 
         let runtime = RuntimeCopy::read(&*disk, &config.runtime_dir, record.log_id);
         let remembered_saves = runtime.map_or(0, |copy| copy.meta_saves);
@@ -124,9 +124,9 @@ impl Found {
         let verdict = verdict::judge(Evidence {
             last: list.terms.last().index,
             exact_mark: trusted.map(|copy| copy.mark).or(survey.exact_mark()),
-            flushed_mark: list.mark,
+            synced_mark: list.mark,
             unreadable: survey.unreadable.clone(),
-            tier: list.tier,
+            mode: list.mode,
             tear: survey.tear.clone(),
         });
         let verdict = trusted
@@ -143,7 +143,7 @@ impl Found {
             Verdict::PossiblyLost { reason, .. } if *reason != verdict::Loss::CacheLost);
         let (meta, terms) = (record.meta.clone(), list.terms.clone());
         let (record, trusted_nonce) = (Some(record), trusted.map(|copy| copy.nonce));
-        let site = Site {
+        let plan = RepairPlan {
             disk,
             config,
             lock,
@@ -163,7 +163,7 @@ impl Found {
             intent,
             terms,
             copied,
-            site,
+            plan,
         })
     }
 
@@ -173,10 +173,11 @@ impl Found {
         lock: Box<dyn Lock>,
         had_predecessor: bool,
     ) -> Self {
-        let meta_files = Twin::new(&disk, &config.dir, (layout::META, meta::MAGIC));
-        let survey = Survey::empty(Twin::new(&disk, &config.dir, (layout::LIST, list::MAGIC)));
+        let meta_files = MirroredFile::new(&disk, &config.dir, (layout::META, meta::MAGIC));
+        let survey =
+            Survey::empty(MirroredFile::new(&disk, &config.dir, (layout::LIST, list::MAGIC)));
         let (record, trusted_nonce, damaged) = (None, None, false);
-        let site = Site {
+        let plan = RepairPlan {
             disk,
             config,
             lock,
@@ -197,7 +198,7 @@ impl Found {
             intent: None,
             terms,
             copied: None,
-            site,
+            plan,
         }
     }
 
@@ -208,7 +209,7 @@ impl Found {
     /// `on_notice` is called on the log's threads, one call at a time. It may submit and read, but
     /// the log waits while it runs.
     pub fn accept(self, meta: Meta, on_notice: impl FnMut(Notice) + Send + 'static) -> Result<Log> {
-        let (engine, writer, lock) = self.site.repair(meta, Box::new(drop))?;
+        let (engine, writer, lock) = self.plan.repair(meta, Box::new(drop))?;
         Log::start(engine, writer, lock, on_notice)
     }
 
@@ -222,7 +223,7 @@ impl Found {
     pub fn accept_stepped(self, meta: Meta) -> Result<crate::SteppedLog> {
         let (sender, notices) = std::sync::mpsc::channel();
         let listener = Box::new(move |notice| drop(sender.send(notice)));
-        let (engine, writer, lock) = self.site.repair(meta, listener)?;
+        let (engine, writer, lock) = self.plan.repair(meta, listener)?;
         Ok(crate::SteppedLog::new(engine, writer, lock, notices))
     }
 }

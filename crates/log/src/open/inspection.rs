@@ -10,9 +10,9 @@ use super::verdict::{self, Evidence, Verdict};
 use crate::engine::Catalog;
 use crate::error::Context;
 use crate::format::meta::{self, MetaRecord};
+use crate::mirrored::{Access, MirroredFile};
 use crate::mutex::Mutex;
-use crate::twin::{Look, Twin};
-use crate::{Entry, Error, Index, Meta, Position, Reader, Result, Terms, Tier, layout};
+use crate::{Entry, Error, Index, Meta, Mode, Position, Reader, Result, Terms, layout};
 
 /// What [`Log::inspect`](crate::Log::inspect) saw.
 #[derive(Debug)]
@@ -26,12 +26,12 @@ pub struct Inspection {
     pub tail: Option<Tail>,
     /// What an open would say if it had no runtime copy.
     pub verdict: Verdict,
-    /// The log had been flushed at least this far.
-    pub flushed_mark: Position,
+    /// The log had been synced at least this far.
+    pub synced_mark: Position,
     /// The [intent](crate::Found::intent) that an open would find if it had no runtime copy.
     pub intent: Option<Position>,
-    /// The tier in which it was last opened.
-    pub tier: Tier,
+    /// The mode in which it was last opened.
+    pub mode: Mode,
     /// Whether it was closed cleanly.
     pub closed: bool,
     /// How many segments hold entries.
@@ -44,17 +44,18 @@ impl Inspection {
     pub(crate) fn take(disk: Arc<dyn Disk>, dir: &Path) -> Result<Self> {
         let names = disk.list(dir).context("list", dir)?;
         let files = (layout::META, meta::MAGIC);
-        let (_, record) = Twin::read(&disk, dir, files, Look::Peek, MetaRecord::decode)?;
-        let survey = Survey::take(&disk, dir, record.as_ref(), Look::Peek)?;
+        let (_, record) =
+            MirroredFile::read(&disk, dir, files, Access::Inspect, MetaRecord::decode)?;
+        let survey = Survey::take(&disk, dir, record.as_ref(), Access::Inspect)?;
         let tail = survey.tail(dir);
         let (exact_mark, intent) = (survey.exact_mark(), survey.unmet_intent());
         let Survey { list, unreadable, tear, .. } = survey;
         let verdict = verdict::judge(Evidence {
             last: list.terms.last().index,
             exact_mark,
-            flushed_mark: list.mark,
+            synced_mark: list.mark,
             unreadable: unreadable.filter(|_| names.iter().any(|name| layout::is_log_file(name))),
-            tier: list.tier,
+            mode: list.mode,
             tear,
         });
         Ok(Self {
@@ -62,9 +63,9 @@ impl Inspection {
             terms: list.terms.clone(),
             tail,
             verdict,
-            flushed_mark: list.mark,
+            synced_mark: list.mark,
             intent,
-            tier: list.tier,
+            mode: list.mode,
             closed: list.closed,
             segments: list.sealed.len(),
             reader: Reader::new(disk, dir.to_owned(), 0, Arc::new(Mutex::new(Catalog::new(list)))),

@@ -13,24 +13,24 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
-use tidemark_disk::{Disk, Lock, Mode};
+use tidemark_disk::{Disk, Lock, OpenMode};
 
 use super::aside;
-use super::found::Site;
+use super::found::RepairPlan;
 use super::survey::Survey;
 use super::verdict::Loss;
-use crate::engine::{self, Catalog, Engine, Keeper, Listener, Writer};
+use crate::engine::{self, Catalog, Engine, Listener, SegmentAllocator, Writer};
 use crate::error::{Context, unless_shortage};
 use crate::format::head;
 use crate::format::meta::MetaRecord;
-use crate::loan::is_lent;
 use crate::runtime::{RuntimeCopy, RuntimeFile};
+use crate::shared_segment::is_shared;
 use crate::{Meta, Result, layout};
 
 /// How much is kept from behind the damage in the last good segment.
 const CUT_OFF_BYTES_MAX: u64 = 64 << 20;
 
-impl Site {
+impl RepairPlan {
     pub fn repair(self, meta: Meta, listener: Listener) -> Result<(Engine, Writer, Box<dyn Lock>)> {
         let Self {
             disk,
@@ -48,7 +48,7 @@ impl Site {
         meta.validate()?;
         if record.is_none() {
             aside::finish(&*disk, dir)?;
-            flush_ancestors(&*disk, dir)?;
+            sync_ancestors(&*disk, dir)?;
         }
 
         let nonce = disk.nonce();
@@ -71,7 +71,7 @@ impl Site {
         let old_epoch = list.epoch.max(remembered_epoch);
         list.epoch = old_epoch + 1;
         list.mark = list.terms.last();
-        (list.tier, list.closed) = (config.tier, false);
+        (list.mode, list.closed) = (config.mode, false);
         let (log_id, boot_id, meta_saves) = (record.log_id, disk.boot_id(), meta_files.saves);
         let copy = RuntimeCopy {
             log_id,
@@ -101,10 +101,10 @@ impl Site {
         }
         for (id, points) in &survey.indexes {
             let path = layout::segment_path(dir, id.number);
-            if is_lent(&*disk, &path) {
+            if is_shared(&*disk, &path) {
                 continue;
             }
-            let file = disk.open(&path, Mode::Write).context("open", &path)?;
+            let file = disk.open(&path, OpenMode::Write).context("open", &path)?;
             // A reader can rebuild an index for which there is no room.
             let written = file.write_at(head::INDEX_OFFSET, &points.encode(id.salt));
             unless_shortage(written.context("write", &path))?;
@@ -113,20 +113,20 @@ impl Site {
             engine::shorten(&*disk, &config, last)?;
         }
 
-        let keeper = keeper(&*disk, dir, survey.list_files, survey.list.numbers().collect())?;
+        let allocator = allocator(&*disk, dir, survey.list_files, survey.list.numbers().collect())?;
         let engine =
-            Engine::new(disk, config, Catalog::new(survey.list), keeper, runtime, listener);
+            Engine::new(disk, config, Catalog::new(survey.list), allocator, runtime, listener);
         Ok((engine, Writer::new(meta_files, record), lock))
     }
 }
 
-/// A keeper that knows every file outside the list as free.
-fn keeper(
+/// A allocator that knows every file outside the list as free.
+fn allocator(
     disk: &dyn Disk,
     dir: &Path,
-    list_files: crate::twin::Twin,
+    list_files: crate::mirrored::MirroredFile,
     mut numbers: BTreeSet<u64>,
-) -> Result<Keeper> {
+) -> Result<SegmentAllocator> {
     let mut free = Vec::new();
     for name in disk.list(dir).context("list", dir)? {
         if let Some(number) = layout::segment_number(&name).filter(|&n| numbers.insert(n)) {
@@ -134,14 +134,14 @@ fn keeper(
             free.push((disk.stat(&path).context("examine", &path)?.len, number));
         }
     }
-    Ok(Keeper::new(list_files, free, numbers.pop_last().map_or(1, |number| number + 1)))
+    Ok(SegmentAllocator::new(list_files, free, numbers.pop_last().map_or(1, |number| number + 1)))
 }
 
 /// Makes the path to a new log durable. We cannot know how much of it a killed process created.
-fn flush_ancestors(disk: &dyn Disk, dir: &Path) -> Result<()> {
+fn sync_ancestors(disk: &dyn Disk, dir: &Path) -> Result<()> {
     for ancestor in dir.ancestors().skip(1) {
         let ancestor = if ancestor.as_os_str().is_empty() { Path::new(".") } else { ancestor };
-        match disk.flush_dir(ancestor) {
+        match disk.sync_dir(ancestor) {
             // We cannot have created anything in there.
             Err(error)
                 if matches!(
@@ -150,7 +150,7 @@ fn flush_ancestors(disk: &dyn Disk, dir: &Path) -> Result<()> {
                         | io::ErrorKind::InvalidInput
                         | io::ErrorKind::ReadOnlyFilesystem
                 ) => {}
-            flushed => flushed.context("flush", ancestor)?,
+            synced => synced.context("sync", ancestor)?,
         }
     }
     Ok(())
@@ -164,15 +164,15 @@ fn keep_unlisted_segments(disk: &dyn Disk, dir: &Path) -> Result<()> {
     if unless_shortage(disk.create_dir_all(&kept).context("create", &kept))?.is_none() {
         return Ok(());
     }
-    disk.flush_dir(dir).context("flush", dir)?;
+    disk.sync_dir(dir).context("sync", dir)?;
     for name in disk.list(dir).context("list", dir)? {
         if layout::segment_number(&name).is_some() {
             let from = dir.join(&name);
             unless_shortage(disk.rename(&from, &kept.join(&name)).context("move", &from))?;
         }
     }
-    disk.flush_dir(&kept).context("flush", &kept)?;
-    disk.flush_dir(dir).context("flush", dir)
+    disk.sync_dir(&kept).context("sync", &kept)?;
+    disk.sync_dir(dir).context("sync", dir)
 }
 
 /// Moves the dropped segments into a directory, with a copy of what follows the last good record.
@@ -187,9 +187,9 @@ fn keep_cut_off(disk: &dyn Disk, dir: &Path, survey: &Survey) -> io::Result<()> 
     }
     let Some(last) = survey.list.sealed.last() else { return Ok(()) };
     let name = layout::segment_name(last.id.number);
-    let from = disk.open(&dir.join(&name), Mode::Read)?;
+    let from = disk.open(&dir.join(&name), OpenMode::Read)?;
     let path = kept.join(format!("{name}.from-{}", last.end));
-    let to = disk.open(&path, Mode::Create)?;
+    let to = disk.open(&path, OpenMode::Create)?;
     let mut piece = vec![0; from.stat()?.len.clamp(1, 1 << 20) as usize];
     for offset in (0..CUT_OFF_BYTES_MAX).step_by(piece.len()) {
         let len = from.read_at(last.end + offset, &mut piece)?;

@@ -12,9 +12,9 @@ use super::verdict::{Loss, higher};
 use crate::format::head::{self, Point, Points};
 use crate::format::list::{self, List, Segment, SegmentId};
 use crate::format::meta::MetaRecord;
+use crate::mirrored::{Access, MirroredFile};
 use crate::scanner::Scanner;
-use crate::twin::{Look, Twin};
-use crate::{Index, Position, Result, Tier, layout};
+use crate::{Index, Mode, Position, Result, layout};
 
 /// Where a log's bytes end.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,7 +27,7 @@ pub struct Tail {
 
 #[derive(Debug)]
 pub(super) struct Survey {
-    pub list_files: Twin,
+    pub list_files: MirroredFile,
     /// The prefix, all of it sealed, with the highest mark that was found on disk.
     pub list: List,
     /// The indexes of the segments that were scanned.
@@ -46,7 +46,7 @@ pub(super) struct Survey {
 struct Surveyor<'a> {
     disk: &'a dyn Disk,
     dir: &'a Path,
-    look: Look,
+    access: Access,
     survey: Survey,
     knows_every_intent: bool,
 }
@@ -57,10 +57,10 @@ impl Survey {
         disk: &Arc<dyn Disk>,
         dir: &Path,
         meta: Option<&MetaRecord>,
-        look: Look,
+        access: Access,
     ) -> Result<Self> {
         let names = (layout::LIST, list::MAGIC);
-        let (list_files, list) = Twin::read(disk, dir, names, look, List::decode)?;
+        let (list_files, list) = MirroredFile::read(disk, dir, names, access, List::decode)?;
         let mut survey = Self::empty(list_files);
         let epoch = meta.map(|meta| meta.epoch);
         match list {
@@ -78,7 +78,8 @@ impl Survey {
             survey.list.mark = higher(meta.mark, survey.list.mark);
         }
         survey.intent = survey.list.terms.last();
-        let mut surveyor = Surveyor { disk: &**disk, dir, look, survey, knows_every_intent: true };
+        let mut surveyor =
+            Surveyor { disk: &**disk, dir, access, survey, knows_every_intent: true };
         for id in std::mem::take(&mut surveyor.survey.list.open) {
             surveyor.visit_open(id)?;
         }
@@ -93,7 +94,7 @@ impl Survey {
         Ok(surveyor.survey)
     }
 
-    pub fn empty(list_files: Twin) -> Self {
+    pub fn empty(list_files: MirroredFile) -> Self {
         let (list, indexes, dropped) = Default::default();
         Self {
             list_files,
@@ -109,18 +110,18 @@ impl Survey {
 
     /// The position beyond which nothing was reported durable, if the disk alone shows it.
     ///
-    /// That is so after a clean close. It is also so in the strict tier, which reports an entry as
+    /// That is so after a clean close. It is also so in the strict mode, which reports an entry as
     /// durable only once the mark on disk covers it, provided that no mark has been lost.
     pub fn exact_mark(&self) -> Option<Position> {
         let is_exact =
-            self.list.closed || (self.list.tier == Tier::Strict && self.marks_are_complete);
+            self.list.closed || (self.list.mode == Mode::Strict && self.marks_are_complete);
         is_exact.then_some(self.list.mark)
     }
 
     /// The end of a strict log's last fsync, if the prefix does not reach it.
     pub fn unmet_intent(&self) -> Option<Position> {
         let is_unmet = self.list.terms.last().index < self.intent.index;
-        (is_unmet && self.list.tier == Tier::Strict).then_some(self.intent)
+        (is_unmet && self.list.mode == Mode::Strict).then_some(self.intent)
     }
 
     pub fn tail(&self, dir: &Path) -> Option<Tail> {
@@ -132,10 +133,10 @@ impl Survey {
 impl Surveyor<'_> {
     fn visit_open(&mut self, id: SegmentId) -> Result<()> {
         let path = layout::segment_path(self.dir, id.number);
-        let file = self.look.open(self.disk, &path)?;
+        let file = self.access.open(self.disk, &path)?;
         let mut bytes = vec![0; head::INDEX_OFFSET as usize];
         let len = match &file {
-            Some(file) => self.look.read(file.read_at(0, &mut bytes), &path)?,
+            Some(file) => self.access.read(file.read_at(0, &mut bytes), &path)?,
             None => 0,
         };
         let survey = &mut self.survey;
@@ -152,14 +153,14 @@ impl Surveyor<'_> {
 
     fn visit_sealed(&mut self, segment: Segment) -> Result<()> {
         let path = layout::segment_path(self.dir, segment.id.number);
-        let file = self.look.open(self.disk, &path)?;
-        self.survey.list.terms.cut(segment.first);
+        let file = self.access.open(self.disk, &path)?;
+        self.survey.list.terms.truncate_suffix(segment.first);
         self.scan(segment.id, file, segment.last)
     }
 
     /// Extends the prefix by the entries that this segment has for it, up to `through`.
     fn scan(&mut self, id: SegmentId, file: Option<Arc<dyn File>>, through: Index) -> Result<()> {
-        let (look, survey) = (self.look, &mut self.survey);
+        let (access, survey) = (self.access, &mut self.survey);
         let Some(file) = file else {
             survey.dropped.push(id.number);
             return Ok(());
@@ -167,15 +168,15 @@ impl Surveyor<'_> {
         let path = layout::segment_path(self.dir, id.number);
         let terms = &mut survey.list.terms;
         let first = terms.last().index + 1;
-        let len = look.read(file.stat().map(|stat| stat.len), &path)?;
+        let len = access.read(file.stat().map(|stat| stat.len), &path)?;
         let mut scanner =
             Scanner::new(file, id.salt, Point { index: first, offset: head::LEN }, len);
         let (mut points, mut end) = (Points::new(first), head::LEN);
         while terms.last().index < through {
-            let record = look.read(scanner.next(), &path)?;
+            let record = access.read(scanner.next(), &path)?;
             let Some(record) = record.filter(|r| r.header.position.term >= terms.last().term)
             else {
-                if survey.tear.is_none() && look.read(scanner.sees_fragment(), &path)? {
+                if survey.tear.is_none() && access.read(scanner.sees_fragment(), &path)? {
                     survey.tear = Some(Tail { path, end_offset: end });
                 }
                 break;

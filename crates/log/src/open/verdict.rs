@@ -1,6 +1,6 @@
 //! Whether the log still holds everything that may have been acknowledged. A pure function.
 //!
-//! | | exact mark | mark on disk | last tier | verdict |
+//! | | exact mark | mark on disk | last mode | verdict |
 //! |---|---|---|---|---|
 //! | A | reached | any | any | nothing lost |
 //! | B | not reached | any | any | possibly lost |
@@ -10,14 +10,14 @@
 //! | F | none | reached | strict | nothing lost |
 //!
 //! There is an exact mark after a clean close, when the runtime copy is trusted, and in the strict
-//! tier when every block that holds the mark on disk is readable. "Nothing lost"
+//! mode when every block that holds the mark on disk is readable. "Nothing lost"
 //! is *torn* if part of a write was found behind the end, and otherwise *clean*.
 
 use std::fmt;
 use std::path::PathBuf;
 
 use super::Tail;
-use crate::{Index, Position, Terms, Tier};
+use crate::{Index, Mode, Position, Terms};
 
 /// What an open found.
 ///
@@ -40,10 +40,10 @@ pub enum Verdict {
         /// Nothing beyond this was acknowledged. It is known from a trusted runtime copy, a clean
         /// close, or a strict log's undamaged mark on disk.
         exact_mark: Option<Position>,
-        /// The log had been flushed at least this far.
-        flushed_mark: Position,
+        /// The log had been synced at least this far.
+        synced_mark: Position,
         /// The log ends below that, or that mark is itself unreadable and may have been higher.
-        ended_below_flushed_mark: bool,
+        ended_below_synced_mark: bool,
     },
 }
 
@@ -99,29 +99,29 @@ impl fmt::Display for Loss {
 pub(super) struct Evidence {
     pub last: Index,
     pub exact_mark: Option<Position>,
-    pub flushed_mark: Position,
+    pub synced_mark: Position,
     /// Why the mark on disk may have been higher.
     pub unreadable: Option<Loss>,
-    pub tier: Tier,
+    pub mode: Mode,
     pub tear: Option<Tail>,
 }
 
 pub(super) fn judge(evidence: Evidence) -> Verdict {
-    let Evidence { last, exact_mark, flushed_mark, unreadable, tier, tear } = evidence;
+    let Evidence { last, exact_mark, synced_mark, unreadable, mode, tear } = evidence;
     // During a cut or a repair, the runtime copy is lowered before the mark on disk.
-    let exact_mark = exact_mark.map(|exact| higher(exact, flushed_mark));
-    let mark = exact_mark.unwrap_or(flushed_mark).index;
-    let ended_below_flushed_mark = last < flushed_mark.index || unreadable.is_some();
+    let exact_mark = exact_mark.map(|exact| higher(exact, synced_mark));
+    let mark = exact_mark.unwrap_or(synced_mark).index;
+    let ended_below_synced_mark = last < synced_mark.index || unreadable.is_some();
     let reason = match unreadable {
         _ if exact_mark.is_some() && last >= mark => None,
         Some(Loss::ListLost) => Some(Loss::ListLost),
         _ if last < mark => Some(Loss::EndsBelowMark { last, mark }),
         Some(loss) => Some(loss),
-        None => (tier == Tier::Relaxed).then_some(Loss::CacheLost),
+        None => (mode == Mode::Relaxed).then_some(Loss::CacheLost),
     };
     match (reason, tear) {
         (Some(reason), _) => {
-            Verdict::PossiblyLost { reason, exact_mark, flushed_mark, ended_below_flushed_mark }
+            Verdict::PossiblyLost { reason, exact_mark, synced_mark, ended_below_synced_mark }
         }
         (None, Some(Tail { path, end_offset })) => Verdict::Torn { path, offset: end_offset },
         (None, None) => Verdict::Clean,
@@ -140,8 +140,8 @@ pub(super) fn judge_rollback(terms: &Terms, mark: Position) -> Option<Verdict> {
         reason: Loss::RolledBack { mark },
         exact_mark: Some(mark),
         // The cut or reset may have removed any entry that the copy's own mark covers.
-        flushed_mark: Position::default(),
-        ended_below_flushed_mark: true,
+        synced_mark: Position::default(),
+        ended_below_synced_mark: true,
     })
 }
 
@@ -158,8 +158,8 @@ mod tests {
     #[test]
     fn every_row_of_the_table_gets_its_verdict() {
         let at = |index| Position { term: Term(1), index: Index(index) };
-        let (strict, relaxed) = (Tier::Strict, Tier::Relaxed);
-        // The log ends at 10. The last column: lost, and if so, whether below the flushed mark.
+        let (strict, relaxed) = (Mode::Strict, Mode::Relaxed);
+        // The log ends at 10. The last column: lost, and if so, whether below the synced mark.
         let rows = [
             ('A', Some(10), Some(8), relaxed, None),
             ('A', Some(9), None, strict, None),
@@ -171,17 +171,17 @@ mod tests {
             ('E', None, Some(10), relaxed, Some(false)),
             ('F', None, Some(10), strict, None),
         ];
-        for (row, exact, flushed, tier, expected) in rows {
+        for (row, exact, synced, mode, expected) in rows {
             let verdict = judge(Evidence {
                 last: Index(10),
                 exact_mark: exact.map(at),
-                flushed_mark: at(flushed.unwrap_or(0)),
-                unreadable: flushed.is_none().then(|| Loss::MarkUnreadable { path: "s".into() }),
-                tier,
+                synced_mark: at(synced.unwrap_or(0)),
+                unreadable: synced.is_none().then(|| Loss::MarkUnreadable { path: "s".into() }),
+                mode,
                 tear: None,
             });
             let got = match verdict {
-                Verdict::PossiblyLost { ended_below_flushed_mark: below, .. } => Some(below),
+                Verdict::PossiblyLost { ended_below_synced_mark: below, .. } => Some(below),
                 _ => None,
             };
             assert_eq!(got, expected, "row {row}");

@@ -14,7 +14,7 @@ use crate::error::Context;
 use crate::format::list::{self, List};
 use crate::format::meta::{self, MetaRecord};
 use crate::format::{Salt, head, record};
-use crate::twin::{Look, Twin};
+use crate::mirrored::{Access, MirroredFile};
 use crate::{Config, Entry, Error, Index, Log, Meta, Position, Result, layout};
 use runs::Run;
 
@@ -36,7 +36,7 @@ pub struct Salvage {
     meta: Meta,
     /// The base, if the list of segments still says.
     listed_base: Option<Position>,
-    flushed_mark: Position,
+    synced_mark: Position,
     sources: Vec<Source>,
     runs: Vec<Run>,
     corrected: Vec<Index>,
@@ -61,10 +61,11 @@ impl Salvage {
         disk.list(dir).context("list", dir)?;
         let _lock = crate::open::lock(&*disk, dir)?;
         let meta_files = (layout::META, meta::MAGIC);
-        let (_, record) = Twin::read(&disk, dir, meta_files, Look::Peek, MetaRecord::decode)?;
+        let (_, record) =
+            MirroredFile::read(&disk, dir, meta_files, Access::Inspect, MetaRecord::decode)?;
         let record = record.ok_or_else(|| Error::MetaLost { dir: dir.to_owned() })?;
         let list_files = (layout::LIST, list::MAGIC);
-        let (_, list) = Twin::read(&disk, dir, list_files, Look::Peek, List::decode)?;
+        let (_, list) = MirroredFile::read(&disk, dir, list_files, Access::Inspect, List::decode)?;
         let list = list.filter(|list| list.epoch >= record.epoch);
 
         let sources = find_sources(&*disk, dir, list.as_ref())?;
@@ -91,14 +92,14 @@ impl Salvage {
         }
         corrected.sort_unstable();
         corrected.dedup();
-        let flushed_mark = Log::inspect(disk.clone(), dir)?.flushed_mark.max(record.mark);
+        let synced_mark = Log::inspect(disk.clone(), dir)?.synced_mark.max(record.mark);
         let listed_base = list.map(|list| list.terms.base());
         let runs = runs::choose(found);
         Ok(Self {
             disk,
             meta: record.meta,
             listed_base,
-            flushed_mark,
+            synced_mark,
             sources,
             runs,
             corrected,
@@ -117,9 +118,9 @@ impl Salvage {
         &self.corrected
     }
 
-    /// The log had been flushed at least this far, as far as its files still say.
-    pub fn flushed_mark(&self) -> Position {
-        self.flushed_mark
+    /// The log had been synced at least this far, as far as its files still say.
+    pub fn synced_mark(&self) -> Position {
+        self.synced_mark
     }
 
     /// The smallest [`Config::segment_size`] that holds every entry that was found.
@@ -240,6 +241,6 @@ fn find_sources(disk: &dyn Disk, dir: &Path, list: Option<&List>) -> Result<Vec<
 
 fn read_salt(disk: &dyn Disk, path: &Path) -> Option<Salt> {
     let mut bytes = vec![0; head::LEN as usize];
-    Look::Peek.open(disk, path).ok()??.read_at(0, &mut bytes).ok()?;
+    Access::Inspect.open(disk, path).ok()??.read_at(0, &mut bytes).ok()?;
     head::decode_salt(&bytes)
 }

@@ -7,8 +7,8 @@ use std::path::Path;
 use fastrand::Rng;
 use tidemark_disk::Fault;
 use tidemark_log::{
-    Config, Entry, Error, FaultDisk, Index, Meta, Notice, Op, Position, Step, SteppedLog, Term,
-    Tier,
+    Config, Entry, Error, FaultDisk, Index, Meta, Mode, Notice, Op, Position, Step, SteppedLog,
+    Term,
 };
 
 use crate::model::{Checked, Crash, Model, State};
@@ -30,7 +30,7 @@ pub fn run(seed: u64, disk: FaultDisk) -> Checked<u64> {
     disk.mount_volatile(Path::new("/run")).map_err(words)?;
     disk.set_garbling(rng.bool());
     let mut config = Config::new("/data/node/log", "/run/tidemark");
-    config.tier = if seed.is_multiple_of(2) { Tier::Strict } else { Tier::Relaxed };
+    config.mode = if seed.is_multiple_of(2) { Mode::Strict } else { Mode::Relaxed };
     let examiner = Examiner { rng: rng.fork(), config, points: 0, damaged: None };
     let model = Model::new(State::default(), examiner.is_relaxed());
     let mut history = History { rng, disk, examiner, model };
@@ -47,7 +47,7 @@ impl History {
         let (config, rng) = (&mut self.examiner.config, &mut self.rng);
         config.segment_size = rng.choice([6000, 12 << 10, 16 << 10, 40 << 10]).unwrap();
         config.batch_bytes_max = rng.choice([1, 5000, 1 << 20]).unwrap();
-        config.unflushed_entries_max = rng.choice([4, 4096]).unwrap();
+        config.unsynced_entries_max = rng.choice([4, 4096]).unwrap();
         config.recycled_segments_max = rng.usize(..3);
         config.cached_segments_max = rng.usize(..3);
         config.prepare_bytes_per_second = u64::from(rng.bool());
@@ -58,7 +58,7 @@ impl History {
         let ending = self.rng.u8(..8);
         match ending {
             0 => self.disk.fail_after(Fault::Write, fuse),
-            1 | 2 => self.disk.fail_after(Fault::Flush, fuse / 2),
+            1 | 2 => self.disk.fail_after(Fault::Sync, fuse / 2),
             3 => self.disk.set_capacity(Some(self.disk.used_bytes() + fuse * 1000)),
             4..7 => self.disk.halt_after(fuse),
             _ => {}
@@ -72,7 +72,7 @@ impl History {
             }
             if !running {
                 require!(ending < 7, "the log failed on a sound disk");
-                require!(matches!(log.submit(Op::Flush), Err(Error::Stopped(_))), "it went on");
+                require!(matches!(log.submit(Op::Sync), Err(Error::Stopped(_))), "it went on");
                 break;
             }
         }
@@ -85,7 +85,7 @@ impl History {
         self.disk.set_capacity(None);
         let cache_kept = self.rng.bool();
         crash(&self.disk, cache_kept);
-        // A failed write can tear the runtime copy, and a failed flush loses pages.
+        // A failed write can tear the runtime copy, and a failed sync loses pages.
         Ok(Crash { cache_kept: cache_kept && (running || ending > 2), tail_damaged: false })
     }
 
@@ -94,11 +94,11 @@ impl History {
         let (base, last) = (self.model.trimmed(ticket), self.model.state(ticket).last());
         let rng = &mut self.rng;
         let op = match rng.u8(..24) {
-            0 | 1 => Op::Cut {
+            0 | 1 => Op::TruncateSuffix {
                 from: Index(rng.u64(base.0.max(last.index.0.saturating_sub(8))..=last.index.0)) + 1,
             },
             2 => Op::Reset(Position { term: Term(rng.u64(..9)), index: Index(rng.u64(..40)) }),
-            3..6 => Op::Trim {
+            3..6 => Op::TruncatePrefix {
                 through: Index(rng.u64(base.0..=last.index.0)),
                 retain_bytes: rng.choice([0, 0, 5000]).unwrap(),
             },
@@ -107,7 +107,7 @@ impl History {
                 vote: rng.bool().then(|| rng.u64(..5)),
                 host: bytes(rng, &[0, 100, 3000, 9000]).into(),
             }),
-            8 => Op::Flush,
+            8 => Op::Sync,
             _ => Op::Append(entries(rng, last)),
         };
         let accepted = log.submit(op.clone()).map_err(words)?;
@@ -118,7 +118,7 @@ impl History {
 
     /// Takes one step and checks every point in it. Returns whether the log still runs.
     fn step(&mut self, log: &mut SteppedLog) -> Checked<bool> {
-        let steps = [Step::Write, Step::Write, Step::Flush, Step::Mark, Step::Background];
+        let steps = [Step::Write, Step::Write, Step::Sync, Step::Mark, Step::Background];
         let step = self.rng.choice(steps).unwrap();
         let notices = log.step(step);
         let changed = self.check_forks()?;
@@ -148,7 +148,7 @@ impl History {
         let from = Index(self.rng.u64(base.0..=last.0 + 1));
         let (through, bytes_max) = (from + self.rng.u64(..20), self.rng.usize(..20_000));
         match reader.entries(from, through, bytes_max) {
-            Err(Error::Trimmed { .. }) if from == base => {}
+            Err(Error::PrefixTruncated { .. }) if from == base => {}
             Err(Error::NotThere { .. }) if from > last => {}
             Ok(got) if base < from && from <= last => {
                 let mut bytes = 0;

@@ -42,7 +42,7 @@ fn every_promise_survives_a_crash_at_every_file_operation() {
     println!("{points:?} crashes checked in {} histories", seeds.into_inner() - first);
 }
 
-/// A line of the log's source, and the kind of file that it flushes.
+/// A line of the log's source, and the kind of file that it syncs.
 fn site(caller: &Location<'_>, path: &Path) -> String {
     let name = path.file_name().map_or("/".into(), |name| name.to_string_lossy());
     let kind =
@@ -52,29 +52,29 @@ fn site(caller: &Location<'_>, path: &Path) -> String {
 }
 
 #[test]
-fn taking_out_any_one_flush_is_caught() {
+fn taking_out_any_one_sync_is_caught() {
     let sites = Arc::new(Mutex::new(BTreeSet::new()));
     for seed in 0..4 {
         let (disk, sites) = (FaultDisk::new(seed), sites.clone());
-        disk.filter_flushes(move |caller, path| {
+        disk.filter_syncs(move |caller, path| {
             sites.lock().unwrap().insert(site(caller, path));
             true
         });
         history::run(seed, disk).unwrap();
     }
     let mut sites: Vec<String> = std::mem::take(&mut *sites.lock().unwrap()).into_iter().collect();
-    // The flush that ends a segment's preparation is there for speed alone, and says so.
+    // The sync that ends a segment's preparation is there for speed alone, and says so.
     let source = include_str!("../../src/engine/spare.rs");
     let line = source.lines().position(|line| line.contains("For speed alone")).unwrap() + 2;
     sites.retain(|site| *site != format!("engine/spare.rs:{line} on .seg"));
-    assert!(sites.len() >= 15, "too few flushes were seen: {sites:#?}");
+    assert!(sites.len() >= 15, "too few syncs were seen: {sites:#?}");
 
     let sites = Mutex::new(sites);
     on_every_core(|| {
         while let Some(removed) = { sites.lock().unwrap().pop() } {
             let caught = (0..400).find_map(|seed| {
                 let (disk, removed) = (FaultDisk::new(seed), removed.clone());
-                disk.filter_flushes(move |caller, path| site(caller, path) != removed);
+                disk.filter_syncs(move |caller, path| site(caller, path) != removed);
                 history::run(seed, disk).err()
             });
             println!("without {removed}: {}", caught.unwrap_or_else(|| panic!("missed {removed}")));

@@ -104,14 +104,16 @@ impl Model {
         let mut state = self.states[self.submitted()].clone();
         match op {
             Op::Append(entries) => state.entries.extend(entries),
-            Op::Cut { from } => state.entries.retain(|entry| entry.index < from),
+            Op::TruncateSuffix { from } => state.entries.retain(|entry| entry.index < from),
             Op::Reset(base) => {
                 (state.base, state.entries) = (base, Vec::new());
                 self.resets.push(self.states.len());
             }
-            Op::Trim { through, .. } => self.trim_allowed = self.trim_allowed.max(through),
+            Op::TruncatePrefix { through, .. } => {
+                self.trim_allowed = self.trim_allowed.max(through);
+            }
             Op::Save(meta) => state.meta = meta,
-            Op::Flush => {}
+            Op::Sync => {}
             other => panic!("the model does not know {other:?}"),
         }
         self.states.push(state);
@@ -137,7 +139,7 @@ impl Model {
                 self.synced = self.synced.max(ticket);
                 self.durable = ticket;
             }
-            Notice::Trimmed { base } => self.trimmed = (base.index, self.written),
+            Notice::PrefixTruncated { base } => self.trimmed = (base.index, self.written),
             _ => {}
         }
         Ok(())
@@ -190,17 +192,16 @@ impl Model {
         );
         // A power loss and damage together can hide nothing that was reported as durable.
         let covered = if cache_kept { acknowledged } else { self.durable };
-        if let Verdict::PossiblyLost {
-            exact_mark, flushed_mark, ended_below_flushed_mark, ..
-        } = *verdict
+        if let Verdict::PossiblyLost { exact_mark, synced_mark, ended_below_synced_mark, .. } =
+            *verdict
         {
             require!(tail_damaged || (self.relaxed && !cache_kept), "needless {verdict:?}");
-            require!(tail_damaged || !ended_below_flushed_mark, "a mark ran ahead: {verdict:?}");
+            require!(tail_damaged || !ended_below_synced_mark, "a mark ran ahead: {verdict:?}");
             require!(exact_mark.is_some() || !cache_kept, "no exact mark: {verdict:?}");
             let exact = exact_mark.is_none_or(|mark| mark.index >= self.floor(acknowledged));
             require!(exact, "more was acknowledged than {verdict:?}");
-            let flushed = last >= self.floor(self.durable) && last >= flushed_mark.index;
-            require!(flushed || ended_below_flushed_mark, "flushed entries are gone: {verdict:?}");
+            let synced = last >= self.floor(self.durable) && last >= synced_mark.index;
+            require!(synced || ended_below_synced_mark, "synced entries are gone: {verdict:?}");
         } else if tail_damaged {
             require!(last >= self.floor(covered), "damage went unnoticed after {crash:?}");
         } else {

@@ -85,7 +85,7 @@ impl Examiner {
         let disk_shows_loss = matches!(
             found.verdict,
             Verdict::PossiblyLost { exact_mark: None, .. }
-                | Verdict::PossiblyLost { ended_below_flushed_mark: true, .. }
+                | Verdict::PossiblyLost { ended_below_synced_mark: true, .. }
         );
         let meta = Meta { term: Term(self.rng.u64(..)), vote: None, host: "doubt".into() };
         let log = found.accept_stepped(meta.clone()).map_err(words)?;
@@ -103,7 +103,7 @@ impl Examiner {
             );
             require!([&meta, &got.meta].contains(&&again.meta), "the repair lost the meta record");
             if again.meta != meta {
-                // Only the runtime copy knows that a flush finished which the mark does not cover
+                // Only the runtime copy knows that a sync finished which the mark does not cover
                 // yet. A power loss before the doubt is durable takes that, and leaves the intent.
                 require!(
                     lost || !was_lost || !(cache_kept || disk_shows_loss),
@@ -134,7 +134,7 @@ impl Examiner {
     }
 
     pub fn is_relaxed(&self) -> bool {
-        self.config.tier == tidemark_log::Tier::Relaxed
+        self.config.mode == tidemark_log::Mode::Relaxed
     }
 
     fn examine(&mut self, disk: &FaultDisk) -> Checked<(Found, State)> {

@@ -29,7 +29,7 @@ fn a_rollback_in_place_is_betrayed_by_the_runtime_copy() {
     for since in ["append", "save", "open"] {
         let rig = Rig::killed_at(10);
         let mut log = rig.open();
-        log.settle();
+        log.run_until_idle();
         let image = rig.disk.copy_dir(&rig.config.dir).unwrap();
         match since {
             "append" => fill(&mut log, 11..=20),
@@ -52,13 +52,14 @@ fn a_rollback_in_place_is_betrayed_by_the_runtime_copy() {
 #[test]
 fn a_rollback_across_a_cut_or_reset_is_noticed_although_the_old_log_is_longer() {
     let in_term_2 = |index| Entry { term: Term(2), ..entry(index) };
-    let replace = vec![Op::Cut { from: Index(6) }, Op::Append((6..=8).map(in_term_2).collect())];
+    let replace =
+        vec![Op::TruncateSuffix { from: Index(6) }, Op::Append((6..=8).map(in_term_2).collect())];
     let snapshot = Position { term: Term(2), index: Index(7) };
     let cases = [
         (replace, Some(in_term_2(8).position())),
         (vec![Op::Reset(snapshot)], Some(snapshot)),
         // The copy brings back entries that were cut, but it lacks none.
-        (vec![Op::Cut { from: Index(6) }], None),
+        (vec![Op::TruncateSuffix { from: Index(6) }], None),
     ];
     for (ops, missing) in cases {
         let rig = Rig::new();
@@ -92,7 +93,7 @@ fn one_replaced_copy_is_repaired_and_forgets_nothing() {
         apply(&mut rig.open(), Op::Save(vote(10)));
         rig.disk.delete(&rig.path(name)).unwrap();
         rig.disk
-            .open(&rig.path(name), tidemark_disk::Mode::Create)
+            .open(&rig.path(name), tidemark_disk::OpenMode::Create)
             .unwrap()
             .write_at(0, &old)
             .unwrap();

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use tidemark_log::{Disk, Error, Index, Log, Loss, Op, Step, Tail, Tier, Verdict};
+use tidemark_log::{Disk, Error, Index, Log, Loss, Mode, Op, Step, Tail, Verdict};
 
 use crate::rig::{Rig, apply, assert_holds, entries, fill, vote};
 
@@ -25,7 +25,7 @@ fn damage_anywhere_in_the_tail_is_noticed_with_or_without_the_runtime_copy() {
     let killed = Rig::killed_at(100);
     let (closed, reopened) = (killed.fork(), killed.fork());
     closed.open().close().unwrap();
-    reopened.open().settle();
+    reopened.open().run_until_idle();
     reopened.disk.crash();
     for before in [killed, closed, reopened] {
         let Tail { path, end_offset } = before.inspect().tail.unwrap();
@@ -84,20 +84,19 @@ fn a_lost_list_leaves_an_empty_log_and_the_vote() {
     let rig = Rig::killed_at(100);
     rig.disk.delete(&rig.path("list.a")).unwrap();
     rig.disk.flip_bit(&rig.path("list.b"), 40).unwrap();
-    let Verdict::PossiblyLost { reason, exact_mark, ended_below_flushed_mark, .. } =
-        heal(&rig, 100)
+    let Verdict::PossiblyLost { reason, exact_mark, ended_below_synced_mark, .. } = heal(&rig, 100)
     else {
         panic!("not lost")
     };
     assert_eq!((reason, exact_mark.unwrap().index), (Loss::ListLost, Index(100)));
-    assert!(ended_below_flushed_mark);
+    assert!(ended_below_synced_mark);
 }
 
 #[test]
 fn an_old_copy_of_the_tail_alone_is_noticed_once_the_meta_record_has_been_saved() {
     let rig = Rig::killed_at(0);
     let mut log = rig.open();
-    log.settle();
+    log.run_until_idle();
     fill(&mut log, 1..=10);
     let path = rig.inspect().tail.unwrap().path;
     let old = rig.disk.read(&path).unwrap();
@@ -111,7 +110,7 @@ fn an_old_copy_of_the_tail_alone_is_noticed_once_the_meta_record_has_been_saved(
 #[test]
 fn a_relaxed_log_is_in_doubt_unless_it_was_closed_or_its_cache_survived() {
     let mut rig = Rig::new();
-    rig.config.tier = Tier::Relaxed;
+    rig.config.mode = Mode::Relaxed;
     let mut log = rig.open();
     fill(&mut log, 1..=10);
     let (killed, mut wiped) = (rig.fork(), rig.fork());
@@ -120,8 +119,8 @@ fn a_relaxed_log_is_in_doubt_unless_it_was_closed_or_its_cache_survived() {
     assert_eq!(rig.examine().unwrap().verdict, Verdict::Clean);
     killed.disk.crash();
     assert_eq!(killed.examine().unwrap().verdict, Verdict::Clean);
-    // What counts is the tier that it ran in, and not the one that it is opened in.
-    wiped.config.tier = Tier::Strict;
+    // What counts is the mode that it ran in, and not the one that it is opened in.
+    wiped.config.mode = Mode::Strict;
     wiped.disk.crash();
     wiped.disk.delete(Path::new("/run")).unwrap();
     let verdict = wiped.examine().unwrap().verdict;
@@ -131,7 +130,7 @@ fn a_relaxed_log_is_in_doubt_unless_it_was_closed_or_its_cache_survived() {
 #[test]
 fn a_runtime_copy_that_outlives_a_reboot_is_not_trusted() {
     let mut rig = Rig::new();
-    (rig.config.tier, rig.config.runtime_dir) = (Tier::Relaxed, "/not-tmpfs".into());
+    (rig.config.mode, rig.config.runtime_dir) = (Mode::Relaxed, "/not-tmpfs".into());
     fill(&mut rig.open(), 1..=10);
     let stale = rig.disk.copy_dir(&rig.config.runtime_dir).unwrap();
     rig.disk.power_loss();
@@ -184,7 +183,7 @@ fn a_damaged_older_segment_names_its_range_and_can_be_trimmed_away() {
         assert_holds(&reader, through.0 + 1..=400);
         assert_eq!(rig.inspect().entries().filter(Result::is_err).count(), 1);
 
-        apply(&mut log, Op::Trim { through, retain_bytes: 0 });
+        apply(&mut log, Op::TruncatePrefix { through, retain_bytes: 0 });
         fill(&mut log, 401..=800);
         while let Some(more) = reader.scrub(next, 5000).unwrap() {
             next = more;
@@ -275,7 +274,7 @@ fn an_interrupted_accept_never_reports_an_exact_mark_below_what_was_acknowledged
         fill(&mut log, 1..=10);
         log.submit(Op::Append(crate::rig::entries(11..=20))).unwrap();
         log.step(tidemark_log::Step::Write);
-        log.step(tidemark_log::Step::Flush);
+        log.step(tidemark_log::Step::Sync);
         crate::rig::crash(&rig.disk, power_was_lost);
         rig.disk.flip_bit(&rig.segment_files()[0], 13_000).unwrap();
 

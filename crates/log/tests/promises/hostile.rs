@@ -16,8 +16,8 @@ static INTACT: LazyLock<Rig> = LazyLock::new(|| {
     rig.config.segment_size = 16 << 10;
     let mut log = rig.open();
     fill(&mut log, 1..=100);
-    apply(&mut log, Op::Cut { from: Index(96) });
-    apply(&mut log, Op::Trim { through: Index(60), retain_bytes: 0 });
+    apply(&mut log, Op::TruncateSuffix { from: Index(96) });
+    apply(&mut log, Op::TruncatePrefix { through: Index(60), retain_bytes: 0 });
     fill(&mut log, 96..=LAST);
     apply(&mut log, Op::Save(vote(9)));
     rig.disk.crash();
@@ -93,7 +93,7 @@ pub fn open_after(script: &[u8]) {
     let mut log = found.accept_stepped(vote(10)).unwrap();
     let next = Entry { index: last.index + 1, term: last.term, ..entry(0) };
     apply(&mut log, Op::Append(vec![next.clone()]));
-    apply(&mut log, Op::Trim { through: last.index, retain_bytes: 20_000 });
+    apply(&mut log, Op::TruncatePrefix { through: last.index, retain_bytes: 20_000 });
     assert_eq!(log.reader().entries(next.index, next.index, 0).unwrap(), [next]);
     log.close().unwrap();
 }

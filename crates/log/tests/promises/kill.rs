@@ -1,4 +1,4 @@
-//! `kill -9` of a real process on real files, in both tiers, also while it is opening.
+//! `kill -9` of a real process on real files, in both modes, also while it is opening.
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use tidemark_log::{Config, Error, Index, Log, Notice, RealDisk, Tier, Verdict};
+use tidemark_log::{Config, Error, Index, Log, Mode, Notice, RealDisk, Verdict};
 
 use crate::rig::{assert_holds, entries, vote};
 
@@ -15,7 +15,7 @@ const ROOT: &str = "TIDEMARK_KILL_ROOT";
 
 fn config(root: &Path) -> Config {
     let mut config = Config::new(root.join("log"), root.join("run"));
-    config.tier = if root.ends_with("relaxed") { Tier::Relaxed } else { Tier::Strict };
+    config.mode = if root.ends_with("relaxed") { Mode::Relaxed } else { Mode::Strict };
     config.segment_size = 64 << 10;
     config
 }
@@ -26,12 +26,12 @@ fn victim(root: &Path) {
     let (mut last, meta) = (found.terms.last().index.0, found.meta.clone());
     let (mut term, (sender, notices)) = (meta.term.0, mpsc::channel());
     let log = found.accept(meta, move |notice| drop(sender.send(notice))).unwrap();
-    let relaxed = log.config().tier == Tier::Relaxed;
+    let relaxed = log.config().mode == Mode::Relaxed;
     loop {
         if fastrand::u8(..10) == 0 {
             term += 1;
             log.save(vote(term)).unwrap();
-            log.trim(Index(last.saturating_sub(500)), 0).unwrap();
+            log.truncate_prefix(Index(last.saturating_sub(500)), 0).unwrap();
         }
         let count = fastrand::u64(1..100);
         let wanted = log.append(entries(last + 1..=last + count)).unwrap();
@@ -52,7 +52,7 @@ fn nothing_acknowledged_is_lost_to_kill_9() {
         return victim(Path::new(&root));
     }
     let dir = tempfile::tempdir().unwrap();
-    for root in ["strict", "relaxed"].map(|tier| dir.path().join(tier)) {
+    for root in ["strict", "relaxed"].map(|mode| dir.path().join(mode)) {
         let (mut last, mut term) = (0, 0);
         let examine = || Log::examine(Arc::new(RealDisk), config(&root));
         for round in 0..40 {

@@ -13,7 +13,7 @@ fn synced_to_11(rig: &Rig) -> SteppedLog {
     fill(&mut log, 1..=10);
     let ticket = log.submit(Op::Append(entries(11..=11))).unwrap();
     log.step(Step::Write);
-    let notices = log.step(Step::Flush);
+    let notices = log.step(Step::Sync);
     assert!(matches!(notices[..], [Notice::Synced { ticket: it }] if it == ticket), "{notices:?}");
     log
 }
@@ -65,12 +65,12 @@ fn damage_to_an_entry_that_is_only_synced_leaves_an_intent() {
 fn the_next_batch_carries_the_mark_without_an_fsync_of_its_own() {
     let rig = Rig::new();
     let mut log = synced_to_11(&rig);
-    let mark_flushes = log.stats().mark_flushes;
+    let mark_syncs = log.stats().mark_syncs;
     log.submit(Op::Append(entries(12..=12))).unwrap();
     log.step(Step::Write);
-    let notices = log.step(Step::Flush);
+    let notices = log.step(Step::Sync);
     assert!(matches!(notices[..], [Notice::Durable { .. }, Notice::Synced { .. }]), "{notices:?}");
-    assert_eq!(log.stats().mark_flushes, mark_flushes);
+    assert_eq!(log.stats().mark_syncs, mark_syncs);
 }
 
 /// Only the damaged block marked entry 11, but the other shows that it had been written.
@@ -90,7 +90,7 @@ fn damage_to_the_newest_mark_does_not_hide_damage_to_the_entry() {
 }
 
 #[test]
-fn a_flush_does_not_wait_for_the_marks_delay() {
+fn a_sync_does_not_wait_for_the_marks_delay() {
     let mut rig = Rig::new();
     rig.config.mark_delay = Duration::from_hours(1);
     let (sender, notices) = mpsc::channel();
@@ -98,6 +98,6 @@ fn a_flush_does_not_wait_for_the_marks_delay() {
     log.append(entries(1..=1)).unwrap();
     let is_news = |notice: &Notice| !matches!(notice, Notice::Written { .. });
     assert!(matches!(notices.iter().find(is_news), Some(Notice::Synced { .. })));
-    let flush = log.flush().unwrap();
-    assert!(notices.iter().any(|it| matches!(it, Notice::Durable { ticket } if ticket == flush)));
+    let sync = log.sync().unwrap();
+    assert!(notices.iter().any(|it| matches!(it, Notice::Durable { ticket } if ticket == sync)));
 }

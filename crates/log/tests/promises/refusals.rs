@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use tidemark_disk::{Fault, Mode};
+use tidemark_disk::{Fault, OpenMode};
 use tidemark_log::{Disk, Entry, Error, Index, Meta, Notice, Op, Position, Term, Ticket, Verdict};
 
 use crate::rig::{Rig, apply, assert_holds, entries, entry, fill};
@@ -20,8 +20,11 @@ fn a_bad_operation_is_refused_whole_and_the_log_goes_on() {
     assert!(matches!(after_61(entry(61)), Error::Gap { .. }));
     assert!(matches!(after_61(Entry { term: Term(1), ..entry(62) }), Error::TermFell { .. }));
     assert!(matches!(after_61(sized(bytes_max + 1)), Error::TooLarge { index: Index(62), .. }));
-    assert!(matches!(refusal(Op::Cut { from: Index(0) }), Error::Trimmed { .. }));
-    assert!(matches!(refusal(Op::Cut { from: Index(62) }), Error::NotThere { .. }));
+    assert!(matches!(
+        refusal(Op::TruncateSuffix { from: Index(0) }),
+        Error::PrefixTruncated { .. }
+    ));
+    assert!(matches!(refusal(Op::TruncateSuffix { from: Index(62) }), Error::NotThere { .. }));
     let base = Position { term: Term(1), index: Index(u64::MAX) };
     assert!(matches!(refusal(Op::Reset(base)), Error::BaseTooHigh { .. }));
     let host = vec![0; Meta::HOST_BYTES_MAX + 1].into();
@@ -31,7 +34,7 @@ fn a_bad_operation_is_refused_whole_and_the_log_goes_on() {
     ));
 
     assert_eq!(log.submit(Op::Append(vec![entry(61), sized(bytes_max)])).unwrap(), Ticket(1));
-    log.settle();
+    log.run_until_idle();
     assert_holds(&log.reader(), 1..=61);
     assert_eq!(log.reader().entries(Index(62), Index(62), 0).unwrap(), [sized(bytes_max)]);
 }
@@ -43,7 +46,7 @@ fn a_full_queue_refuses_appends_until_it_drains() {
     let mut log = rig.open();
     log.submit(Op::Append(entries(1..=20))).unwrap();
     assert!(matches!(log.submit(Op::Append(entries(21..=21))), Err(Error::Busy { .. })));
-    log.settle();
+    log.run_until_idle();
     assert_eq!(log.queued_bytes(), 0);
     fill(&mut log, 21..=21);
 }
@@ -63,7 +66,7 @@ fn a_directory_of_something_else_is_refused() {
     let rig = Rig::new();
     rig.disk.create_dir_all(&rig.path("lost+found")).unwrap();
     assert!(rig.examine().unwrap().fresh);
-    rig.disk.open(&rig.path("0000000000000000-0000000000000000.wal"), Mode::Create).unwrap();
+    rig.disk.open(&rig.path("0000000000000000-0000000000000000.wal"), OpenMode::Create).unwrap();
     assert!(matches!(rig.examine(), Err(Error::Foreign { .. })));
 }
 
@@ -95,7 +98,7 @@ fn a_full_disk_stops_the_log_and_it_opens_again_without_room() {
     let mut durable = 100;
     let failure = loop {
         log.submit(Op::Append(entries(durable + 1..=durable + 10))).unwrap();
-        let notices = log.settle();
+        let notices = log.run_until_idle();
         durable +=
             10 * notices.iter().filter(|n| matches!(n, Notice::Durable { .. })).count() as u64;
         if let Some(Notice::Failed(error)) = notices.last() {
@@ -109,15 +112,18 @@ fn a_full_disk_stops_the_log_and_it_opens_again_without_room() {
 }
 
 #[test]
-fn a_failed_flush_is_never_retried_or_acknowledged() {
+fn a_failed_sync_is_never_retried_or_acknowledged() {
     let rig = Rig::killed_at(10);
     let mut log = rig.open();
     apply(&mut log, Op::Append(entries(11..=20)));
-    rig.disk.fail_after(Fault::Flush, 0);
+    rig.disk.fail_after(Fault::Sync, 0);
     log.submit(Op::Append(entries(21..=30))).unwrap();
-    assert!(matches!(log.settle()[..], [Notice::Written { .. }, Notice::Failed(Error::Io { .. })]));
+    assert!(matches!(
+        log.run_until_idle()[..],
+        [Notice::Written { .. }, Notice::Failed(Error::Io { .. })]
+    ));
     let changes = rig.disk.changes();
-    assert!(matches!(log.submit(Op::Flush), Err(Error::Stopped(_))));
+    assert!(matches!(log.submit(Op::Sync), Err(Error::Stopped(_))));
     assert!(matches!(log.close(), Err(Error::Stopped(_))));
     assert_eq!(rig.disk.changes(), changes);
 }

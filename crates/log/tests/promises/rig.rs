@@ -32,7 +32,7 @@ pub fn vote(term: u64) -> Meta {
 /// Carries out an operation, and everything that follows from it.
 pub fn apply(log: &mut SteppedLog, op: Op) -> Vec<Notice> {
     log.submit(op).unwrap();
-    let notices = log.settle();
+    let notices = log.run_until_idle();
     assert!(!notices.iter().any(|notice| matches!(notice, Notice::Failed(_))), "{notices:?}");
     notices
 }

@@ -72,7 +72,7 @@ fn segments_outlive_the_loss_of_both_lists_even_if_the_log_runs_again() {
             rig.disk.delete(&rig.path(name)).unwrap();
         }
         if runs_again {
-            rig.open().settle();
+            rig.open().run_until_idle();
             rig.disk.power_loss();
         }
         assert_holds(&salvaged(&rig, None, false).1.open().reader(), 1..=600);
@@ -82,7 +82,7 @@ fn segments_outlive_the_loss_of_both_lists_even_if_the_log_runs_again() {
 #[test]
 fn entries_that_were_cut_stay_out_and_a_snapshot_can_be_the_base() {
     let rig = Rig::killed_at(600);
-    apply(&mut rig.open(), Op::Cut { from: Index(501) });
+    apply(&mut rig.open(), Op::TruncateSuffix { from: Index(501) });
     let new = salvaged(&rig, Some(entry(200).position()), false).1;
     let terms = new.inspect().terms;
     assert_eq!((terms.base(), terms.last()), (entry(200).position(), entry(500).position()));

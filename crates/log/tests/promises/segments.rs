@@ -1,7 +1,7 @@
 //! What segments cost in space and in work.
 
 use tidemark_disk::Fault;
-use tidemark_log::{Index, Notice, Op, Step, Tier};
+use tidemark_log::{Index, Mode, Notice, Op, Step};
 
 use crate::rig::{Rig, apply, assert_holds, entries, fill};
 
@@ -9,14 +9,15 @@ use crate::rig::{Rig, apply, assert_holds, entries, fill};
 fn trimming_drops_whole_segments_and_retains_what_was_asked() {
     let rig = Rig::killed_at(1000);
     let mut log = rig.open();
-    let notices = apply(&mut log, Op::Trim { through: Index(800), retain_bytes: 100_000 });
-    let Some(&Notice::Trimmed { base }) = notices.last() else { panic!("{notices:?}") };
+    let notices =
+        apply(&mut log, Op::TruncatePrefix { through: Index(800), retain_bytes: 100_000 });
+    let Some(&Notice::PrefixTruncated { base }) = notices.last() else { panic!("{notices:?}") };
     // A batch of ten takes one or two blocks.
     assert!((400..=800 - 100_000 / 820).contains(&base.index.0), "{base}");
     assert_holds(&log.reader(), base.index.0 + 1..=1000);
 
     let changes = rig.disk.changes();
-    apply(&mut log, Op::Trim { through: Index(800), retain_bytes: 100_000 });
+    apply(&mut log, Op::TruncatePrefix { through: Index(800), retain_bytes: 100_000 });
     assert_eq!(rig.disk.changes(), changes, "a trim that drops nothing touches no file");
 }
 
@@ -26,7 +27,7 @@ fn a_trimmed_log_runs_on_the_same_few_files() {
     let mut log = rig.open();
     for last in (100..=5000).step_by(100) {
         fill(&mut log, last - 99..=last);
-        apply(&mut log, Op::Trim { through: Index(last), retain_bytes: 0 });
+        apply(&mut log, Op::TruncatePrefix { through: Index(last), retain_bytes: 0 });
     }
     assert!(*rig.segment_files().last().unwrap() < rig.path("0000000008.seg"));
     let stats = log.stats();
@@ -40,9 +41,9 @@ fn restarts_and_cuts_do_not_each_cost_a_segment_of_space() {
     rig.config.segment_size = 1 << 20;
     for index in 1..=20 {
         let mut log = rig.open();
-        log.settle();
+        log.run_until_idle();
         fill(&mut log, index..=index + 1);
-        apply(&mut log, Op::Cut { from: Index(index + 1) });
+        apply(&mut log, Op::TruncateSuffix { from: Index(index + 1) });
     }
     assert!(rig.disk.used_bytes() < 4 << 20, "{}", rig.disk.used_bytes());
 }
@@ -61,20 +62,20 @@ fn the_segment_size_may_change_between_opens() {
         rig.config.segment_size = size;
         let mut log = rig.open();
         fill(&mut log, round * 300 + 1..=round * 300 + 300);
-        apply(&mut log, Op::Trim { through: Index(round * 200), retain_bytes: 0 });
+        apply(&mut log, Op::TruncatePrefix { through: Index(round * 200), retain_bytes: 0 });
         assert_holds(&log.reader(), round * 200 + 1..=round * 300 + 300);
     }
 }
 
 #[test]
-fn a_relaxed_flush_begins_in_time_for_the_limit_on_entries() {
+fn a_relaxed_sync_begins_in_time_for_the_limit_on_entries() {
     let mut rig = Rig::new();
-    (rig.config.tier, rig.config.unflushed_entries_max) = (Tier::Relaxed, 20);
+    (rig.config.mode, rig.config.unsynced_entries_max) = (Mode::Relaxed, 20);
     let mut log = rig.open();
     for index in 1..=10 {
-        assert!(!log.flush_is_due());
+        assert!(!log.sync_is_due());
         log.submit(Op::Append(entries(index..=index))).unwrap();
         assert!(matches!(log.step(Step::Write)[..], [Notice::Written { .. }]));
     }
-    assert!(log.flush_is_due());
+    assert!(log.sync_is_due());
 }

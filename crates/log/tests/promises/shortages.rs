@@ -3,7 +3,7 @@
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
-use tidemark_disk::Mode;
+use tidemark_disk::OpenMode;
 use tidemark_log::{
     Config, Disk, Entry, Error, Index, Log, Notice, Op, RealDisk, Step, Term, Ticket,
 };
@@ -12,8 +12,8 @@ use crate::rig::{Rig, apply, assert_holds, entries, entry, fill, vote};
 
 const SEGMENT_FILE_BYTES: u64 = (32 + 12) << 10;
 
-fn trim(through: u64) -> Op {
-    Op::Trim { through: Index(through), retain_bytes: 0 }
+fn truncate_prefix(through: u64) -> Op {
+    Op::TruncatePrefix { through: Index(through), retain_bytes: 0 }
 }
 
 fn start(rig: &Rig) -> (Log, Receiver<Notice>) {
@@ -51,10 +51,10 @@ fn a_trim_frees_space_however_little_room_is_left() {
         let used = rig.disk.used_bytes();
         rig.disk.set_capacity(Some(used + room));
         let mut log = rig.open();
-        apply(&mut log, Op::Flush);
+        apply(&mut log, Op::Sync);
 
-        let notices = apply(&mut log, trim(550));
-        assert!(notices.iter().any(|notice| matches!(notice, Notice::Trimmed { .. })));
+        let notices = apply(&mut log, truncate_prefix(550));
+        assert!(notices.iter().any(|notice| matches!(notice, Notice::PrefixTruncated { .. })));
         assert!(rig.disk.used_bytes() < used, "with {room} bytes of room");
         fill(&mut log, 601..=700);
         assert_holds(&log.reader(), 551..=700);
@@ -65,22 +65,22 @@ fn a_trim_frees_space_however_little_room_is_left() {
 fn a_trim_works_although_the_list_of_segments_cannot_grow() {
     let rig = Rig::killed_at(40);
     let mut log = rig.open();
-    log.settle();
+    log.run_until_idle();
     // The list records each term, so sealing these entries would need several more blocks.
     let own_term = |index| Entry { term: Term(index), payload: "".into(), ..entry(index) };
     log.submit(Op::Append((41..=1500).map(own_term).collect())).unwrap();
     log.step(Step::Write);
-    log.step(Step::Flush);
+    log.step(Step::Sync);
     rig.disk.set_capacity(Some(0));
-    let notices = apply(&mut log, trim(40));
-    assert!(notices.iter().any(|notice| matches!(notice, Notice::Trimmed { .. })));
+    let notices = apply(&mut log, truncate_prefix(40));
+    assert!(notices.iter().any(|notice| matches!(notice, Notice::PrefixTruncated { .. })));
 }
 
 #[test]
 fn zeroes_and_recycled_segments_give_way_to_entries() {
     let mut rig = Rig::killed_at(600);
     let mut log = rig.open();
-    apply(&mut log, trim(550));
+    apply(&mut log, truncate_prefix(550));
     drop(log);
     // One large segment has to grow into the space of the files that wait to be used again.
     rig.config.segment_size = 1 << 20;
@@ -94,10 +94,10 @@ fn zeroes_and_recycled_segments_give_way_to_entries() {
 fn a_log_that_is_told_of_a_shortage_keeps_no_recycled_segments() {
     let rig = Rig::killed_at(900);
     let mut log = rig.open();
-    apply(&mut log, trim(880));
+    apply(&mut log, truncate_prefix(880));
     let used = rig.disk.used_bytes();
     log.set_short_of_space(true);
-    log.settle();
+    log.run_until_idle();
     assert!(rig.disk.used_bytes() + 5 * SEGMENT_FILE_BYTES < used);
     fill(&mut log, 901..=1000);
 }
@@ -111,7 +111,7 @@ fn a_vote_a_cut_and_a_close_need_no_room() {
     let larger = tidemark_log::Meta { host: vec![7; 4096].into(), ..vote(10) };
     let mut log = rig.examine().unwrap().accept_stepped(larger).unwrap();
     apply(&mut log, Op::Save(vote(11)));
-    apply(&mut log, Op::Cut { from: Index(90) });
+    apply(&mut log, Op::TruncateSuffix { from: Index(90) });
     log.close().unwrap();
     assert_eq!(rig.examine().unwrap().meta, vote(11));
 }
@@ -124,7 +124,7 @@ fn an_append_waits_for_room_and_a_later_trim_provides_it() {
     let (log, notices) = start(&rig);
     let ticket = log.append(entries(601..=700)).unwrap();
     assert!(log.written(ticket).wait_timeout(Duration::from_millis(100)).is_none());
-    log.submit(trim(550)).unwrap();
+    log.submit(truncate_prefix(550)).unwrap();
     wait_for(&notices, ticket);
     assert_holds(&log.reader(), 551..=700);
 }
@@ -139,7 +139,7 @@ fn a_trim_never_overtakes_a_save() {
     log.append(entries(601..=700)).unwrap();
     // This record may name the snapshot that makes the trim safe.
     log.save(vote(10)).unwrap();
-    log.submit(trim(550)).unwrap();
+    log.submit(truncate_prefix(550)).unwrap();
     let first = notices.iter().find(|notice| !matches!(notice, Notice::Stalled { .. }));
     assert!(matches!(first, Some(Notice::Failed(Error::Full { .. }))));
     assert_holds(&log.reader(), 1..=600);
@@ -149,7 +149,7 @@ fn a_trim_never_overtakes_a_save() {
 fn an_append_waits_until_another_file_is_deleted() {
     let rig = Rig::killed_at(100);
     let other = std::path::Path::new("/other");
-    rig.disk.open(other, Mode::Create).unwrap().set_len(1 << 20).unwrap();
+    rig.disk.open(other, OpenMode::Create).unwrap().set_len(1 << 20).unwrap();
     rig.disk.set_capacity(Some(rig.disk.used_bytes()));
     let (log, notices) = start(&rig);
     let ticket = log.append(entries(101..=1000)).unwrap();
@@ -168,9 +168,9 @@ fn running_out_of_file_descriptors_only_delays_the_log() {
     wait_for(&notices, log.append(entries(1..=600)).unwrap());
 
     rig.disk.set_out_of_descriptors(true);
-    log.submit(trim(500)).unwrap();
+    log.submit(truncate_prefix(500)).unwrap();
     log.save(vote(10)).unwrap();
-    wait_for(&notices, log.cut(Index(591)).unwrap());
+    wait_for(&notices, log.truncate_suffix(Index(591)).unwrap());
     assert!(log.reader().entries(Index(590), Index(590), 0).unwrap_err().is_shortage());
     let ticket = log.append(entries(591..=1200)).unwrap();
     std::thread::sleep(Duration::from_millis(250));

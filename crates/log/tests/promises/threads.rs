@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidemark_disk::Fault;
 use tidemark_log::{
-    Config, Disk, Error, Index, Log, Meta, Notice, Reader, RealDisk, Ticket, Tier, Verdict,
+    Config, Disk, Error, Index, Log, Meta, Mode, Notice, Reader, RealDisk, Ticket, Verdict,
 };
 
 use crate::rig::{Rig, assert_holds, entries, entry, vote};
@@ -39,7 +39,7 @@ fn race(reader: &Reader, stop: &AtomicBool) {
                 Ok(got) => {
                     assert!(got.iter().zip(from.0..).all(|(got, index)| *got == entry(index)));
                 }
-                Err(Error::Trimmed { .. } | Error::NotThere { .. }) => {}
+                Err(Error::PrefixTruncated { .. } | Error::NotThere { .. }) => {}
                 Err(error) => panic!("{error}"),
             }
         }
@@ -55,10 +55,10 @@ fn churn(log: &Log, notices: &mpsc::Receiver<Notice>, rounds: u64) -> u64 {
         match rng.u8(..20) {
             0 => {
                 last -= 10;
-                ticket = log.cut(Index(last + 1)).unwrap();
+                ticket = log.truncate_suffix(Index(last + 1)).unwrap();
             }
             1 => ticket = log.save(vote(round)).unwrap(),
-            2..10 => ticket = log.trim(Index(last.saturating_sub(100)), 0).unwrap(),
+            2..10 => ticket = log.truncate_prefix(Index(last.saturating_sub(100)), 0).unwrap(),
             _ => {}
         }
         if round % 100 == 0 {
@@ -71,14 +71,14 @@ fn churn(log: &Log, notices: &mpsc::Receiver<Notice>, rounds: u64) -> u64 {
 #[test]
 fn readers_racing_with_trims_and_cuts_get_right_entries_or_none() {
     let root = tempfile::tempdir().unwrap();
-    for (case, tier) in
-        [Tier::Strict, Tier::Relaxed, Tier::Strict, Tier::Relaxed].into_iter().enumerate()
+    for (case, mode) in
+        [Mode::Strict, Mode::Relaxed, Mode::Strict, Mode::Relaxed].into_iter().enumerate()
     {
         let (rig, real) = (Rig::new(), case < 2);
         let (disk, mut config) = (if real { Arc::new(RealDisk) } else { rig.seam() }, rig.config);
         (config.dir, config.runtime_dir) =
             (root.path().join(case.to_string()), root.path().join("run"));
-        (config.tier, config.batch_bytes_max) = (tier, 100_000);
+        (config.mode, config.batch_bytes_max) = (mode, 100_000);
         let (log, notices) = open(disk.clone(), &config);
         let stop = AtomicBool::new(false);
         let last = std::thread::scope(|scope| {
@@ -105,12 +105,12 @@ fn what_threads_acknowledged_survives_a_fault_at_any_moment() {
         let mut rig = Rig::new();
         rig.disk = tidemark_log::FaultDisk::new(seed);
         rig.disk.mount_volatile(Path::new("/run")).unwrap();
-        rig.config.tier = if seed % 2 == 0 { Tier::Strict } else { Tier::Relaxed };
-        (rig.config.batch_bytes_max, rig.config.unflushed_entries_max) = (10_000, 64);
+        rig.config.mode = if seed % 2 == 0 { Mode::Strict } else { Mode::Relaxed };
+        (rig.config.batch_bytes_max, rig.config.unsynced_entries_max) = (10_000, 64);
         let (log, notices) = open(rig.seam(), &rig.config);
         match seed % 3 {
             0 => rig.disk.halt_after(seed / 2),
-            1 => rig.disk.fail_after(Fault::Flush, seed / 10),
+            1 => rig.disk.fail_after(Fault::Sync, seed / 10),
             _ => rig.disk.fail_after(Fault::Write, seed / 4),
         }
         // Ticket t ends at entry 10 t. It is enough for a backlog, and for every fault to strike.
@@ -138,20 +138,20 @@ fn what_threads_acknowledged_survives_a_fault_at_any_moment() {
 }
 
 #[test]
-fn the_timers_flush_entries_and_then_the_mark_and_then_the_log_is_still() {
-    for tier in [Tier::Strict, Tier::Relaxed] {
+fn the_timers_sync_entries_and_then_the_mark_and_then_the_log_is_still() {
+    for mode in [Mode::Strict, Mode::Relaxed] {
         let mut rig = Rig::new();
-        rig.config.tier = tier;
+        rig.config.mode = mode;
         let (log, notices) = open(rig.seam(), &rig.config);
         wait_until_durable(&notices, log.append(entries(1..=3)).unwrap());
         let settles = (0..HANG.as_millis() / 100).any(|_| {
             let changes = rig.disk.changes();
             std::thread::sleep(Duration::from_millis(100));
-            log.stats().mark_flushes == 2 && rig.disk.changes() == changes
+            log.stats().mark_syncs == 2 && rig.disk.changes() == changes
         });
         assert!(settles);
         rig.disk.power_loss();
-        assert_eq!(rig.inspect().flushed_mark.index, Index(3));
+        assert_eq!(rig.inspect().synced_mark.index, Index(3));
     }
 }
 

@@ -63,7 +63,7 @@ fn a_failure_reaches_every_waiter_but_takes_back_nothing() {
     let (sender, outcome) = mpsc::channel();
     log.on_durable(Ticket(2), move |result| sender.send(result).unwrap());
     let waiting = log.durable(Ticket(2));
-    rig.disk.set_failing(Fault::Flush, true);
+    rig.disk.set_failing(Fault::Sync, true);
     // The log's background work may have met the failure already.
     _ = log.append(entries(6..=9));
     assert!(matches!(waiting.wait(), Err(Error::Io { .. })));
@@ -82,7 +82,7 @@ fn a_handle_outlives_its_log_without_holding_the_directory() {
     drop(log);
     handle.durable(ticket).wait().unwrap();
     assert!(matches!(never.wait(), Err(Error::Closed)));
-    assert!(matches!(handle.flush(), Err(Error::Closed)));
+    assert!(matches!(handle.sync(), Err(Error::Closed)));
     assert_eq!(rig.examine().unwrap().terms.last().index, Index(5));
 }
 
@@ -116,7 +116,7 @@ fn a_hung_fsync_is_reported_and_the_log_carries_on_when_it_returns() {
     let (waited_at, (sender, notices)) = (gate.clone(), mpsc::channel());
     let log = rig.examine().unwrap().accept(vote(1), move |notice| drop(sender.send(notice)));
     let log = log.unwrap();
-    rig.disk.filter_flushes(move |_, _| {
+    rig.disk.filter_syncs(move |_, _| {
         drop(waited_at.lock());
         true
     });

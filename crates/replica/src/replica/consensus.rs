@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use raft::eraftpb::{self, MessageType};
-use tidemark_log::{Index, Position, Term, Tier};
+use tidemark_log::{Index, Mode, Position, Term};
 
 use super::Replica;
 use crate::message::{Body, Content};
@@ -207,7 +207,7 @@ impl Replica {
     /// If the message is lost, the acknowledgement that follows makes up for it.
     fn tell_synced(&mut self) {
         let (told, synced) = (self.outbox.told_synced, self.durability.synced());
-        if self.config.tier != Tier::Strict || synced <= told {
+        if self.config.tier != Mode::Strict || synced <= told {
             return;
         }
         let limit = synced.min(self.early_commit_limit());

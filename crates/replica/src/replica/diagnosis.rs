@@ -1,6 +1,6 @@
 //! Whether this node may answer clients, and if it cannot serve, why not.
 
-use tidemark_log::{Position, Term, Tier};
+use tidemark_log::{Mode, Position, Term};
 
 use super::Replica;
 use crate::early_commit::{self, Testimony};
@@ -88,7 +88,7 @@ impl Replica {
             None => self.testimony_without_vote(voter, longest),
         };
         let testimonies: Vec<Testimony> = self.membership().voters().map(testimony).collect();
-        self.config.tier == Tier::Strict && early_commit::must_wait(&testimonies)
+        self.config.tier == Mode::Strict && early_commit::must_wait(&testimonies)
     }
 
     /// Holds the election on paper, for the longest log, among the voters that answer.

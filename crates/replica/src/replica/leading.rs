@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use raft::{ProgressState, StateRole};
-use tidemark_log::{Entry, Index, Position, Tier};
+use tidemark_log::{Entry, Index, Mode, Position};
 
 use super::Replica;
 use super::confirm::Rounds;
@@ -375,7 +375,7 @@ impl Replica {
         others.sort_unstable();
         let voters = self.membership().voters().count();
         let needed = match early_commit::quorum(voters) {
-            quorum if self.config.tier == Tier::Strict && quorum <= voters => quorum - 1,
+            quorum if self.config.tier == Mode::Strict && quorum <= voters => quorum - 1,
             _ => voters / 2,
         };
         for (place, (_, id, in_flight)) in others.into_iter().rev().enumerate() {

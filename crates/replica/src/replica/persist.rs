@@ -3,7 +3,7 @@
 //! After every step, `settle` hands the log what changed, in the one safe order: the term, vote
 //! and memberships; then the cut; then the entries.
 
-use tidemark_log::{Entry, Index, Meta, Notice, Op, Position, Term, Terms, Ticket, Tier};
+use tidemark_log::{Entry, Index, Meta, Mode, Notice, Op, Position, Term, Terms, Ticket};
 
 use super::Replica;
 use crate::config::ELECTION_TICKS;
@@ -63,7 +63,7 @@ impl Replica {
                 }
             }
             // A reset may have overtaken the trim.
-            Notice::Trimmed { base } if self.storage().holds(base) => {
+            Notice::PrefixTruncated { base } if self.storage().holds(base) => {
                 self.raft.mut_store().trim(base.index);
             }
             _ => return,
@@ -80,7 +80,7 @@ impl Replica {
     /// Asks the log to flush now, for a host that waits to flush the state.
     pub fn sync_log(&mut self) {
         self.settle();
-        self.saved.flush = self.submit(Op::Flush);
+        self.saved.flush = self.submit(Op::Sync);
     }
 
     pub(super) fn tick_persist(&mut self) {
@@ -130,7 +130,7 @@ impl Replica {
             self.save();
         }
         if let Some(kept) = kept {
-            self.submit(Op::Cut { from: kept + 1 });
+            self.submit(Op::TruncateSuffix { from: kept + 1 });
             self.durability.note_cut(kept);
         }
         if !entries.is_empty() {
@@ -164,7 +164,7 @@ impl Replica {
     /// Removes entries that are not committed, although no leader has replaced them.
     pub(super) fn cut_log(&mut self, from: Index) {
         self.settle();
-        self.submit(Op::Cut { from });
+        self.submit(Op::TruncateSuffix { from });
         self.durability.note_cut(from - 1);
         let log = &mut self.raft.raft_log;
         log.store.cut(from);
@@ -220,7 +220,7 @@ impl Replica {
         if kept.is_some() {
             self.raft.mut_store().cut(first.index);
             // Rule 4: whatever this node flushed beyond the cut was never committed.
-            if self.config.tier == Tier::Relaxed && self.identity.doubt.ack_mark > Some(self.last())
+            if self.config.tier == Mode::Relaxed && self.identity.doubt.ack_mark > Some(self.last())
             {
                 self.identity.doubt.ack_mark = Some(self.last());
                 self.note_unsaved(Unsaved::Prompt);
@@ -236,7 +236,7 @@ impl Replica {
         let last = entries[entries.len() - 1].index;
         let bytes = entries.iter().map(weight).sum();
         let mut flush = false;
-        if self.config.tier == Tier::Relaxed {
+        if self.config.tier == Mode::Relaxed {
             let mut term = self.storage().terms.term(entries[0].index - 1);
             for entry in &entries {
                 let opens_term = term.replace(entry.term) != Some(entry.term);
@@ -260,7 +260,7 @@ impl Replica {
         self.submit(Op::Append(entries));
         self.durability.note_append(last, bytes);
         if flush {
-            self.saved.flush = self.submit(Op::Flush);
+            self.saved.flush = self.submit(Op::Sync);
         }
     }
 

@@ -6,7 +6,7 @@
 
 use raft::StateRole;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
-use tidemark_log::{Position, Tier};
+use tidemark_log::{Mode, Position};
 
 use super::Replica;
 use super::persist::Unsaved;
@@ -338,7 +338,7 @@ impl Replica {
     /// Tells raft-rs how the membership differs from `previous`. For a leader that is one step.
     pub(super) fn reconfigure_raft(&mut self, previous: &Membership) {
         let membership = &self.identity.membership;
-        if self.config.tier == Tier::Relaxed {
+        if self.config.tier == Mode::Relaxed {
             let window = if crate::lacks(Mutant::NoAckWindow) { self.window() } else { u64::MAX };
             self.durability.set_window(window);
         }

@@ -272,11 +272,11 @@ impl Replica {
         let retains = !rotten && self.space == Space::Ample;
         let retain_bytes = if retains { self.config.retain_bytes } else { 0 };
         match self.pinned().filter(|pinned| *pinned < through && !rotten) {
-            None => drop(self.submit(Op::Trim { through, retain_bytes })),
+            None => drop(self.submit(Op::TruncatePrefix { through, retain_bytes })),
             Some(pinned) => {
-                self.submit(Op::Trim { through: pinned, retain_bytes });
+                self.submit(Op::TruncatePrefix { through: pinned, retain_bytes });
                 let retain_bytes = retain_bytes.saturating_add(self.config.pin_bytes_max);
-                self.submit(Op::Trim { through, retain_bytes });
+                self.submit(Op::TruncatePrefix { through, retain_bytes });
             }
         }
     }

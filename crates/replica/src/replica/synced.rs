@@ -4,7 +4,7 @@
 //! in [`crate::early_commit`].
 
 use raft::ProgressState;
-use tidemark_log::{Index, Position, Tier};
+use tidemark_log::{Index, Mode, Position};
 
 use super::Replica;
 use crate::early_commit::{self, Testimony};
@@ -61,7 +61,7 @@ impl Replica {
 
     /// Commits what enough voters have synced, if this node leads.
     pub(super) fn commit_early(&mut self) {
-        if self.leading.is_none() || self.config.tier != Tier::Strict {
+        if self.leading.is_none() || self.config.tier != Mode::Strict {
             return;
         }
         let synced = self.membership().voters().map(|voter| self.synced_on(voter.disk)).collect();

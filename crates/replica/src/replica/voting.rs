@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
-use tidemark_log::{Position, Tier};
+use tidemark_log::{Mode, Position};
 
 use super::Replica;
 use super::consensus::position;
@@ -130,7 +130,7 @@ impl Replica {
                 // it, it would elect a leader that lacks a committed write.
                 let below_mark = Some(last) < self.identity.doubt.ack_mark;
                 if !(below_mark
-                    && self.config.tier == Tier::Strict
+                    && self.config.tier == Mode::Strict
                     && crate::lacks(Mutant::VoteBelowMark))
                 {
                     self.step(message);
@@ -176,7 +176,7 @@ impl Replica {
             // may hold what this one lost.
             Some((_, Some(_))) if !self.has_heard_since_restart(voter) => Ballot::Missing,
             // The voter has held the log against its mark; ours is compared in `judge`.
-            Some(_) if self.config.tier == Tier::Strict => Ballot::Sure,
+            Some(_) if self.config.tier == Mode::Strict => Ballot::Sure,
             Some((_, doubt)) => Ballot::granted(*doubt),
             None if voter.disk != self.identity.disk => self.ballot_of_silent(voter),
             None if crate::lacks(Mutant::OwnVoteBelowMark) => {
@@ -185,7 +185,7 @@ impl Replica {
             None => Ballot::Sure,
         };
         let ballots: Vec<Ballot> = self.membership().voters().map(ballot).collect();
-        if self.config.tier == Tier::Strict && self.may_lack_early_commit() {
+        if self.config.tier == Mode::Strict && self.may_lack_early_commit() {
             return Outcome::NotWon;
         }
         judge(&self.config, self.last(), &ballots)

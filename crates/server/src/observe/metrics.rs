@@ -210,9 +210,9 @@ impl Collector for Metrics {
         }
         let log = self.log.upgrade().map(|log| log.stats()).unwrap_or_default();
         for (name, help, histogram, per_unit) in [
-            ("flush_seconds", "Time taken by one flush of the log.", &log.flush_micros, 1e6),
-            ("flush_entries", "Entries in one flush of the log.", &log.flush_entries, 1.0),
-            ("flush_bytes", "Bytes in one flush of the log.", &log.flush_bytes, 1.0),
+            ("flush_seconds", "Time taken by one flush of the log.", &log.sync_micros, 1e6),
+            ("flush_entries", "Entries in one flush of the log.", &log.sync_entries, 1.0),
+            ("flush_bytes", "Bytes in one flush of the log.", &log.sync_bytes, 1.0),
         ] {
             let metric = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
             encode_buckets(

@@ -71,7 +71,7 @@ impl Recovery {
             return Err(refused("this node never joined a cluster: recover one that did"));
         }
         let mut config = tidemark_log::Config::new(data_dir.join("log"), runtime_dir);
-        config.tier = look.tier;
+        config.mode = look.mode;
         let found = Log::examine(Arc::new(RealDisk), config)?;
         Ok(Self { found, data_dir: data_dir.to_owned(), identity })
     }

@@ -27,7 +27,7 @@ fn node(dir: &Path, logged: &[Entry], applied: &[Entry]) -> (Log, Store) {
     store.share_segments_of(log.reader());
     log.append(logged.to_vec()).unwrap();
     let late = logged[logged.len() - 400].index;
-    eventually("sealing", || log.reader().sealed(late).is_some());
+    eventually("sealing", || log.reader().sealed_segment(late).is_some());
     for batch in applied.chunks(50) {
         store.apply(batch).unwrap();
     }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidemark_log::{Index, Sealed};
+use tidemark_log::{Index, SealedSegment};
 
 use super::held::{Held, Value};
 use super::list::{Record, Sum, VALUES, file_name};
@@ -25,7 +25,7 @@ const DENSITY_MIN: f64 = 0.6;
 /// The next entries to shelve, up to `last`.
 pub(super) struct Due {
     last: Index,
-    segment: Option<Sealed>,
+    segment: Option<SealedSegment>,
 }
 
 impl Values {
@@ -41,7 +41,7 @@ impl Values {
     /// What there is to shelve among the entries up to `limit`.
     pub(super) fn due(&self, limit: Index) -> Option<Due> {
         let next = self.contents.read().through + 1;
-        let segment = self.setting.log.get().and_then(|log| log.sealed(next));
+        let segment = self.setting.log.get().and_then(|log| log.sealed_segment(next));
         match segment.filter(|segment| segment.last() <= limit) {
             Some(sealed) => Some(Due { last: sealed.last(), segment }),
             None => self.is_crowded().then_some(Due { last: limit, segment: None }),
@@ -86,10 +86,11 @@ impl Values {
         &self,
         entries: (Index, Index),
         values: &[&Value],
-        segment: Option<Sealed>,
+        segment: Option<SealedSegment>,
     ) -> Result<Option<Record>, StoreError> {
         let bytes: usize = values.iter().map(|value| value.bytes.len()).sum();
-        let is_dense = |segment: &Sealed| bytes as f64 >= DENSITY_MIN * segment.bytes() as f64;
+        let is_dense =
+            |segment: &SealedSegment| bytes as f64 >= DENSITY_MIN * segment.bytes() as f64;
         let Some(segment) = segment.filter(is_dense) else { return Ok(None) };
         let (number, hurry) = (self.next_number.fetch_add(1, Relaxed), || self.is_hurried());
         let path = self.path.join(file_name(number, VALUES));
@@ -121,20 +122,22 @@ impl Values {
     /// system, say, or rotten.
     fn borrow(
         &self,
-        segment: Sealed,
+        segment: SealedSegment,
         path: &Path,
         values: &[&Value],
     ) -> Result<Option<(Sum, Vec<Slot>)>, StoreError> {
         let log = self.setting.log.get().expect("the segment came from it");
-        let borrowed = log.lend(segment, path).map_err(io::Error::other).and_then(|payloads| {
-            let slot = |value: &&Value| {
-                let payload = payloads[(value.id.index.0 - segment.first().0) as usize];
-                Slot::new(value.id, payload + value.offset, &value.bytes)
-            };
-            let (file, slots) = (File::open(path)?, values.iter().map(slot).collect::<Vec<_>>());
-            let crc = compare(&file, segment.bytes(), &slots, values)?;
-            Ok((file, Sum { size: segment.bytes(), crc }, slots))
-        });
+        let borrowed =
+            log.link_segment(segment, path).map_err(io::Error::other).and_then(|payloads| {
+                let slot = |value: &&Value| {
+                    let payload = payloads[(value.id.index.0 - segment.first().0) as usize];
+                    Slot::new(value.id, payload + value.offset, &value.bytes)
+                };
+                let (file, slots) =
+                    (File::open(path)?, values.iter().map(slot).collect::<Vec<_>>());
+                let crc = compare(&file, segment.bytes(), &slots, values)?;
+                Ok((file, Sum { size: segment.bytes(), crc }, slots))
+            });
         match borrowed {
             Ok((file, sum, slots)) => file.sync_all().at(path).map(|()| Some((sum, slots))),
             Err(error) => {

@@ -14,7 +14,7 @@ use crate::trial::SERVICE_LIMIT;
 use tidemark_cluster::node_name;
 use tidemark_harness::mount::Mount;
 
-const DISK_FAULTS: [Fault; 3] = [Fault::Read, Fault::Write, Fault::Flush];
+const DISK_FAULTS: [Fault; 3] = [Fault::Read, Fault::Write, Fault::Sync];
 
 impl Stage {
     /// Starts those that are stopped, on their usual command line.
@@ -140,7 +140,7 @@ impl Stage {
     pub fn make_disks_lie(&mut self) {
         self.disks_lie = true;
         for mount in &self.machines.mounts {
-            mount.disk().filter_flushes(|_, _| false);
+            mount.disk().filter_syncs(|_, _| false);
         }
     }
 
@@ -169,7 +169,7 @@ impl Stage {
             }
             // The worst kind: a retry would succeed, and the bytes would still be gone.
             _ => {
-                disk.fail_after(Fault::Flush, self.rng.u64(..20));
+                disk.fail_after(Fault::Sync, self.rng.u64(..20));
                 ("one failed flush", String::new())
             }
         };
@@ -196,7 +196,7 @@ impl Stage {
             self.lives[node] = Life::Stopped;
             let disk = mount.disk();
             // Calls off a single failure that is still to come.
-            disk.fail_after(Fault::Flush, u64::MAX);
+            disk.fail_after(Fault::Sync, u64::MAX);
             for fault in DISK_FAULTS {
                 disk.set_failing(fault, false);
             }

@@ -172,7 +172,8 @@ impl Filesystem for DiskFilesystem {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        let create = |path: &PathBuf| self.disk.open(path, tidemark_disk::Mode::Create).map(drop);
+        let create =
+            |path: &PathBuf| self.disk.open(path, tidemark_disk::OpenMode::Create).map(drop);
         answer!(reply, self.add_name(parent, name, create), |made| {
             reply.created(&TTL, &made, Generation(0), FileHandle(0), OPENED);
         });
@@ -271,13 +272,12 @@ impl Filesystem for DiskFilesystem {
 
     fn fsync(&self, _: &Request, number: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         let inode = self.inodes.get(number);
-        let flushed =
-            inode.and_then(|inode| self.gate.flush(&inode.path, || inode.file()?.flush()));
+        let flushed = inode.and_then(|inode| self.gate.flush(&inode.path, || inode.file()?.sync()));
         answer!(reply, flushed, |()| reply.ok());
     }
 
     fn fsyncdir(&self, _: &Request, number: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        let flush = || self.disk.flush_dir(&self.inodes.get(number)?.path);
+        let flush = || self.disk.sync_dir(&self.inodes.get(number)?.path);
         let flushed = self.inodes.get(number).and_then(|dir| self.gate.flush(&dir.path, flush));
         answer!(reply, flushed, |()| reply.ok());
     }

@@ -9,7 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use fuser::{FileAttr, FileType, INodeNo};
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use tidemark_disk::{Disk, FaultDisk, File, Mode, Stat};
+use tidemark_disk::{Disk, FaultDisk, File, OpenMode, Stat};
 
 /// A directory is reached by its path. A file is held open, since it may have many names or none.
 #[derive(Clone)]
@@ -43,7 +43,7 @@ impl Inodes {
     /// Counts one more reference by the kernel to whatever is at `path`.
     pub(super) fn look_up(&self, path: PathBuf) -> io::Result<FileAttr> {
         let stat = self.disk.stat(&path)?;
-        let file = (!stat.is_dir).then(|| self.disk.open(&path, Mode::Write)).transpose()?;
+        let file = (!stat.is_dir).then(|| self.disk.open(&path, OpenMode::Write)).transpose()?;
         let mut known = self.known.lock();
         let inode = Inode { path: path.into(), file, lookups: 0 };
         known.entry(INodeNo(stat.inode)).or_insert(inode).lookups += 1;

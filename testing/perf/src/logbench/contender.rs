@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use tidemark_log::{Config, Entry, Index, Log, Meta, Notice, Op, RealDisk, Ticket, Tier};
+use tidemark_log::{Config, Entry, Index, Log, Meta, Mode, Notice, Op, RealDisk, Ticket};
 
 use super::adapters::{open_raft, raft_rs};
 use super::traffic::payload_bytes;
@@ -125,7 +125,7 @@ impl Contender {
                 return Running::tidemark(config, false);
             }
             Self::TidemarkRelaxed => {
-                config.tier = Tier::Relaxed;
+                config.mode = Mode::Relaxed;
                 return Running::tidemark(config, true);
             }
             Self::RaftEngine => peers::raft_engine(peers::open_raft_engine(dir, true)?),
@@ -142,7 +142,7 @@ impl Contender {
 
 impl Running {
     fn tidemark(config: Config, trim: bool) -> Result<Self> {
-        let relaxed = config.tier == Tier::Relaxed;
+        let relaxed = config.mode == Mode::Relaxed;
         let found = Log::examine(Arc::new(RealDisk), config)?;
         let last = found.terms.last().index.0;
         let progress = Arc::new(Progress { last: last.into(), ..Progress::default() });
@@ -207,8 +207,10 @@ impl Running {
 
     pub fn trim(&mut self, through: u64, retain_bytes: u64) -> Result<()> {
         if let Inlet::Tidemark(tidemark) = &mut self.inlet {
-            tidemark.tickets =
-                tidemark.log.submit(Op::Trim { through: Index(through), retain_bytes })?.0;
+            tidemark.tickets = tidemark
+                .log
+                .submit(Op::TruncatePrefix { through: Index(through), retain_bytes })?
+                .0;
         }
         Ok(())
     }
@@ -223,7 +225,7 @@ impl Running {
     /// How many flushes there have been, those of the mark alone included.
     pub fn flushes(&self) -> u64 {
         match self.log().map(|log| log.stats()) {
-            Some(stats) => stats.flush_entries.count + stats.mark_flushes,
+            Some(stats) => stats.sync_entries.count + stats.mark_syncs,
             None => self.progress.steps.lock().len() as u64,
         }
     }

@@ -78,7 +78,7 @@ fn tear(dir: &Path) -> Result<()> {
     let mut log = found.accept_stepped(Meta::default())?;
     let full = log.stats().log_bytes + config.segment_size - (1 << 20);
     while log.stats().log_bytes < full {
-        log.step(Step::Flush);
+        log.step(Step::Sync);
         log.submit(Op::Append((next..next + 40).map(|index| traffic.entry(index)).collect()))?;
         log.step(Step::Write);
         next += 40;

@@ -6,7 +6,7 @@
 
 use std::fmt::Write;
 
-use tidemark_log::{Index, Tier};
+use tidemark_log::{Index, Mode};
 use tidemark_replica::{Member, Replica, Role, Space, Waiting};
 
 use crate::agenda::{TICK, Time};
@@ -92,7 +92,7 @@ impl World {
             };
             if self.machines.iter().any(|it| it.harmed)
                 || self.history.membership() != Some(&membership)
-                || (self.plan.tier == Tier::Relaxed && present.iter().any(doubts))
+                || (self.plan.tier == Mode::Relaxed && present.iter().any(doubts))
                 || self.is_torn_twice(present, voters.len())
             {
                 return Ok(());
@@ -243,7 +243,7 @@ impl World {
             _ => false,
         };
         // A relaxed entry can be on one disk only, if the others that had it lost power.
-        let destroyed = self.plan.tier == Tier::Relaxed
+        let destroyed = self.plan.tier == Mode::Relaxed
             && sound < voters().count()
             && self.rebuildable() < self.history.last_committed().index;
         // Torn writes call for another vote (rule 10), and the disks that could give it are gone.

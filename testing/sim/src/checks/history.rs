@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_kv::{Effects, MemoryState};
-use tidemark_log::{Entry, Index, Position, Term, Tier};
+use tidemark_log::{Entry, Index, Mode, Position, Term};
 use tidemark_replica::{DiskId, Kind, Loss, Member, Membership};
 
 use crate::agenda::Time;
@@ -31,7 +31,7 @@ pub struct Record {
 }
 
 pub struct History {
-    tier: Tier,
+    tier: Mode,
     records: BTreeMap<Position, Record>,
     committed: Vec<Position>,
     /// Committed entries that were lost, by index.
@@ -47,7 +47,7 @@ pub struct History {
 }
 
 impl History {
-    pub fn new(tier: Tier) -> Self {
+    pub fn new(tier: Mode) -> Self {
         let root = Record {
             entry: Entry::default(),
             parent: Position::default(),
@@ -200,7 +200,7 @@ impl History {
 
     /// The disks that have held an entry as the tier demands for an acknowledgement.
     pub fn holders<'a>(&self, record: &'a Record) -> &'a [DiskId] {
-        if self.tier == Tier::Strict { &record.durable } else { &record.written }
+        if self.tier == Mode::Strict { &record.durable } else { &record.written }
     }
 
     pub fn note_possible_loss(&mut self, machine: usize, now: Time) {
@@ -260,7 +260,7 @@ impl History {
     fn extend_committed(&mut self, position: Position, first_membership: usize) -> Checked {
         let record = &self.records[&position];
         // How many of them must also have the mark shows only in whether an entry is ever lost.
-        let holders = if self.tier == Tier::Strict { &record.synced } else { &record.written };
+        let holders = if self.tier == Mode::Strict { &record.synced } else { &record.written };
         let backed = self.memberships[first_membership..].iter().any(|it| is_majority(it, holders));
         require!(backed, Majority, "{} was committed when only {holders:?} held it", At(position));
 
@@ -292,7 +292,7 @@ impl History {
             At(last)
         );
         note!("{what}");
-        require!(self.tier == Tier::Relaxed, Durability, "{what}");
+        require!(self.tier == Mode::Relaxed, Durability, "{what}");
         let membership = self.membership().expect("entries were committed");
         let flushed = is_majority(membership, &first.durable);
         require!(!flushed, Durability, "{what}, though {:?} had flushed the first", first.durable);

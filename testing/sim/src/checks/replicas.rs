@@ -1,6 +1,6 @@
 //! What is checked of a node each time it has done something.
 
-use tidemark_log::{Position, Term, Tier};
+use tidemark_log::{Mode, Position, Term};
 use tidemark_replica::{Loss, Member, Rejoin, Replica};
 
 use crate::coverage::CoverageMark;
@@ -88,7 +88,7 @@ impl World {
     /// torn write: the entry committed early, and each voter that synced it was harmed and lost it.
     fn is_every_copy_destroyed(&self, leader: &Process) -> bool {
         let missing = self.history.first_missing(leader.last);
-        let Some(record) = missing.filter(|_| self.plan.tier == Tier::Strict) else { return false };
+        let Some(record) = missing.filter(|_| self.plan.tier == Mode::Strict) else { return false };
         let position = record.entry.position();
         let has_lost_it = |voter: &&Member| {
             let machine = number_of(&voter.name);
@@ -113,7 +113,7 @@ impl World {
             .membership()
             .is_some_and(|latest| latest.member(replica.identity().disk).is_none());
         // Only a relaxed cluster can contradict what it has committed.
-        let diverged = (self.plan.tier, rejoin) == (Tier::Relaxed, Rejoin::Wipe)
+        let diverged = (self.plan.tier, rejoin) == (Mode::Relaxed, Rejoin::Wipe)
             && [replica.committed(), process.applier.state.position()]
                 .into_iter()
                 .any(|position| self.history.is_contested(position));

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use tidemark_core::{Output, PeerMessage};
 use tidemark_disk::{DirImage, Disk, Restore};
-use tidemark_log::{Error, FaultDisk, Index, Inspection, Log, Meta, Position, Term, Tier};
+use tidemark_log::{Error, FaultDisk, Index, Inspection, Log, Meta, Mode, Position, Term};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{DiskId, Identity, Pledge};
 
@@ -139,7 +139,7 @@ impl World {
     pub fn lose_power(&mut self, machine: usize, unflushed: bool) {
         let disk = &mut self.machines[machine].disk;
         disk.set_garbling(self.rng.bool());
-        if !unflushed || self.plan.tier == Tier::Strict {
+        if !unflushed || self.plan.tier == Mode::Strict {
             return disk.power_loss();
         }
         let outcomes =

@@ -6,7 +6,7 @@
 
 use fastrand::Rng;
 use tidemark_disk::{Fault as IoFault, Restore};
-use tidemark_log::Tier;
+use tidemark_log::Mode;
 
 use crate::agenda::{TICK, Time};
 use crate::coverage::CoverageMark;
@@ -193,7 +193,7 @@ impl Nemesis {
 
     /// Makes a machine lose the end of its log.
     fn forget(&mut self, world: &mut World, delay: Time, machine: usize, down: Time) {
-        if world.plan.tier == Tier::Relaxed && self.rng.u8(..4) != 0 {
+        if world.plan.tier == Mode::Relaxed && self.rng.u8(..4) != 0 {
             return world.inflict_after(delay, Fault::Stop { machine, how: Stop::PowerLoss, down });
         }
         let harm =
@@ -251,14 +251,14 @@ impl Nemesis {
 
     fn degrade_disk(&mut self, world: &mut World) {
         let (machine, lasts) = (self.victim(world), self.span());
-        let what = pick(&mut self.rng, [IoFault::Write, IoFault::Flush]);
+        let what = pick(&mut self.rng, [IoFault::Write, IoFault::Sync]);
         let fault = match self.rng.u8(..6) {
             4 => Fault::HungSync { machine, lasts },
             5 if lasts.is_multiple_of(2) => Fault::HungStateDisk { machine, lasts },
             5 => Fault::HungState { machine, lasts },
             0 => Fault::SlowDisk { machine, step: 6 * TICK, lasts },
             1 => Fault::SlowDisk { machine, step: 10_000 * TICK, lasts },
-            _ if world.plan.tier == Tier::Relaxed && !self.may_damage(world, machine) => return,
+            _ if world.plan.tier == Mode::Relaxed && !self.may_damage(world, machine) => return,
             2 => Fault::FullDisk { machine, lasts },
             _ => Fault::FailingDisk { machine, what, after: self.rng.u64(..10), lasts },
         };

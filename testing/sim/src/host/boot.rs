@@ -198,11 +198,11 @@ impl World {
     pub fn stop(&mut self, machine: usize, mut how: Stop) -> Checked {
         let mut process = self.machines[machine].process.take();
         if let Some(process) = process.as_mut().filter(|_| how == Stop::PowerLoss)
-            && process.log.flush_is_due()
+            && process.log.sync_is_due()
         {
             // The power fails in the middle of that flush, with the mark's block written as well.
             self.machines[machine].disk.halt_after(1);
-            process.log.step(Step::Flush);
+            process.log.step(Step::Sync);
         }
         let progress = process.as_ref().map(|it| it.core.replica().progress());
         let unflushed = progress.is_some_and(|it| it.written > it.durable);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tidemark_log::{Error, Index, Notice, Op, Position, Step, Ticket, Tier};
+use tidemark_log::{Error, Index, Mode, Notice, Op, Position, Step, Ticket};
 use tidemark_replica::Kind;
 
 use crate::agenda::{Latency, TICK};
@@ -14,7 +14,7 @@ use crate::trace::{At, detail, note};
 use crate::violation::{Checked, broken, require};
 use crate::world::World;
 
-const STEPS: [Step; 4] = [Step::Write, Step::Flush, Step::Mark, Step::Background];
+const STEPS: [Step; 4] = [Step::Write, Step::Sync, Step::Mark, Step::Background];
 
 /// What an operation of the log makes true once it is done.
 enum Submitted {
@@ -54,7 +54,7 @@ impl World {
                 detail!("appends {} to {}", At(entries[0].position()), At(process.last));
                 outcome = Some(Submitted::Entries(process.last));
             }
-            Op::Cut { from } => {
+            Op::TruncateSuffix { from } => {
                 note!("cuts its log from {from} on; it ended at {}", At(process.last));
                 process.last = self.history.ancestor(process.last, *from - 1);
                 self.see(machine, CoverageMark::SuffixTruncated);
@@ -99,7 +99,7 @@ impl World {
                 left => self.rng.u64(..=slow_max).min(left),
             };
             let delay = slowness + self.latency.disk.draw(&mut self.rng);
-            if step != Step::Flush || process.log.flush_is_due() {
+            if step != Step::Sync || process.log.sync_is_due() {
                 process.log_threads.stepping[step as usize] = true;
                 // The mark waits for a lull.
                 let waits = step == Step::Mark && !process.log.mark_is_due();
@@ -121,7 +121,7 @@ impl World {
                 Notice::Written { ticket } => self.note_done(process, *ticket, false),
                 Notice::Synced { ticket } => self.note_synced(process, *ticket),
                 Notice::Durable { ticket } => self.note_done(process, *ticket, true),
-                Notice::Trimmed { base } => {
+                Notice::PrefixTruncated { base } => {
                     detail!("trims its log through {}", At(*base));
                     self.see(machine, CoverageMark::PrefixTruncated);
                 }
@@ -147,7 +147,7 @@ impl World {
             return Ok(if self.rng.bool() { Stop::PowerLoss } else { Stop::Kill });
         }
         require!(it.failing_until > 0, NoCrash, "n{machine}'s log failed on a sound disk: {error}");
-        if self.plan.tier == Tier::Relaxed {
+        if self.plan.tier == Mode::Relaxed {
             // A failed flush may have dropped what was acknowledged.
             it.harmed = true;
             self.history.note_possible_loss(machine, now);

@@ -140,7 +140,7 @@ impl World {
     pub fn run(&mut self, machine: usize, mut work: Work) -> Checked {
         let it = &self.machines[machine];
         let hangs_until = match work {
-            Work::Log(Step::Flush) | Work::FlushTimer => it.flushes_from.max(it.writes_from),
+            Work::Log(Step::Sync) | Work::FlushTimer => it.flushes_from.max(it.writes_from),
             Work::Log(_) => it.writes_from,
             Work::State(Chore::Apply) => it.applies_from,
             Work::State(Chore::Flushed(_)) | Work::Prefetch(_) | Work::Draft(_) | Work::Read(_) => {
@@ -205,7 +205,7 @@ impl World {
             }
             Work::FlushTimer => {
                 process.log_threads.timing = false;
-                return self.step_log(process, Step::Flush);
+                return self.step_log(process, Step::Sync);
             }
             Work::Notice => {
                 let notice =

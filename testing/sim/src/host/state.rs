@@ -265,7 +265,9 @@ impl World {
 
     fn retry_apply(&mut self, process: &mut Process, error: &Error) {
         let blocked = match *error {
-            Error::Trimmed { base, .. } => Some(Report::Blocked { need: base.index, rot: false }),
+            Error::PrefixTruncated { base, .. } => {
+                Some(Report::Blocked { need: base.index, rot: false })
+            }
             Error::Damaged { through, .. } => Some(Report::Blocked { need: through, rot: true }),
             _ => None,
         };

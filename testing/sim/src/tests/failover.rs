@@ -1,7 +1,7 @@
 //! How long a cluster is without a leader when the last one falls silent.
 
 use tidemark_core::{Failure, Operation};
-use tidemark_log::{Index, Tier};
+use tidemark_log::{Index, Mode};
 
 use crate::agenda::{Latency, TICK, Time};
 use crate::checks::calls::RequestKind;
@@ -15,7 +15,7 @@ const PAUSE_MAX: Time = 24 * TICK;
 
 /// A cluster in fair weather, all caught up, with no clients but the test's.
 fn settled(initial_members: usize, seed: u64) -> Checked<World> {
-    let mut world = World::new(Plan { seed, ..Plan::plain(Tier::Strict, initial_members) });
+    let mut world = World::new(Plan { seed, ..Plan::plain(Mode::Strict, initial_members) });
     world.loaded = false;
     world.until("the cluster is founded", |it| it.has_caught_up(Index(2)))?;
     world.run_for(20 * TICK)?;

@@ -2,7 +2,7 @@
 
 use tidemark_core::Failure;
 use tidemark_kv::Refusal;
-use tidemark_log::Tier::Strict;
+use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Space, Waiting};
 

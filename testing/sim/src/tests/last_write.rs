@@ -1,7 +1,7 @@
 //! The power fails just after a write is acknowledged, and that write is damaged as well (rule 10).
 
 use tidemark_log::Index;
-use tidemark_log::Tier::Strict;
+use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
 
 use super::mutants::needs;
@@ -209,7 +209,7 @@ fn bare_majority_waits(seed: u64, tears: bool, in_unison: bool) -> Checked<bool>
     world.loaded = false;
     world.until("the cluster is founded", |it| it.history.last_committed().index.0 >= 2)?;
     let is_syncing = |world: &World, machine: usize| {
-        world.machines[machine].process.as_ref().is_some_and(|it| it.log.flush_is_due())
+        world.machines[machine].process.as_ref().is_some_and(|it| it.log.sync_is_due())
     };
     let (leader, loaded_until) = (world.leader_first::<5>()[0], world.now() + TICK / 2);
     let mut next_write = world.now();

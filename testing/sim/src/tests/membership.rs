@@ -2,7 +2,7 @@
 
 use tidemark_core::{Operation, PeerMessage};
 use tidemark_disk::Restore;
-use tidemark_log::Tier::{Relaxed, Strict};
+use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Change, Pledge};
 

@@ -1,7 +1,7 @@
 //! Taking out any one rule breaks a promise. Random seeds show that for most. Where they need
 //! thousands of runs, a story does, which keeps every promise as long as the rule stays.
 
-use tidemark_log::Tier::{Relaxed, Strict};
+use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
 
 use super::scenario::{A_WHILE, Scenario, breaks, ends_in, heals};

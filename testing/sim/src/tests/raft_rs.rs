@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use tidemark_core::PeerMessage;
-use tidemark_log::Tier::Strict;
+use tidemark_log::Mode::Strict;
 
 use super::scenario::{A_WHILE, LONG, heals};
 use crate::agenda::TICK;

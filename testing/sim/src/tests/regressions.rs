@@ -3,7 +3,7 @@
 use tidemark_core::{Failure, Operation};
 use tidemark_disk::Restore;
 use tidemark_log::Index;
-use tidemark_log::Tier::{Relaxed, Strict};
+use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_replica::{Change, Pledge, Waiting};
 
 use super::mutants::lazy;

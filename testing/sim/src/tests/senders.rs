@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use tidemark_core::{Failure, PeerMessage};
+use tidemark_log::Mode::Strict;
 use tidemark_log::Position;
-use tidemark_log::Tier::Strict;
 use tidemark_replica::Replica;
 
 use super::scenario::{A_WHILE, heals};

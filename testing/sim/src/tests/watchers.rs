@@ -1,6 +1,6 @@
 //! What watchers are shown, and when they are sent away. Every other run checks their events too.
 
-use tidemark_log::Tier::Strict;
+use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
 use tidemark_replica::{WatchLimit, WatchRefusal};
 

@@ -93,13 +93,13 @@ async fn crash_anywhere_keeps_all_that_was_acknowledged() {
 }
 
 #[tokio::test]
-async fn failed_flush_fails_the_append_and_all_after_it() {
+async fn failed_sync_fails_the_append_and_all_after_it() {
     let disk = new_disk(1);
     let mut store = open_sound(&disk, Start::New);
     store.blocking_append([entry(1, 0)]).await.unwrap();
-    disk.set_failing(Fault::Flush, true);
+    disk.set_failing(Fault::Sync, true);
     store.blocking_append([entry(1, 1)]).await.unwrap_err();
-    disk.set_failing(Fault::Flush, false);
+    disk.set_failing(Fault::Sync, false);
     store.save_vote(&Vote::new(2, 1)).await.unwrap_err();
 }
 

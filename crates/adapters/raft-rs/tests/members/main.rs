@@ -155,12 +155,12 @@ fn accepting_the_loss_lets_a_stuck_cluster_elect() {
 }
 
 #[test]
-fn failed_flush_stops_the_node_and_acknowledges_nothing() {
+fn failed_sync_stops_the_node_and_acknowledges_nothing() {
     let mut cluster = Cluster::new(1);
     cluster.elect(0);
     cluster.node(0).raw_mut().propose(Vec::new(), b"a".into()).unwrap();
     cluster.turn();
-    cluster.members[1].disk.set_failing(tidemark_disk::Fault::Flush, true);
+    cluster.members[1].disk.set_failing(tidemark_disk::Fault::Sync, true);
     let append = cluster.network.iter().find(|message| message.to == 2).unwrap().clone();
     cluster.node(1).step(append).unwrap();
     while let Ok(output) = cluster.node(1).poll() {

@@ -172,7 +172,7 @@ impl<R: FnMut(Report)> Worker<R> {
                 return self.apply(&entries);
             }
             Err(Error::NotThere { .. }) => RETRY_UNWRITTEN,
-            Err(Error::Trimmed { base, .. }) => self.block(base.index, false),
+            Err(Error::PrefixTruncated { base, .. }) => self.block(base.index, false),
             Err(Error::Damaged { through, .. }) => self.block(through, true),
             Err(error) => {
                 tracing::warn!(%error, "cannot read the log to apply it; trying again");

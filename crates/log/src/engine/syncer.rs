@@ -1,21 +1,21 @@
 //! Makes written entries durable, and keeps the mark on disk.
 //!
-//! The mark must never claim more than is durable, so it cannot share a flush with the entries that
-//! it describes. It rides on the next one instead, in the first blocks of the same file: one flush
-//! then serves both. When no entries follow, it gets a flush of its own.
+//! The mark must never claim more than is durable, so it cannot share a sync with the entries that
+//! it describes. It rides on the next one instead, in the first blocks of the same file: one sync
+//! then serves both. When no entries follow, it gets a sync of its own.
 //!
 //! The log reports entries as durable only once the mark covers them. Without the mark,
-//! damage to the last flush would look like a write that the power cut short. After their own flush
-//! it reports them as synced, since that flush also records how far it meant to go: the intent.
+//! damage to the last sync would look like a write that the power cut short. After their own sync
+//! it reports them as synced, since that sync also records how far it meant to go: the intent.
 
 use std::sync::Arc;
 
 use super::Engine;
 use super::spare::SegmentFile;
 use crate::format::head::{self, MarkBlock};
-use crate::{Notice, Position, Result, Ticket, Tier};
+use crate::{Mode, Notice, Position, Result, Ticket};
 
-/// What one flush makes durable.
+/// What one sync makes durable.
 #[derive(Debug, Default)]
 pub(crate) struct Batch {
     files: Vec<Arc<SegmentFile>>,
@@ -23,7 +23,7 @@ pub(crate) struct Batch {
     pub ticket: Ticket,
     pub entries: u64,
     pub bytes: u64,
-    /// The host asked for this flush, so its mark must not wait for a timer.
+    /// The host asked for this sync, so its mark must not wait for a timer.
     pub is_urgent: bool,
 }
 
@@ -44,14 +44,14 @@ impl Batch {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Flusher {
+pub(crate) struct Syncer {
     /// The segment with the last durable entry, while it is open.
     marked: Option<Arc<SegmentFile>>,
     /// What its two blocks say.
     blocks: [MarkBlock; 2],
     /// The older of them, which is written next.
     older: usize,
-    /// The last entry that has been flushed.
+    /// The last entry that has been synced.
     durable: Position,
     /// The last operation that is synced and waits for the mark.
     unmarked: Option<Ticket>,
@@ -59,26 +59,26 @@ pub(crate) struct Flusher {
     is_urgent: bool,
 }
 
-impl Flusher {
-    /// Flushes what was handed over.
-    pub fn flush(&mut self, engine: &Engine) -> Result<()> {
+impl Syncer {
+    /// Syncs what was handed over.
+    pub fn sync(&mut self, engine: &Engine) -> Result<()> {
         // Another thread may have taken it, and failed.
         engine.check_running()?;
-        self.take(engine).map_or(Ok(()), |batch| self.flush_batch(engine, &batch).map(drop))
+        self.take(engine).map_or(Ok(()), |batch| self.sync_batch(engine, &batch).map(drop))
     }
 
-    /// The first half of a flush. The lock must be held until the second is done.
+    /// The first half of a sync. The lock must be held until the second is done.
     #[expect(clippy::unused_self, reason = "it proves that the caller has the lock")]
     pub fn take(&mut self, engine: &Engine) -> Option<Batch> {
         engine.handed_over.lock().take()
     }
 
-    /// The second half. It says whether there were entries to flush.
-    pub fn flush_batch(&mut self, engine: &Engine, batch: &Batch) -> Result<bool> {
+    /// The second half. It says whether there were entries to sync.
+    pub fn sync_batch(&mut self, engine: &Engine, batch: &Batch) -> Result<bool> {
         engine.guarded(|| {
             let has_entries = !batch.files.is_empty();
             if let Some(newest) = batch.files.last() {
-                self.flush_entries(engine, batch, newest)?;
+                self.sync_entries(engine, batch, newest)?;
                 self.report_marked(engine);
             }
             if has_entries || self.unmarked.is_some() {
@@ -93,28 +93,30 @@ impl Flusher {
     }
 
     /// Whether a block is behind. At rest both are current, so that either may be damaged.
-    pub fn owes_mark(&self) -> bool {
+    pub fn mark_is_stale(&self) -> bool {
         self.marked.is_some() && self.blocks.iter().any(|block| block.mark != self.durable)
     }
 
-    /// Whether the mark should get a flush of its own at once, unless entries are about to follow.
+    /// Whether the mark should get a sync of its own at once, unless entries are about to follow.
     pub fn mark_is_urgent(&self) -> bool {
         self.is_urgent
     }
 
-    /// Brings the older block up to date, with a flush of its own.
-    pub fn flush_mark(&mut self, engine: &Engine) -> Result<()> {
-        let Some(file) = self.marked.clone().filter(|_| self.owes_mark()) else { return Ok(()) };
-        engine.stats.lock().mark_flushes += 1;
+    /// Brings the older block up to date, with a sync of its own.
+    pub fn sync_mark(&mut self, engine: &Engine) -> Result<()> {
+        let Some(file) = self.marked.clone().filter(|_| self.mark_is_stale()) else {
+            return Ok(());
+        };
+        engine.stats.lock().mark_syncs += 1;
         engine.guarded(|| {
             self.write_mark(&file, self.durable)?;
-            file.flush()?;
+            file.sync()?;
             self.report_marked(engine);
             Ok(())
         })
     }
 
-    /// Reports the operations that waited for the mark. A mark that covers the last flush must be
+    /// Reports the operations that waited for the mark. A mark that covers the last sync must be
     /// on the disk: in a segment, the list or the meta record.
     pub(super) fn report_marked(&mut self, engine: &Engine) {
         self.is_urgent = false;
@@ -128,7 +130,7 @@ impl Flusher {
         *self = Self::default();
     }
 
-    fn flush_entries(
+    fn sync_entries(
         &mut self,
         engine: &Engine,
         batch: &Batch,
@@ -141,19 +143,19 @@ impl Flusher {
         }
         self.write_mark(newest, batch.last)?;
         for file in &batch.files {
-            file.flush()?;
+            file.sync()?;
         }
         self.durable = batch.last;
-        if engine.config.tier == Tier::Strict {
+        if engine.config.mode == Mode::Strict {
             engine.runtime.lock().set_mark(batch.last)?;
         }
         let mut catalog = engine.catalog.lock();
         catalog.durable = batch.last;
-        catalog.calls_keeper |= catalog.sealable() > 0;
+        catalog.allocator_has_work |= catalog.sealable() > 0;
         drop(catalog);
         let mut stats = engine.stats.lock();
-        stats.flush_entries.record(batch.entries);
-        stats.flush_bytes.record(batch.bytes);
+        stats.sync_entries.record(batch.entries);
+        stats.sync_bytes.record(batch.bytes);
         Ok(())
     }
 

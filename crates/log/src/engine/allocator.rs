@@ -1,4 +1,4 @@
-//! The work that appends should not wait for. The keeper alone changes the list on disk.
+//! The work that appends should not wait for. The allocator alone changes the list on disk.
 //!
 //! - A segment is listed before its first entry is written.
 //! - It is sealed only when it is durable.
@@ -12,22 +12,22 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_disk::{AlignedBuf, Disk, Mode};
+use tidemark_disk::{AlignedBuf, Disk, OpenMode};
 
 use super::Engine;
 use super::spare::Spare;
 use crate::error::{Context, unless_shortage};
 use crate::format::list::Segment;
 use crate::format::{BLOCK, head};
-use crate::loan::is_lent;
-use crate::twin::Twin;
+use crate::mirrored::MirroredFile;
+use crate::shared_segment::is_shared;
 use crate::{Config, Error, Notice, Result, Terms, layout};
 
 /// One to move on to, and one more for while the list is being changed.
 const SPARES: usize = 2;
-/// A flush that arrives behind one piece hardly notices it.
+/// A sync that arrives behind one piece hardly notices it.
 const PIECE_BYTES: u64 = 128 << 10;
-/// Long enough for a writer that waits for the keeper's lock to get it.
+/// Long enough for a writer that waits for the allocator's lock to get it.
 const LIST_PAUSE: Duration = Duration::from_micros(100);
 /// Evicting a whole segment keeps a core in the kernel for 4 ms, and the writer may be woken on it.
 const EVICTION_BYTES: u64 = 256 << 10;
@@ -40,9 +40,9 @@ const DELETION_BYTES_QUIET: u64 = 16 << 20;
 /// This many entries in one such pause make a log busy.
 const BUSY_ENTRIES: u64 = 100;
 
-/// When the keeper wants its next step.
+/// When the allocator wants its next step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Pace {
+pub(crate) enum NextStep {
     /// When it is called.
     Idle,
     /// After this pause.
@@ -52,8 +52,8 @@ pub(crate) enum Pace {
 }
 
 #[derive(Debug)]
-pub(crate) struct Keeper {
-    list_files: Twin,
+pub(crate) struct SegmentAllocator {
+    list_files: MirroredFile,
     /// Files that no list names, as (length, number), the longest last.
     free: Vec<(u64, u64)>,
     next_number: u64,
@@ -73,8 +73,8 @@ pub(crate) struct Keeper {
     full_at_spare: Option<u64>,
 }
 
-impl Keeper {
-    pub fn new(list_files: Twin, mut free: Vec<(u64, u64)>, next_number: u64) -> Self {
+impl SegmentAllocator {
+    pub fn new(list_files: MirroredFile, mut free: Vec<(u64, u64)>, next_number: u64) -> Self {
         free.sort_unstable();
         let zeroes = AlignedBuf::zeroed(PIECE_BYTES as usize);
         Self {
@@ -92,26 +92,26 @@ impl Keeper {
     }
 
     /// Does the most urgent piece of work.
-    pub fn step(&mut self, engine: &Engine) -> Result<Pace> {
+    pub fn step(&mut self, engine: &Engine) -> Result<NextStep> {
         self.shortage = None;
         engine.guarded(|| {
-            let pace = if self.closed {
-                Pace::Idle
+            let next_step = if self.closed {
+                NextStep::Idle
             } else if self.update_list(engine)? {
-                Pace::After(LIST_PAUSE)
+                NextStep::After(LIST_PAUSE)
             } else if self.evict(engine) {
-                Pace::After(EVICTION_PAUSE)
+                NextStep::After(EVICTION_PAUSE)
             } else if let Some(pause) = self.prepare(engine)? {
-                Pace::After(pause)
+                NextStep::After(pause)
             } else if let Some(pause) = self.delete(engine)? {
-                Pace::After(pause)
+                NextStep::After(pause)
             } else if self.shortage.is_some() {
-                Pace::Postponed
+                NextStep::Postponed
             } else {
-                Pace::Idle
+                NextStep::Idle
             };
             engine.catalog.lock().free_bytes = self.free.iter().map(|(len, _)| len).sum();
-            Ok(pace)
+            Ok(next_step)
         })
     }
 
@@ -194,7 +194,7 @@ impl Keeper {
             catalog.durable = end;
             catalog.epoch += 1;
             catalog.trim = catalog.trim.map(|(through, bytes)| (through.min(end.index), bytes));
-            let list = catalog.to_list(engine.config.tier);
+            let list = catalog.to_list(engine.config.mode);
             drop(catalog);
             self.list_files.save(&list.encode())?;
             self.set_free(&dropped);
@@ -207,7 +207,7 @@ impl Keeper {
         engine.guarded(|| {
             let open = engine.catalog.lock().open.len();
             self.seal(engine, open)?;
-            let mut list = engine.catalog.lock().to_list(engine.config.tier);
+            let mut list = engine.catalog.lock().to_list(engine.config.mode);
             (list.closed, self.closed) = (true, true);
             list.open.clear();
             self.list_files.save(&list.encode())
@@ -236,21 +236,21 @@ impl Keeper {
         let trimmable = if queue.rewinds == 0 { catalog.trimmable() } else { 0 };
         let dropped: VecDeque<Segment> = catalog.sealed.drain(..trimmable).collect();
         if let Some(last) = dropped.back() {
-            catalog.terms.trim(last.last);
-            queue.terms.trim(last.last);
+            catalog.terms.truncate_prefix(last.last);
+            queue.terms.truncate_prefix(last.last);
         }
         drop(queue);
         if spare.is_none() && sealable == 0 && dropped.is_empty() {
             return Ok(false);
         }
-        let mut list = catalog.to_list(engine.config.tier);
+        let mut list = catalog.to_list(engine.config.mode);
         drop(catalog);
         list.open.extend(spare.iter().map(|spare| spare.file.id));
         self.list_files.save(&list.encode())?;
 
         engine.catalog.lock().spares.extend(spare.map(Arc::new));
         if !dropped.is_empty() {
-            engine.notify(Notice::Trimmed { base: list.terms.base() });
+            engine.notify(Notice::PrefixTruncated { base: list.terms.base() });
             self.set_free(&dropped);
         }
         Ok(true)
@@ -292,7 +292,7 @@ impl Keeper {
     fn pop_free(&mut self, engine: &Engine) -> Result<Option<u64>> {
         while let Some((_, number)) = self.free.pop() {
             let path = layout::segment_path(&engine.config.dir, number);
-            if !is_lent(&*engine.disk, &path) {
+            if !is_shared(&*engine.disk, &path) {
                 return Ok(Some(number));
             }
             ignore_missing(engine.disk.remove_file(&path)).context("delete", &path)?;
@@ -301,7 +301,7 @@ impl Keeper {
     }
 
     /// Writes the indexes of the first `count` open segments, and seals them in memory. An index
-    /// needs no flush: one that a power loss takes is rebuilt.
+    /// needs no sync: one that a power loss takes is rebuilt.
     fn seal(&mut self, engine: &Engine, count: usize) -> Result<()> {
         for _ in 0..count {
             let open = engine.catalog.lock().open[0].clone();
@@ -329,7 +329,8 @@ impl Keeper {
         // The further behind, the larger the piece.
         *end = end.saturating_sub(EVICTION_BYTES * excess);
         // Only advice, and the file may be gone by now.
-        let file = engine.disk.open(&layout::segment_path(&engine.config.dir, *number), Mode::Read);
+        let file =
+            engine.disk.open(&layout::segment_path(&engine.config.dir, *number), OpenMode::Read);
         let _ = file.and_then(|file| file.evict_from(*end));
         if *end == 0 {
             self.cached.pop_front();
@@ -380,9 +381,9 @@ impl Keeper {
             durable.abs_diff(std::mem::replace(&mut self.deleted_at, durable)) >= BUSY_ENTRIES;
         *len = len.saturating_sub(if busy { DELETION_BYTES_BUSY } else { DELETION_BYTES_QUIET });
         // Removing one name of several frees nothing, and so stalls nothing.
-        let lent = is_lent(&*engine.disk, &path);
+        let lent = is_shared(&*engine.disk, &path);
         let deleted = if *len > 0 && !lent && !is_urgent {
-            engine.disk.open(&path, Mode::Write).and_then(|file| file.set_len(*len))
+            engine.disk.open(&path, OpenMode::Write).and_then(|file| file.set_len(*len))
         } else {
             self.free.remove(0);
             engine.disk.remove_file(&path)
@@ -397,9 +398,9 @@ fn take_spent(disk: &dyn Disk, config: &Config, number: u64) -> Result<()> {
     let Some(dir) = &config.spent_dir else { return Ok(()) };
     let to = layout::segment_path(&config.dir, number);
     let mut spent = disk.list(dir).unwrap_or_default().into_iter().map(|name| dir.join(name));
-    if spent.any(|from| !is_lent(disk, &from) && disk.rename(&from, &to).is_ok()) {
+    if spent.any(|from| !is_shared(disk, &from) && disk.rename(&from, &to).is_ok()) {
         // If a power loss brings the old name back as well, the file counts as lent.
-        disk.flush_dir(&config.dir).context("flush", &config.dir)?;
+        disk.sync_dir(&config.dir).context("sync", &config.dir)?;
     }
     Ok(())
 }
@@ -408,11 +409,11 @@ fn take_spent(disk: &dyn Disk, config: &Config, number: u64) -> Result<()> {
 /// cut would hold on to a whole segment's space.
 pub(crate) fn shorten(disk: &dyn Disk, config: &Config, segment: &Segment) -> Result<()> {
     let path = layout::segment_path(&config.dir, segment.id.number);
-    if is_lent(disk, &path) {
+    if is_shared(disk, &path) {
         return Ok(());
     }
     let len = segment.end.next_multiple_of(BLOCK);
-    let shortened = disk.open(&path, Mode::Write).and_then(|file| {
+    let shortened = disk.open(&path, OpenMode::Write).and_then(|file| {
         if file.stat()?.len > len + config.segment_size / 8 { file.set_len(len) } else { Ok(()) }
     });
     unless_shortage(ignore_missing(shortened).context("shorten", &path)).map(drop)

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::BufMut;
-use tidemark_disk::{Disk, File, Mode, Stat};
+use tidemark_disk::{Disk, File, OpenMode, Stat};
 
 use crate::error::{Context, unless_shortage};
 use crate::format::BLOCK;
@@ -30,24 +30,24 @@ const PREFIX_BYTES: usize = 24;
 
 /// How a file that was left by an earlier process is read.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Look {
-    /// To trust it. It is flushed, because a killed process leaves bytes that are written and not
-    /// durable. Then it is evicted, because a failed flush leaves bytes that never will be.
-    Settle,
+pub(crate) enum Access {
+    /// To trust it. It is synced, because a killed process leaves bytes that are written and not
+    /// durable. Then it is evicted, because a failed sync leaves bytes that never will be.
+    Recover,
     /// To describe it. Nothing is touched, and what cannot be read counts as damaged.
-    Peek,
+    Inspect,
 }
 
-impl Look {
+impl Access {
     /// Opens a file, if it is there.
     pub fn open(self, disk: &dyn Disk, path: &Path) -> Result<Option<Arc<dyn File>>> {
-        let file = match disk.open(path, Mode::Read) {
+        let file = match disk.open(path, OpenMode::Read) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            Err(_) if self == Self::Peek => return Ok(None),
+            Err(_) if self == Self::Inspect => return Ok(None),
             opened => opened.context("open", path)?,
         };
-        if self == Self::Settle {
-            file.flush().context("flush", path)?;
+        if self == Self::Recover {
+            file.sync().context("sync", path)?;
             file.evict().context("evict", path)?;
         }
         Ok(Some(file))
@@ -56,19 +56,19 @@ impl Look {
     /// Passes on the outcome of a read. An I/O error may pass, so it never justifies a repair.
     pub fn read<T: Default>(self, outcome: io::Result<T>, path: &Path) -> Result<T> {
         match self {
-            Self::Settle => outcome.context("read", path),
-            Self::Peek => Ok(outcome.unwrap_or_default()),
+            Self::Recover => outcome.context("read", path),
+            Self::Inspect => Ok(outcome.unwrap_or_default()),
         }
     }
 }
 
 #[derive(Debug)]
-pub(crate) struct Twin {
+pub(crate) struct MirroredFile {
     disk: Arc<dyn Disk>,
     dir: PathBuf,
     magic: Magic,
     /// In the order in which they are written.
-    copies: [Side; 2],
+    copies: [MirrorCopy; 2],
     /// How often the record has been saved.
     pub saves: u64,
     /// Some copy is readable, and none is the file that it was written to.
@@ -76,7 +76,7 @@ pub(crate) struct Twin {
 }
 
 #[derive(Debug)]
-struct Side {
+struct MirrorCopy {
     path: PathBuf,
     file: Option<(Arc<dyn File>, Stat)>,
 }
@@ -87,18 +87,18 @@ struct Reading<T> {
     record: T,
 }
 
-impl Twin {
+impl MirroredFile {
     /// Reads the newest valid copy, if there is one.
     pub fn read<T>(
         disk: &Arc<dyn Disk>,
         dir: &Path,
         (names, magic): ([&str; 2], Magic),
-        look: Look,
+        access: Access,
         decode: fn(Fields<'_>) -> Option<T>,
     ) -> Result<(Self, Option<T>)> {
-        let mut twin = Self::new(disk, dir, (names, magic));
-        let read = |side: &Side| read_copy(&**disk, &side.path, magic, look, decode);
-        let mut readings = match [read(&twin.copies[0]), read(&twin.copies[1])] {
+        let mut mirrored = Self::new(disk, dir, (names, magic));
+        let read = |side: &MirrorCopy| read_copy(&**disk, &side.path, magic, access, decode);
+        let mut readings = match [read(&mirrored.copies[0]), read(&mirrored.copies[1])] {
             // A bad sector in one copy is what the other is for. With no other, it may yet pass.
             [good @ Ok(Some(_)), Err(Error::Io { action: "read", .. })] => [good?, None],
             [Err(Error::Io { action: "read", .. }), good @ Ok(Some(_))] => [None, good?],
@@ -106,18 +106,18 @@ impl Twin {
         };
         let saves = readings.each_ref().map(|reading| reading.as_ref().map(|r| r.saves));
         if saves[0] > saves[1] {
-            twin.copies.reverse();
+            mirrored.copies.reverse();
             readings.reverse();
         }
-        twin.moved = readings[1].is_some() && readings.iter().flatten().all(|r| !r.same_file);
+        mirrored.moved = readings[1].is_some() && readings.iter().flatten().all(|r| !r.same_file);
         let [_, newest] = readings;
-        twin.saves = newest.as_ref().map_or(0, |reading| reading.saves);
-        Ok((twin, newest.map(|reading| reading.record)))
+        mirrored.saves = newest.as_ref().map_or(0, |reading| reading.saves);
+        Ok((mirrored, newest.map(|reading| reading.record)))
     }
 
     /// A record that has never been saved.
     pub fn new(disk: &Arc<dyn Disk>, dir: &Path, (names, magic): ([&str; 2], Magic)) -> Self {
-        let copies = names.map(|name| Side { path: dir.join(name), file: None });
+        let copies = names.map(|name| MirrorCopy { path: dir.join(name), file: None });
         Self { disk: disk.clone(), dir: dir.to_owned(), magic, copies, saves: 0, moved: false }
     }
 
@@ -128,7 +128,7 @@ impl Twin {
             let path = &self.copies[side].path;
             let (file, stat) = match &self.copies[side].file {
                 Some(open) => open.clone(),
-                None => match self.open(path, Mode::Write) {
+                None => match self.open(path, OpenMode::Write) {
                     Err(error) if error.kind() == io::ErrorKind::NotFound => {
                         self.copies[side].file = Some(self.create(path, record)?);
                         continue;
@@ -137,7 +137,7 @@ impl Twin {
                 },
             };
             file.write_at(0, &self.encode(stat, record)).context("write", path)?;
-            file.flush().context("flush", path)?;
+            file.sync().context("sync", path)?;
             self.copies[side].file = Some((file, stat));
         }
         unless_shortage(self.reserve(record.len() + BLOCK as usize)).map(drop)
@@ -147,7 +147,7 @@ impl Twin {
     /// touches no block of the record, so unlike a save it can be repeated after a failure.
     pub fn reserve(&mut self, record_bytes: usize) -> Result<()> {
         let len = ((frame::OVERHEAD + PREFIX_BYTES + record_bytes) as u64).next_multiple_of(BLOCK);
-        for Side { path, file } in &mut self.copies {
+        for MirrorCopy { path, file } in &mut self.copies {
             let Some((file, stat)) = file.as_mut().filter(|(_, stat)| stat.len < len) else {
                 continue;
             };
@@ -162,15 +162,15 @@ impl Twin {
 
     fn create(&self, path: &Path, record: &[u8]) -> Result<(Arc<dyn File>, Stat)> {
         let temporary = self.dir.join(TEMPORARY);
-        let (file, stat) = self.open(&temporary, Mode::Create).context("create", &temporary)?;
+        let (file, stat) = self.open(&temporary, OpenMode::Create).context("create", &temporary)?;
         file.write_at(0, &self.encode(stat, record)).context("write", &temporary)?;
-        file.flush().context("flush", &temporary)?;
+        file.sync().context("sync", &temporary)?;
         self.disk.rename(&temporary, path).context("create", path)?;
-        self.disk.flush_dir(&self.dir).context("flush", &self.dir)?;
+        self.disk.sync_dir(&self.dir).context("sync", &self.dir)?;
         Ok((file, stat))
     }
 
-    fn open(&self, path: &Path, mode: Mode) -> io::Result<(Arc<dyn File>, Stat)> {
+    fn open(&self, path: &Path, mode: OpenMode) -> io::Result<(Arc<dyn File>, Stat)> {
         let file = self.disk.open(path, mode)?;
         let stat = file.stat()?;
         Ok((file, stat))
@@ -183,7 +183,7 @@ impl Twin {
             body.put_u64_le(stat.birth_ns.unwrap_or(0));
             body.put_slice(record);
         });
-        // The length then seldom changes, and a flush need not wait for the file system's journal.
+        // The length then seldom changes, and a sync need not wait for the file system's journal.
         bytes.resize(bytes.len().next_multiple_of(BLOCK as usize), 0);
         bytes
     }
@@ -193,13 +193,13 @@ fn read_copy<T>(
     disk: &dyn Disk,
     path: &Path,
     magic: Magic,
-    look: Look,
+    access: Access,
     decode: fn(Fields<'_>) -> Option<T>,
 ) -> Result<Option<Reading<T>>> {
-    let Some(file) = look.open(disk, path)? else { return Ok(None) };
-    let Some(stat) = look.read(file.stat().map(Some), path)? else { return Ok(None) };
+    let Some(file) = access.open(disk, path)? else { return Ok(None) };
+    let Some(stat) = access.read(file.stat().map(Some), path)? else { return Ok(None) };
     let mut bytes = vec![0; stat.len.min(FILE_LEN_MAX) as usize];
-    let len = look.read(file.read_at(0, &mut bytes), path)?;
+    let len = access.read(file.read_at(0, &mut bytes), path)?;
     let reading = |mut fields: Fields<'_>| {
         let (saves, inode, birth_ns) = (fields.counter()?, fields.u64()?, fields.u64()?);
         let same_birth = birth_ns == 0 || stat.birth_ns.is_none_or(|now| now == birth_ns);

@@ -7,23 +7,23 @@ use crate::mutex::Mutex;
 
 /// Wakes one thread. A ring that finds it awake ends its next wait at once.
 #[derive(Debug, Default)]
-pub(crate) struct Bell {
-    state: Mutex<BellState>,
+pub(crate) struct Notify {
+    state: Mutex<NotifyState>,
     condvar: Condvar,
 }
 
 #[derive(Debug, Default)]
-struct BellState {
-    rung: bool,
+struct NotifyState {
+    notified: bool,
     asleep: bool,
 }
 
-const UNPOISONED: &str = "nothing can panic under a bell's lock";
+const UNPOISONED: &str = "nothing can panic under a wakeup's lock";
 
-impl Bell {
-    pub fn ring(&self) {
+impl Notify {
+    pub fn notify(&self) {
         let mut state = self.state.lock();
-        state.rung = true;
+        state.notified = true;
         // Waking costs a system call, and under load nobody is asleep.
         if std::mem::take(&mut state.asleep) {
             drop(state);
@@ -34,11 +34,11 @@ impl Bell {
     pub fn wait(&self, deadline: Option<Instant>) {
         let mut state = self.state.lock();
         state.asleep = true;
-        let silent = |state: &mut BellState| !state.rung;
+        let silent = |state: &mut NotifyState| !state.notified;
         let mut state = match deadline.map(|at| at.saturating_duration_since(Instant::now())) {
             Some(time) => self.condvar.wait_timeout_while(state, time, silent).expect(UNPOISONED).0,
             None => self.condvar.wait_while(state, silent).expect(UNPOISONED),
         };
-        *state = BellState::default();
+        *state = NotifyState::default();
     }
 }

@@ -9,9 +9,9 @@ use crate::rig::{Rig, apply, assert_holds, entry, fill};
 /// Borrows every segment that can be had, and returns each file's name and bytes.
 fn borrow_all(rig: &Rig, log: &SteppedLog) -> Vec<(PathBuf, Vec<u8>)> {
     let (mut next, mut loans) = (Index(1), Vec::new());
-    while let Some(segment) = log.reader().sealed(next) {
+    while let Some(segment) = log.reader().sealed_segment(next) {
         let path = PathBuf::from(format!("/loan-{next}"));
-        let offsets = log.reader().lend(segment, &path).unwrap();
+        let offsets = log.reader().link_segment(segment, &path).unwrap();
         let bytes = rig.disk.read(&path).unwrap();
         for (index, offset) in (next.0..=segment.last().0).zip(offsets) {
             assert!(bytes[offset as usize..].starts_with(&entry(index).payload), "entry {index}");
@@ -29,11 +29,11 @@ fn a_lent_segment_never_changes_whatever_becomes_of_the_log() {
         |log| {
             for last in (1100..=4000).step_by(100) {
                 fill(log, last - 99..=last);
-                apply(log, Op::Trim { through: Index(last), retain_bytes: 0 });
+                apply(log, Op::TruncatePrefix { through: Index(last), retain_bytes: 0 });
             }
         },
         |log| {
-            apply(log, Op::Cut { from: Index(15) });
+            apply(log, Op::TruncateSuffix { from: Index(15) });
             fill(log, 15..=2000);
         },
         |log| {
@@ -47,7 +47,7 @@ fn a_lent_segment_never_changes_whatever_becomes_of_the_log() {
         let loans = borrow_all(&rig, &log);
         fate(&mut log);
         drop(log);
-        rig.open().settle();
+        rig.open().run_until_idle();
         for (path, bytes) in loans {
             assert!(rig.disk.read(&path).unwrap() == bytes, "{} changed", path.display());
         }
@@ -58,9 +58,9 @@ fn a_lent_segment_never_changes_whatever_becomes_of_the_log() {
 fn a_segment_that_was_trimmed_meanwhile_is_not_lent() {
     let rig = Rig::killed_at(1000);
     let mut log = rig.open();
-    let segment = log.reader().sealed(Index(1)).unwrap();
-    apply(&mut log, Op::Trim { through: Index(200), retain_bytes: 0 });
-    log.reader().lend(segment, Path::new("/loan")).unwrap_err();
+    let segment = log.reader().sealed_segment(Index(1)).unwrap();
+    apply(&mut log, Op::TruncatePrefix { through: Index(200), retain_bytes: 0 });
+    log.reader().link_segment(segment, Path::new("/loan")).unwrap_err();
 }
 
 #[test]
@@ -70,7 +70,7 @@ fn a_spent_file_is_used_again_unless_it_has_another_name() {
     rig.disk.create_dir(Path::new("/spent")).unwrap();
     let mut log = rig.open();
     let loans = borrow_all(&rig, &log);
-    apply(&mut log, Op::Trim { through: Index(1000), retain_bytes: 0 });
+    apply(&mut log, Op::TruncatePrefix { through: Index(1000), retain_bytes: 0 });
     fill(&mut log, 1001..=1100);
     rig.disk.hard_link(&loans[0].0, Path::new("/spent/shared")).unwrap();
     rig.disk.rename(&loans[1].0, Path::new("/spent/alone")).unwrap();

@@ -6,7 +6,7 @@
 use std::io;
 use std::path::Path;
 
-use tidemark_disk::{Disk, Mode};
+use tidemark_disk::{Disk, OpenMode};
 
 use crate::error::Context;
 use crate::format::head::{self, Point};
@@ -17,9 +17,9 @@ use crate::{Error, Index, Reader, Result, layout};
 
 /// A segment that is durable and takes no more entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Sealed(Segment);
+pub struct SealedSegment(Segment);
 
-impl Sealed {
+impl SealedSegment {
     /// Its first entry.
     pub fn first(&self) -> Index {
         self.0.first
@@ -38,22 +38,27 @@ impl Sealed {
 
 impl Reader {
     /// The sealed segment that holds `index`, unless the log ends with it: a repair may cut that one.
-    pub fn sealed(&self, index: Index) -> Option<Sealed> {
+    pub fn sealed_segment(&self, index: Index) -> Option<SealedSegment> {
         let catalog = self.source.catalog.lock();
         let segment = catalog.sealed.get(catalog.sealed.partition_point(|it| it.last < index))?;
-        (segment.first <= index && segment.last < catalog.durable.index).then_some(Sealed(*segment))
+        (segment.first <= index && segment.last < catalog.durable.index)
+            .then_some(SealedSegment(*segment))
     }
 
     /// Gives a segment's file the further name `to`, on the same file system, and returns the offset
-    /// in it of each entry's payload. Its first [`Sealed::bytes`] never change while it has that name.
+    /// in it of each entry's payload. Its first [`SealedSegment::bytes`] never change while it has that name.
     ///
-    /// The caller flushes the file and the directory, and removes the name when it is done, also
+    /// The caller syncs the file and the directory, and removes the name when it is done, also
     /// after a failure. It must not change the file while the log's own name for it is left.
-    pub fn lend(&self, Sealed(segment): Sealed, to: &Path) -> Result<Vec<u32>> {
+    pub fn link_segment(
+        &self,
+        SealedSegment(segment): SealedSegment,
+        to: &Path,
+    ) -> Result<Vec<u32>> {
         let (disk, from) = (&self.source.disk, segment.id.number);
         let from = layout::segment_path(&self.source.dir, from);
         disk.hard_link(&from, to).context("link", &from)?;
-        // The keeper looks for other names only after it has dropped a segment. If it still has this
+        // The allocator looks for other names only after it has dropped a segment. If it still has this
         // one, it will see ours.
         let (now, _) = self.source.catalog.lock().locate(segment.last, segment.last)?;
         if now != segment {
@@ -63,7 +68,7 @@ impl Reader {
         let scan = || {
             let start = Point { index: segment.first, offset: head::LEN };
             let mut scanner =
-                Scanner::new(disk.open(to, Mode::Read)?, segment.id.salt, start, segment.end);
+                Scanner::new(disk.open(to, OpenMode::Read)?, segment.id.salt, start, segment.end);
             let mut offsets = Vec::new();
             while scanner.position().index <= segment.last {
                 let record = scanner.next()?.ok_or(io::ErrorKind::InvalidData)?;
@@ -76,7 +81,7 @@ impl Reader {
 }
 
 /// Whether a segment's file has another name. If that cannot be told, it is taken to have one.
-pub(crate) fn is_lent(disk: &dyn Disk, path: &Path) -> bool {
+pub(crate) fn is_shared(disk: &dyn Disk, path: &Path) -> bool {
     match disk.stat(path) {
         Ok(stat) => stat.links > 1,
         Err(error) => error.kind() != io::ErrorKind::NotFound,
