@@ -8,7 +8,6 @@
 pub mod attack;
 pub mod bench;
 pub mod chart;
-mod cores;
 mod crew;
 pub mod floor;
 mod latency;
@@ -18,7 +17,6 @@ mod report;
 mod sizes;
 pub mod sweep;
 
-pub use cores::keep_off_disk_interrupts;
 pub use latency::Percentiles;
 pub use load::{Load, Plan, Traffic};
 pub use report::{Check, Event, Figures, Outcome, Point, Report};

@@ -2,9 +2,10 @@
 //! and `journal/decisions/022-memory-limit.md` the overrun.
 
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{fs, io};
 
 use rustix::time::{ClockId, clock_gettime};
+use tidemark_task::BackgroundTask;
 
 /// Most of what a node allocates is freed on another thread, which glibc's allocator does slowly.
 /// It replaces `malloc` too, so that what RocksDB has freed can be used again, and given back.
@@ -21,23 +22,25 @@ const BUSY_PAUSE: Duration = Duration::from_millis(25);
 const IDLE_PAUSE: Duration = Duration::from_millis(250);
 
 /// Call it before the first thread is started.
-pub fn settle_in() {
+pub fn tune_process() {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
-    tidemark_bench::keep_off_disk_interrupts();
+    tidemark_task::keep_off_disk_interrupts();
 }
 
 /// Starts the thread that decides when freed memory goes back to the system.
-pub fn watch_memory(limit_bytes: u64) -> io::Result<()> {
-    let used = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+pub fn watch_memory(limit_bytes: u64) -> io::Result<BackgroundTask> {
+    let cpu_time =
+        || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
     let mut purger = Purger { limit_bytes, idle_for: Duration::ZERO };
-    let watch = move || {
+    BackgroundTask::spawn("purge", move |queue| {
         loop {
-            let (before, pause) = (used(), purger.pause());
-            thread::sleep(pause);
-            purger.look(used().saturating_sub(before).div_duration_f64(pause));
+            let (before, pause) = (cpu_time(), purger.pause());
+            if queue.recv_timeout(pause).is_err() {
+                return;
+            }
+            purger.look(cpu_time().saturating_sub(before).div_duration_f64(pause));
         }
-    };
-    thread::Builder::new().name("purge".into()).spawn(watch).map(drop)
+    })
 }
 
 struct Purger {
@@ -75,12 +78,13 @@ fn resident_bytes() -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use std::hint::black_box;
+    use std::thread;
 
     use super::*;
 
     #[test]
     fn freed_memory_is_kept_while_busy_unless_the_limit_is_near() {
-        settle_in();
+        tune_process();
         let before = resident_bytes().unwrap();
         let kept_mib = |limit_bytes, cores| {
             drop(black_box(vec![vec![1_u8; 64 << 10]; 2048]));

@@ -55,7 +55,7 @@ enum Command {
 }
 
 fn main() {
-    machine::settle_in();
+    machine::tune_process();
     let command = Cli::parse().command;
     if !matches!(command, Command::Bench(_) | Command::Floor(_) | Command::Sweep(_)) {
         private::create_private_files();

@@ -218,10 +218,10 @@ impl Driver {
                 self.applied.send_replace(progress.position.index.0);
             }
             Report::Hash(progress) => replica.handle_hash(progress.position.index, progress.hash),
-            Report::Flushed(position) => replica.handle_snapshot_saved(position.index),
+            Report::SnapshotSaved(position) => replica.handle_snapshot_saved(position.index),
             Report::Pressure(pressure) => self.core.set_pressure(pressure),
-            Report::Blocked { need, rot } => {
-                if rot {
+            Report::Blocked { need, is_corrupted } => {
+                if is_corrupted {
                     replica.handle_log_corruption(need);
                 }
                 replica.handle_apply_blocked(need);
@@ -283,7 +283,7 @@ impl Driver {
                 self.applier.apply(through, entries);
             }
             Action::ReadLog { from, through } => self.catch_up.read_log(from, through),
-            Action::SnapshotState => self.applier.flush(),
+            Action::SnapshotState => self.applier.snapshot(),
             Action::FetchState { from, disk, at_least } => {
                 let address = self.core.replica().addresses().remove(&from).unwrap_or_default();
                 self.catch_up.fetch((from, address, disk), at_least);

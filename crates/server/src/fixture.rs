@@ -85,7 +85,7 @@ impl Home {
     }
 
     /// Makes an entry's payload rot, in whichever file of the log holds it.
-    pub fn rot_entry(&self, entry: &Entry) {
+    pub fn corrupt_entry(&self, entry: &Entry) {
         let offset = |path: &Path| {
             let bytes = fs::read(path).unwrap();
             bytes.windows(entry.payload.len()).position(|window| window == entry.payload)

@@ -11,14 +11,16 @@ mod fixture;
 pub mod formats;
 mod mailbox;
 pub mod net;
+mod node;
 pub mod observe;
 mod open;
 pub mod peer;
 mod pending;
 pub mod recover;
 mod run;
+mod runtime_thread;
 mod sizing;
-mod worker;
+mod storage;
 pub mod workers;
 
 pub use error::{Exit, NodeError};

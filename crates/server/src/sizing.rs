@@ -133,12 +133,12 @@ impl Config {
     pub(crate) fn for_applier(&self) -> ApplyConfig {
         // Replicas apply the same entries. With one limit they would flush and compact at the same
         // moments, and no majority would be undisturbed.
-        let most = ApplyConfig::default().flush_after_bytes;
+        let most = ApplyConfig::default().snapshot_after_bytes;
         let most = most - fastrand::usize(..most / 3);
         ApplyConfig {
             queue_bytes_max: self.queue_bytes_max(),
             // Unflushed log cannot be trimmed, so a node that retains little flushes sooner.
-            flush_after_bytes: (self.log_retain_bytes as usize).clamp(4 * MIB, most),
+            snapshot_after_bytes: (self.log_retain_bytes as usize).clamp(4 * MIB, most),
         }
     }
 

@@ -17,6 +17,8 @@
 //! # std::io::Result::Ok(())
 //! ```
 
+mod affinity;
+
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -24,6 +26,8 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+
+pub use self::affinity::keep_off_disk_interrupts;
 
 /// The owner's handle on a background thread that takes messages of type `M`.
 ///

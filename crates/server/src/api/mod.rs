@@ -40,7 +40,7 @@ use crate::net::connection_pool::ConnectionPool;
 use crate::net::listen::{ListenError, accept, listen};
 use crate::net::tls::{ClientTls, warn_if_exposed};
 use crate::observe::metrics::Metrics;
-use crate::worker::Worker;
+use crate::runtime_thread::RuntimeThread;
 
 /// etcd's default `--max-request-bytes`.
 pub const REQUEST_BYTES_MAX: usize = 3 << 19;
@@ -80,7 +80,7 @@ impl Listeners {
 pub(crate) struct ApiServer {
     /// The service's: whatever must end before we do holds a receiver.
     stopping: tokio::sync::watch::Sender<bool>,
-    _workers: Vec<Worker>,
+    _threads: Vec<RuntimeThread>,
 }
 
 impl ApiServer {
@@ -92,30 +92,25 @@ impl ApiServer {
         metrics: Arc<Metrics>,
     ) -> io::Result<Self> {
         warn_if_exposed("--listen-client", listeners.client.local_addr()?, listeners.tls.is_on());
-        let readers = Worker::start("front-readers".to_owned())?;
-        let service = Arc::new(Service::new(config, backend, metrics, readers.handle.clone()));
-        let mut workers = (0..config.threads(THREADS_MAX))
-            .map(|number| Worker::start(format!("front-{number}")))
+        let readers = RuntimeThread::start("api-readers")?;
+        let service = Arc::new(Service::new(config, backend, metrics, readers.handle().clone()));
+        let mut threads = (0..config.threads(THREADS_MAX))
+            .map(|number| RuntimeThread::start(&format!("api-{number}")))
             .collect::<io::Result<Vec<_>>>()?;
         let stopping = service.stopping.clone();
         let acceptor = Acceptor {
             service: Arc::clone(&service),
             tls: listeners.tls,
-            workers: workers.iter().map(|worker| worker.handle.clone()).collect(),
+            threads: threads.iter().map(|thread| thread.handle().clone()).collect(),
             connections_max: connections_max(config),
             budget: Budget::new(config.memory_limit_bytes as usize / 8),
         };
-        workers.push(readers);
-        // A supervisor restarts a node whose probe is late, so no client may share their thread.
-        let probes = Worker::start("probes".to_owned())?;
-        {
-            let _entered = probes.handle.enter();
-            tokio::spawn(probes::serve(TcpListener::from_std(listeners.http)?, service));
-        }
-        workers.push(probes);
-        let _entered = workers[0].handle.enter();
-        tokio::spawn(acceptor.admit(TcpListener::from_std(listeners.client)?));
-        Ok(Self { stopping, _workers: workers })
+        // A supervisor restarts a node whose probe is late, so probes share a thread with no client.
+        let probes = RuntimeThread::start("probes")?;
+        probes.serve(listeners.http, |listener| probes::serve(listener, service))?;
+        threads[0].serve(listeners.client, |listener| acceptor.run(listener))?;
+        threads.extend([readers, probes]);
+        Ok(Self { stopping, _threads: threads })
     }
 
     /// Tells clients to go elsewhere, and blocks until the calls under way are answered, or for
@@ -140,17 +135,17 @@ fn connections_max(config: &Config) -> usize {
 struct Acceptor {
     service: Arc<Service>,
     tls: ClientTls,
-    workers: Vec<Handle>,
+    threads: Vec<Handle>,
     connections_max: usize,
     budget: Arc<Budget>,
 }
 
 impl Acceptor {
-    async fn admit(self, listener: TcpListener) {
+    async fn run(self, listener: TcpListener) {
         let mut stopping = self.service.stopping.subscribe();
         // A connection can be displaced by a newer one until it makes its first call.
         let pool = ConnectionPool::new(self.connections_max);
-        for worker in self.workers.iter().cycle() {
+        for thread in self.threads.iter().cycle() {
             let (socket, from) = tokio::select! {
                 accepted = accept(&listener) => accepted,
                 _ = stopping.wait_for(|stopping| *stopping) => return,
@@ -163,7 +158,7 @@ impl Acceptor {
             let Ok(socket) = socket.into_std() else { continue };
             let (service, tls) = (Arc::clone(&self.service), self.tls.clone());
             let (account, stopping) = (self.budget.open_account(), service.stopping.subscribe());
-            worker.spawn(async move {
+            thread.spawn(async move {
                 let serve = Box::pin(async {
                     match async { tls.accept(tuned(socket)?).await }.await {
                         Ok(stream) => {

@@ -7,7 +7,7 @@ use tidemark_core::status::{MemberStatus, PossibleLoss, Role, Status, TransferSt
 use tidemark_replica::{DiskId, ELECTION_TICKS, Member, Replica, Role as Seat};
 use tidemark_store::Store;
 
-use crate::config::Durability;
+use crate::config::{Config, Durability};
 use crate::observe::metrics::Metrics;
 use crate::observe::set_aside::SetAside;
 use crate::observe::shared_status::SharedStatus;
@@ -18,37 +18,61 @@ use crate::workers::space::SpaceMonitor;
 const FIRST_MENTION_TICKS: u64 = 4 * ELECTION_TICKS;
 const MENTION_TICKS: u64 = 100 * ELECTION_TICKS;
 
+/// Runs on the driver's thread. It never waits for the disk.
 pub(crate) struct StatusReporter {
-    pub name: String,
-    pub tier: Durability,
-    pub status: Arc<SharedStatus>,
-    pub store: Arc<Store>,
-    pub transfer: Arc<Transfer>,
-    pub metrics: Arc<Metrics>,
-    pub set_aside: SetAside,
-    pub space: Arc<SpaceMonitor>,
-    pub seen: Seen,
-}
-
-/// What was true at the last look.
-#[derive(Default)]
-pub(crate) struct Seen {
+    name: String,
+    mode: Durability,
+    sources: StatusSources,
+    status: Arc<SharedStatus>,
+    metrics: Arc<Metrics>,
+    /// The last leader that was announced, with its term.
     leader: Option<(u64, DiskId)>,
-    campaign: u64,
+    /// The term of the last election that this node started.
+    campaign_term: u64,
+    /// What the node is waiting for, and for how many ticks it has been waiting for that.
     waiting: Option<String>,
     waiting_ticks: u64,
 }
 
+/// The parts of a node, apart from the replica, that its status describes.
+pub(crate) struct StatusSources {
+    pub store: Arc<Store>,
+    pub transfer: Arc<Transfer>,
+    pub set_aside: SetAside,
+    pub space: Arc<SpaceMonitor>,
+}
+
 impl StatusReporter {
+    pub fn new(
+        config: &Config,
+        sources: StatusSources,
+        status: Arc<SharedStatus>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
+        Self {
+            name: config.name.clone(),
+            mode: config.durability,
+            sources,
+            status,
+            metrics,
+            leader: None,
+            campaign_term: 0,
+            waiting: None,
+            waiting_ticks: 0,
+        }
+    }
+
     /// Publishes at once if the leader has changed: a client may ask right after an election.
     pub fn watch_elections(&mut self, replica: &Replica) {
         let term = replica.term().0;
-        if replica.is_candidate() && std::mem::replace(&mut self.seen.campaign, term) != term {
+        if replica.is_candidate() && self.campaign_term != term {
+            self.campaign_term = term;
             self.metrics.elections.inc();
         }
         if let Some(leader) = replica.leader()
-            && self.seen.leader.replace((term, leader.disk)) != Some((term, leader.disk))
+            && self.leader != Some((term, leader.disk))
         {
+            self.leader = Some((term, leader.disk));
             tracing::info!(term, "{} is the leader", leader.name);
             self.metrics.leader_changes.inc();
             self.publish(replica);
@@ -57,12 +81,13 @@ impl StatusReporter {
 
     pub fn tick(&mut self, replica: &Replica) {
         let waiting = self.publish(replica);
-        if waiting != self.seen.waiting {
-            (self.seen.waiting, self.seen.waiting_ticks) = (waiting, 0);
+        if waiting != self.waiting {
+            self.waiting = waiting;
+            self.waiting_ticks = 0;
         }
-        self.seen.waiting_ticks += 1;
-        if let Some(why) = &self.seen.waiting
-            && self.seen.waiting_ticks % MENTION_TICKS == FIRST_MENTION_TICKS
+        self.waiting_ticks += 1;
+        if let Some(why) = &self.waiting
+            && self.waiting_ticks % MENTION_TICKS == FIRST_MENTION_TICKS
         {
             tracing::warn!("waiting: {why}");
         }
@@ -71,7 +96,7 @@ impl StatusReporter {
     /// Returns what the node is waiting for.
     pub fn publish(&self, replica: &Replica) -> Option<String> {
         let (identity, progress) = (replica.identity(), replica.progress());
-        let (membership, state) = (&identity.membership, self.store.stats());
+        let (membership, state) = (&identity.membership, self.sources.store.stats());
         let me = membership.member(identity.disk);
         let role = match me {
             _ if replica.is_leader() => Role::Leader,
@@ -80,16 +105,16 @@ impl StatusReporter {
             Some(_) if replica.may_answer() => Role::Learner,
             _ => Role::Joining,
         };
-        let disk = self.space.latest();
+        let disk = self.sources.space.latest();
         let waiting = replica.waiting().map(|waiting| waiting.to_string());
-        let set_aside = self.set_aside.latest();
+        let set_aside = self.sources.set_aside.latest();
         let dispute = replica.dispute().map(|dispute| dispute.to_string());
         let warnings = dispute.clone().filter(|_| dispute != waiting).into_iter();
         self.status.publish(Status {
             name: self.name.clone(),
             member_id: me.map_or(identity.disk, Member::public_id).0,
             cluster_id: membership.cluster.map_or(0, |cluster| cluster.cluster_id),
-            tier: self.tier.into(),
+            tier: self.mode.into(),
             role,
             leader: replica.leader().map(|leader| leader.public_id().0),
             term: progress.durable_term.0,
@@ -111,7 +136,7 @@ impl StatusReporter {
                 })
                 .collect(),
             doubt: identity.doubt.ack_mark().is_some(),
-            transfer: self.transfer.progress().fetching.map(|fetching| TransferStatus {
+            transfer: self.sources.transfer.progress().fetching.map(|fetching| TransferStatus {
                 from: (membership.member(DiskId(fetching.donor)))
                     .map_or(fetching.donor, |it| it.public_id().0),
                 bytes_done: fetching.done_bytes,

@@ -11,7 +11,7 @@ use bytes::{BufMut, BytesMut};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_formats::Announcement;
-use tidemark_replica::{DiskId, Name};
+use tidemark_replica::{DiskId, Identity, Name};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -19,7 +19,7 @@ use tokio::time::timeout;
 use super::frame::{self, Frames, invalid};
 use super::occupants::{Occupants, ProcessId};
 use super::roster::{Peer, SharedRoster};
-use crate::config::Address;
+use crate::config::{Address, Config};
 use crate::net::tls::{PeerCertificate, PeerTls, Stream};
 
 /// This does not change with the protocol's version, which the hello carries.
@@ -60,6 +60,17 @@ pub(crate) struct Handshake {
 }
 
 impl Handshake {
+    pub fn new(config: &Config, identity: &Identity, tls: PeerTls, roster: SharedRoster) -> Self {
+        Self {
+            name: identity.name.clone(),
+            disk: identity.disk,
+            occupants: Occupants::new(),
+            tls,
+            roster,
+            patience: (4 * config.election_timeout).max(Duration::from_secs(1)),
+        }
+    }
+
     /// Connects to `name` at `address`, and returns the hello of whoever answers there.
     pub async fn dial(
         &self,

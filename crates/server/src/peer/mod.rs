@@ -22,7 +22,6 @@ use tidemark_replica::Name;
 
 pub(crate) use self::handshake::{Handshake, Purpose};
 pub(crate) use self::inbound::PeerListener;
-pub(crate) use self::occupants::Occupants;
 pub(crate) use self::outbound::Links;
 pub(crate) use self::roster::{Peer, RosterPublisher};
 

@@ -24,7 +24,7 @@ use super::occupants::Occupancy;
 use super::{Handshake, PeerEvent, Purpose, frame};
 use crate::mailbox::Mailbox;
 use crate::net::tls::Stream;
-use crate::worker::Worker;
+use crate::runtime_thread::RuntimeThread;
 
 const REDIAL_MIN: Duration = Duration::from_millis(10);
 const REDIAL_MAX: Duration = Duration::from_millis(200);
@@ -48,7 +48,7 @@ pub(crate) struct Links {
     events: Mailbox<PeerEvent>,
     queue_bytes_max: usize,
     /// A node with little memory has none.
-    sender: Option<Worker>,
+    sender: Option<RuntimeThread>,
     weighing: &'static Weighing,
     by_name: BTreeMap<Name, Link>,
 }
@@ -80,7 +80,7 @@ impl Links {
         handshake: Handshake,
         events: Mailbox<PeerEvent>,
         queue_bytes_max: usize,
-        sender: Option<Worker>,
+        sender: Option<RuntimeThread>,
     ) -> Self {
         Self {
             handshake,
@@ -103,7 +103,7 @@ impl Links {
             self.by_name.entry(name.clone()).or_insert_with(|| {
                 let lanes = <[Arc<Lane>; 2]>::default();
                 let (handshake, events) = (self.handshake.clone(), self.events.clone());
-                let sender = self.sender.as_ref().map(|it| (it.handle.clone(), self.weighing));
+                let sender = self.sender.as_ref().map(|it| (it.handle().clone(), self.weighing));
                 let occupancy = handshake.occupants.start_dialling(&name);
                 let keep = keep_up(
                     handshake,

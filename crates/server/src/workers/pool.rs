@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidemark_core::watchdog::{Lane, Watchdog};
 use tidemark_replica::Stall;
+use tidemark_task::BackgroundTask;
 
 /// A job that took longer than this went to the disk, and the next ones probably will.
 const SLOW: Duration = Duration::from_micros(100);
@@ -32,7 +33,7 @@ pub(crate) trait Work: Send + Sync + 'static {
 
 pub(crate) struct Pool<W: Work> {
     shared: Arc<Shared<W>>,
-    gathered: Vec<W::Job>,
+    unsubmitted: Vec<W::Job>,
 }
 
 struct Shared<W: Work> {
@@ -50,7 +51,7 @@ struct State<J> {
     idle: Vec<Thread>,
     threads: usize,
     /// When a job was last taken, or a thread woken to take one.
-    stirred: Instant,
+    last_activity: Instant,
     closed: bool,
 }
 
@@ -67,7 +68,7 @@ impl<W: Work> Pool<W> {
             jobs: VecDeque::new(),
             idle: Vec::new(),
             threads: 0,
-            stirred: Instant::now(),
+            last_activity: Instant::now(),
             closed: false,
         };
         let shared = Arc::new(Shared {
@@ -78,12 +79,12 @@ impl<W: Work> Pool<W> {
             job_ticks_max,
             state: Mutex::new(state),
         });
-        Self { shared, gathered: Vec::new() }
+        Self { shared, unsubmitted: Vec::new() }
     }
 
     /// Keeps a job for the next `submit`. The caller bounds how many it has outstanding.
-    pub fn gather(&mut self, job: W::Job) {
-        self.gathered.push(job);
+    pub fn push(&mut self, job: W::Job) {
+        self.unsubmitted.push(job);
     }
 
     /// Takes back the jobs that were submitted before `time` and that no thread has started.
@@ -93,16 +94,16 @@ impl<W: Work> Pool<W> {
         state.jobs.drain(..count).map(|(_, job)| job).collect()
     }
 
-    /// Hands the gathered jobs to the threads, with one lock and at most one wake-up.
+    /// Hands the unsubmitted jobs to the threads, with one lock and at most one wake-up.
     pub fn submit(&mut self, now: Instant) {
-        if self.gathered.is_empty() {
+        if self.unsubmitted.is_empty() {
             return;
         }
         let mut state = self.shared.state.lock();
-        state.jobs.extend(self.gathered.drain(..).map(|job| (now, job)));
-        let attended = state.idle.len() < state.threads && state.stirred + SLOW > now;
+        state.jobs.extend(self.unsubmitted.drain(..).map(|job| (now, job)));
+        let is_being_served = state.idle.len() < state.threads && state.last_activity + SLOW > now;
         drop(state);
-        if !attended {
+        if !is_being_served {
             self.shared.wake_one();
         }
     }
@@ -123,16 +124,19 @@ impl<W: Work> Shared<W> {
         if state.jobs.is_empty() {
             return;
         }
-        state.stirred = Instant::now();
+        state.last_activity = Instant::now();
         if let Some(thread) = state.idle.pop() {
             drop(state);
             thread.unpark();
         } else if state.threads < self.threads_max {
             let shared = self.clone();
-            let started = thread::Builder::new()
-                .name(self.name.to_owned())
-                .spawn(move || shared.serve_or_abort());
-            state.threads += usize::from(started.is_ok());
+            // The thread is detached, because a read may hang on the disk. It ends with the pool.
+            if let Ok(thread) =
+                BackgroundTask::<()>::spawn(self.name, move |_| shared.serve_or_abort())
+            {
+                thread.detach();
+                state.threads += 1;
+            }
         }
     }
 
@@ -163,14 +167,14 @@ impl<W: Work> Shared<W> {
                 now = Instant::now();
                 continue;
             }
-            let backlog = state.jobs.len() > BATCH_MAX && state.threads - state.idle.len() < 2;
-            state.stirred = now;
+            let has_backlog = state.jobs.len() > BATCH_MAX && state.threads - state.idle.len() < 2;
+            state.last_activity = now;
             drop(state);
-            if backlog {
+            if has_backlog {
                 self.wake_one();
             }
 
-            let due = job.is_none_or(|(since, job)| {
+            let is_batch_due = job.is_none_or(|(since, job)| {
                 if let Some(output) = lane.watch(|| self.work.run(job, &lane)) {
                     outputs.push(output);
                     oldest.get_or_insert(since);
@@ -183,7 +187,7 @@ impl<W: Work> Shared<W> {
                 }
                 slow || outputs.len() >= BATCH_MAX
             });
-            if let Some(since) = oldest.take_if(|_| due) {
+            if let Some(since) = oldest.take_if(|_| is_batch_due) {
                 self.work.deliver(since, std::mem::take(&mut outputs));
             }
         }
@@ -219,7 +223,7 @@ mod tests {
         if std::env::var_os(DOOMED).is_some() {
             setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
             let mut pool = Pool::new("faulty", 1, Faulty, &Watchdog::default(), 1);
-            pool.gather(());
+            pool.push(());
             pool.submit(Instant::now());
             return thread::sleep(crate::fixture::PATIENCE);
         }

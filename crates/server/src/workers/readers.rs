@@ -39,11 +39,13 @@ pub(crate) enum ReaderEvent {
 }
 
 pub(crate) struct Readers {
-    /// Narrow, then wide.
-    prefetchers: [Pool<Prefetcher>; 2],
-    keys: Pool<Server>,
-    short_ranges: Pool<Server>,
-    long_ranges: Pool<Server>,
+    /// Read the rows of writes that name a few keys.
+    narrow_prefetchers: Pool<Prefetcher>,
+    /// Read the rows of writes that name ranges or many keys.
+    wide_prefetchers: Pool<Prefetcher>,
+    keys: Pool<ReadServer>,
+    short_ranges: Pool<ReadServer>,
+    long_ranges: Pool<ReadServer>,
     drafters: Pool<Drafter>,
     finishers: Pool<Finisher>,
 }
@@ -58,7 +60,7 @@ impl Readers {
     ) -> Self {
         let prefetcher = || Prefetcher { store: store.clone(), mailbox: mailbox.clone() };
         let servers = |name, threads_max, cost_max, ticks_max| {
-            let server = Server {
+            let server = ReadServer {
                 store: store.clone(),
                 mailbox: mailbox.clone(),
                 replies: replies.clone(),
@@ -68,11 +70,14 @@ impl Readers {
         };
         let [many, few] = threads_max;
         Self {
-            prefetchers: [(many, SHORT_WORK_TICKS), (few, LONG_WORK_TICKS)].map(
-                |(threads, ticks_max)| {
-                    Pool::new("prefetch", threads, prefetcher(), watchdog, ticks_max)
-                },
+            narrow_prefetchers: Pool::new(
+                "prefetch",
+                many,
+                prefetcher(),
+                watchdog,
+                SHORT_WORK_TICKS,
             ),
+            wide_prefetchers: Pool::new("prefetch", few, prefetcher(), watchdog, LONG_WORK_TICKS),
             keys: servers("read", many, KEYS_COST_MAX, SHORT_WORK_TICKS),
             short_ranges: servers("read-short", many, SHORT_RANGE_COST_MAX, LONG_WORK_TICKS),
             long_ranges: servers("read-long", few, Cost::UNLIMITED, LONG_WORK_TICKS),
@@ -96,7 +101,11 @@ impl Readers {
     /// Even a row that is in memory is read on another thread. Any read may take RocksDB's mutex,
     /// which RocksDB sometimes holds across I/O, and the driver must never wait for the disk.
     pub fn prefetch(&mut self, evaluation: Evaluation<Caller>) {
-        self.prefetchers[usize::from(evaluation.request().is_wide())].gather(evaluation);
+        if evaluation.request().is_wide() {
+            self.wide_prefetchers.push(evaluation);
+        } else {
+            self.narrow_prefetchers.push(evaluation);
+        }
     }
 
     pub fn serve(&mut self, read: Read<Caller>) {
@@ -105,11 +114,11 @@ impl Readers {
             (false, true) => &mut self.short_ranges,
             (false, false) => &mut self.keys,
         };
-        pool.gather(read);
+        pool.push(read);
     }
 
     pub fn draft(&mut self, drafting: Drafting<Caller>) {
-        self.drafters.gather(drafting);
+        self.drafters.push(drafting);
     }
 
     pub fn encode(
@@ -118,17 +127,17 @@ impl Readers {
         reply: Box<DraftReply>,
         reserved: Reservation,
     ) {
-        self.finishers.gather(Leftover::Reply(origin, reply, reserved));
+        self.finishers.push(FinishJob::Reply(origin, reply, reserved));
     }
 
     pub fn discard(&mut self, draft: Box<Draft>) {
-        self.finishers.gather(Leftover::Draft(draft));
+        self.finishers.push(FinishJob::Draft(draft));
     }
 
     /// Gives the core back the jobs that are queued behind hung reads, to be served elsewhere.
     pub fn return_waiting(&mut self, core: &mut Core<Caller>, now: Instant) {
         let Some(time) = now.checked_sub(STALLED_WAIT_MAX) else { return };
-        for pool in &mut self.prefetchers {
+        for pool in [&mut self.narrow_prefetchers, &mut self.wide_prefetchers] {
             pool.take_waiting_since(time).into_iter().for_each(|it| core.handle_not_prefetched(it));
         }
         for drafting in self.drafters.take_waiting_since(time) {
@@ -141,7 +150,8 @@ impl Readers {
 
     /// Starts everything that has been given since the last call.
     pub fn submit(&mut self, now: Instant) {
-        self.prefetchers.iter_mut().for_each(|pool| pool.submit(now));
+        self.narrow_prefetchers.submit(now);
+        self.wide_prefetchers.submit(now);
         for pool in [&mut self.keys, &mut self.short_ranges, &mut self.long_ranges] {
             pool.submit(now);
         }
@@ -171,7 +181,7 @@ impl Work for Prefetcher {
 }
 
 /// Serves clients' reads.
-struct Server {
+struct ReadServer {
     store: Arc<Store>,
     mailbox: Mailbox<ReaderEvent>,
     replies: ReplyMemory,
@@ -179,7 +189,7 @@ struct Server {
     cost_max: Cost,
 }
 
-impl Server {
+impl ReadServer {
     fn answer(&self, read: &Read<Caller>, lane: &Lane) -> Answer {
         let view = self.store.view();
         if view.applied().index < read.at_least {
@@ -203,13 +213,13 @@ impl Server {
     }
 }
 
-impl Work for Server {
+impl Work for ReadServer {
     type Job = Read<Caller>;
     type Output = ReaderEvent;
 
     fn run(&self, read: Self::Job, lane: &Lane) -> Option<ReaderEvent> {
         let answer = self.answer(&read, lane);
-        pass_on(read.origin, answer)
+        answer_or_relay(read.origin, answer)
     }
 
     fn deliver(&self, _since: Instant, events: Vec<ReaderEvent>) {
@@ -238,7 +248,7 @@ impl Work for Drafter {
 }
 
 /// What remains to be done for a draft after the sequencer has judged it.
-enum Leftover {
+enum FinishJob {
     Reply(Origin<Caller>, Box<DraftReply>, Reservation),
     Draft(Box<Draft>),
 }
@@ -249,15 +259,16 @@ struct Finisher {
 }
 
 impl Work for Finisher {
-    type Job = Leftover;
+    type Job = FinishJob;
     type Output = ReaderEvent;
 
-    fn run(&self, leftover: Leftover, _: &Lane) -> Option<ReaderEvent> {
-        match leftover {
-            Leftover::Reply(origin, reply, reserved) => {
-                pass_on(origin, Ok(Reply::Encoded(EncodedResponse::new(&reply.finish()), reserved)))
-            }
-            Leftover::Draft(draft) => {
+    fn run(&self, job: FinishJob, _: &Lane) -> Option<ReaderEvent> {
+        match job {
+            FinishJob::Reply(origin, reply, reserved) => answer_or_relay(
+                origin,
+                Ok(Reply::Encoded(EncodedResponse::new(&reply.finish()), reserved)),
+            ),
+            FinishJob::Draft(draft) => {
                 drop(draft);
                 None
             }
@@ -270,7 +281,7 @@ impl Work for Finisher {
 }
 
 /// Answers a client of this node at once. A peer's answer has to go through the driver.
-fn pass_on(origin: Origin<Caller>, answer: Answer) -> Option<ReaderEvent> {
+fn answer_or_relay(origin: Origin<Caller>, answer: Answer) -> Option<ReaderEvent> {
     match origin {
         Origin::Client(caller) => {
             caller.answer(answer);

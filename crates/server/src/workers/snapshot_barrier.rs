@@ -19,12 +19,17 @@ pub(crate) struct SnapshotBarrier {
 
 impl SnapshotBarrier {
     pub fn new(sync_wanted: Mailbox<()>) -> Self {
-        let (open_through, waiters, shut, changed) = Default::default();
-        Self { sync_wanted, open_through, waiters, shut, changed }
+        Self {
+            sync_wanted,
+            open_through: AtomicU64::new(0),
+            waiters: AtomicU64::new(0),
+            shut: Mutex::new(false),
+            changed: Condvar::new(),
+        }
     }
 
     /// Blocks until the log is durable through `index`. Returns `false` if it never will be.
-    pub fn pass(&self, index: Index) -> bool {
+    pub fn wait_until_durable(&self, index: Index) -> bool {
         let is_open = || self.open_through.load(Ordering::SeqCst) >= index.0;
         let mut shut = self.shut.lock();
         self.waiters.fetch_add(1, Ordering::SeqCst);

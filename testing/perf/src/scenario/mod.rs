@@ -133,7 +133,7 @@ enum Clients {
 
 /// Runs the scenarios, and sums up each in a line.
 pub fn run(args: &Args) -> Result<()> {
-    tidemark_bench::keep_off_disk_interrupts();
+    tidemark_task::keep_off_disk_interrupts();
     let mut summaries = Vec::new();
     let mut failed = 0;
     for &Scenario(name, script, about) in &args.scenarios {

@@ -12,8 +12,8 @@ use tokio::time::{sleep, timeout};
 use super::*;
 use crate::fixture::PATIENCE;
 use crate::net::tls::PeerTls;
-use crate::peer::Occupants;
 use crate::peer::frame::{Frames, MESSAGE_BYTES_MAX};
+use crate::peer::occupants::Occupants;
 
 /// No rate suits either thread, so a connection moves after every write.
 const RESTLESS: Weighing = Weighing { period: Duration::ZERO, light: 0.0..0.0, heavy: 0.0..0.0 };
@@ -72,7 +72,7 @@ impl Pair {
         let listener = socket.listen(8).unwrap();
         let (post, events) = unbounded_channel();
         let mailbox = Mailbox::new(move |event| drop(post.send(event)));
-        let sender = Worker::start("sender".into()).unwrap();
+        let sender = RuntimeThread::start("sender").unwrap();
         let mut links = Links::new(handshake("us"), mailbox, queue_bytes_max, Some(sender));
         links.weighing = weighing;
         links.connect_to([("peer".into(), listener.local_addr().unwrap().to_string())].into());
@@ -114,7 +114,7 @@ impl Pair {
     }
 
     fn is_away(&self) -> bool {
-        self.links.sender.as_ref().unwrap().handle.metrics().num_alive_tasks() > 0
+        self.links.sender.as_ref().unwrap().handle().metrics().num_alive_tasks() > 0
     }
 
     fn queued(&self) -> usize {

@@ -16,13 +16,13 @@ mod worker;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
 
 use parking_lot::{Condvar, Mutex};
 use tidemark_core::watchdog::Watchdog;
 use tidemark_kv::{Membership, Progress};
 use tidemark_log::{Entry, Index, Position, Reader};
 use tidemark_store::{StagedCheckpoint, Store, StoreError};
+use tidemark_task::BackgroundTask;
 
 use self::worker::Worker;
 use crate::workers::throttle::IoThrottle;
@@ -34,12 +34,12 @@ pub struct ApplyConfig {
     pub queue_bytes_max: usize,
     /// A flush starts once this much log has been applied since the last, unless RocksDB has
     /// started one by then. The log can be trimmed only as far as the state is flushed.
-    pub flush_after_bytes: usize,
+    pub snapshot_after_bytes: usize,
 }
 
 impl Default for ApplyConfig {
     fn default() -> Self {
-        Self { queue_bytes_max: 64 << 20, flush_after_bytes: 256 << 20 }
+        Self { queue_bytes_max: 64 << 20, snapshot_after_bytes: 256 << 20 }
     }
 }
 
@@ -52,7 +52,7 @@ pub enum Report {
     /// covers it.
     Hash(Progress),
     /// The state is durable up to here.
-    Flushed(Position),
+    SnapshotSaved(Position),
     /// The store's pressure has changed by a step, or has returned to 0.
     Pressure(f32),
     /// The log cannot give the next entry. Applying goes on after an install, and until then
@@ -61,7 +61,7 @@ pub enum Report {
         /// The index that a checkpoint must reach to get past the gap.
         need: Index,
         /// Whether the entries up to there are unreadable, rather than trimmed.
-        rot: bool,
+        is_corrupted: bool,
     },
     /// A checkpoint is the state, and is durable. `Applied` follows.
     Installed {
@@ -80,7 +80,7 @@ pub enum Report {
 }
 
 enum Command {
-    Flush,
+    Snapshot,
     Install(StagedCheckpoint),
     Stop,
 }
@@ -96,25 +96,25 @@ struct Queue {
 
 impl Queue {
     fn pop_if(&mut self, wanted: impl FnOnce(&mut Entry) -> bool) -> Option<Entry> {
-        self.entries.pop_front_if(wanted).inspect(|entry| self.bytes -= weight(entry))
+        self.entries.pop_front_if(wanted).inspect(|entry| self.bytes -= memory_bytes(entry))
     }
 }
 
-fn weight(entry: &Entry) -> usize {
+fn memory_bytes(entry: &Entry) -> usize {
     size_of::<Entry>() + entry.payload.len()
 }
 
 #[derive(Default)]
-struct Mailbox {
+struct SharedQueue {
     queue: Mutex<Queue>,
-    bell: Condvar,
+    changed: Condvar,
 }
 
 /// The handle on the apply thread. Dropping it is [`stop`](Self::stop).
 pub struct Applier {
-    mailbox: Arc<Mailbox>,
+    shared: Arc<SharedQueue>,
     queue_bytes_max: usize,
-    thread: Option<JoinHandle<()>>,
+    _thread: BackgroundTask,
 }
 
 impl Applier {
@@ -127,11 +127,11 @@ impl Applier {
         watchdog: &Watchdog,
         report: impl FnMut(Report) + Send + 'static,
     ) -> io::Result<Self> {
-        let mailbox = Arc::new(Mailbox::default());
+        let shared = Arc::new(SharedQueue::default());
         let worker =
-            Worker::new(mailbox.clone(), store, log.clone(), throttle, config, watchdog, report);
-        let thread = thread::Builder::new().name("apply".into()).spawn(|| worker.run())?;
-        Ok(Self { mailbox, queue_bytes_max: config.queue_bytes_max, thread: Some(thread) })
+            Worker::new(shared.clone(), store, log.clone(), throttle, config, watchdog, report);
+        let thread = BackgroundTask::spawn("apply", |_| worker.run())?;
+        Ok(Self { shared, queue_bytes_max: config.queue_bytes_max, _thread: thread })
     }
 
     /// Applies the log up to `through`. `entries` is whatever part of the newly committed range
@@ -139,7 +139,7 @@ impl Applier {
     pub fn apply(&self, through: Index, entries: Vec<Entry>) {
         self.post(|queue| {
             queue.through = queue.through.max(through);
-            queue.bytes += entries.iter().map(weight).sum::<usize>();
+            queue.bytes += entries.iter().map(memory_bytes).sum::<usize>();
             queue.entries.extend(entries);
             // The oldest go, since they are the surest to be written.
             while queue.bytes > self.queue_bytes_max {
@@ -148,11 +148,11 @@ impl Applier {
         });
     }
 
-    /// Starts a flush of what is applied. [`Report::Flushed`] follows if that is anything new.
-    pub fn flush(&self) {
+    /// Starts a flush of what is applied. [`Report::SnapshotSaved`] follows if that is anything new.
+    pub fn snapshot(&self) {
         self.post(|queue| {
-            if !matches!(queue.commands.back(), Some(Command::Flush)) {
-                queue.commands.push_back(Command::Flush);
+            if !matches!(queue.commands.back(), Some(Command::Snapshot)) {
+                queue.commands.push_back(Command::Snapshot);
             }
         });
     }
@@ -167,14 +167,13 @@ impl Applier {
     pub fn stop(self) {}
 
     fn post(&self, change: impl FnOnce(&mut Queue)) {
-        change(&mut self.mailbox.queue.lock());
-        self.mailbox.bell.notify_one();
+        change(&mut self.shared.queue.lock());
+        self.shared.changed.notify_one();
     }
 }
 
 impl Drop for Applier {
     fn drop(&mut self) {
         self.post(|queue| queue.commands.push_back(Command::Stop));
-        let _ = self.thread.take().map(JoinHandle::join);
     }
 }

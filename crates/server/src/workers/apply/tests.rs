@@ -75,7 +75,7 @@ fn entries_from_memory_and_from_the_log_are_applied_once_and_in_order() {
     for batch in entries.chunks(100) {
         // The applier hears first, so some of what it must read is not written yet.
         node.applier.apply(batch[99].index, batch[rng.usize(..=100)..].to_vec());
-        assert!(node.applier.mailbox.queue.lock().bytes <= queue_bytes_max);
+        assert!(node.applier.shared.queue.lock().bytes <= queue_bytes_max);
         node.log.append(batch.to_vec()).unwrap();
     }
     let milestones = node.until_applied(10_000).into_iter().filter_map(|report| match report {
@@ -87,7 +87,7 @@ fn entries_from_memory_and_from_the_log_are_applied_once_and_in_order() {
 }
 
 #[test]
-fn nothing_beyond_the_commit_is_applied_and_stopping_flushes() {
+fn nothing_beyond_the_commit_is_applied_and_stopping_saves_a_snapshot() {
     let (node, entries) = (Node::start(ApplyConfig::default()), history(100, 10));
     append(&node.log, &entries);
     node.applier.apply(Index(60), Vec::new());
@@ -98,16 +98,17 @@ fn nothing_beyond_the_commit_is_applied_and_stopping_flushes() {
 }
 
 #[test]
-fn a_tiny_state_is_flushed_all_the_same_so_that_the_log_can_be_trimmed() {
-    let node = Node::start(ApplyConfig { flush_after_bytes: 20 << 10, ..ApplyConfig::default() });
+fn a_tiny_state_is_snapshotted_all_the_same_so_that_the_log_can_be_trimmed() {
+    let node =
+        Node::start(ApplyConfig { snapshot_after_bytes: 20 << 10, ..ApplyConfig::default() });
     let entries = history(51, 1);
     node.applier.apply(Index(50), entries[..50].to_vec());
-    node.until(|report| matches!(report, Report::Flushed(at) if at.index.0 == 50));
+    node.until(|report| matches!(report, Report::SnapshotSaved(at) if at.index.0 == 50));
 
     node.applier.apply(Index(51), entries[50..].to_vec());
     node.until_applied(51);
-    node.applier.flush();
-    node.until(|report| matches!(report, Report::Flushed(at) if at.index.0 == 51));
+    node.applier.snapshot();
+    node.until(|report| matches!(report, Report::SnapshotSaved(at) if at.index.0 == 51));
 }
 
 #[test]
@@ -117,7 +118,9 @@ fn a_trimmed_log_blocks_until_a_checkpoint_and_an_older_one_is_refused() {
     node.log.reset(entries[99].position()).unwrap();
     append(&node.log, &entries[100..]);
     node.applier.apply(Index(300), entries[250..].to_vec());
-    node.until(|report| matches!(report, Report::Blocked { need: Index(100), rot: false }));
+    node.until(|report| {
+        matches!(report, Report::Blocked { need: Index(100), is_corrupted: false })
+    });
 
     node.applier.install(node.staged(&entries[..120]));
     let installed = node.until(|report| matches!(report, Report::Installed { .. })).pop();
@@ -147,13 +150,13 @@ fn a_checkpoint_that_is_damaged_before_its_install_ends_the_fetch_so_that_anothe
 }
 
 #[test]
-fn a_rotten_entry_is_never_applied_or_skipped() {
+fn a_corrupted_entry_is_never_applied_or_skipped() {
     let (node, entries) = (Node::start(ApplyConfig::default()), history(500, 50));
     append(&node.log, &entries);
-    node.home.rot_entry(&entries[40]);
+    node.home.corrupt_entry(&entries[40]);
     node.applier.apply(Index(500), Vec::new());
     let blocked = node.until(|report| matches!(report, Report::Blocked { .. })).pop();
-    let Some(Report::Blocked { need, rot: true }) = blocked else { panic!("{blocked:?}") };
+    let Some(Report::Blocked { need, is_corrupted: true }) = blocked else { panic!("{blocked:?}") };
     assert_applied(&node.store, &entries[..40]);
 
     node.applier.install(node.staged(&entries[..need.0 as usize]));

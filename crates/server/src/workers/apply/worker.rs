@@ -10,7 +10,7 @@ use tidemark_log::{Entry, Error, Index, Reader};
 use tidemark_replica::Stall;
 use tidemark_store::{StagedCheckpoint, Store, StoreError, StoreStats};
 
-use super::{ApplyConfig, Command, Mailbox, Report, weight};
+use super::{ApplyConfig, Command, Report, SharedQueue, memory_bytes};
 use crate::workers::throttle::IoThrottle;
 
 /// One write to RocksDB. Larger ones are no faster, and keep reads waiting for longer.
@@ -24,7 +24,7 @@ const POLL_IDLE: Duration = Duration::from_millis(250);
 const RETRY_UNWRITTEN: Duration = Duration::from_millis(1);
 const RETRY_BLOCKED: Duration = Duration::from_secs(1);
 /// On a disk that is short of room, flushes come this often: only a flush lets space be freed.
-const SHORT_FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+const LOW_SPACE_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(1);
 const PRESSURE_STEP: f32 = 0.02;
 
 enum Work {
@@ -35,21 +35,21 @@ enum Work {
 }
 
 pub(super) struct Worker<R> {
-    mailbox: Arc<Mailbox>,
+    shared: Arc<SharedQueue>,
     store: Arc<Store>,
     log: Reader,
     throttle: Arc<IoThrottle>,
     config: ApplyConfig,
     report: R,
     step_lane: Lane,
-    flush_lane: Lane,
+    snapshot_lane: Lane,
     applied: Index,
     /// What was last reported.
     stats: StoreStats,
-    unflushed_bytes: usize,
+    bytes_since_snapshot: usize,
     /// The index that the last flush which we started will reach.
-    flushing: Index,
-    flush_began: Instant,
+    snapshot_target: Index,
+    snapshot_began: Instant,
     poll_at: Instant,
     read_at: Instant,
     /// The store has failed, and that has been reported.
@@ -58,7 +58,7 @@ pub(super) struct Worker<R> {
 
 impl<R: FnMut(Report)> Worker<R> {
     pub fn new(
-        mailbox: Arc<Mailbox>,
+        shared: Arc<SharedQueue>,
         store: Arc<Store>,
         log: Reader,
         throttle: Arc<IoThrottle>,
@@ -69,19 +69,19 @@ impl<R: FnMut(Report)> Worker<R> {
         let (applied, stats, now) =
             (store.progress().position.index, store.stats(), Instant::now());
         Self {
-            mailbox,
+            shared,
             store,
             log,
             throttle,
             config,
             report,
             step_lane: watchdog.lane(Stall::Applying, SHORT_WORK_TICKS),
-            flush_lane: watchdog.lane(Stall::Snapshotting, LONG_WORK_TICKS),
+            snapshot_lane: watchdog.lane(Stall::Snapshotting, LONG_WORK_TICKS),
             applied,
             stats,
-            unflushed_bytes: 0,
-            flushing: Index(0),
-            flush_began: now,
+            bytes_since_snapshot: 0,
+            snapshot_target: Index(0),
+            snapshot_began: now,
             poll_at: now,
             read_at: now,
             halted: false,
@@ -107,8 +107,8 @@ impl<R: FnMut(Report)> Worker<R> {
             Work::Read { through } => self.read(through),
             Work::Poll => self.poll(),
             Work::Command(Command::Install(staged)) => self.install(staged),
-            Work::Command(Command::Flush | Command::Stop) if self.halted => Ok(()),
-            Work::Command(Command::Flush) => self.flush(),
+            Work::Command(Command::Snapshot | Command::Stop) if self.halted => Ok(()),
+            Work::Command(Command::Snapshot) => self.start_snapshot(),
             Work::Command(Command::Stop) => {
                 self.store.snapshot_and_wait().and_then(|_| self.poll())
             }
@@ -119,18 +119,18 @@ impl<R: FnMut(Report)> Worker<R> {
             (self.report)(report(error));
         }
         self.step_lane.set_busy(false);
-        self.flush_lane.set_busy(self.is_flushing() && !self.halted);
+        self.snapshot_lane.set_busy(self.is_snapshot_running() && !self.halted);
         !stop
     }
 
     fn next_work(&mut self) -> Work {
-        let mut queue = self.mailbox.queue.lock();
+        let mut queue = self.shared.queue.lock();
         loop {
             if let Some(command) = queue.commands.pop_front() {
                 return Work::Command(command);
             }
             if self.halted {
-                self.mailbox.bell.wait(&mut queue);
+                self.shared.changed.wait(&mut queue);
                 continue;
             }
             let now = Instant::now();
@@ -143,7 +143,8 @@ impl<R: FnMut(Report)> Worker<R> {
             while bytes < BATCH_BYTES_MAX
                 && let Some(entry) = queue.pop_if(|entry| entry.index == next)
             {
-                (bytes, next) = (bytes + weight(&entry), next + 1);
+                bytes += memory_bytes(&entry);
+                next = next + 1;
                 batch.push(entry);
             }
             if !batch.is_empty() {
@@ -158,7 +159,7 @@ impl<R: FnMut(Report)> Worker<R> {
                 }
                 wake_at = wake_at.min(self.read_at);
             }
-            self.mailbox.bell.wait_until(&mut queue, wake_at);
+            self.shared.changed.wait_until(&mut queue, wake_at);
         }
     }
 
@@ -167,7 +168,7 @@ impl<R: FnMut(Report)> Worker<R> {
         let wait = match self.log.entries(self.applied + 1, through, BATCH_BYTES_MAX) {
             Ok(entries) => {
                 // Only half counts: applying must gain on a log that arrives at the full budget.
-                let bytes: usize = entries.iter().map(weight).sum();
+                let bytes: usize = entries.iter().map(memory_bytes).sum();
                 self.read_at = Instant::now() + self.throttle.reserve(bytes / 2);
                 return self.apply(&entries);
             }
@@ -183,8 +184,8 @@ impl<R: FnMut(Report)> Worker<R> {
         Ok(())
     }
 
-    fn block(&mut self, need: Index, rot: bool) -> Duration {
-        (self.report)(Report::Blocked { need, rot });
+    fn block(&mut self, need: Index, is_corrupted: bool) -> Duration {
+        (self.report)(Report::Blocked { need, is_corrupted });
         RETRY_BLOCKED
     }
 
@@ -195,7 +196,7 @@ impl<R: FnMut(Report)> Worker<R> {
         self.report_applied();
         self.poll_at = self.poll_at.min(Instant::now() + POLL_BUSY);
 
-        self.unflushed_bytes += entries.iter().map(weight).sum::<usize>();
+        self.bytes_since_snapshot += entries.iter().map(memory_bytes).sum::<usize>();
         Ok(())
     }
 
@@ -205,32 +206,33 @@ impl<R: FnMut(Report)> Worker<R> {
         (self.report)(Report::Applied(progress));
     }
 
-    fn is_flushing(&self) -> bool {
-        self.flushing > self.stats.snapshot.index
+    fn is_snapshot_running(&self) -> bool {
+        self.snapshot_target > self.stats.snapshot.index
     }
 
     /// A flush copies the values that are in no sealed segment yet, so it waits a little for a
     /// moment when those are few.
-    fn is_flush_due(&self) -> bool {
+    fn is_snapshot_due(&self) -> bool {
         if self.store.is_short_of_space() {
             if !self.store.has_space_for(self.stats.snapshot_space_bytes) {
                 return false;
             }
-            if self.flush_began.elapsed() >= SHORT_FLUSH_INTERVAL {
+            if self.snapshot_began.elapsed() >= LOW_SPACE_SNAPSHOT_INTERVAL {
                 return true;
             }
         }
-        let (stats, limit) = (&self.stats, self.config.flush_after_bytes as u64);
-        let bytes = stats.replaced_bytes.max(self.unflushed_bytes as u64);
+        let (stats, limit) = (&self.stats, self.config.snapshot_after_bytes as u64);
+        let bytes = stats.replaced_bytes.max(self.bytes_since_snapshot as u64);
         let is_cheap = stats.buffered_blob_bytes <= limit / 32;
         (is_cheap && (bytes >= limit || stats.memtable_filling)) || bytes >= limit + limit / 2
     }
 
-    fn flush(&mut self) -> Result<(), StoreError> {
-        if self.applied > self.flushing.max(self.stats.snapshot.index) {
+    fn start_snapshot(&mut self) -> Result<(), StoreError> {
+        if self.applied > self.snapshot_target.max(self.stats.snapshot.index) {
             self.store.start_snapshot()?;
-            self.flush_began = Instant::now();
-            (self.flushing, self.unflushed_bytes) = (self.applied, 0);
+            self.snapshot_began = Instant::now();
+            self.snapshot_target = self.applied;
+            self.bytes_since_snapshot = 0;
             self.poll_at = self.poll_at.min(Instant::now() + POLL_BUSY);
         }
         Ok(())
@@ -239,12 +241,12 @@ impl<R: FnMut(Report)> Worker<R> {
     fn poll(&mut self) -> Result<(), StoreError> {
         let (before, mut stats) = (self.stats, self.store.poll()?);
         if stats.snapshot != before.snapshot {
-            if !self.is_flushing() {
+            if !self.is_snapshot_running() {
                 // RocksDB filled a memtable. Little has been applied since it sealed that one.
-                self.unflushed_bytes = 0;
+                self.bytes_since_snapshot = 0;
             }
-            self.flush_lane.set_busy(false);
-            (self.report)(Report::Flushed(stats.snapshot));
+            self.snapshot_lane.set_busy(false);
+            (self.report)(Report::SnapshotSaved(stats.snapshot));
         }
         let relieved = before.pressure > 0.0 && stats.pressure == 0.0;
         if relieved || (stats.pressure - before.pressure).abs() >= PRESSURE_STEP {
@@ -256,10 +258,10 @@ impl<R: FnMut(Report)> Worker<R> {
         self.stats = stats;
 
         // One at a time: a slow disk is not helped by a queue of small flushes.
-        if self.is_flush_due() && !self.is_flushing() {
-            self.flush()?;
+        if self.is_snapshot_due() && !self.is_snapshot_running() {
+            self.start_snapshot()?;
         }
-        let busy = self.is_flushing() || stats.pressure > 0.0;
+        let busy = self.is_snapshot_running() || stats.pressure > 0.0;
         self.poll_at = Instant::now() + if busy { POLL_BUSY } else { POLL_IDLE };
         Ok(())
     }
@@ -273,7 +275,9 @@ impl<R: FnMut(Report)> Worker<R> {
         }
         let (position, membership) = (self.store.snapshot_position(), self.store.membership()?);
         self.stats = StoreStats { pressure: self.stats.pressure, ..self.store.stats() };
-        (self.flushing, self.unflushed_bytes, self.halted) = (Index(0), 0, false);
+        self.snapshot_target = Index(0);
+        self.bytes_since_snapshot = 0;
+        self.halted = false;
         self.read_at = Instant::now();
         (self.report)(Report::Installed { position, membership });
         self.report_applied();

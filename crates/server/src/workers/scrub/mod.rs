@@ -10,12 +10,11 @@ mod tests;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use tidemark_log::{Error, Index, Reader};
 use tidemark_store::{PIECE_BYTES, Scrub, Store};
+use tidemark_task::{BackgroundTask, TaskQueue};
 
 use crate::workers::throttle::IoThrottle;
 
@@ -76,46 +75,38 @@ impl Schedule {
 
 /// The handle on the scrub's thread. Dropping it stops the thread, and waits for it.
 pub struct Scrubber {
-    stop: Sender<()>,
-    thread: Option<JoinHandle<()>>,
+    _thread: BackgroundTask,
 }
 
 impl Scrubber {
-    /// Starts the thread. It calls `log_rot` with the last index of each unreadable stretch of
+    /// Starts the thread. It calls `on_log_corruption` with the last index of each unreadable stretch of
     /// the log, in every pass until that stretch is trimmed.
     pub fn start(
         store: Arc<Store>,
         log: Reader,
         throttle: Arc<IoThrottle>,
         config: ScrubConfig,
-        log_rot: impl FnMut(Index) + Send + 'static,
+        on_log_corruption: impl FnMut(Index) + Send + 'static,
     ) -> io::Result<Self> {
-        let (stop, stopped) = mpsc::channel();
-        let mut passes = Passes { store, log, log_rot, log_next: Index(0), state: None };
-        let run = move || passes.run(&throttle, config, &stopped);
-        Ok(Self { stop, thread: Some(thread::Builder::new().name("scrub".into()).spawn(run)?) })
-    }
-}
-
-impl Drop for Scrubber {
-    fn drop(&mut self) {
-        let _ = self.stop.send(());
-        let _ = self.thread.take().map(JoinHandle::join);
+        let mut passes = Passes { store, log, on_log_corruption, log_next: Index(0), state: None };
+        let thread =
+            BackgroundTask::spawn("scrub", move |queue| passes.run(&throttle, config, &queue))?;
+        Ok(Self { _thread: thread })
     }
 }
 
 struct Passes<F> {
     store: Arc<Store>,
     log: Reader,
-    log_rot: F,
+    on_log_corruption: F,
     log_next: Index,
     state: Option<Scrub>,
 }
 
 impl<F: FnMut(Index)> Passes<F> {
-    fn run(&mut self, throttle: &IoThrottle, config: ScrubConfig, stopped: &Receiver<()>) {
+    fn run(&mut self, throttle: &IoThrottle, config: ScrubConfig, queue: &TaskQueue) {
         let (mut schedule, mut pause) = (Schedule::new(config, Instant::now()), config.rest);
-        while stopped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
+        while queue.recv_timeout(pause).is_ok() {
             let (part, _) = schedule.next();
             let read = if part == Part::Log { self.log_step() } else { self.state_step() };
             let (read, now) = (read.map(|bytes| bytes.max(STEP_BYTES_MIN)), Instant::now());
@@ -130,7 +121,7 @@ impl<F: FnMut(Index)> Passes<F> {
         let next = self.log.scrub(self.log_next, PIECE_BYTES).unwrap_or_else(|error| {
             tracing::error!(%error, "the scrub cannot read the log");
             let Error::Damaged { through, .. } = error else { return None };
-            (self.log_rot)(through);
+            (self.on_log_corruption)(through);
             Some(through + 1)
         });
         self.log_next = next.unwrap_or_default();

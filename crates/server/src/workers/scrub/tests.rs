@@ -8,9 +8,9 @@ use crate::fixture::{Home, PATIENCE, append, eventually, flip, history};
 use crate::workers::throttle::IoThrottle;
 
 #[test]
-fn rot_that_no_read_would_touch_is_found_in_the_log_and_the_state() {
+fn corruption_that_no_read_would_touch_is_found_in_the_log_and_the_state() {
     let (home, entries) = (Home::new(), history(400, 100));
-    let (store, log, (found, rot)) = (home.store(), home.log(), mpsc::channel());
+    let (store, log, (found, corruption)) = (home.store(), home.log(), mpsc::channel());
     append(&log, &entries);
     store.apply(&entries).unwrap();
     store.snapshot_and_wait().unwrap();
@@ -20,17 +20,17 @@ fn rot_that_no_read_would_touch_is_found_in_the_log_and_the_state() {
         Scrubber::start(store.clone(), log.reader(), Arc::new(IoThrottle::off()), config, found)
             .unwrap();
 
-    assert!(rot.recv_timeout(Duration::from_millis(200)).is_err() && store.poll().is_ok());
+    assert!(corruption.recv_timeout(Duration::from_millis(200)).is_err() && store.poll().is_ok());
 
     // Two stretches: the first must not hide the second.
-    home.rot_entry(&entries[5]);
-    home.rot_entry(&entries[200]);
-    while rot.recv_timeout(PATIENCE).unwrap() < entries[200].index {}
-    let first = rot.recv_timeout(PATIENCE).unwrap();
+    home.corrupt_entry(&entries[5]);
+    home.corrupt_entry(&entries[200]);
+    while corruption.recv_timeout(PATIENCE).unwrap() < entries[200].index {}
+    let first = corruption.recv_timeout(PATIENCE).unwrap();
     assert!((entries[5].index..entries[200].index).contains(&first));
 
     flip(&home.files(&["db-", ".values"])[0], 100);
-    eventually("the state's rot", || store.poll().is_err_and(|error| error.is_damage()));
+    eventually("the state's corruption", || store.poll().is_err_and(|error| error.is_damage()));
 }
 
 /// Each step once counted as a whole piece, so a pass over many files fell far short of its rate.
@@ -42,8 +42,9 @@ fn a_pass_over_the_state_counts_the_bytes_that_it_reads() {
         store.apply(entries).unwrap();
         store.snapshot_and_wait().unwrap();
     }
-    let log_rot = |_| panic!("the log is empty");
-    let mut passes = Passes { store, log: log.reader(), log_rot, log_next: Index(0), state: None };
+    let on_log_corruption = |_| panic!("the log is empty");
+    let mut passes =
+        Passes { store, log: log.reader(), on_log_corruption, log_next: Index(0), state: None };
     let counted: usize = std::iter::from_fn(|| passes.state_step()).sum();
     let files = [".sst", ".values", ".slots"].map(|kind| home.files(&["db-", kind])).concat();
     let bytes: u64 = files.iter().map(|file| file.metadata().unwrap().len()).sum();

@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 use tidemark_log::Log;
 use tidemark_replica::Space;
 use tidemark_store::Store;
+use tidemark_task::BackgroundTask;
 
 pub(crate) use self::ballast::Ballast;
 use self::budget::Budget;
@@ -97,12 +98,14 @@ impl SpaceMonitor {
             short_until: Instant::now(),
         };
         worker.measure(&monitor);
-        let handle = Arc::downgrade(&monitor);
-        thread::Builder::new().name("disk-space".into()).spawn(move || {
-            while let Some(pause) = handle.upgrade().map(|monitor| worker.step(&monitor)) {
+        let weak_monitor = Arc::downgrade(&monitor);
+        let thread = BackgroundTask::<()>::spawn("disk-space", move |_| {
+            while let Some(pause) = weak_monitor.upgrade().map(|monitor| worker.step(&monitor)) {
                 thread::sleep(pause);
             }
         })?;
+        // Nobody may wait for this thread, because it can hang on the disk.
+        thread.detach();
         Ok(monitor)
     }
 

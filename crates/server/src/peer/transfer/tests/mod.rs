@@ -133,7 +133,7 @@ async fn files_of_the_same_name_from_another_donor_are_not_reused() {
 }
 
 #[tokio::test]
-async fn a_rotten_file_is_not_installed_and_its_donor_learns_of_it() {
+async fn a_corrupted_file_is_not_installed_and_its_donor_learns_of_it() {
     for kind in [".sst", ".values", ".slots", "MANIFEST"] {
         let (donor, receiver) = (Node::with(&history(200, 1000)), Node::with(&[]));
         donor.store.snapshot_and_wait().unwrap();

@@ -1,4 +1,4 @@
-//! Which cores a node, a load and the floor run on.
+//! Chooses the cores on which the threads of a process may run.
 
 use std::fs;
 
@@ -10,8 +10,8 @@ const CORES_MIN: u32 = 8;
 /// A virtual disk with one queue completes every request on one core, which a busy log half fills.
 /// The scheduler cannot see that, and a thread that lands there runs at half its speed.
 ///
-/// This takes such cores from the calling thread, and from the threads and processes that it starts
-/// afterwards. It gives `None` if it changed nothing.
+/// This removes such cores from the affinity of the calling thread, and so of the threads and
+/// processes that it starts afterwards. It returns `None` if it changed nothing.
 pub fn keep_off_disk_interrupts() -> Option<()> {
     let (mut cores, interrupts) =
         (sched_getaffinity(None).ok()?, fs::read_to_string("/proc/interrupts").ok()?);

@@ -1,0 +1,228 @@
+//! Connects the parts of a node to each other, starts their threads, and stops them in order.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use tidemark_core::watchdog::Watchdog;
+use tidemark_core::{CALL_TICKS_MAX, Core};
+use tidemark_task::BackgroundTask;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::signal::unix::Signal;
+use tokio::sync::{oneshot, watch};
+
+use crate::admission::Admission;
+use crate::api::backend::Backend;
+use crate::api::{ApiServer, Listeners};
+use crate::config::Config;
+use crate::driver::Driver;
+use crate::error::{Exit, NodeError};
+use crate::event::{Event, Inbox};
+use crate::formats::{self, Entries};
+use crate::net::listen::listen;
+use crate::net::tls::{self, PeerTls, Reloader};
+use crate::observe::metrics::Metrics;
+use crate::observe::reporter::{StatusReporter, StatusSources};
+use crate::observe::set_aside::SetAside;
+use crate::observe::shared_status::SharedStatus;
+use crate::observe::stage_timer::StageTimer;
+use crate::peer::catch_up::CatchUp;
+use crate::peer::transfer::{Transfer, TransferConfig};
+use crate::peer::{Handshake, Links, PeerListener, RosterPublisher};
+use crate::runtime_thread::RuntimeThread;
+use crate::storage::Storage;
+use crate::workers::readers::Readers;
+use crate::workers::space::SpaceMonitor;
+use crate::workers::throttle::LatencyFeedback;
+
+/// Receives the driver's outcome when it ends. It is closed without one if the driver panics.
+type DriverOutcome = oneshot::Receiver<Result<Exit, NodeError>>;
+
+/// A node that has started and is serving.
+pub(crate) struct Node {
+    api_server: ApiServer,
+    peer_listener: RuntimeThread,
+    reloader: Reloader,
+    inbox: Inbox,
+    driver_outcome: DriverOutcome,
+    storage: Storage,
+    election_timeout: Duration,
+}
+
+impl Node {
+    /// Opens the data directory, and starts to serve other members and then clients.
+    pub fn start(config: &Config, background: &Handle) -> Result<Self, NodeError> {
+        // The ports are tried before the disk is touched, so a mistake in the flags changes nothing.
+        drop(Listeners::bind(config)?);
+        let (peer_socket, tls) = listen_for_peers(config)?;
+        formats::check_data_dir(&config.data_dir, Entries::Newest)?;
+
+        let (inbox, events) = Inbox::new();
+        let throttle = Arc::new(config.throttle());
+        let watchdog = Watchdog::default();
+        let (storage, store, replica) = Storage::open(config, &inbox, &throttle, &watchdog)?;
+        let Storage { log, applier, barrier, .. } = &storage;
+        let space = SpaceMonitor::start(config, log, &store, inbox.mailbox(|()| Event::RoomFound))?;
+        let metrics = Arc::new(Metrics::new(Arc::downgrade(log)));
+        let transfer =
+            Arc::new(Transfer::new(store.clone(), throttle.clone(), TransferConfig::default()));
+        let expiring = transfer.clone();
+        background.spawn(async move { expiring.expire().await });
+
+        let (applied, applied_watch) = watch::channel(replica.applied().0);
+        let (watch_limit, watched_limit) = watch::channel(replica.watch_limit());
+        let status = Arc::new(SharedStatus::default());
+        let backend = Backend {
+            calls: inbox.mailbox(|(caller, operation)| Event::Call(caller, operation)),
+            admission: Admission::new(4 * config.queue_bytes_max()),
+            call_time_max: config.tick() * CALL_TICKS_MAX as u32,
+            status: status.clone(),
+            applied: applied_watch,
+            watch_limit: watched_limit,
+            log: log.reader(),
+            store: store.clone(),
+            throttle: throttle.clone(),
+        };
+        let roster = RosterPublisher::new(&replica);
+        let handshake = Handshake::new(config, replica.identity(), tls.clone(), roster.subscribe());
+        let catch_up = CatchUp {
+            runtime: background.clone(),
+            events: inbox.mailbox(Event::CatchUp),
+            handshake: handshake.clone(),
+            log: log.reader(),
+            throttle: throttle.clone(),
+            transfer: transfer.clone(),
+        };
+        let sources = StatusSources {
+            store: store.clone(),
+            transfer,
+            set_aside: SetAside::watch(config, background),
+            space: space.clone(),
+        };
+        let reporter = StatusReporter::new(config, sources, status.clone(), metrics.clone());
+        reporter.publish(&replica);
+
+        let sender = (config.threads(2) > 1).then(|| RuntimeThread::start("sender")).transpose()?;
+        let core = Core::new(replica, config.for_core(), fastrand::u64(..), None);
+        let readers = Readers::new(
+            config.reader_threads(),
+            &store,
+            &inbox.mailbox(Event::Reader),
+            &watchdog,
+            &core.reply_memory(),
+        );
+        let driver = Driver {
+            core,
+            log: log.clone(),
+            applier: applier.clone(),
+            barrier: barrier.clone(),
+            links: Links::new(
+                handshake,
+                inbox.mailbox(Event::Peer),
+                2 * config.queue_bytes_max(),
+                sender,
+            ),
+            roster,
+            readers,
+            catch_up: catch_up.clone(),
+            reporter,
+            stage_timer: StageTimer::new(metrics.clone()),
+            throttle_feedback: LatencyFeedback::new(throttle),
+            watchdog,
+            space,
+            metrics: metrics.clone(),
+            applied,
+            watch_limit,
+            outputs: Vec::new(),
+            retiring: None,
+        };
+
+        let (driver_runtime, driver_outcome) = spawn_driver(driver.run(events, config.tick()))?;
+        let peers = PeerListener::new(driver_runtime, inbox.mailbox(Event::Peer), catch_up);
+        let peer_listener = RuntimeThread::start("peer-listener")?;
+        peer_listener.serve(peer_socket, |socket| peers.run(socket))?;
+
+        wait_briefly_until_ready(config, &status);
+        let listeners = Listeners::bind(config)?;
+        let reloader = Reloader::new(listeners.tls(), &tls, metrics.certificates.clone());
+        let api_server = ApiServer::start(config, listeners, Arc::new(backend), metrics)?;
+        let election_timeout = config.election_timeout;
+        Ok(Self {
+            api_server,
+            peer_listener,
+            reloader,
+            inbox,
+            driver_outcome,
+            storage,
+            election_timeout,
+        })
+    }
+
+    /// Serves until `stop` completes or the driver ends by itself, and then shuts the node down.
+    ///
+    /// A node that is asked to stop first transfers its leadership, then lets its clients' calls
+    /// finish, then stops the driver, and closes its files last.
+    pub fn run_until(
+        mut self,
+        stop: impl Future<Output = ()>,
+        hangup: Signal,
+        background: Runtime,
+    ) -> Result<Exit, NodeError> {
+        background.spawn(self.reloader.run(hangup));
+        let outcome = background.block_on(async {
+            tokio::select! {
+                outcome = &mut self.driver_outcome => return outcome,
+                () = stop => {}
+            }
+            tracing::info!("stopping");
+            let (done, handed_over) = oneshot::channel();
+            self.inbox.post(Event::HandOver(done));
+            drop(tokio::time::timeout(2 * self.election_timeout, handed_over).await);
+            self.api_server.stop();
+            self.inbox.post(Event::Stop);
+            self.driver_outcome.await
+        });
+        drop(self.peer_listener);
+        background.shutdown_background();
+        let panicked = |_| Err(NodeError::Refused("the driver panicked".into()));
+        self.storage.close(outcome.unwrap_or_else(panicked))
+    }
+}
+
+fn listen_for_peers(config: &Config) -> Result<(std::net::TcpListener, PeerTls), NodeError> {
+    let listener = listen("--listen-peer", &config.listen_peer)?;
+    let tls = PeerTls::load(config)?;
+    tls::warn_if_exposed("--listen-peer", listener.local_addr()?, tls.is_on());
+    Ok((listener, tls))
+}
+
+/// A client's load balancer uses a node as soon as it can connect to it. So the client port stays
+/// closed for the moment that a healthy cluster takes to bring this node in.
+fn wait_briefly_until_ready(config: &Config, status: &SharedStatus) {
+    let deadline = Instant::now() + 2 * config.election_timeout;
+    while !status.is_ready() && Instant::now() < deadline {
+        thread::sleep(Duration::from_millis(2));
+    }
+}
+
+/// Starts the driver's thread, and returns its runtime, which also serves the peers' sockets.
+/// The thread ends with the driver, and closes those sockets.
+fn spawn_driver(
+    driver: impl Future<Output = Result<Exit, NodeError>> + Send + 'static,
+) -> io::Result<(Handle, DriverOutcome)> {
+    // The only blocking work on this runtime is the resolution of peers' host names.
+    let runtime = Builder::new_current_thread().enable_all().thread_name("resolve").build()?;
+    let handle = runtime.handle().clone();
+    let (report, outcome) = oneshot::channel();
+    let thread = BackgroundTask::<()>::spawn("driver", move |_| {
+        // The driver is spawned as a task, because a socket can wake a task on its own thread
+        // without a system call.
+        let ended = runtime.block_on(runtime.spawn(driver));
+        runtime.shutdown_background();
+        if let Ok(outcome) = ended {
+            drop(report.send(outcome));
+        }
+    })?;
+    thread.detach();
+    Ok((handle, outcome))
+}

@@ -1,0 +1,101 @@
+//! The log and the threads that work on the state: how they are opened, and in what order they close.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use tidemark_core::watchdog::Watchdog;
+use tidemark_log::Log;
+use tidemark_replica::Replica;
+use tidemark_store::{SnapshotGuard, Store};
+use tidemark_task::BackgroundTask;
+
+use crate::config::Config;
+use crate::error::{Exit, NodeError};
+use crate::event::{Event, Inbox};
+use crate::open::{Opened, open};
+use crate::workers::apply::Applier;
+use crate::workers::scrub::Scrubber;
+use crate::workers::snapshot_barrier::SnapshotBarrier;
+use crate::workers::throttle::IoThrottle;
+
+/// How long a stopping node waits for its disk. After that it exits as if it had been killed.
+const CLOSE_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// The parts of a running node that write or scan its files.
+pub(crate) struct Storage {
+    pub log: Arc<Log>,
+    pub applier: Arc<Applier>,
+    pub barrier: Arc<SnapshotBarrier>,
+    /// This is `None` with `--scrub-rate 0`.
+    scrubber: Option<Scrubber>,
+}
+
+impl Storage {
+    /// Recovers the log and the state, and starts the threads that apply and scrub.
+    pub fn open(
+        config: &Config,
+        inbox: &Inbox,
+        throttle: &Arc<IoThrottle>,
+        watchdog: &Watchdog,
+    ) -> Result<(Self, Arc<Store>, Replica), NodeError> {
+        let barrier = Arc::new(SnapshotBarrier::new(inbox.mailbox(|()| Event::SyncWanted)));
+        let guard: SnapshotGuard = {
+            let barrier = barrier.clone();
+            Arc::new(move |index| barrier.wait_until_durable(index))
+        };
+        let Opened { log, store, replica } = open(config, &guard, inbox.clone())?;
+
+        let reports = inbox.mailbox(Event::State);
+        let applier = Applier::start(
+            store.clone(),
+            &log.reader(),
+            throttle.clone(),
+            config.for_applier(),
+            watchdog,
+            move |report| reports.post(report),
+        )?;
+        let start_scrubber = |scrub| {
+            let corruptions = inbox.mailbox(Event::LogCorrupted);
+            let report = move |through| corruptions.post(through);
+            Scrubber::start(store.clone(), log.reader(), throttle.clone(), scrub, report)
+        };
+        let scrubber = config.for_scrub().map(start_scrubber).transpose()?;
+        let storage = Self { log: Arc::new(log), applier: Arc::new(applier), barrier, scrubber };
+        Ok((storage, store, replica))
+    }
+
+    /// Closes everything once the driver has ended with `outcome`, and returns the node's outcome.
+    ///
+    /// This is needed after a failure too, because the state's last snapshot would otherwise wait
+    /// at the barrier for ever. It uses another thread, so that a hung disk cannot prevent the exit.
+    pub fn close(self, outcome: Result<Exit, NodeError>) -> Result<Exit, NodeError> {
+        let allow_snapshot = matches!(outcome, Ok(Exit::Stopped));
+        let (report, closed) = mpsc::channel();
+        let close = move |_| drop(report.send(self.close_in_order(allow_snapshot)));
+        BackgroundTask::<()>::spawn("close", close)?.detach();
+        let closed = closed.recv_timeout(CLOSE_TIME_MAX);
+        match (outcome?, closed) {
+            // The next start recovers from this as it would from a crash.
+            (exit, Ok(Err(error))) if error.is_shortage() => Ok(exit),
+            (exit, Ok(closed)) => closed.map(|()| exit),
+            // A slow disk is no reason to stay down.
+            (Exit::Restart, Err(_)) => Ok(Exit::Restart),
+            (Exit::Stopped, Err(_)) => Err(NodeError::Refused(
+                "the disk does not answer; stopping without a last sync".into(),
+            )),
+        }
+    }
+
+    /// Closes the log first, so that everything in the state's last snapshot is durable in the log.
+    fn close_in_order(self, allow_snapshot: bool) -> Result<(), NodeError> {
+        drop(self.scrubber);
+        let reader = self.log.reader();
+        let closed = Arc::into_inner(self.log).map_or(Ok(()), Log::close);
+        if closed.is_ok() && allow_snapshot {
+            self.barrier.open_through(reader.terms().last().index);
+        }
+        self.barrier.shut();
+        drop(self.applier);
+        Ok(closed?)
+    }
+}
