@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{BackgroundSession, Config, MountOption};
+use rustix::mount::{UnmountFlags, unmount};
 use tidemark_disk::FaultDisk;
 
 use self::filesystem::DiskFilesystem;
@@ -116,7 +117,12 @@ impl Mount {
 
     fn detach(&mut self) -> io::Result<()> {
         self.fail_waiting();
-        self.session.take().map_or(Ok(()), BackgroundSession::umount_and_join)
+        let Some(session) = self.session.take() else { return Ok(()) };
+        // A new mount namespace copies every mount, and a copy keeps the FUSE connection alive after
+        // we have unmounted ours. Forcing the unmount aborts the connection for all copies. That
+        // takes privileges, and without them the session unmounts in the ordinary way.
+        let _ = unmount(&self.path, UnmountFlags::FORCE | UnmountFlags::DETACH);
+        session.umount_and_join()
     }
 }
 
@@ -130,7 +136,7 @@ impl Drop for Mount {
 pub fn clear_stale(path: &Path) {
     let dead = |error: io::Error| error.kind() == io::ErrorKind::NotConnected;
     if std::fs::read_dir(path).is_err_and(dead) {
-        let _ = rustix::mount::unmount(path, rustix::mount::UnmountFlags::DETACH);
+        let _ = unmount(path, UnmountFlags::DETACH);
     }
 }
 
@@ -151,7 +157,9 @@ pub fn can_mount(what: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use std::fs::{self, File};
+    use std::io::Read;
     use std::os::unix::fs::MetadataExt;
+    use std::process::{Command, Stdio};
 
     use super::*;
 
@@ -160,7 +168,7 @@ mod tests {
     fn a_test_that_cannot_mount_passes_but_is_listed() -> io::Result<()> {
         let (dir, test) = (tempfile::tempdir()?, "a_power_cut_keeps_what_was_flushed");
         let list = dir.path().join("not-run");
-        let mut command = std::process::Command::new(std::env::current_exe()?);
+        let mut command = Command::new(std::env::current_exe()?);
         command.arg(test).env("TMPDIR", dir.path().join("none")).env("TIDEMARK_NOT_RUN", &list);
         let output = command.output()?;
         assert!(output.status.success(), "{output:?}");
@@ -196,5 +204,24 @@ mod tests {
         }
         assert!(losses > 0);
         Ok(())
+    }
+
+    #[test]
+    fn a_power_cut_does_not_wait_for_a_copy_of_the_mount_in_another_namespace() -> io::Result<()> {
+        if !can_mount("a power cut") {
+            return Ok(());
+        }
+        let dir = tempfile::tempdir()?;
+        let mut mount = Mount::new(dir.path(), 0)?;
+        let mut bystander = Command::new("unshare");
+        bystander.args(["--mount", "sh", "-c", "echo ready; cat"]);
+        let mut bystander = bystander.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        // Without the privilege to make a namespace it exits, and this is an ordinary power cut.
+        let _ = bystander.stdout.take().expect("it was piped").read(&mut [0; 16])?;
+
+        let outcome = mount.power_cycle();
+        // This closes its input, which ends it.
+        bystander.wait()?;
+        outcome
     }
 }
