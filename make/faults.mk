@@ -6,15 +6,15 @@ FAULTS := target/release/tidemark-faults
 
 .PHONY: faults faults-peak faults-churn faults-soak fleet
 
-# Every story in both tiers, four times each.
+# Every scenario in both modes, four times each.
 faults: build
 	$(FAULTS) run --seed $(SEED) --runs 8 --jobs 4
 
-# Every story in both tiers at 40,000 writes/s. It runs on 8 cores and 32 GB of memory.
+# Every scenario in both modes at 40,000 writes/s. It runs on 8 cores and 32 GB of memory.
 faults-peak: build
 	$(FAULTS) run --seed $(SEED) --runs 2 --jobs 1 --rate 40000 --out out/faults-peak
 
-# Every story in both tiers, with large values that are soon replaced, and three stories about those.
+# Every scenario in both modes, with large values that are soon replaced, and three more about those.
 faults-churn: build
 	$(FAULTS) run --seed $(SEED) --runs 4 --jobs 4 --rate 1000 --sizes churn --out out/faults-churn
 

@@ -1,5 +1,8 @@
 //! Legal requests that cost a server far more than they cost their sender, and the data that they
-//! need. Tests check that a cluster survives each, and a scenario measures the main job beside it.
+//! need.
+//!
+//! End-to-end tests check that a cluster survives each of them. The `hostile` benchmark measures
+//! what they do to the latency of other clients.
 
 use bytes::Bytes;
 use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
@@ -10,7 +13,7 @@ use tokio::task::JoinSet;
 
 /// How many large values [`put_large_values`] writes.
 pub const LARGE_VALUES: usize = 15;
-/// The size of each.
+/// The size of each large value.
 pub const LARGE_VALUE_BYTES: usize = 1_000_000;
 
 const LARGE: (&str, &str) = ("attack/large/", "attack/large0");
@@ -106,7 +109,8 @@ fn txn(ops: impl IntoIterator<Item = Op>) -> TxnRequest {
     TxnRequest { success, ..TxnRequest::default() }
 }
 
-/// Nests as far as etcd's limit on a list requires. That allows 2,700 operations.
+/// Repeats an operation, in nested transactions where etcd's limit on the length of a list requires
+/// that. This allows up to 2,700 operations.
 fn repeated(op: &Op, times: usize) -> TxnRequest {
     if times <= OPS_IN_A_LIST {
         return txn(vec![op.clone(); times]);

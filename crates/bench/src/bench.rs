@@ -1,4 +1,4 @@
-//! `tidemark bench`: offer a load to a running cluster, and report.
+//! `tidemark bench` offers a load to a running cluster, and reports its latency.
 
 use std::io::{Write, stdout};
 use std::path::PathBuf;
@@ -29,7 +29,7 @@ pub struct Args {
 #[derive(Serialize)]
 struct Json<'a> {
     plan: &'a Plan,
-    /// Null if the sender was late.
+    /// This is null if the sender was late, since the run then measured nothing.
     within_budget: Option<bool>,
     sender_was_late: bool,
     budget: &'a [Check],
@@ -44,7 +44,8 @@ pub fn run(Args { json, plot, plan }: &Args) -> Result<()> {
     }
     let load = Load::start(plan)?;
     for second in 1..=plan.seconds {
-        // A little after the second, so that most of its requests have been counted.
+        // Print a little after the second has ended, so that most of its requests have been
+        // counted.
         let then = Duration::from_secs(second) + Duration::from_millis(100);
         std::thread::sleep(then.saturating_sub(load.elapsed()));
         if let Some(Point { writes, acknowledged_per_second, failed_per_second, .. }) =
@@ -78,5 +79,5 @@ pub fn run(Args { json, plot, plan }: &Args) -> Result<()> {
         std::fs::write(path, report.plot("Latency over time"))
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    report.ensure_right()
+    report.ensure_correct()
 }

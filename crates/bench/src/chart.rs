@@ -1,4 +1,5 @@
-//! Line charts as SVG: panels stacked over one x axis. `Display` writes the file.
+//! Draws line charts as SVG. A chart is a stack of panels over one x axis, and its `Display` writes
+//! the file.
 
 use std::fmt::{self, Formatter};
 
@@ -9,9 +10,9 @@ const TOP: f64 = 64.0;
 const FIRST_PANEL_HEIGHT: f64 = 320.0;
 const PANEL_HEIGHT: f64 = 150.0;
 const PANEL_GAP: f64 = 24.0;
-/// Of a mark's label, on average and with some to spare.
+/// The average width of a letter in an annotation, with some to spare.
 const LETTER_WIDTH: f64 = 6.5;
-/// Told apart with any kind of colour vision.
+/// These can be told apart with any kind of colour vision.
 const COLOURS: [&str; 5] = ["#0072b2", "#009e73", "#e69f00", "#aaaaaa", "#cc79a7"];
 /// A line with no more points than this shows them as dots.
 const DOTS_MAX: usize = 30;
@@ -20,31 +21,31 @@ const DOTS_MAX: usize = 30;
 pub struct Chart {
     /// The heading.
     pub title: String,
-    /// The line under it.
+    /// The line of text under the heading.
     pub caption: String,
     /// The axis that the panels share.
     pub x: Axis,
-    /// From top to bottom.
+    /// The panels, from top to bottom.
     pub panels: Vec<Panel>,
-    /// Labelled vertical lines.
-    pub marks: Vec<(f64, String)>,
+    /// Labelled vertical lines, each with its position on the x axis.
+    pub annotations: Vec<(f64, String)>,
 }
 
 /// Lines over one y axis.
 pub struct Panel {
-    /// That axis.
+    /// The y axis.
     pub y: Axis,
-    /// The first lies on top.
+    /// The lines. The first is drawn on top of the others.
     pub lines: Vec<Line>,
-    /// A dashed horizontal line.
+    /// The height of a dashed horizontal line that shows the budget.
     pub limit: Option<f64>,
 }
 
 /// One series.
 pub struct Line {
-    /// For the legend.
+    /// Its name in the legend.
     pub name: String,
-    /// As (x, y), in the order in which they are joined.
+    /// Its points as (x, y), in the order in which they are joined.
     pub points: Vec<(f64, f64)>,
 }
 
@@ -63,12 +64,12 @@ struct Scale {
 }
 
 impl Axis {
-    /// From zero, in even steps.
+    /// A linear axis that starts at zero.
     pub fn linear(label: &'static str) -> Self {
         Self { label, is_log: false }
     }
 
-    /// Logarithmic.
+    /// A logarithmic axis.
     pub fn log(label: &'static str) -> Self {
         Self { label, is_log: true }
     }
@@ -129,10 +130,10 @@ impl fmt::Display for Chart {
             panel.draw(f, &x, span)?;
             span = (span.0 + PANEL_GAP + PANEL_HEIGHT, span.0 + PANEL_GAP);
         }
-        for (number, (at, label)) in self.marks.iter().enumerate() {
+        for (number, (at, label)) in self.annotations.iter().enumerate() {
             let at = x.at(*at);
             path(f, "stroke='#555' stroke-dasharray='2 3'", &[(at, TOP), (at, bottom)])?;
-            // Left of its line, if it would reach into the legend.
+            // Put the label left of its line if it would otherwise reach into the legend.
             let fits = at + 3.0 + LETTER_WIDTH * label.chars().count() as f64 <= RIGHT;
             let (at, style) = if fits {
                 (at + 3.0, "font-size='11'")
@@ -168,7 +169,7 @@ impl Panel {
                 "budget",
             )?;
         }
-        // Backwards, so that the first line lies on top.
+        // Draw backwards, so that the first line lies on top.
         for (number, line) in self.lines.iter().enumerate().rev() {
             let colour = COLOURS[number % COLOURS.len()];
             let shown = line.points.iter().filter(|point| self.y.shows(point.1));
@@ -214,7 +215,7 @@ mod tests {
             caption: String::new(),
             x: Axis::linear("s"),
             panels: vec![Panel { y: Axis::linear("ms"), lines: vec![line], limit: None }],
-            marks: vec![(10.0, "n1 killed".into()), (98.0, "n1 is back".into())],
+            annotations: vec![(10.0, "n1 killed".into()), (98.0, "n1 is back".into())],
         };
         let svg = chart.to_string();
         assert!(svg.contains("'11'>n1 killed<") && svg.contains("'end'>n1 is back<"), "{svg}");

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
-/// Microseconds, rounded up by at most 1%.
+/// A histogram of microseconds, which rounds up by at most 1%.
 #[derive(Clone)]
 pub(crate) struct Latencies(Histogram<u64>);
 
@@ -15,11 +15,11 @@ pub(crate) struct Latencies(Histogram<u64>);
 pub struct Percentiles {
     /// The median.
     pub p50_ms: f64,
-    /// One in a hundred took longer.
+    /// The 99th percentile.
     pub p99_ms: f64,
-    /// One in a thousand took longer.
+    /// The 99.9th percentile.
     pub p999_ms: f64,
-    /// The longest.
+    /// The maximum.
     pub max_ms: f64,
 }
 

@@ -1,4 +1,4 @@
-//! The result of a load: its figures, how they compare with the budget, and their picture.
+//! The result of a load: its statistics, how they compare with the budget, and their plot.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -21,12 +21,12 @@ pub struct Report {
     pub workload: Workload,
     /// Writes offered a second, outside bursts.
     pub rate: u64,
-    /// How long was measured.
+    /// The length of the measurement.
     pub seconds: f64,
-    /// Claims, won or lost, and puts.
-    pub writes: Figures,
+    /// The writes, which are puts and claims, whether won or lost.
+    pub writes: RequestStats,
     /// Linearizable reads and scans.
-    pub reads: Figures,
+    pub reads: RequestStats,
     /// The highest p99 of the writes that were due in any one second.
     pub worst_second_p99_ms: f64,
     /// The longest time in which no write was acknowledged.
@@ -35,17 +35,17 @@ pub struct Report {
     pub terms: Vec<u64>,
     /// How often each error came.
     pub errors: BTreeMap<String, u64>,
-    /// Answers that contradict earlier ones or what was written.
+    /// The number of answers that contradict earlier ones, or what was written.
     pub wrong_answers: u64,
-    /// The first few of those.
+    /// Descriptions of the first few wrong answers.
     pub wrong_examples: Vec<String>,
-    /// Keys read and checked after the load.
+    /// The number of keys that were read and checked after the load.
     pub read_back: u64,
-    /// Why they could not be read, if so.
+    /// The reason why the keys could not be read back, if they could not.
     pub read_back_error: Option<String>,
     /// How late the load itself sent its requests. This is part of every latency.
     pub lateness: Percentiles,
-    /// The CPU that the load itself used.
+    /// The cores that this process used. That includes an emulated network, if it runs one.
     pub sender_cores: f64,
     /// What was done to the cluster meanwhile.
     pub events: Vec<Event>,
@@ -55,38 +55,38 @@ pub struct Report {
 
 /// What became of one kind of request.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Figures {
-    /// All that were due.
+pub struct RequestStats {
+    /// The number of requests that were due.
     pub offered: u64,
-    /// Those that succeeded.
+    /// The number that succeeded.
     pub answered: u64,
-    /// Those that failed and certainly took no effect.
+    /// The number that failed and certainly took no effect.
     pub refused: u64,
-    /// Those that failed and may have taken effect.
+    /// The number that failed and may have taken effect.
     pub unknown: u64,
     /// Answers a second.
     pub per_second: f64,
-    /// Of all that were due. One that failed counts as having taken the whole timeout.
+    /// The latency of all requests. One that failed counts as having taken the whole timeout.
     #[serde(flatten)]
     pub latency: Percentiles,
-    /// Of those that succeeded.
+    /// The latency of the requests that succeeded.
     pub answered_latency: Percentiles,
     /// How long the others took to fail.
     pub failed_latency: Percentiles,
 }
 
-/// One stretch of time.
+/// The statistics of one window of time.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Point {
-    /// When it begins.
+    /// When the window begins, in seconds since the measurement began.
     pub at_s: f64,
-    /// Of the writes that were due in it.
+    /// The latency of the writes that were due in the window.
     pub writes: Percentiles,
-    /// Of the reads that were due in it.
+    /// The 99th percentile of the reads that were due in the window.
     pub read_p99_ms: f64,
-    /// Writes acknowledged in it.
+    /// The rate at which writes were acknowledged during the window.
     pub acknowledged_per_second: f64,
-    /// Writes due in it that failed.
+    /// The rate of failures among the writes that were due in the window.
     pub failed_per_second: f64,
 }
 
@@ -95,7 +95,7 @@ pub struct Point {
 pub struct Event {
     /// Seconds since the measurement began.
     pub at_s: f64,
-    /// What it was.
+    /// A short description.
     pub label: String,
 }
 
@@ -139,7 +139,7 @@ impl Check {
 }
 
 impl Report {
-    /// The figures of Harborline's budget for a cluster without faults.
+    /// Compares this run with Harborline's latency budget for a cluster without faults.
     pub fn budget(&self) -> Vec<Check> {
         let checks = [
             Check::at_most("commit p99, ms", self.writes.latency.p99_ms, COMMIT_P99_MS),
@@ -173,7 +173,7 @@ impl Report {
     }
 
     /// Fails unless the cluster answered, and every answer was right. Slowness is no failure.
-    pub fn ensure_right(&self) -> Result<()> {
+    pub fn ensure_correct(&self) -> Result<()> {
         if let Some(first) = self.wrong_examples.first() {
             bail!("{} answers were wrong. The first: {first}", self.wrong_answers);
         }
@@ -217,7 +217,11 @@ impl Report {
             caption: format!("{}. Writes: {}", self.heading(), self.writes.latency),
             x: Axis::linear("seconds"),
             panels: vec![latency, throughput],
-            marks: self.events.iter().map(|event| (event.at_s, event.label.clone())).collect(),
+            annotations: self
+                .events
+                .iter()
+                .map(|event| (event.at_s, event.label.clone()))
+                .collect(),
         }
         .to_string()
     }
@@ -231,7 +235,7 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}", self.heading())?;
         for (name, figures) in [("writes", &self.writes), ("reads", &self.reads)] {
-            let Figures { offered, refused, unknown, per_second, latency, .. } = figures;
+            let RequestStats { offered, refused, unknown, per_second, latency, .. } = figures;
             writeln!(f, "  {name:<8} {per_second:>7.0}/s  {latency}")?;
             if figures.answered < *offered {
                 writeln!(f, "    of {offered}, {refused} were refused and {unknown} are unknown")?;
@@ -260,12 +264,12 @@ impl fmt::Display for Report {
 
 impl fmt::Display for Check {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let verdict = match self.outcome {
+        let outcome = match self.outcome {
             Outcome::Met => "met",
             Outcome::Missed => "MISSED",
             Outcome::NotMeasured => "unknown",
         };
-        write!(f, "  {verdict:<8} {:<44}{:>10.2}  at most {}", self.name, self.value, self.limit)
+        write!(f, "  {outcome:<8} {:<44}{:>10.2}  at most {}", self.name, self.value, self.limit)
     }
 }
 
@@ -276,7 +280,7 @@ mod tests {
     fn outcome_of_p99(latency_ms: f64, lateness_ms: f64) -> Outcome {
         let at_p99 = |p99_ms| Percentiles { p99_ms, ..Percentiles::default() };
         let latency = at_p99(latency_ms);
-        let writes = Figures { latency, answered_latency: latency, ..Figures::default() };
+        let writes = RequestStats { latency, answered_latency: latency, ..RequestStats::default() };
         Report { writes, lateness: at_p99(lateness_ms), ..Report::default() }.budget()[0].outcome
     }
 

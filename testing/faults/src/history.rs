@@ -1,7 +1,7 @@
 //! The record of a run: what clients sent and got, and what was done to the cluster meanwhile.
 //!
-//! Every write stores a value that no other write stores, named by the id of its operation, so
-//! an answer says exactly whose write it shows.
+//! Every write stores a value that no other write stores, and that carries the id of its operation.
+//! So an answer says exactly which write it shows.
 
 use std::fmt;
 use std::ops::Range;
@@ -34,7 +34,7 @@ impl Clock {
     }
 }
 
-/// Keys sort on the wire as these numbers do.
+/// A key, as a number. The keys on the wire sort as these numbers do.
 pub type Key = u32;
 
 /// What a client asked.
@@ -55,7 +55,7 @@ pub enum Request {
     Read(Range<Key>),
     /// A read of one node's own state, which may be behind.
     LocalRead(Range<Key>),
-    /// No request at all: an event of the watch, timed when it arrived.
+    /// An event of the watch. It is not a request, and is timed when it arrived.
     Watch(Key),
 }
 
@@ -102,33 +102,34 @@ pub struct Found {
 pub struct Answer {
     /// The header's revision.
     pub revision: i64,
-    /// False for a read, a refused swap and a delete that found nothing.
+    /// Whether anything was written. It is false for a read, a refused swap and a delete that found
+    /// nothing.
     pub wrote: bool,
-    /// The keys that were present, in order; for a write, just before it.
+    /// The keys that were present, in order. For a write, that is just before it took effect.
     pub found: Box<[Found]>,
 }
 
 /// How a request ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// With a reply.
+    /// It was answered.
     Answered(Answer),
-    /// With an error that says that it did not happen and never will.
+    /// It failed with an error which says that it did not happen and never will.
     NotApplied,
-    /// Any other way. It may have happened, or may yet.
+    /// It ended in any other way. It may have happened, or may yet happen.
     Unknown,
 }
 
 /// One request and its outcome.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Operation {
-    /// Unique in the run, and the name of the value that it writes.
+    /// An id that is unique in the run. It also identifies the value that the operation writes.
     pub id: u32,
     /// The node that it was sent to.
     pub node: usize,
-    /// No later than its first byte left.
+    /// A time no later than that at which its first byte left.
     pub sent: Time,
-    /// No earlier than its outcome arrived.
+    /// A time no earlier than that at which its outcome arrived.
     pub returned: Time,
     /// What was asked.
     pub request: Request,
@@ -156,23 +157,23 @@ impl Operation {
 pub struct Isolation {
     /// The node.
     pub node: usize,
-    /// Begins after the fault was in force, and ends before it was lifted.
+    /// The period, which begins after the fault was in force and ends before it was lifted.
     pub during: Range<Time>,
 }
 
 /// A node was given an empty disk or an old copy of its own.
 #[derive(Clone, Copy, Debug)]
-pub struct Amnesia {
+pub struct DiskChange {
     /// The node.
     pub node: usize,
-    /// While it was stopped.
+    /// A time during which the node was stopped for the change.
     pub at: Time,
 }
 
-/// A majority of a relaxed cluster lost power, which may cost the newest writes.
+/// A *blackout*: a majority of a relaxed cluster lost power, which may cost the newest writes.
 #[derive(Clone, Copy, Debug)]
 pub struct Blackout {
-    /// After every request from before the cut had ended, and before a majority was back.
+    /// A time after every request from before the cut had ended, and before a majority was back.
     pub at: Time,
     /// The highest tidemark that a node had reported. Nothing up to it may be lost.
     pub tidemark: i64,
@@ -181,13 +182,13 @@ pub struct Blackout {
 /// Everything that the checker needs.
 #[derive(Clone, Debug, Default)]
 pub struct History {
-    /// In any order.
+    /// The requests and their outcomes, in any order.
     pub operations: Vec<Operation>,
-    /// In any order.
+    /// The periods in which a node could reach no majority, in any order.
     pub isolations: Vec<Isolation>,
-    /// In any order.
-    pub amnesias: Vec<Amnesia>,
-    /// In order of time.
+    /// The replacements of disks, in any order.
+    pub disk_changes: Vec<DiskChange>,
+    /// The blackouts, in order of time.
     pub blackouts: Vec<Blackout>,
     /// The revisions that the watch went through. Between two spans it was told "compacted".
     pub watched: Vec<Range<i64>>,

@@ -1,6 +1,7 @@
-//! A short share of the fault runs. `make/faults.mk` has the long ones.
+//! A short selection of the fault runs. `make/faults.mk` has the long ones.
 //!
-//! These need the `tidemark` binary beside `tidemark-faults`, which `cargo test --workspace` builds.
+//! These need the `tidemark` binary beside `tidemark-faults`, which `cargo test --workspace`
+//! builds.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -8,11 +9,11 @@ use std::process::{Command, Output, Stdio};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use tidemark_cluster::remove_dir_if_present;
+use tidemark_faults::run::Report;
 use tidemark_faults::runner::run_dir;
-use tidemark_faults::trial::Report;
-use tidemark_harness::mount::{Passage, can_mount};
+use tidemark_harness::mount::{BlobEvent, can_mount};
 
-/// Kept after the test, since a failure's timeline is there.
+/// The directory is kept after the test, since a failure's timeline is there.
 fn out_dir(name: &str) -> PathBuf {
     Path::new(env!("CARGO_TARGET_TMPDIR")).join(name)
 }
@@ -35,42 +36,42 @@ fn assert_passes(command: &mut Command) -> String {
     text(&output)
 }
 
-fn play_every_story(tier: &str) {
+fn play_every_scenario(mode: &str) {
     can_mount("power cuts and bad disks on real processes");
-    let arguments = format!("run --runs 1 --seed 1 --rate 1000 --tier {tier}");
-    assert_passes(&mut lab(&out_dir(tier), &arguments));
+    let arguments = format!("run --runs 1 --seed 1 --rate 1000 --tier {mode}");
+    assert_passes(&mut lab(&out_dir(mode), &arguments));
 }
 
 #[test]
-fn a_strict_cluster_keeps_every_promise_in_every_story() {
-    play_every_story("strict");
+fn a_strict_cluster_keeps_every_promise_in_every_scenario() {
+    play_every_scenario("strict");
 }
 
 #[test]
-fn a_relaxed_cluster_keeps_every_promise_in_every_story() {
-    play_every_story("relaxed");
+fn a_relaxed_cluster_keeps_every_promise_in_every_scenario() {
+    play_every_scenario("relaxed");
 }
 
 /// The other runs replace too little for much to be collected.
 #[test]
-fn every_promise_is_kept_while_segments_are_borrowed_collected_and_used_again() {
+fn every_promise_is_kept_while_segments_are_shared_collected_and_used_again() {
     if can_mount("faults during the collection of garbage") {
-        let stories = "strike-borrowing,strike-collection,shared-tails-damaged,all-lose-power,\
+        let scenarios = "strike-borrowing,strike-collection,shared-tails-damaged,all-lose-power,\
                        kill-all,strike-transfer,rot,bad-disk";
-        let arguments = format!("run --runs 2 --rate 1000 --sizes churn --story {stories}");
+        let arguments = format!("run --runs 2 --rate 1000 --sizes churn --scenario {scenarios}");
         let out = out_dir("churn");
         assert_passes(&mut lab(&out, &arguments));
         for seed in 0..2 {
             let reached = Report::load(&run_dir(&out, seed)).unwrap().unwrap().reached;
-            assert!(Passage::ALL.iter().all(|it| reached[it.name()] > 0), "{reached:?}");
+            assert!(BlobEvent::ALL.iter().all(|it| reached[it.name()] > 0), "{reached:?}");
         }
     }
 }
 
 #[test]
-fn a_server_that_acknowledges_before_it_flushes_is_caught_losing_writes() {
+fn a_server_that_acknowledges_before_it_syncs_is_caught_losing_writes() {
     if can_mount("catching an early acknowledgement") {
-        let arguments = "run --runs 1 --rate 1000 --disks lying --story all-lose-power";
+        let arguments = "run --runs 1 --rate 1000 --disks lying --scenario all-lose-power";
         let output = lab(&out_dir("lying"), arguments).output().unwrap();
         assert!(!output.status.success(), "{}", text(&output));
         assert!(text(&output).contains("\"acknowledged writes stay\""), "{}", text(&output));
@@ -81,7 +82,7 @@ fn a_server_that_acknowledges_before_it_flushes_is_caught_losing_writes() {
 #[test]
 fn etcd_passes_the_same_checks_when_no_disk_is_harmed() {
     let arguments = "run --system etcd --runs 1 --rate 200 --disks plain \
-                     --story kill,pause,minority-cut-off,no-majority";
+                     --scenario kill,pause,minority-cut-off,no-majority";
     assert_passes(&mut lab(&out_dir("etcd"), arguments));
 }
 

@@ -83,11 +83,11 @@ impl Machine {
         kept
     }
 
-    /// Spoils every table under `dir`.
-    fn rot(dir: &Path) {
+    /// Corrupts every table file under `dir`.
+    fn corrupt(dir: &Path) {
         for path in fs::read_dir(dir).unwrap().map(|file| file.unwrap().path()) {
             if path.is_dir() {
-                Self::rot(&path);
+                Self::corrupt(&path);
             } else if path.extension().is_some_and(|it| it == "sst") {
                 fs::write(&path, "rot").unwrap();
                 fs::File::open(&path).unwrap().sync_all().unwrap();
@@ -272,10 +272,10 @@ fn an_interrupted_recovery_starts_as_before_or_as_after_or_not_at_all_and_can_be
 }
 
 #[test]
-fn an_interrupted_recovery_from_a_rotten_state_and_a_short_log_loses_no_more_than_it_said() {
+fn an_interrupted_recovery_from_a_corrupt_state_and_a_short_log_loses_no_more_than_it_said() {
     if can_mount("a recovery on a faulty disk") {
         let machine = Machine::stopped();
-        Machine::rot(&machine.dir.path().join("data/state"));
+        Machine::corrupt(&machine.dir.path().join("data/state"));
         interrupt_recovery(&machine, machine.copy_log_badly(), 0);
     }
 }

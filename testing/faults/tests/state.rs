@@ -1,5 +1,5 @@
-//! The state on a mounted fault disk: a power cut at every file operation of its life, RocksDB's
-//! own included, and a disk that fills up or fails.
+//! Tests the store on a mounted fault disk. The power is cut at every file operation, RocksDB's own
+//! included, and the disk fills up or fails.
 
 use std::collections::HashMap;
 use std::fs;
@@ -10,19 +10,19 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use tidemark_disk::{Disk, Fault, FaultDisk};
 use tidemark_etcd::pb::{PutRequest, RangeRequest};
-use tidemark_harness::mount::{Mount, Passage, can_mount};
+use tidemark_harness::mount::{BlobEvent, Mount, can_mount};
 use tidemark_kv::{MemoryState, Outcome, Request, Sequencer, View, kind, prefetch, read};
 use tidemark_log::{Config, Entry, Index, Log, Notice, Op, RealDisk, SteppedLog, Term, Verdict};
 use tidemark_store::{Checkpoint, StagedCheckpoint, Store, StoreConfig, StoreError, verify_state};
 
 const ENTRIES: usize = 200;
 const CHECKPOINT_AT: usize = 180;
-/// Of a life beside a log: a little over two segments.
+/// The entries in one round of the test with a log. They fill a little over two segments.
 const ROUND_ENTRIES: usize = 180;
 const ROUNDS: usize = 6;
 
-/// A history, and a peer's checkpoint of part of it.
-struct World {
+/// The entries to apply, the expected states, and a peer's checkpoint of part of that history.
+struct Fixture {
     log: Vec<Entry>,
     /// The state at each index.
     states: Vec<MemoryState>,
@@ -30,7 +30,7 @@ struct World {
     _peer: TempDir,
 }
 
-impl World {
+impl Fixture {
     fn new() -> Self {
         let mut rng = fastrand::Rng::with_seed(1);
         Self::of((0..ENTRIES).map(|_| (rng.u8(..60).into(), vec![rng.u8(..); rng.usize(..3000)])))
@@ -67,7 +67,7 @@ impl World {
         Self { log, states, checkpoint: store.checkpoint().unwrap(), _peer: peer }
     }
 
-    fn flush_through(&self, store: &Store, index: usize) -> Result<(), StoreError> {
+    fn snapshot_through(&self, store: &Store, index: usize) -> Result<(), StoreError> {
         store.apply(&self.log[store.progress().position.index.0 as usize..index])?;
         store.snapshot_and_wait().map(drop)
     }
@@ -85,13 +85,14 @@ impl World {
         store.stage(incoming)
     }
 
-    /// A state's whole life. `done` hears the index that each step has made durable.
-    fn live(&self, path: &Path, mut done: impl FnMut(usize)) -> Result<(), StoreError> {
+    /// Takes a store through snapshots, a checkpoint, a restart, a state transfer and a discard.
+    /// `done` is told the index that each step has made durable.
+    fn run_lifecycle(&self, path: &Path, mut done: impl FnMut(usize)) -> Result<(), StoreError> {
         let mut store = open(path)?;
         done(0);
-        // Enough flushes for a compaction.
+        // Take enough snapshots for a compaction.
         for index in (20..=120).step_by(20) {
-            self.flush_through(&store, index)?;
+            self.snapshot_through(&store, index)?;
             done(index);
         }
         store.checkpoint()?;
@@ -99,16 +100,16 @@ impl World {
         store = open(path)?;
         store.install(self.receive(&store)?)?;
         done(CHECKPOINT_AT);
-        self.flush_through(&store, ENTRIES)?;
+        self.snapshot_through(&store, ENTRIES)?;
         done(ENTRIES);
         store.discard()?;
         done(0);
-        self.flush_through(&store, 20)?;
+        self.snapshot_through(&store, 20)?;
         done(20);
         Ok(())
     }
 
-    fn sound_index(&self, store: &Store) -> Result<usize, String> {
+    fn verified_index(&self, store: &Store) -> Result<usize, String> {
         let all =
             RangeRequest { key: "\0".into(), range_end: "\0".into(), ..RangeRequest::default() };
         let (view, all) = (store.view(), Request::Range(all));
@@ -127,14 +128,14 @@ impl World {
     fn recover_state(&self, path: &Path, allowed: [usize; 2]) -> Result<usize, String> {
         verify_state(path, |_| {}).map_err(|error| error.to_string())?;
         let store = open(path).map_err(|error| error.to_string())?;
-        let index = self.sound_index(&store)?;
+        let index = self.verified_index(&store)?;
         if !allowed.contains(&index) {
             return Err(format!("the state is at {index}, and not at one of {allowed:?}"));
         }
         if store.unfinished_transfer().is_some() {
             let installed = self.receive(&store).and_then(|staged| store.install(staged));
             installed.map_err(|error| format!("resuming: {error}"))?;
-            self.sound_index(&store)?;
+            self.verified_index(&store)?;
         }
         Ok(index)
     }
@@ -148,7 +149,7 @@ impl World {
             steps.push(([index, index], vec![mount.disk().fork()]));
             before = index;
         };
-        self.live(&path.join("state"), note).unwrap();
+        self.run_lifecycle(&path.join("state"), note).unwrap();
 
         let mut cuts = 0;
         for (allowed, disks) in steps {
@@ -165,18 +166,20 @@ impl World {
         Ok(cuts)
     }
 
-    /// A round in the life of a state that borrows from its log, as a node goes through it.
-    fn live_round(&self, log: &mut SteppedLog, store: &Store, round: usize) {
+    /// Appends, applies, snapshots and trims one round of entries, as a node whose state links
+    /// segments of its log does.
+    fn run_round(&self, log: &mut SteppedLog, store: &Store, round: usize) {
         let last = (round + 1) * ROUND_ENTRIES;
         for batch in self.log[last - ROUND_ENTRIES..last].chunks(30) {
-            settle(log, Op::Append(batch.to_vec()));
+            complete(log, Op::Append(batch.to_vec()));
             store.apply(batch).unwrap();
         }
         store.snapshot_and_wait().unwrap();
-        settle(log, Op::TruncatePrefix { through: Index(last as u64), retain_bytes: 0 });
+        complete(log, Op::TruncatePrefix { through: Index(last as u64), retain_bytes: 0 });
     }
 
-    /// The log must take up where the state ends, and then spare it as it uses all its files again.
+    /// Checks that the log goes on where the state ends, and that reusing all of its files does not
+    /// damage the state.
     fn recover_beside_log(&self, disk: &FaultDisk, allowed: [usize; 2]) -> Result<(), String> {
         let (dir, runtime_dir) = (exported(disk), scratch());
         let state = dir.path().join("state");
@@ -191,8 +194,8 @@ impl World {
             }
         }
         for index in (1..=12).map(|count| last + count) {
-            settle(&mut log, Op::Append(vec![Entry { index, ..self.log[0].clone() }]));
-            settle(&mut log, Op::TruncatePrefix { through: index, retain_bytes: 0 });
+            complete(&mut log, Op::Append(vec![Entry { index, ..self.log[0].clone() }]));
+            complete(&mut log, Op::TruncatePrefix { through: index, retain_bytes: 0 });
         }
         verify_state(&state, |_| {}).map(drop).map_err(|error| format!("afterwards: {error}"))
     }
@@ -211,7 +214,7 @@ fn open_log(dir: &Path, runtime_dir: &Path, segment_size: u64) -> Result<Stepped
     found.accept_stepped(meta).map_err(|error| error.to_string())
 }
 
-fn settle(log: &mut SteppedLog, op: Op) {
+fn complete(log: &mut SteppedLog, op: Op) {
     log.submit(op).unwrap();
     let notices = log.run_until_idle();
     assert!(!notices.iter().any(|notice| matches!(notice, Notice::Failed(_))), "{notices:?}");
@@ -221,12 +224,12 @@ fn open(path: &Path) -> Result<Store, StoreError> {
     Store::open(path, StoreConfig::small(), Arc::new(|_| true))
 }
 
-/// In memory if possible: recovery flushes a great deal, and none of that is under test.
+/// In memory if possible: recovery syncs a great deal, and none of that is under test.
 fn scratch() -> TempDir {
     tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap()
 }
 
-/// A copy in which the names of one file are still names of one file.
+/// Copies a disk to a real directory, keeping its hard links.
 fn exported(disk: &FaultDisk) -> TempDir {
     let (dir, mut copies) = (scratch(), HashMap::<u64, PathBuf>::new());
     for from in walk(disk, Path::new("/")) {
@@ -255,12 +258,12 @@ fn mounted(seed: u64) -> (Mount, TempDir) {
 }
 
 #[test]
-fn a_power_cut_at_any_file_operation_leaves_a_sound_state_and_loses_no_flush() {
+fn a_power_cut_at_any_file_operation_leaves_a_correct_state_and_loses_no_snapshot() {
     if !can_mount("a state on a faulty disk") {
         return;
     }
     let (mount, dir) = &mounted(1);
-    let cuts = World::new().cut_power_everywhere(mount, dir.path()).unwrap();
+    let cuts = Fixture::new().cut_power_everywhere(mount, dir.path()).unwrap();
     println!("{cuts} power cuts");
     assert!(cuts > 200);
 }
@@ -270,7 +273,7 @@ fn a_power_cut_at_any_file_operation_spares_the_files_that_the_log_and_the_state
     if !can_mount("a state on a faulty disk") {
         return;
     }
-    let (world, (mount, dir), runtime_dir) = (World::churning(), &mounted(3), scratch());
+    let (fixture, (mount, dir), runtime_dir) = (Fixture::churning(), &mounted(3), scratch());
     // Only a file of over 2 MiB is left for the log.
     let mut log = open_log(dir.path(), runtime_dir.path(), 2200 << 10).unwrap();
     let store = open(&dir.path().join("state")).unwrap();
@@ -278,14 +281,14 @@ fn a_power_cut_at_any_file_operation_spares_the_files_that_the_log_and_the_state
     let (disk, mut cuts) = (mount.disk(), Vec::new());
     disk.record_forks(true);
     for round in 0..ROUNDS {
-        let collected = mount.count(Passage::Collected);
-        world.live_round(&mut log, &store, round);
+        let collected = mount.count(BlobEvent::Collected);
+        fixture.run_round(&mut log, &store, round);
         let [before, after] = [round, round + 1].map(|round| round * ROUND_ENTRIES);
         cuts.extend(disk.take_forks().into_iter().map(|fork| ([before, after], fork)));
 
         let (start, mut changes) = (Instant::now(), 0);
         while std::mem::replace(&mut changes, disk.changes()) != changes
-            || (round > 0 && mount.count(Passage::Collected) == collected)
+            || (round > 0 && mount.count(BlobEvent::Collected) == collected)
         {
             store.poll().unwrap();
             assert!(start.elapsed().as_secs() < 120, "the collector never got done");
@@ -296,7 +299,7 @@ fn a_power_cut_at_any_file_operation_spares_the_files_that_the_log_and_the_state
     }
     drop(store);
 
-    let reached = Passage::ALL.map(|passage| (passage, mount.count(passage)));
+    let reached = BlobEvent::ALL.map(|event| (event, mount.count(event)));
     println!("{} file operations, and {reached:?}", cuts.len());
     assert!(reached.iter().all(|(_, count)| *count > 0));
     // A slot takes 24 bytes, and no segment holds a round's entries.
@@ -304,7 +307,7 @@ fn a_power_cut_at_any_file_operation_spares_the_files_that_the_log_and_the_state
         path.extension().is_some_and(|it| it == "slots")
             && disk.stat(path).unwrap().len > 24 * ROUND_ENTRIES as u64
     };
-    assert!(walk(disk, Path::new("/")).iter().any(is_merged), "no shelves were merged");
+    assert!(walk(disk, Path::new("/")).iter().any(is_merged), "no slot files were merged");
 
     let threads = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
     let cut_each = |first| {
@@ -314,7 +317,7 @@ fn a_power_cut_at_any_file_operation_spares_the_files_that_the_log_and_the_state
                 let disk = at_this_point.fork();
                 disk.set_forgetting(forgetting);
                 disk.power_loss();
-                assert_eq!(world.recover_beside_log(&disk, *allowed), Ok(()), "cut {cut}");
+                assert_eq!(fixture.recover_beside_log(&disk, *allowed), Ok(()), "cut {cut}");
             }
         }
     };
@@ -326,11 +329,11 @@ fn a_power_cut_at_any_file_operation_spares_the_files_that_the_log_and_the_state
 }
 
 #[test]
-fn the_power_cuts_would_notice_a_disk_that_does_not_flush() {
+fn the_power_cuts_would_notice_a_disk_that_does_not_sync() {
     if !can_mount("a state on a faulty disk") {
         return;
     }
-    let world = World::new();
+    let fixture = Fixture::new();
     let ignored: [fn(&Path) -> bool; 5] = [
         |path| path.extension().is_some_and(|extension| extension == "values"),
         |path| path.ends_with("part"),
@@ -341,13 +344,13 @@ fn the_power_cuts_would_notice_a_disk_that_does_not_flush() {
     for (number, ignored) in ignored.into_iter().enumerate() {
         let (mount, dir) = &mounted(2);
         mount.disk().filter_syncs(move |_, path| !ignored(path));
-        let caught = world.cut_power_everywhere(mount, dir.path());
-        println!("filter {number}: {}", caught.expect_err("a missing flush went unnoticed"));
+        let caught = fixture.cut_power_everywhere(mount, dir.path());
+        println!("filter {number}: {}", caught.expect_err("a missing fsync went unnoticed"));
     }
 }
 
 /// Returns whether the fault that `step` stands for made the store fail.
-fn fail_and_restart(world: &World, step: u64) -> bool {
+fn fail_and_restart(fixture: &Fixture, step: u64) -> bool {
     let (mount, dir) = &mounted(step);
     match step % 3 {
         0 => mount.disk().fail_after(Fault::Write, step * 2),
@@ -355,16 +358,17 @@ fn fail_and_restart(world: &World, step: u64) -> bool {
         _ => mount.disk().set_capacity(Some(step * 5000)),
     }
     let mut steps = vec![0];
-    let Err(error) = world.live(&dir.path().join("state"), |index| steps.push(index)) else {
+    let Err(error) = fixture.run_lifecycle(&dir.path().join("state"), |index| steps.push(index))
+    else {
         return false;
     };
     let full = matches!(error, StoreError::Full { .. });
     assert!(!error.is_damage() && full == (step % 3 == 2), "step {step}: {error}");
 
-    let life = [0, 0, 20, 40, 60, 80, 100, 120, CHECKPOINT_AT, ENTRIES, 0, 20];
-    let (disk, allowed) = (mount.disk().fork(), [life[steps.len() - 1], life[steps.len()]]);
+    let indexes = [0, 0, 20, 40, 60, 80, 100, 120, CHECKPOINT_AT, ENTRIES, 0, 20];
+    let (disk, allowed) = (mount.disk().fork(), [indexes[steps.len() - 1], indexes[steps.len()]]);
     disk.crash();
-    world.recover(&disk, allowed).unwrap_or_else(|why| panic!("step {step}: {error}: {why}"));
+    fixture.recover(&disk, allowed).unwrap_or_else(|why| panic!("step {step}: {error}: {why}"));
     true
 }
 
@@ -373,8 +377,8 @@ fn a_failing_or_full_disk_is_not_taken_for_damage_and_a_restart_recovers() {
     if !can_mount("a state on a faulty disk") {
         return;
     }
-    // Mostly asleep: RocksDB's thread rests for a second after each failure.
-    let world = World::new();
-    let failures = (0..120).filter(|&step| fail_and_restart(&world, step)).count();
+    // This test mostly sleeps, because RocksDB's thread pauses for a second after each failure.
+    let fixture = Fixture::new();
+    let failures = (0..120).filter(|&step| fail_and_restart(&fixture, step)).count();
     assert!(failures > 60, "{failures}");
 }

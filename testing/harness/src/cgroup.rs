@@ -1,4 +1,4 @@
-//! Limits that the kernel puts on a node, in either version of cgroups.
+//! Limits that the kernel enforces on a node. Both versions of cgroups are supported.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -15,13 +15,13 @@ const ADVICE: &str = "run as root, or name a delegated cgroup with --cgroup";
 pub struct Cgroup(PathBuf);
 
 impl Cgroup {
-    /// Counts the page cache too, so that a small state can stand for a huge one.
+    /// Limits memory, including the page cache, so that a small state can stand for a huge one.
     pub fn limiting_memory(parent: Option<&Path>, bytes: u64) -> Result<Self> {
         let bytes = bytes.to_string();
         Self::new(parent, "memory", [("memory.limit_in_bytes", &bytes), ("memory.max", &bytes)])
     }
 
-    /// Allows so many writes a second to the disk that holds `dir`.
+    /// Allows this many write operations a second to the disk that holds `dir`.
     pub fn limiting_writes(parent: Option<&Path>, dir: &Path, writes: u64) -> Result<Self> {
         let device = fs::metadata(dir)?.dev();
         let mut device =
@@ -54,7 +54,7 @@ impl Cgroup {
         fs::write(self.0.join("cgroup.procs"), pid.to_string()).context(ADVICE)
     }
 
-    /// `settings` has a file and its contents for each version.
+    /// Makes the cgroup. `settings` holds a file name and its contents for each version of cgroups.
     fn new(parent: Option<&Path>, controller: &str, settings: [(&str, &str); 2]) -> Result<Self> {
         let parent = parent.map_or_else(|| own_cgroup(controller), |parent| Ok(parent.into()))?;
         let dir = parent.join(format!("tidemark-{:08x}", fastrand::u32(..)));

@@ -1,7 +1,7 @@
-//! The one async runtime that proxies, clients and probes share.
+//! The one async runtime that proxies, clients and status polls share.
 //!
-//! Whoever directs a cluster is a plain thread, which reads like a script; everything that has
-//! to go on meanwhile runs here.
+//! A test directs its cluster from a plain thread, so that it reads like a script. Everything that
+//! has to go on meanwhile runs here.
 
 use std::sync::LazyLock;
 

@@ -40,7 +40,7 @@ fn every_kind_of_traffic_passes_on_a_cluster_that_loses_a_node() {
     std::thread::sleep(Duration::from_secs(1));
     cluster.kill(0);
     let report = load.finish().unwrap();
-    report.ensure_right().unwrap();
+    report.ensure_correct().unwrap();
     assert!(report.read_back > 200, "{report}");
 }
 
@@ -64,6 +64,6 @@ fn keys_lost_after_their_acknowledgement_are_caught_by_the_read_back() {
         prev_kv: false,
     };
     runtime().block_on(Client::new(&endpoints[0]).delete_range(&a_sixteenth)).unwrap();
-    let error = load.finish().unwrap().ensure_right().unwrap_err().to_string();
+    let error = load.finish().unwrap().ensure_correct().unwrap_err().to_string();
     assert!(error.contains("KeyLost"), "{error}");
 }

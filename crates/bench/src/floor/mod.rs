@@ -1,8 +1,9 @@
-//! `tidemark floor`: the least that a replicated, durable write can take on this hardware.
+//! `tidemark floor` measures the least that a replicated, durable write can take on this hardware.
 //!
-//! It is the sum of two measurements, neither of which runs any of Tidemark's code: a bare
-//! [`quorum`] of flushes at the load's byte rate, and an empty gRPC [`call`] at its request rate.
-//! Both are answered by the same five [`peer`] processes.
+//! The floor is the sum of two measurements, neither of which runs any of the server's code.
+//! [`quorum`] sends the load's bytes to five processes and waits until three have synced them.
+//! [`call`] makes empty gRPC calls at the load's rate. The same five [`peer`] processes answer
+//! both.
 
 mod call;
 mod peer;
@@ -55,16 +56,16 @@ pub struct Args {
     pub network: NetworkSettings,
 }
 
-/// What the hardware allows at one load.
+/// The floor at one load.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Floor {
-    /// The two medians added.
+    /// The sum of the two medians.
     pub p50_ms: f64,
-    /// The two p99s added.
+    /// The sum of the two 99th percentiles.
     pub p99_ms: f64,
-    /// From when a batch is due until a majority has flushed it.
+    /// The time from when a batch is due until a majority has synced it.
     pub quorum: Percentiles,
-    /// From when an empty call is due until it is answered.
+    /// The time from when an empty call is due until it is answered.
     pub call: Percentiles,
     /// The emulated network over which the quorum was measured.
     pub network: NetworkSettings,
@@ -180,7 +181,7 @@ impl fmt::Display for Floor {
         if !self.network.is_plain_loopback() {
             writeln!(f, "    measured with     {}", self.network)?;
         }
-        writeln!(f, "    quorum of flushes {}", self.quorum)?;
+        writeln!(f, "    quorum of fsyncs  {}", self.quorum)?;
         write!(f, "    empty gRPC call   {}", self.call)
     }
 }
@@ -189,7 +190,7 @@ impl fmt::Display for Floor {
 mod tests {
     use super::*;
 
-    /// Five addresses, of which `working` are peers. The rest take bytes and never answer.
+    /// Returns five addresses, of which `working` are peers. The rest take bytes and never answer.
     fn peers(working: usize) -> Vec<String> {
         let peer = |number| {
             let listener = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -1,7 +1,8 @@
 //! One peer of the floor. A connection's first byte says which of the two measurements it is for.
 //!
-//! For flushes, [`FLUSHES`] and the size of a batch (32 bits) are followed by batches. The peer
-//! answers each flush with the number of batches that are durable (64 bits). Both are big-endian.
+//! A quorum connection begins with [`QUORUM_TAG`] and the size of a batch (32 bits), and goes on
+//! with batches. After each fsync the peer sends the number of batches that are durable (64 bits).
+//! Both numbers are big-endian.
 
 use std::fs::File;
 use std::io::{self, Read, Write};
@@ -13,19 +14,20 @@ use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, Response, header::CONTENT_TYPE};
 use tidemark_etcd::{Status, grpc};
 
-/// HTTP/2 begins with a `P`.
-pub(super) const FLUSHES: u8 = b'F';
+/// This cannot be mistaken for a gRPC connection, since HTTP/2 begins with a `P`.
+pub(super) const QUORUM_TAG: u8 = b'F';
 pub(super) const BATCH_BYTES_MAX: usize = 8 << 20;
 const FILE_BYTES: u64 = 64 << 20;
 const FILL_BYTES: usize = 64 << 10;
 
-/// A nameless file with every block written, so that a flush has no metadata to change.
+/// Makes a nameless file with every block written, so that an fsync has no metadata to change.
 pub(super) fn prewritten_file(dir: &Path) -> io::Result<File> {
     let mut file = tempfile::tempfile_in(dir)?;
     let mut noise = vec![0; FILL_BYTES];
     fastrand::fill(&mut noise);
     (0..FILE_BYTES).step_by(FILL_BYTES).try_for_each(|_| file.write_all(&noise))?;
-    // The whole file system: what an earlier run left to write would make the floor look higher.
+    // Sync the whole file system. What an earlier run left to write would make the floor look
+    // higher.
     rustix::fs::syncfs(&file)?;
     Ok(file)
 }
@@ -42,8 +44,8 @@ pub(super) fn serve(listener: &TcpListener, file: &File) -> io::Result<()> {
             scope.spawn(move || -> io::Result<()> {
                 let mut first = [0];
                 socket.peek(&mut first)?;
-                if first == [FLUSHES] {
-                    return flush_batches(socket, file);
+                if first == [QUORUM_TAG] {
+                    return sync_batches(socket, file);
                 }
                 runtime.spawn(answer_calls(socket));
                 Ok(())
@@ -52,8 +54,8 @@ pub(super) fn serve(listener: &TcpListener, file: &File) -> io::Result<()> {
     })
 }
 
-/// All the whole batches that arrived during one flush go into the next.
-fn flush_batches(mut socket: TcpStream, file: &File) -> io::Result<()> {
+/// Writes and syncs batches with group commit: all that arrive during one fsync share the next.
+fn sync_batches(mut socket: TcpStream, file: &File) -> io::Result<()> {
     let mut greeting = [0; 5];
     socket.read_exact(&mut greeting)?;
     let [_, batch_bytes @ ..] = greeting;

@@ -1,4 +1,5 @@
-//! A bare quorum of flushes: each millisecond's bytes go to every peer, and a majority must flush.
+//! Measures bare replication. Each millisecond's bytes go to every peer, and count as committed
+//! once a majority has synced them.
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
@@ -13,16 +14,16 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::Semaphore;
 
-use super::peer::{BATCH_BYTES_MAX, FLUSHES};
+use super::peer::{BATCH_BYTES_MAX, QUORUM_TAG};
 use crate::latency::Latencies;
-use crate::pace::pace;
+use crate::schedule::pace;
 use crate::{Percentiles, Workload};
 
-const BATCHES_A_SECOND_MAX: u64 = 1000;
-const PATIENCE: Duration = Duration::from_secs(5);
+const BATCHES_PER_SECOND_MAX: u64 = 1000;
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct Progress {
-    /// How many batches each peer has flushed.
+    /// How many batches each peer has synced.
     durable: Vec<u64>,
     /// When each batch that has no majority yet was due.
     waiting: VecDeque<Instant>,
@@ -36,8 +37,8 @@ pub(super) async fn measure(
     rate: u64,
     length: Duration,
 ) -> Result<Percentiles> {
-    let batches_a_second = rate.min(BATCHES_A_SECOND_MAX);
-    let batch_bytes = (rate as f64 * workload.mean_bytes()) as usize / batches_a_second as usize;
+    let batches_per_second = rate.min(BATCHES_PER_SECOND_MAX);
+    let batch_bytes = (rate as f64 * workload.mean_bytes()) as usize / batches_per_second as usize;
     ensure!(batch_bytes <= BATCH_BYTES_MAX, "{rate} writes a second are too many; lower --rate");
     let batch: Bytes = std::iter::repeat_with(|| fastrand::u8(..)).take(batch_bytes).collect();
 
@@ -58,7 +59,7 @@ pub(super) async fn measure(
         tokio::spawn(count(answers, peer, Arc::clone(&progress)));
     }
 
-    let period = Duration::from_secs(1) / batches_a_second as u32;
+    let period = Duration::from_secs(1) / batches_per_second as u32;
     let schedule = (1..).map(|number| period * number).take_while(|due| *due <= length);
     let fire = |due| {
         progress.lock().waiting.push_back(due);
@@ -72,7 +73,7 @@ pub(super) async fn measure(
     let ended = Instant::now();
     while !progress.lock().waiting.is_empty() {
         ensure!(
-            ended.elapsed() < PATIENCE,
+            ended.elapsed() < DRAIN_TIMEOUT,
             "no majority of the peers keeps up with {rate} writes/s"
         );
         tokio::time::sleep(Duration::from_millis(10)).await;
@@ -81,7 +82,7 @@ pub(super) async fn measure(
 }
 
 async fn send(mut socket: OwnedWriteHalf, batch: Bytes, unsent: Arc<Semaphore>) -> io::Result<()> {
-    socket.write_u8(FLUSHES).await?;
+    socket.write_u8(QUORUM_TAG).await?;
     socket.write_u32(batch.len() as u32).await?;
     while let Ok(due) = unsent.acquire().await {
         due.forget();

@@ -1,7 +1,7 @@
-//! The keys of a run: `bench/<hash>/<class><number>-<run>`.
+//! The keys of a run, which have the form `bench/<hash>/<class><number>-<run>`.
 //!
-//! The hash comes first. Keys that counted upwards would spare the storage engine nearly all
-//! compaction and every cache miss.
+//! The hash comes first, because keys that counted upwards would spare the storage engine nearly
+//! all compaction and every cache miss.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
@@ -10,13 +10,13 @@ use bytes::Bytes;
 /// What a key is used for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Class {
-    /// Claimed, by one buyer or several.
+    /// A booking slot, which one buyer or several try to claim.
     Slot,
-    /// Put once, or round and round on a bounded key set.
+    /// A key that is put once. If the key set is bounded, such keys are reused in a cycle.
     New,
-    /// Put again and again, Zipf-distributed.
+    /// A key that is put again and again, chosen by a Zipf distribution.
     Hot,
-    /// Put beforehand. These are shared by all runs.
+    /// A key that was put before the measurement. All runs share these.
     Cold,
 }
 
@@ -58,7 +58,7 @@ impl KeySpace {
         }
     }
 
-    /// The keys of this class are numbered below this.
+    /// Returns a number that is above those of all keys in this class.
     pub(super) fn count(&self, class: Class) -> u64 {
         match class {
             Class::Slot => self.slots_opened.load(SeqCst),

@@ -1,14 +1,16 @@
 //! An open-loop load that checks every answer.
 //!
-//! [`traffic`] draws a [`request`] over a [`key`] and a [`value`]. The [`session`] sends it when it
-//! is due, the [`book`] checks the answer, and the [`tally`] counts how long it took.
+//! *Open loop* means that requests are sent on a fixed schedule, whether or not earlier ones have
+//! been answered. [`traffic`] draws each [`request`], with its [`key`] and [`value`]. The
+//! [`session`] sends it when it is due, the [`checker`] checks the answer, and [`stats`] records
+//! how long it took.
 
-mod book;
+mod checker;
 mod key;
 mod plan;
 mod request;
 mod session;
-mod tally;
+mod stats;
 mod traffic;
 mod value;
 
@@ -25,19 +27,19 @@ use self::key::{Class, Key};
 pub use self::plan::Plan;
 use self::request::Request;
 use self::session::Session;
-use self::tally::Tally;
+use self::stats::Stats;
 pub use self::traffic::Traffic;
-use crate::crew::Crew;
 use crate::report::{Event, Point, Report};
+use crate::senders::SenderPool;
 
-const TALLY_PERIOD: Duration = Duration::from_millis(50);
+const COLLECT_PERIOD: Duration = Duration::from_millis(50);
 
 /// A load that is running. Its methods block, so they are for use outside any async runtime.
 pub struct Load {
-    crew: Crew,
+    pool: SenderPool,
     session: Arc<Session>,
     senders: Vec<JoinHandle<Result<()>>>,
-    tally: Arc<Mutex<Tally>>,
+    stats: Arc<Mutex<Stats>>,
     start: Instant,
     cpu_at_start: Duration,
     events: Mutex<Vec<Event>>,
@@ -47,30 +49,30 @@ impl Load {
     /// Connects, preloads and warms up. Returns when the measurement begins.
     pub fn start(plan: &Plan) -> Result<Self> {
         plan.validate()?;
-        let threads = plan.threads.unwrap_or_else(|| Crew::threads_for(plan.request_rate()));
-        let crew = Crew::connect(&plan.clients()?, threads, plan.health_check)
+        let threads = plan.threads.unwrap_or_else(|| SenderPool::threads_for(plan.request_rate()));
+        let pool = SenderPool::connect(&plan.clients()?, threads, plan.health_check)
             .context("no endpoint answers; check --endpoints")?;
-        let session = Arc::new(Session::new(plan.clone(), crew.len()));
-        preload(&crew, &session).context("preloading")?;
+        let session = Arc::new(Session::new(plan.clone(), pool.len()));
+        preload(&pool, &session).context("preloading")?;
 
-        let mut generators: Vec<_> = (0..crew.len()).map(|_| session.generator()).collect();
+        let mut generators: Vec<_> = (0..pool.len()).map(|_| session.generator()).collect();
         let first_due = Instant::now();
-        let senders = crew.spawn(|thread, balancer| {
+        let senders = pool.spawn(|thread, balancer| {
             let generator = generators.pop().expect("one for each thread");
             Arc::clone(&session).offer(thread, balancer, generator, first_due)
         });
         let start = first_due + Duration::from_secs(plan.warm_up);
         let end = start + Duration::from_secs(plan.seconds);
-        let tally = Arc::new(Mutex::new(Tally::new(start, end, plan.timeout())));
-        let (collected, counted) = (Arc::clone(&session), Arc::downgrade(&tally));
-        std::thread::Builder::new().name("tally".into()).spawn(move || {
-            while let Some(()) = counted.upgrade().map(|tally| collect(&collected, &tally)) {
-                std::thread::sleep(TALLY_PERIOD);
+        let stats = Arc::new(Mutex::new(Stats::new(start, end, plan.timeout())));
+        let (collected, counted) = (Arc::clone(&session), Arc::downgrade(&stats));
+        std::thread::Builder::new().name("stats".into()).spawn(move || {
+            while let Some(()) = counted.upgrade().map(|stats| collect(&collected, &stats)) {
+                std::thread::sleep(COLLECT_PERIOD);
             }
         })?;
         std::thread::sleep(start - Instant::now());
         let (cpu_at_start, events) = (cpu_time(), Mutex::default());
-        Ok(Self { crew, session, senders, tally, start, cpu_at_start, events })
+        Ok(Self { pool, session, senders, stats, start, cpu_at_start, events })
     }
 
     /// Time since the measurement began.
@@ -79,30 +81,30 @@ impl Load {
     }
 
     /// Notes that something happened just now, to be shown in the plot.
-    pub fn mark(&self, label: impl Into<String>) {
+    pub fn annotate(&self, label: impl Into<String>) {
         self.events.lock().push(Event { at_s: self.elapsed().as_secs_f64(), label: label.into() });
     }
 
     /// The last whole second, as far as its requests have ended.
     pub fn last_second(&self) -> Option<Point> {
-        self.tally.lock().last_second()
+        self.stats.lock().last_second()
     }
 
     /// Sends nothing more, even if the plan's time is not up.
     pub fn stop(&self) {
         self.session.stopped.store(true, Relaxed);
-        self.tally.lock().end_by(Instant::now());
+        self.stats.lock().end_by(Instant::now());
     }
 
     /// Waits for the load to end, and reads back what was written.
     pub fn finish(self) -> Result<Report> {
-        let Self { crew, session, senders, tally, start, cpu_at_start, events } = self;
-        crew.wait(senders)?.into_iter().collect::<Result<()>>()?;
+        let Self { pool, session, senders, stats, start, cpu_at_start, events } = self;
+        pool.wait(senders)?.into_iter().collect::<Result<()>>()?;
         let sender_cores =
             cpu_time().saturating_sub(cpu_at_start).div_duration_f64(start.elapsed());
-        collect(&session, &tally);
-        let timing = tally.lock().report();
-        let (read_back, read_back_error) = match read_back(&crew, &session) {
+        collect(&session, &stats);
+        let timing = stats.lock().report();
+        let (read_back, read_back_error) = match read_back(&pool, &session) {
             Ok(keys) => (keys, None),
             Err(error) => (0, Some(format!("{error:#}"))),
         };
@@ -121,26 +123,26 @@ impl Load {
     }
 }
 
-fn collect(session: &Session, tally: &Mutex<Tally>) {
-    let mut tally = tally.lock();
+fn collect(session: &Session, stats: &Mutex<Stats>) {
+    let mut stats = stats.lock();
     // Take them all before copying any, so that the threads' lists end at the same moment.
     let lists: Vec<_> = session.outcomes.iter().map(|it| std::mem::take(&mut *it.lock())).collect();
-    tally.add(lists.into_iter().flatten().collect());
+    stats.add(lists.into_iter().flatten().collect());
 }
 
-fn preload(crew: &Crew, session: &Arc<Session>) -> Result<u64> {
+fn preload(pool: &SenderPool, session: &Arc<Session>) -> Result<u64> {
     let cold_keys = session.plan.traffic.cold_keys;
     let numbers = Arc::new(Mutex::new(cold_keys - session.plan.preload..cold_keys));
-    let writers = crew.spawn(|_, balancer| {
+    let writers = pool.spawn(|_, balancer| {
         let mut generator = session.generator();
         let put = move |number| Request::Put(Key { class: Class::Cold, number }, generator.write());
         Arc::clone(session).complete(balancer, Arc::clone(&numbers), put)
     });
-    crew.wait(writers)?.into_iter().sum()
+    pool.wait(writers)?.into_iter().sum()
 }
 
-/// Reads every n-th key that should exist. Returns how many that were.
-fn read_back(crew: &Crew, session: &Arc<Session>) -> Result<u64> {
+/// Reads a sample of the keys that should exist, and returns how many it read.
+fn read_back(pool: &SenderPool, session: &Arc<Session>) -> Result<u64> {
     if session.plan.read_back == 0 {
         return Ok(0);
     }
@@ -151,12 +153,12 @@ fn read_back(crew: &Crew, session: &Arc<Session>) -> Result<u64> {
     });
     let known = Arc::clone(session);
     let live =
-        sample.filter(move |key| known.book.exists(*key) && !known.keys.may_be_released(*key));
+        sample.filter(move |key| known.checker.exists(*key) && !known.keys.may_be_released(*key));
     let live = Arc::new(Mutex::new(live));
-    let readers = crew.spawn(|_, balancer| {
+    let readers = pool.spawn(|_, balancer| {
         Arc::clone(session).complete(balancer, Arc::clone(&live), Request::Get)
     });
-    crew.wait(readers)?.into_iter().sum()
+    pool.wait(readers)?.into_iter().sum()
 }
 
 fn cpu_time() -> Duration {

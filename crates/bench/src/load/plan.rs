@@ -23,7 +23,7 @@ pub struct Plan {
     /// How long to measure.
     #[arg(long, default_value_t = 10, value_name = "N", value_parser = value_parser!(u64).range(1..))]
     pub seconds: u64,
-    /// Seconds of load, checked but not timed, before that.
+    /// Seconds of load before the measurement. Their answers are checked but not timed.
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub warm_up: u64,
     /// Connections, spread evenly over the nodes.
@@ -53,7 +53,7 @@ pub struct Plan {
     /// The key of the client's certificate.
     #[arg(long, value_name = "FILE", requires = "cert")]
     pub key: Option<PathBuf>,
-    /// What is asked.
+    /// The mix of requests.
     #[command(flatten)]
     #[serde(flatten)]
     pub traffic: Traffic,

@@ -1,4 +1,5 @@
-//! What the sending threads share, and their two ways of sending: on schedule, and to the end.
+//! The state that the sending threads share, and their two ways of sending. A timed request is sent
+//! once, on schedule. An untimed request is retried until it is answered.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -12,32 +13,32 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use super::Plan;
-use super::book::Book;
+use super::checker::OnlineChecker;
 use super::key::KeySpace;
 use super::request::Request;
-use super::tally::Outcome;
+use super::stats::Outcome;
 use super::traffic::Generator;
-use crate::crew::Balancer;
-use crate::pace::{pace, schedule};
+use crate::schedule::{pace, schedule};
+use crate::senders::Balancer;
 
-/// Bounds memory when the cluster stops answering. What is due beyond this fails unsent.
+/// This bounds memory when the cluster stops answering. Further requests fail without being sent.
 const IN_FLIGHT_MAX: u32 = 200_000;
 /// Late requests share a connection, which saves waking a server's thread for each and lets the
 /// sender catch up. It eases the server's work too, so a sender that is on time never does it.
 const LATE: Duration = Duration::from_micros(500);
 const LATE_SHARING_MAX: u32 = 8;
-const UNTIMED_IN_FLIGHT_A_THREAD: usize = 128;
+const UNTIMED_IN_FLIGHT_PER_THREAD: usize = 128;
 /// How long an untimed request is tried again, so that a cluster has time to recover.
-const UNTIMED_PATIENCE: Duration = Duration::from_secs(30);
+const UNTIMED_RETRY_TIME: Duration = Duration::from_secs(30);
 const WRONG_EXAMPLES_MAX: usize = 10;
 
 pub(super) struct Session {
     pub plan: Plan,
     pub keys: Arc<KeySpace>,
-    pub book: Book,
+    pub checker: OnlineChecker,
     /// How many answers were wrong, and the first of them.
     pub wrong: Mutex<(u64, Vec<String>)>,
-    /// Outcomes not yet tallied, by thread.
+    /// For each thread, the outcomes that have not been counted yet.
     pub outcomes: Vec<Mutex<Vec<Outcome>>>,
     pub stopped: AtomicBool,
 }
@@ -47,7 +48,7 @@ impl Session {
         let keys = Arc::new(KeySpace::new(plan.traffic.keys, plan.traffic.cold_keys));
         let writes = plan.rate.saturating_mul(plan.warm_up + plan.seconds);
         Self {
-            book: Book::new(Arc::clone(&keys), writes),
+            checker: OnlineChecker::new(Arc::clone(&keys), writes),
             plan,
             keys,
             wrong: Mutex::default(),
@@ -81,7 +82,8 @@ impl Session {
             sharing += 1;
             let is_late = due.elapsed() > LATE && sharing < LATE_SHARING_MAX;
             if !(is_late || generator.is_behind_big()) {
-                (connection, sharing) = (balancer.pick(), 0);
+                connection = balancer.pick();
+                sharing = 0;
             }
             let request = generator.request();
             let place = Arc::clone(&in_flight).try_acquire_owned();
@@ -122,7 +124,7 @@ impl Session {
                     while let Err(error) =
                         session.call(balancer.client(balancer.pick()), request(item)).await
                     {
-                        if began.elapsed() > UNTIMED_PATIENCE {
+                        if began.elapsed() > UNTIMED_RETRY_TIME {
                             return Err(error).context("the cluster does not answer");
                         }
                         tokio::time::sleep(Duration::from_millis(20)).await;
@@ -132,19 +134,19 @@ impl Session {
                 Ok(answered)
             }
         };
-        let callers: JoinSet<_> = (0..UNTIMED_IN_FLIGHT_A_THREAD).map(caller).collect();
+        let callers: JoinSet<_> = (0..UNTIMED_IN_FLIGHT_PER_THREAD).map(caller).collect();
         callers.join_all().await.into_iter().sum()
     }
 
     /// Sends a request once and checks the answer. Returns the term in which it was answered.
     async fn call(&self, client: &Client, request: Request) -> Result<u64, CallError> {
-        let known = self.book.known(request.key());
+        let known = self.checker.known(request.key());
         let answer = request.send(client, &self.keys).await.inspect_err(|error| {
             if let Some(write) = request.write().filter(|_| error.certainly_not_applied()) {
-                self.book.refused(write);
+                self.checker.refused(write);
             }
         })?;
-        if let Err(why) = self.book.check(request, known, &answer) {
+        if let Err(why) = self.checker.check(request, known, &answer) {
             let (count, examples) = &mut *self.wrong.lock();
             *count += 1;
             if examples.len() < WRONG_EXAMPLES_MAX {

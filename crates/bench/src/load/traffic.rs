@@ -1,4 +1,4 @@
-//! What is asked: the sizes, the mix of requests and the choice of keys.
+//! Decides the mix of requests and the choice of keys.
 
 use std::sync::Arc;
 
@@ -12,12 +12,12 @@ use crate::Workload;
 const CLAIM_SHARE: f64 = 0.4;
 const NEW_KEY_SHARE: f64 = 0.3;
 const ZIPF_EXPONENT: f64 = 0.99;
-/// Contended claims go for one of this many newest slots, so that they truly race.
+/// A contended claim picks among this many of the newest slots, so that claims truly race.
 const CONTENDED_SLOTS: u64 = 8;
 /// Reads of slots and new keys go to this many newest, where a stale answer would show.
 const RECENT_KEYS: u64 = 256;
 const BIG_VALUE_BYTES: usize = 64 << 10;
-/// So many requests follow a big write on its connection.
+/// This many requests follow a big write on its connection.
 const REQUESTS_BEHIND_BIG: u32 = 4;
 
 /// The shape of a load. Writes are 40% claims, 30% puts of new keys and 30% puts of hot keys.

@@ -1,7 +1,7 @@
-//! Values that do not compress, and that prove where they belong.
+//! Values that do not compress, and that show which write made them for which key.
 //!
-//! A value is its write's id followed by a random stream seeded with that id, the key and the
-//! length. So any value, from any run, can be checked without remembering it.
+//! A value is its write's id, followed by a random stream that is seeded with that id, the key and
+//! the length. So any value, from any run, can be checked without remembering it.
 
 use bytes::Bytes;
 

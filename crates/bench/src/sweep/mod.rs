@@ -1,4 +1,4 @@
-//! `tidemark sweep`: latency against load, for Tidemark, etcd and the floor in one run.
+//! `tidemark sweep` plots latency against load, for Tidemark, etcd and the floor in one run.
 //!
 //! Every point gets a fresh cluster. The systems take turns at each rate, so that a machine whose
 //! speed drifts favours none of them.
@@ -54,17 +54,17 @@ pub struct Args {
     pub json: bool,
 }
 
-/// One line of the picture.
+/// Something that is measured, and drawn as one line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum Subject {
-    /// Tidemark, acknowledging what is flushed.
+    /// Tidemark in strict mode, which acknowledges a write once it is synced.
     Strict,
-    /// Tidemark, acknowledging what is written.
+    /// Tidemark in relaxed mode, which acknowledges a write before it is synced.
     Relaxed,
     /// etcd.
     Etcd,
-    /// A bare quorum of flushes plus an empty gRPC call.
+    /// The floor: an fsync on a majority, plus an empty gRPC call.
     Floor,
 }
 
@@ -75,7 +75,7 @@ struct Point {
     served_per_second: f64,
     p50_ms: f64,
     p99_ms: f64,
-    /// If so, this point measured nothing, and is left out of the plot.
+    /// If the sender was late, this point measured nothing, and is left out of the plot.
     sender_was_late: bool,
 }
 
@@ -149,7 +149,7 @@ fn measure(args: &Args, system: Subject, rate: u64) -> Result<Point> {
          --warm-up 1 --read-back 20000"
     ))?;
     let report = Load::start(&plan)?.finish()?;
-    report.ensure_right()?;
+    report.ensure_correct()?;
     let (served_per_second, latency) = (report.writes.per_second, report.writes.latency);
     Ok(Point {
         system,
@@ -183,6 +183,6 @@ fn chart(args: &Args, points: &[Point]) -> Chart {
             panel("p99, ms", |point| point.p99_ms, Some(COMMIT_P99_MS)),
             panel("p50, ms", |point| point.p50_ms, None),
         ],
-        marks: Vec::new(),
+        annotations: Vec::new(),
     }
 }

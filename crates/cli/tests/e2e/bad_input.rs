@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{PATIENCE, assert_says, eventually, tidemark};
+use crate::program::{TIME_LIMIT, assert_says, eventually, tidemark};
 
 fn seeded() -> Rng {
     let seed = std::env::var("SEED").map_or_else(|_| fastrand::u64(..), |it| it.parse().unwrap());
@@ -178,7 +178,7 @@ fn mutated_request(rng: &mut Rng) -> (&'static str, Bytes) {
 #[tokio::test]
 async fn every_fuzzed_request_is_served_or_clearly_refused() {
     let (mut cluster, mut rng) = (Cluster::start(1, "--durability relaxed").await, seeded());
-    let client = Client::new(&cluster.nodes[0].client).with_timeout(PATIENCE);
+    let client = Client::new(&cluster.nodes[0].client).with_timeout(TIME_LIMIT);
     let (mut served, mut refused) = (0, 0);
     for _ in 0..20_000 {
         let (path, frame) = mutated_request(&mut rng);
@@ -193,7 +193,7 @@ async fn every_fuzzed_request_is_served_or_clearly_refused() {
 }
 
 #[tokio::test]
-async fn a_client_that_never_reads_fills_neither_memory_nor_the_door() {
+async fn a_client_that_never_reads_fills_neither_memory_nor_the_admission_limit() {
     let mut cluster = Cluster::start(1, "").await;
     cluster.write(1, 1 << 20).await;
     let node = &cluster.nodes[0];

@@ -6,7 +6,7 @@ use rustix::process::Signal;
 
 use crate::cluster::Cluster;
 
-/// Enough, with the next constant, to push the start of the log past a node that was away.
+/// This many values of the next constant's size trim the log past a node that was away.
 pub const FLOOD: (usize, usize) = (40, 512 << 10);
 pub const SHORT_LOG: &str = "--segment-size 2MiB --log-retain 2MiB";
 
@@ -25,7 +25,7 @@ pub async fn trim_past(cluster: &mut Cluster, index: u64) {
     panic!("the log is never trimmed");
 }
 
-/// The same with one flood, for a test that needs the state to stay small.
+/// Does the same with a single burst of writes, for a test that needs the state to stay small.
 async fn outrun(cluster: &mut Cluster, index: u64) {
     cluster.write(FLOOD.0, FLOOD.1).await;
     for node in &cluster.nodes {
@@ -94,8 +94,8 @@ async fn a_lost_state_directory_costs_only_time() {
     cluster.assert_nothing_is_lost().await;
 }
 
-async fn replaces_every_disk_in_turn(tier: &str) {
-    let mut cluster = Cluster::start(3, &format!("--durability {tier}")).await;
+async fn replaces_every_disk_in_turn(mode: &str) {
+    let mut cluster = Cluster::start(3, &format!("--durability {mode}")).await;
     for wiped in 0..3 {
         cluster.write(10, 300).await;
         let old_id = cluster.nodes[wiped].status().await.member_id;

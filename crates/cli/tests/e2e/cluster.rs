@@ -19,7 +19,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Nodes `n1`, `n2`... on `host`, none of them started.
+    /// Lays out nodes `n1`, `n2` and so on at `host`, and starts none of them.
     pub fn plan(size: u16, host: &str, flags: &str) -> Self {
         let (dir, ports) = (tempfile::tempdir().unwrap(), PortRange::claim().unwrap());
         let node = |k| Node::new(&format!("n{}", k + 1), dir.path(), host, ports.base + 10 * k);

@@ -12,13 +12,13 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{PATIENCE, assert_says, patiently};
+use crate::program::{TIME_LIMIT, assert_says, within_limit};
 
 fn connect(node: &Node) -> Client {
-    Client::new(&node.client).with_timeout(PATIENCE)
+    Client::new(&node.client).with_timeout(TIME_LIMIT)
 }
 
-/// A cluster of three, a client at a follower, and the term.
+/// Returns a cluster of three, a client at a follower, and the current term.
 async fn cluster(flags: &str) -> (Cluster, Client, u64) {
     let cluster = Cluster::start(3, &format!("--durability relaxed {flags}")).await;
     let follower = &cluster.nodes[cluster.follower().await];
@@ -70,7 +70,7 @@ async fn a_scan_over_tombstones_holds_up_no_write_and_ends_with_its_caller() {
     attack::delete_many_keys(&client, 40_000).await.unwrap();
     let (endless, other) = (attack::delete_all_keys(2700), connect(&cluster.nodes[0]));
 
-    // Twice what the leader's overlay holds.
+    // This is twice what the leader's overlay holds.
     let others_write = async {
         sleep(Duration::from_millis(200)).await;
         for _ in 0..40 {
@@ -83,7 +83,7 @@ async fn a_scan_over_tombstones_holds_up_no_write_and_ends_with_its_caller() {
     }
 
     // The leader has one thread for costly writes, which each cancelled call must give up.
-    patiently("costly writes after cancelled ones", async {
+    within_limit("costly writes after cancelled ones", async {
         for _ in 0..10 {
             timeout(Duration::from_millis(100), client.txn(&endless)).await.unwrap_err();
             other.txn(&attack::delete_all_keys(1)).await.unwrap();
@@ -117,7 +117,7 @@ async fn small_writes_with_large_replies_stay_within_the_memory_limit() {
     for node in &cluster.nodes {
         let mut streams = raw_connection(node).await;
         let calls = (0..100).map(|_| raw_call(&mut streams, &request, None));
-        let unread = patiently("the answers", join_all(calls.collect::<Vec<_>>())).await;
+        let unread = within_limit("the answers", join_all(calls.collect::<Vec<_>>())).await;
         for status in
             unread.iter().filter_map(|it| Status::read_from(it.as_ref().unwrap().headers()))
         {
@@ -146,7 +146,7 @@ async fn reads_end_when_their_caller_hangs_up_or_their_deadline_passes() {
 
     let mut streams = raw_connection(node).await;
     let calls: Vec<_> = (0..30).map(|_| raw_call(&mut streams, &endless, Some("200m"))).collect();
-    for response in patiently("the deadlines", join_all(calls)).await {
+    for response in within_limit("the deadlines", join_all(calls)).await {
         let status = Status::read_from(response.unwrap().headers()).unwrap();
         assert_eq!(status.code, Code::Unavailable);
         assert_says(&status.message, "deadline");

@@ -13,7 +13,7 @@ use tidemark_etcd::pb::{self, KeyValue, ResponseHeader};
 use tidemark_etcd::{CallError, Client, Status};
 
 use crate::cluster::Cluster;
-use crate::program::{PATIENCE, eventually};
+use crate::program::{TIME_LIMIT, eventually};
 
 const REQUESTS: usize = 4000;
 
@@ -58,8 +58,10 @@ struct Side {
 
 impl Side {
     async fn new(endpoints: &[&str]) -> Self {
-        let clients: Vec<_> =
-            endpoints.iter().map(|endpoint| Client::new(endpoint).with_timeout(PATIENCE)).collect();
+        let clients: Vec<_> = endpoints
+            .iter()
+            .map(|endpoint| Client::new(endpoint).with_timeout(TIME_LIMIT))
+            .collect();
         let first = pb::PutRequest { key: "first".into(), ..Default::default() };
         let put = eventually("a first put", async || clients[0].put(&first).await).await;
         Self { clients, writes: vec![put.header.unwrap().revision] }

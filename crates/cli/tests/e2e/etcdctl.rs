@@ -1,4 +1,4 @@
-//! Debian's etcdctl, unchanged.
+//! Tests with Debian's etcdctl, unchanged.
 
 use serde_json::Value;
 

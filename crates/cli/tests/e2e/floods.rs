@@ -14,9 +14,9 @@ use tokio::task::JoinSet;
 
 use crate::cluster::Cluster;
 use crate::intruder::Opening;
-use crate::program::{etcdctl, eventually, patiently};
+use crate::program::{etcdctl, eventually, within_limit};
 
-/// More than a test's node allows on any port.
+/// This is more than a test's node allows on any port.
 const CONNECTIONS: usize = 1200;
 
 /// Keeps [`CONNECTIONS`] open to an address until it is dropped.
@@ -61,7 +61,7 @@ async fn a_probe_does_not_wait_for_idle_connections_to_time_out() {
             assert_eq!(eventually("/livez", async || node.get("/livez").await).await.0, 200);
         }
     };
-    patiently("twenty probes", probes).await;
+    within_limit("twenty probes", probes).await;
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use tidemark_log::{Config, Entry, Log, Meta, Op, RealDisk};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::cluster::Cluster;
-use crate::program::{assert_says, command, patiently, repository, run, tidemark};
+use crate::program::{assert_says, command, repository, run, tidemark, within_limit};
 use crate::tools::{contents, flip_a_bit};
 
 const READABLE: &str = "state-2-unversioned";
@@ -248,7 +248,7 @@ async fn a_peer_with_no_version_in_common_is_refused_with_the_reason() {
         let cluster = Cluster::start(1, "").await;
         let mut socket = tokio::net::TcpStream::connect(&cluster.nodes[0].peer).await.unwrap();
         socket.write_all(&bytes).await.unwrap();
-        patiently("the connection's end", socket.read_to_end(&mut Vec::new())).await.unwrap();
+        within_limit("the connection's end", socket.read_to_end(&mut Vec::new())).await.unwrap();
         cluster.nodes[0].await_message(words).await;
     }
 }

@@ -14,7 +14,7 @@ use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{assert_says, etcdctl, eventually, patiently};
+use crate::program::{assert_says, etcdctl, eventually, within_limit};
 
 const NO_SPACE: &str = "etcdserver: mvcc: database space exceeded";
 
@@ -57,7 +57,7 @@ struct Rig {
 }
 
 impl Rig {
-    /// `None` if nothing can be mounted here. The test is then listed as not run.
+    /// Returns `None` if nothing can be mounted here. The test is then listed as not run.
     async fn start(size: u16, mebibytes: u64) -> Option<Self> {
         let cluster = Cluster::plan(size, "127.0.0.1", "");
         let mount = |node: &Node| SmallDisk::mount(node.data_dir.clone(), mebibytes);
@@ -101,7 +101,7 @@ async fn put_until_refused(cluster: &Cluster, keys_per_batch: usize, value_bytes
         }
         written_bytes
     };
-    patiently("NOSPACE", join_all((0..6).map(writer))).await.into_iter().sum()
+    within_limit("NOSPACE", join_all((0..6).map(writer))).await.into_iter().sum()
 }
 
 /// Deletes all of `bulk/`, in pieces that each fit an entry.
@@ -190,7 +190,7 @@ async fn a_full_leader_hands_over_and_a_majority_with_room_goes_on() {
     let Some(Rig { disks, cluster }) = &mut Rig::start(3, 256).await else { return };
     let full = cluster.leader().await;
     disks[full].fill();
-    // More than its ballast could hold, and more than the log that the others retain.
+    // Write more than its ballast could hold, and more than the log that the others retain.
     cluster.write(800, 64 << 10).await;
     let status = cluster.nodes[full].await_status("its alarm", |it| it.nospace_alarm).await;
     assert_ne!(status.leader, Some(status.member_id));
@@ -290,7 +290,7 @@ async fn a_node_outlasts_a_lack_of_file_descriptors() {
     client.put("bulk", "", None).await.unwrap();
     let pid = Pid::from_raw(node.pid().cast_signed());
     prlimit(pid, Resource::Nofile, Rlimit { current: Some(0), ..usual }).unwrap();
-    // Enough for a snapshot, which needs new files. The log may run out of segments first.
+    // Write enough for a snapshot, which needs new files. The log may run out of segments first.
     let load = async {
         for _ in 0..200 {
             let _ = client.put("bulk", random_value(64 << 10), None).await;
@@ -301,7 +301,7 @@ async fn a_node_outlasts_a_lack_of_file_descriptors() {
 
     cluster.write(200, 64 << 10).await;
     let applied = cluster.nodes[0].status().await.applied_index;
-    let has_flushed = |flushed| flushed + 200 > applied;
-    cluster.nodes[0].await_status("a snapshot", |it| has_flushed(it.state_flushed_index)).await;
+    let is_recent = |snapshot| snapshot + 200 > applied;
+    cluster.nodes[0].await_status("a snapshot", |it| is_recent(it.state_flushed_index)).await;
     cluster.assert_nothing_is_lost().await;
 }

@@ -1,4 +1,5 @@
-//! Who may join: not another cluster's node, not another tier's, and no empty disk as a founder.
+//! Tests of who may join a cluster. A node of another cluster or another durability mode may not,
+//! and empty disks never create a cluster by themselves.
 
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ pub async fn assert_stays_out(node: &Node) {
 }
 
 #[tokio::test]
-async fn a_disk_refuses_to_start_in_the_other_tier() {
+async fn a_disk_refuses_to_start_in_the_other_mode() {
     let mut cluster = Cluster::start(1, "").await;
     cluster.write(3, 10).await;
     let node = &mut cluster.nodes[0];
@@ -44,7 +45,7 @@ async fn a_disk_refuses_to_start_in_the_other_tier() {
 }
 
 #[tokio::test]
-async fn an_empty_disk_of_the_other_tier_is_refused_with_the_reason() {
+async fn an_empty_disk_of_the_other_mode_is_refused_with_the_reason() {
     let mut cluster = Cluster::start(3, "").await;
     cluster.write(3, 10).await;
     let node = &mut cluster.nodes[2];

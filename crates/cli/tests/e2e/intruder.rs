@@ -14,7 +14,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::node::Node;
-use crate::program::patiently;
+use crate::program::within_limit;
 
 /// The magic number and the purpose, which precede TLS.
 const PREFACE_BYTES: usize = 9;
@@ -37,7 +37,7 @@ impl Opening {
         let recorder = listener.local_addr().unwrap();
         node.flags = format!("--initial-cluster {name}={},recorder={recorder}", node.peer);
         node.start();
-        let (mut socket, _) = patiently("a connection", listener.accept()).await.unwrap();
+        let (mut socket, _) = within_limit("a connection", listener.accept()).await.unwrap();
         let mut preface = [0; PREFACE_BYTES];
         socket.read_exact(&mut preface).await.unwrap();
         Self { preface, hello: frame(&read_frame(&mut socket).await.unwrap()) }
@@ -122,7 +122,7 @@ impl Intruder {
 
     /// Waits for the node to close the connection.
     pub async fn await_close(mut self) {
-        let _ = patiently("the node to hang up", self.0.read_to_end(&mut Vec::new())).await;
+        let _ = within_limit("the node to hang up", self.0.read_to_end(&mut Vec::new())).await;
     }
 
     /// The node may have hung up, which is one way to refuse.

@@ -1,7 +1,7 @@
-//! Tidemark from outside: real processes, and clients that we did not write.
+//! End-to-end tests, which run real processes and use clients that we did not write.
 //!
-//! These tests assert what happens, never how fast. Every wait has the same generous limit, so
-//! that they pass on two busy cores. Faults under load are `tidemark-faults`'s business.
+//! These tests assert what happens, and never how fast. Every wait has the same generous limit, so
+//! that they pass on two busy cores. Faults under load are tested in `testing/faults`.
 
 mod cluster;
 mod intruder;

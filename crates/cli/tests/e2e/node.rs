@@ -1,4 +1,4 @@
-//! One `tidemark serve`.
+//! One `tidemark serve` process, with the ways in which tests talk to it.
 
 use std::fs;
 use std::ops::Deref;
@@ -13,11 +13,13 @@ use tokio::net::TcpStream;
 
 use crate::program::{TIDEMARK, eventually};
 
-/// Small files and few threads, and no election just because the machine is busy.
+/// These flags give small files and few threads, and prevent elections that only a busy machine
+/// would cause.
 const SMALL: &str =
     "--segment-size 4MiB --log-retain 16MiB --memory-limit 128MiB --election-timeout 1s";
 
-/// It dereferences to its [`NodeSpec`], which has its name, addresses and paths.
+/// A node, running or not. It dereferences to its [`NodeSpec`], which has its name, addresses and
+/// paths.
 pub struct Node {
     pub spec: NodeSpec,
     /// Added to its command line, where a later flag overrides an earlier one.
@@ -81,7 +83,7 @@ impl Node {
         status
     }
 
-    /// Leaves it as a new machine would be.
+    /// Removes its directories, as if its machine had been replaced.
     pub fn wipe(&self) {
         fs::remove_dir_all(&self.data_dir).unwrap();
         fs::remove_dir_all(self.data_dir.with_extension("run")).unwrap();

@@ -11,7 +11,7 @@ use tokio::process::Command;
 
 pub const TIDEMARK: &str = env!("CARGO_BIN_EXE_tidemark");
 /// How long anything may take before a test gives up on it.
-pub const PATIENCE: Duration = Duration::from_secs(90);
+pub const TIME_LIMIT: Duration = Duration::from_secs(90);
 
 /// Tries until `attempt` succeeds.
 pub async fn eventually<T, E: Debug>(
@@ -20,16 +20,16 @@ pub async fn eventually<T, E: Debug>(
 ) -> T {
     let started = Instant::now();
     loop {
-        match patiently(what, attempt()).await {
+        match within_limit(what, attempt()).await {
             Ok(value) => return value,
-            Err(why) => assert!(started.elapsed() < PATIENCE, "gave up on {what}: {why:#?}"),
+            Err(why) => assert!(started.elapsed() < TIME_LIMIT, "gave up on {what}: {why:#?}"),
         }
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
 }
 
-pub async fn patiently<T>(what: &str, work: impl Future<Output = T>) -> T {
-    tokio::time::timeout(PATIENCE, work).await.unwrap_or_else(|_| panic!("gave up on {what}"))
+pub async fn within_limit<T>(what: &str, work: impl Future<Output = T>) -> T {
+    tokio::time::timeout(TIME_LIMIT, work).await.unwrap_or_else(|_| panic!("gave up on {what}"))
 }
 
 /// A file of the repository.
@@ -48,7 +48,7 @@ pub fn command(program: impl AsRef<OsStr>, arguments: &str) -> Command {
 pub async fn run(command: &mut Command, input: &str) -> Result<String, String> {
     let mut child = command.spawn().expect("is it installed? Run scripts/setup");
     let _ = child.stdin.take().unwrap().write_all(input.as_bytes()).await;
-    let output = patiently(&format!("{command:?}"), child.wait_with_output()).await.unwrap();
+    let output = within_limit(&format!("{command:?}"), child.wait_with_output()).await.unwrap();
     let [out, errors] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
     if output.status.success() { Ok(out) } else { Err(out + &errors) }
 }

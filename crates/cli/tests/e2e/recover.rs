@@ -74,9 +74,9 @@ async fn an_accepted_loss_is_announced_and_its_writes_and_revisions_never_return
     }
 }
 
-/// At the survivor's pace, a copy of its state would take over an hour.
+/// At the survivor's throttled rate, a copy of its state would take over an hour.
 #[tokio::test]
-async fn a_recovered_cluster_is_paced_only_once_it_takes_writes() {
+async fn a_recovered_cluster_is_throttled_only_once_it_takes_writes() {
     let mut cluster = Cluster::start(3, "").await;
     cluster.write(20, 256 << 10).await;
     cluster.assert_nothing_is_lost().await;
@@ -102,21 +102,22 @@ async fn a_recovered_cluster_is_paced_only_once_it_takes_writes() {
         tokio::time::sleep(Duration::from_secs(2)).await;
     };
     tokio::select! {
-        ended = back_up(&cluster.nodes[0]) => panic!("the backup was not paced: {ended:?}"),
+        ended = back_up(&cluster.nodes[0]) => panic!("the backup was not throttled: {ended:?}"),
         () = unpaced => {}
     }
 }
 
-/// The state is gone, so all depends on the log, in which the sixth of twenty writes then rots.
+/// The state is gone, so everything depends on the log, in which the sixth of twenty writes is then
+/// corrupted.
 #[tokio::test]
-async fn rot_in_the_log_is_lost_only_by_an_operator_who_has_been_shown_it() {
+async fn corruption_in_the_log_is_lost_only_by_an_operator_who_has_been_shown_it() {
     let (mut cluster, recover) = stopped_after(20, "--log-retain 1GiB").await;
     let dir = cluster.nodes[0].data_dir.clone();
     fs::remove_dir_all(dir.join("state")).unwrap();
     let sound = number_after(&tidemark(&recover).await.unwrap(), "every write after revision ");
     assert!(sound >= cluster.acknowledged["key/000019"].0);
-    let (rotten, value) = cluster.acknowledged.split_off("key/000005").pop_first().unwrap().1;
-    rot(&dir.join("log"), &value);
+    let (corrupted, value) = cluster.acknowledged.split_off("key/000005").pop_first().unwrap().1;
+    corrupt(&dir.join("log"), &value);
 
     let log = contents(&dir.join("log"));
     for consent in [String::new(), format!("--after {sound}")] {
@@ -124,22 +125,22 @@ async fn rot_in_the_log_is_lost_only_by_an_operator_who_has_been_shown_it() {
         assert_says(&refusal, "nothing has been changed");
     }
     let warning = tidemark(&recover).await.unwrap();
-    assert_eq!(number_after(&warning, "every write after revision "), rotten - 1);
-    assert_eq!(number_after(&warning, "--accept-loss --after "), rotten - 1);
+    assert_eq!(number_after(&warning, "every write after revision "), corrupted - 1);
+    assert_eq!(number_after(&warning, "--accept-loss --after "), corrupted - 1);
     assert!(log == contents(&dir.join("log")));
 
-    tidemark(&format!("{recover} --accept-loss --after {}", rotten - 1)).await.unwrap();
+    tidemark(&format!("{recover} --accept-loss --after {}", corrupted - 1)).await.unwrap();
     cluster.start_all().await;
     cluster.assert_nothing_is_lost().await;
     let loss = cluster.nodes[0].status().await.possible_loss.unwrap();
-    assert_eq!(loss.first_index, rotten.cast_unsigned());
+    assert_eq!(loss.first_index, corrupted.cast_unsigned());
 }
 
 #[tokio::test]
-async fn a_rotten_state_is_rebuilt_from_the_log_before_the_log_is_discarded() {
+async fn a_corrupt_state_is_rebuilt_from_the_log_before_the_log_is_discarded() {
     let (mut cluster, recover) = stopped_after(20, "--log-retain 1GiB").await;
     let dir = cluster.nodes[0].data_dir.clone();
-    rot(&dir.join("state"), &cluster.acknowledged["key/000005"].1);
+    corrupt(&dir.join("state"), &cluster.acknowledged["key/000005"].1);
 
     let done = tidemark(&format!("{recover} --accept-loss")).await.unwrap();
     tidemark(&format!("verify {}", dir.display())).await.unwrap();
@@ -149,23 +150,23 @@ async fn a_rotten_state_is_rebuilt_from_the_log_before_the_log_is_discarded() {
 }
 
 #[tokio::test]
-async fn a_rotten_state_that_the_log_cannot_rebuild_is_refused_and_left_as_it_is() {
+async fn a_corrupt_state_that_the_log_cannot_rebuild_is_refused_and_left_as_it_is() {
     let (mut cluster, recover) = stopped_after(60, "--log-retain 2MiB").await;
     cluster.start_all().await;
     cluster.nodes[0].await_status("a trimmed log", |it| it.first_index > 1).await;
     cluster.nodes[0].stop().await;
     let dir = cluster.nodes[0].data_dir.clone();
-    let mut rotten = cluster.acknowledged["key/000005"].1.clone();
-    rot(&dir.join("state"), &rotten);
+    let mut corrupted = cluster.acknowledged["key/000005"].1.clone();
+    corrupt(&dir.join("state"), &corrupted);
 
     let log = contents(&dir.join("log"));
     let refusal = tidemark(&format!("{recover} --accept-loss")).await.unwrap_err();
     assert_says(&refusal, "recover another node");
     assert!(log == contents(&dir.join("log")));
 
-    // The same bit again: had the state been discarded, there would be nothing to mend.
-    rotten[0] ^= 4;
-    rot(&dir.join("state"), &rotten);
+    // Flip the same bit back. Had the state been discarded, there would be nothing to repair.
+    corrupted[0] ^= 4;
+    corrupt(&dir.join("state"), &corrupted);
     cluster.start_all().await;
     cluster.assert_nothing_is_lost().await;
 }
@@ -181,7 +182,7 @@ async fn stopped_after(writes: usize, flags: &str) -> (Cluster, String) {
 }
 
 /// Flips a bit in the first byte of `value` under `dir`, but not in a hard link elsewhere.
-fn rot(dir: &Path, value: &[u8]) {
+fn corrupt(dir: &Path, value: &[u8]) {
     let holds = |(path, bytes): (PathBuf, Vec<u8>)| {
         let offset = bytes.windows(32).position(|it| it == &value[..32])?;
         Some((path, bytes, offset))

@@ -1,4 +1,4 @@
-//! The main job, with the `etcd-client` crate.
+//! Tests of booking slots, with the `etcd-client` crate.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use tidemark_core::status::Role;
 use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{
-    TIDEMARK, assert_says, command, etcdctl, eventually, patiently, repository, run,
+    TIDEMARK, assert_says, command, etcdctl, eventually, repository, run, within_limit,
 };
 
 /// Takes the slot if it is free, and returns its owner.
@@ -28,8 +28,8 @@ async fn claim(client: &Client, slot: &str, buyer: &str) -> String {
     }
 }
 
-async fn sells_each_slot_once_and_survives_a_crash_of_all(size: u16, tier: &str) {
-    let mut cluster = Cluster::start(size, &format!("--durability {tier}")).await;
+async fn sells_each_slot_once_and_survives_a_crash_of_all(size: u16, mode: &str) {
+    let mut cluster = Cluster::start(size, &format!("--durability {mode}")).await;
     let race = async |buyer: usize| {
         let client = cluster.nodes[buyer % cluster.nodes.len()].connect().await;
         let mut owners = BTreeMap::new();
@@ -46,7 +46,7 @@ async fn sells_each_slot_once_and_survives_a_crash_of_all(size: u16, tier: &str)
     cluster.start_all().await;
     cluster.write(5, 300).await;
     cluster.assert_nothing_is_lost().await;
-    assert_eq!(cluster.nodes[0].status().await.tier.to_string(), tier);
+    assert_eq!(cluster.nodes[0].status().await.tier.to_string(), mode);
     let client = cluster.nodes[0].connect().await;
     for (slot, owner) in &seen[0] {
         assert_eq!(&claim(&client, slot, "latecomer").await, owner);
@@ -54,10 +54,10 @@ async fn sells_each_slot_once_and_survives_a_crash_of_all(size: u16, tier: &str)
 }
 
 macro_rules! every_shape {
-    ($($name:ident: $size:literal $tier:literal,)*) => {$(
+    ($($name:ident: $size:literal $mode:literal,)*) => {$(
         #[tokio::test]
         async fn $name() {
-            sells_each_slot_once_and_survives_a_crash_of_all($size, $tier).await;
+            sells_each_slot_once_and_survives_a_crash_of_all($size, $mode).await;
         }
     )*};
 }
@@ -233,7 +233,7 @@ async fn the_python_example_retries_a_timed_out_claim_safely() {
     assert_eq!(got.kvs()[0].version(), 1);
 }
 
-/// The state is then ahead of the log for good, so its last flush must not wait for the log.
+/// The state is then ahead of the log for good, so its last snapshot must not wait for the log.
 #[tokio::test]
 async fn a_node_whose_log_fails_exits_and_says_why() {
     let mut cluster = Cluster::start(3, "--durability relaxed").await;
@@ -241,7 +241,7 @@ async fn a_node_whose_log_fails_exits_and_says_why() {
     let client = cluster.nodes[leader].connect().await;
     let node = &mut cluster.nodes[follower];
     std::fs::rename(node.data_dir.join("log"), node.data_dir.join("gone")).unwrap();
-    // Enough to need another segment.
+    // Write enough to need another segment.
     let puts = (0..16).map(|_| client.kv_client()).map(async |mut client| {
         for _ in 0..200 {
             drop(client.put("key", vec![7; 4 << 10], None).await);
@@ -264,7 +264,7 @@ async fn a_stopping_node_destroys_nothing_that_its_threads_may_still_use() {
     node.await_status("ready", |it| it.ready).await;
     let pid = Pid::from_raw(process.id().unwrap().cast_signed()).unwrap();
     kill_process(pid, Signal::TERM).unwrap();
-    let output = patiently("its end", process.wait_with_output()).await.unwrap();
+    let output = within_limit("its end", process.wait_with_output()).await.unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert_says(&said, "calling init");
     assert!(output.status.success() && !said.contains("calling fini"), "{said}");

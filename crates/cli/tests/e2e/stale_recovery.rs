@@ -16,7 +16,8 @@ use crate::node::Node;
 use crate::program::{assert_says, command, etcdctl, eventually, run, tidemark};
 use crate::tools::contents;
 
-/// Longer than a node listens before it joins a recovery, so a wrong decision has time to show.
+/// This is longer than a node listens before it joins a recovery, so a wrong decision has time to
+/// show.
 const TIME_TO_DECIDE: Duration = Duration::from_secs(6);
 
 /// Clients that keep claiming new slots, and the revision of each claim that was acknowledged.
@@ -99,7 +100,8 @@ async fn await_reason(node: &Node, words: &str) {
     node.await_status(words, |it| it.waiting.iter().any(|why| why.contains(words))).await;
 }
 
-/// Not even a local read or a watch, which would show revisions that the cluster never reaches.
+/// The node must not even serve a local read or a watch, which would show revisions that the
+/// cluster never reaches.
 async fn assert_serves_nothing(node: &Node) {
     let (mut reader, mut watcher) = (node.connect().await, node.connect().await);
     let read = reader.get("key/000000", Some(GetOptions::new().with_serializable()));

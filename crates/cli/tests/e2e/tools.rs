@@ -13,7 +13,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{
-    TIDEMARK, assert_says, command, etcdctl, eventually, patiently, repository, run, tidemark,
+    TIDEMARK, assert_says, command, etcdctl, eventually, repository, run, tidemark, within_limit,
 };
 
 async fn json(arguments: &str) -> Value {
@@ -47,7 +47,7 @@ async fn dev_runs_a_process_a_node_and_ctrl_c_stops_them_all() {
     );
     let mut dev = command(TIDEMARK, &arguments).arg(dir.path()).spawn().unwrap();
     let mut lines = BufReader::new(dev.stdout.take().unwrap()).lines();
-    while !patiently("dev", lines.next_line()).await.unwrap().unwrap().contains("is ready") {}
+    while !within_limit("dev", lines.next_line()).await.unwrap().unwrap().contains("is ready") {}
     let [first, third] = [0, 20].map(|offset| format!("127.0.0.1:{}", ports.base + offset));
     eventually("a put", async || etcdctl(&third, "put slot ada").await).await;
     assert_eq!(json(&format!("status --endpoints {first} --json")).await[0]["tier"], "relaxed");
@@ -55,7 +55,7 @@ async fn dev_runs_a_process_a_node_and_ctrl_c_stops_them_all() {
     assert_says(&second, "--base-port");
 
     kill_process(Pid::from_raw(dev.id().unwrap().cast_signed()).unwrap(), Signal::INT).unwrap();
-    assert!(patiently("its end", dev.wait()).await.unwrap().success());
+    assert!(within_limit("its end", dev.wait()).await.unwrap().success());
     for name in ["n1", "n2", "n3"] {
         let pid = fs::read_to_string(dir.path().join(name).with_extension("pid")).unwrap();
         assert!(!Path::new("/proc").join(pid.trim()).exists(), "{name} lives on");
@@ -139,7 +139,7 @@ async fn status_shows_every_node_and_names_the_silent() {
     let mut watching = command(TIDEMARK, &format!("{status} --watch --json")).spawn().unwrap();
     let mut lines = BufReader::new(watching.stdout.take().unwrap()).lines();
     cluster.nodes[dead].start();
-    while patiently("a line", lines.next_line()).await.unwrap().unwrap().contains("\"error\"") {}
+    while within_limit("a line", lines.next_line()).await.unwrap().unwrap().contains("\"error\"") {}
     cluster.nodes.iter_mut().for_each(Node::kill);
     assert_says(&tidemark(&status).await.unwrap_err(), "no node answered");
 }

@@ -1,4 +1,5 @@
-//! Whom a node believes: members, each under its own name, and nobody who was removed.
+//! Tests of which peers a node trusts. It trusts each member under its own name, and nobody who was
+//! removed.
 
 use std::fs;
 use std::path::PathBuf;

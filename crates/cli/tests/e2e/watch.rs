@@ -1,4 +1,4 @@
-//! Watch: in order, without gaps, from any retained revision.
+//! Tests that a watch delivers events in order and without gaps, from any retained revision.
 
 use std::time::Duration;
 
@@ -12,10 +12,10 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use crate::catch_up::{SHORT_LOG, trim_past};
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{assert_says, etcdctl, etcdctl_command, eventually, patiently};
+use crate::program::{assert_says, etcdctl, etcdctl_command, eventually, within_limit};
 
 async fn next(stream: &mut WatchStream) -> WatchResponse {
-    patiently("a watch response", stream.message()).await.unwrap().unwrap()
+    within_limit("a watch response", stream.message()).await.unwrap().unwrap()
 }
 
 async fn watch(node: &Node, key: &str, options: WatchOptions) -> WatchStream {
@@ -73,7 +73,7 @@ async fn a_watch_replays_the_past_and_follows_the_present_across_an_election() {
 async fn a_watcher_that_stops_reading_holds_nothing_up_and_is_told_what_it_missed() {
     let mut cluster = Cluster::start(1, SHORT_LOG).await;
     let mut asleep = watch(&cluster.nodes[0], "key/", WatchOptions::new().with_prefix()).await;
-    // Past whatever the sockets and the client can buffer.
+    // Write more than the sockets and the client can buffer.
     cluster.write(40, 512 << 10).await;
     let written = cluster.nodes[0].status().await.written_index;
     trim_past(&mut cluster, written).await;
@@ -151,7 +151,7 @@ async fn etcdctl_keeps_watching_when_its_node_restarts() {
     let mut lines = BufReader::new(watcher.stdout.take().unwrap()).lines();
     let mut expect = async |event: [&str; 3]| {
         for line in event {
-            assert_eq!(patiently(line, lines.next_line()).await.unwrap().as_deref(), Some(line));
+            assert_eq!(within_limit(line, lines.next_line()).await.unwrap().as_deref(), Some(line));
         }
     };
     expect(["PUT", "slot/1", "ada"]).await;
@@ -210,7 +210,7 @@ async fn a_deposed_leader_that_installs_a_checkpoint_never_shows_its_uncommitted
     tokio::time::sleep(Duration::from_secs(3)).await;
     old.signal(Signal::CONT);
 
-    assert_eq!(patiently("the watch's end", watcher).await.unwrap(), None);
+    assert_eq!(within_limit("the watch's end", watcher).await.unwrap(), None);
     old.await_message("installed a checkpoint").await;
     old.kill();
 }
@@ -224,7 +224,7 @@ async fn watches_on_a_removed_member_end_with_the_reason() {
     let mut watcher = etcdctl_command(&node.client, "watch slot --rev 1").spawn().unwrap();
     etcdctl(&node.client, "put slot ada").await.unwrap();
     let mut lines = BufReader::new(watcher.stdout.take().unwrap()).lines();
-    patiently("etcdctl's first event", lines.next_line()).await.unwrap();
+    within_limit("etcdctl's first event", lines.next_line()).await.unwrap();
 
     let remove = format!("member remove {:x}", node.status().await.member_id);
     let leader = &cluster.nodes[cluster.leader().await].client;
@@ -237,8 +237,8 @@ async fn watches_on_a_removed_member_end_with_the_reason() {
             }
         }
     };
-    assert_says(&patiently("the watch's end", ended).await, "not a member of the cluster");
-    let output = patiently("etcdctl's end", watcher.wait_with_output()).await.unwrap();
+    assert_says(&within_limit("the watch's end", ended).await, "not a member of the cluster");
+    let output = within_limit("etcdctl's end", watcher.wait_with_output()).await.unwrap();
     assert_says(&String::from_utf8_lossy(&output.stderr), "not a member of the cluster");
     let refused = node.connect().await.watch("slot", None).await.unwrap_err();
     assert_says(&refused.to_string(), "not a member of the cluster");
@@ -259,7 +259,7 @@ async fn a_node_without_a_majority_reports_no_progress_until_it_has_one_again() 
         watch(&cluster.nodes[0], "a", WatchOptions::new().with_progress_notify()).await;
     cluster.nodes[1..].iter_mut().for_each(Node::kill);
     stream.request_progress().await.unwrap();
-    // Longer than the interval between periodic reports.
+    // Wait longer than the interval between periodic progress reports.
     let report = tokio::time::timeout(Duration::from_secs(7), stream.message()).await;
     assert!(report.is_err(), "{report:?}");
 

@@ -1,7 +1,8 @@
-//! What a relaxed cluster may lose when a majority loses power: a suffix, above the tidemark.
+//! Sets aside what a relaxed cluster may lose when a majority loses power, which is a suffix of its
+//! writes above the tidemark.
 //!
-//! The newest write that anybody saw afterwards marks where the suffix begins. Only what lies
-//! beyond both that and the tidemark is forgiven, so a hole further down is still a lost write.
+//! The newest write that anybody saw afterwards shows where the suffix begins. Only what lies
+//! beyond both that and the tidemark is excused, so a hole further down is still a lost write.
 
 use std::collections::{HashMap, HashSet};
 
@@ -19,7 +20,7 @@ pub(super) fn before(operations: &[Operation], blackout: Blackout) -> Vec<Operat
 
 /// Takes back the answers that the blackout may have undone. Returns the revisions of the writes
 /// among them that are certainly gone: the first claim of a slot, and all after it.
-pub(super) fn forgive(operations: &mut [Operation], blackout: Blackout) -> Vec<i64> {
+pub(super) fn withdraw_lost_answers(operations: &mut [Operation], blackout: Blackout) -> Vec<i64> {
     let ended = |operation: &Operation| operation.returned < blackout.at;
     let answered = operations.iter().filter(|op| ended(op)).filter_map(Operation::answer);
     let newest = answered.map(|answer| answer.revision).max().unwrap_or(0);

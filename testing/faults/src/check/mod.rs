@@ -1,14 +1,15 @@
 //! Checks a [`History`] against the promises. It knows nothing of how a server works.
 //!
-//! Every answer names a revision, so the server itself proposes the order of operations, and
-//! checking that one order takes a sort rather than a search:
+//! Every answer names a revision, so the server itself proposes the order of operations. Checking
+//! that one order takes a sort, and not a search.
 //!
-//! - [`order`]: revisions agree with real time, and nobody answers who may not.
-//! - [`replay`]: every answer shows exactly what the writes up to its revision left.
-//! - [`watch`]: a watch misses no write, and repeats none.
-//! - [`blackout`]: what a relaxed cluster may lose is set aside first, and nothing else.
-//! - [`registers`]: porcupine searches for an order of its own on some keys, ignoring revisions,
-//!   as a second opinion that shares no code with the first.
+//! - [`order`] checks that revisions agree with real time, and that no node answers without a
+//!   majority.
+//! - [`replay`] checks that every answer shows exactly what the writes up to its revision left.
+//! - [`watch`] checks that a watch misses no write, and repeats none.
+//! - [`blackout`] first sets aside what a relaxed cluster is allowed to lose, and nothing else.
+//! - [`registers`] has the porcupine library search for a linearizable order on some keys, ignoring
+//!   revisions. It is a second opinion that shares no code with the first.
 
 mod blackout;
 mod order;
@@ -26,8 +27,8 @@ use crate::history::{History, Key, Operation};
 
 /// What a check found.
 #[derive(Debug)]
-pub struct Verdict {
-    /// Empty if every promise was kept.
+pub struct Findings {
+    /// The violations. There are none if every promise was kept.
     pub violations: Violations,
     /// For each blackout, the revisions of the acknowledged writes that it took, in order.
     pub writes_lost: Vec<Vec<i64>>,
@@ -36,25 +37,25 @@ pub struct Verdict {
 }
 
 /// Checks everything. `registers` are keys that are never deleted, for porcupine.
-pub fn check(history: &History, registers: Range<Key>) -> Verdict {
+pub fn check(history: &History, registers: Range<Key>) -> Findings {
     let mut violations = Violations::default();
     // These hold across a blackout too: a revision that was lost is never handed out again.
     order::check_writes(&history.operations, &mut violations);
     order::check_isolations(history, &mut violations);
 
     let mut check_all = |operations: &[Operation]| {
-        order::check_reads(operations, &history.amnesias, &mut violations);
+        order::check_reads(operations, &history.disk_changes, &mut violations);
         replay::check(operations, &mut violations);
         registers::check(operations, registers.clone(), &mut violations)
     };
     let mut operations = history.operations.clone();
     let mut writes_lost = Vec::new();
     for &blackout in &history.blackouts {
-        // What is about to be forgiven still had to be right when it was said.
+        // Answers that are about to be withdrawn still had to be right when they were given.
         check_all(&blackout::before(&operations, blackout));
-        writes_lost.push(blackout::forgive(&mut operations, blackout));
+        writes_lost.push(blackout::withdraw_lost_answers(&mut operations, blackout));
     }
     let searched = check_all(&operations);
     watch::check(&operations, &history.watched, &mut violations);
-    Verdict { violations, writes_lost, searched }
+    Findings { violations, writes_lost, searched }
 }

@@ -1,7 +1,7 @@
-//! Revisions against real time, and who may answer when.
+//! Checks that revisions agree with real time, and that nodes answer only when they may.
 
 use super::{Promise, Violations};
-use crate::history::{Amnesia, History, Operation, Request, Time};
+use crate::history::{DiskChange, History, Operation, Request, Time};
 
 /// The highest revision that any client had been told of, at each moment.
 pub(super) struct Frontier<'a> {
@@ -39,7 +39,7 @@ pub(super) fn check_writes(operations: &[Operation], violations: &mut Violations
     for pair in writes.windows(2).filter(|pair| pair[0].0 == pair[1].0) {
         let key = pair[1].1.request.keys().start;
         let what = "two writes got the same revision";
-        violations.blame(Promise::OneOrder, key, what, &[pair[0].1, pair[1].1]);
+        violations.add_with_evidence(Promise::OneOrder, key, what, &[pair[0].1, pair[1].1]);
     }
     for (revision, write) in writes {
         if let Some((known, earlier)) = frontier.before(write.sent)
@@ -47,7 +47,7 @@ pub(super) fn check_writes(operations: &[Operation], violations: &mut Violations
         {
             let what = "a write was placed before an answer that preceded it";
             let key = write.request.keys().start;
-            violations.blame(Promise::OneOrder, key, what, &[earlier, write]);
+            violations.add_with_evidence(Promise::OneOrder, key, what, &[earlier, write]);
         }
     }
 }
@@ -56,7 +56,7 @@ pub(super) fn check_writes(operations: &[Operation], violations: &mut Violations
 /// but not because its node forgot.
 pub(super) fn check_reads(
     operations: &[Operation],
-    amnesias: &[Amnesia],
+    disk_changes: &[DiskChange],
     violations: &mut Violations,
 ) {
     let frontier = Frontier::of(operations);
@@ -67,14 +67,19 @@ pub(super) fn check_reads(
         } else if matches!(read.request, Request::Watch(_)) {
             continue;
         } else {
-            let earlier = amnesias.iter().filter(|a| a.node == read.node && a.at < read.sent);
-            let Some(at) = earlier.map(|amnesia| amnesia.at).max() else { continue };
+            let earlier = disk_changes.iter().filter(|a| a.node == read.node && a.at < read.sent);
+            let Some(at) = earlier.map(|change| change.at).max() else { continue };
             (Promise::CatchUpFirst, at, "a node answered from before its disk was changed")
         };
         if let Some((known, earlier)) = frontier.before(since)
             && answer.revision < known
         {
-            violations.blame(promise, read.request.keys().start, what, &[earlier, read]);
+            violations.add_with_evidence(
+                promise,
+                read.request.keys().start,
+                what,
+                &[earlier, read],
+            );
         }
     }
 }
@@ -92,7 +97,7 @@ pub(super) fn check_isolations(history: &History, violations: &mut Violations) {
             let (start, end) = (isolation.during.start, isolation.during.end);
             let what = format!("this node could reach no majority from {start} to {end}");
             let key = operation.request.keys().start;
-            violations.blame(Promise::NoAnswerAlone, key, &what, &[operation]);
+            violations.add_with_evidence(Promise::NoAnswerAlone, key, &what, &[operation]);
         }
     }
 }

@@ -1,6 +1,7 @@
-//! Linearizability by search, with porcupine, one key at a time. It is shown no revisions.
+//! Checks linearizability by search, with the porcupine library, one key at a time. The search is
+//! not shown any revisions.
 //!
-//! A write with an unknown outcome whose value nobody saw is left out. These keys are never
+//! A write with an unknown outcome is left out if nobody saw its value. These keys are never
 //! deleted and every value is unique, so such a write could explain nothing.
 
 use std::collections::{BTreeMap, HashMap};
@@ -14,7 +15,7 @@ use crate::history::{Key, Operation, Outcome, Request, Time};
 
 const SEARCH_LIMIT: Duration = Duration::from_secs(30);
 
-/// Holds the id of the operation that last wrote it.
+/// The model of one key. Its state is the id of the operation that last wrote it.
 #[derive(Clone, Debug)]
 struct Register;
 
@@ -65,8 +66,9 @@ pub(super) fn check(operations: &[Operation], keys: Range<Key>, out: &mut Violat
             CheckResult::Unknown => (Promise::Conclusive, "ran out of time"),
         };
         let end = operations.iter().map(|operation| operation.returned).max();
-        let story = format!("porcupine {what} for the {} operations on k{key:08x}", accesses.len());
-        out.add(promise, end.unwrap_or_default(), story);
+        let description =
+            format!("porcupine {what} for the {} operations on k{key:08x}", accesses.len());
+        out.add(promise, end.unwrap_or_default(), description);
         // A search that fails is slow, and one is evidence enough.
         break;
     }

@@ -1,8 +1,9 @@
-//! Replays each key in order of revision, and holds every answer against the result.
+//! Replays each key's writes in order of revision, and compares every answer with the result.
 //!
 //! A write with an unknown outcome is placed at the revision at which somebody saw its value. If
-//! nobody did, it can have left only two traces, and each such write excuses one: a put that was
-//! overwritten raises the version, and a delete leaves the key absent.
+//! nobody did, it stays *unplaced*, and can have left only two traces: a put that was overwritten
+//! raises the version, and a delete leaves the key absent. Each unplaced write excuses one such
+//! trace.
 
 use std::collections::HashMap;
 
@@ -10,13 +11,13 @@ use super::order::Frontier;
 use super::{Promise, Violations};
 use crate::history::{Answer, Found, Key, Operation, Outcome, Request};
 
-/// What happened to a key at a revision. Writes sort before the sightings that show them.
+/// What happened to a key at a revision. Writes sort before the observations that show them.
 #[derive(Clone, Copy)]
 enum Step<'a> {
     /// An unknown outcome that nobody saw. These sort first, at no revision.
     Unplaced,
     Write,
-    Sighting(Option<&'a Found>),
+    Observation(Option<&'a Found>),
 }
 
 struct Event<'a> {
@@ -44,20 +45,20 @@ pub(super) fn check(operations: &[Operation], violations: &mut Violations) {
     for operation in operations {
         if let Some(answer) = operation.answer() {
             check_shape(operation, answer, violations);
-            add_sightings(operation, answer, &written, &mut events);
+            add_observations(operation, answer, &written, &mut events);
         }
     }
     events.sort_unstable_by_key(|event| {
         (
             event.key,
             event.revision,
-            matches!(event.step, Step::Sighting(_)),
+            matches!(event.step, Step::Observation(_)),
             event.operation.returned,
         )
     });
     for events in events.chunk_by(|a, b| a.key == b.key) {
         let mut replay = Replay::default();
-        // After one contradiction the key's state is anybody's guess.
+        // After one contradiction the key's state is unknown, so its replay stops.
         let _ = events.iter().all(|event| replay.step(event, &frontier, violations));
     }
 }
@@ -81,27 +82,27 @@ fn place_writes(
             });
             let Some(&writer) = writer else {
                 let what = format!("nobody had sent {found}");
-                violations.blame(Promise::OneOrder, found.key, &what, &[reader]);
+                violations.add_with_evidence(Promise::OneOrder, found.key, &what, &[reader]);
                 continue;
             };
-            let mut blame = |promise, what: &str| {
+            let mut report = |promise, what: &str| {
                 let what = format!("{what}: {found}");
-                violations.blame(promise, found.key, &what, &[writer, reader]);
+                violations.add_with_evidence(promise, found.key, &what, &[writer, reader]);
             };
             match (placed.get(&writer.id), &writer.outcome) {
                 (Some(&revision), _) if revision == found.revision => {}
-                (Some(_), _) => blame(Promise::OneOrder, "one write shows at two revisions"),
+                (Some(_), _) => report(Promise::OneOrder, "one write shows at two revisions"),
                 (None, Outcome::NotApplied) => {
-                    blame(Promise::HonestErrors, "a write that was \"not applied\" was");
+                    report(Promise::HonestErrors, "a write that was \"not applied\" was");
                 }
-                (None, Outcome::Answered(_)) => blame(Promise::OneOrder, "a refused write shows"),
+                (None, Outcome::Answered(_)) => report(Promise::OneOrder, "a refused write shows"),
                 (None, Outcome::Unknown) => {
                     let known = frontier.before(writer.sent).map_or(0, |(revision, _)| revision);
                     if found.revision <= known {
-                        blame(Promise::OneOrder, "a write was placed before it was sent");
+                        report(Promise::OneOrder, "a write was placed before it was sent");
                     }
                     if owners.insert(found.revision, writer.id).is_some() {
-                        blame(Promise::OneOrder, "a write has another's revision");
+                        report(Promise::OneOrder, "a write has another's revision");
                     }
                     placed.insert(writer.id, found.revision);
                 }
@@ -111,7 +112,7 @@ fn place_writes(
     placed
 }
 
-/// What can be told from one answer alone.
+/// Checks what can be told from one answer alone.
 fn check_shape(operation: &Operation, answer: &Answer, violations: &mut Violations) {
     let keys = operation.request.keys();
     let held = answer.found.first().map_or(0, |found| found.revision);
@@ -129,11 +130,11 @@ fn check_shape(operation: &Operation, answer: &Answer, violations: &mut Violatio
     } else {
         return;
     };
-    violations.blame(Promise::OneOrder, keys.start, what, &[operation]);
+    violations.add_with_evidence(Promise::OneOrder, keys.start, what, &[operation]);
 }
 
-/// An answer is a sighting of every key that it covers: of those that it leaves out, too.
-fn add_sightings<'a>(
+/// An answer is an observation of every key that it covers, including those that it leaves out.
+fn add_observations<'a>(
     operation: &'a Operation,
     answer: &'a Answer,
     written: &[Key],
@@ -147,7 +148,7 @@ fn add_sightings<'a>(
     let from = written.partition_point(|&key| key < keys.start);
     for &key in written[from..].iter().take_while(|&&key| key < keys.end) {
         let found = answer.found.binary_search_by_key(&key, |found| found.key).ok();
-        let step = Step::Sighting(found.map(|position| &answer.found[position]));
+        let step = Step::Observation(found.map(|position| &answer.found[position]));
         events.push(Event { key, revision, step, operation });
     }
 }
@@ -164,14 +165,14 @@ struct Replay<'a> {
 }
 
 impl<'a> Replay<'a> {
-    /// Says whether the event fits.
+    /// Applies an event, and returns whether it is consistent with the earlier ones.
     fn step(&mut self, event: &Event<'a>, frontier: &Frontier<'_>, out: &mut Violations) -> bool {
         let &Event { key, revision, step, operation } = event;
         let deletes = matches!(operation.request, Request::Delete(_));
         let last_write = self.last_write;
-        let mut blame = |promise, what: &str| {
+        let mut report = |promise, what: &str| {
             let evidence: Vec<_> = last_write.into_iter().chain([operation]).collect();
-            out.blame(promise, key, what, &evidence);
+            out.add_with_evidence(promise, key, what, &evidence);
             false
         };
         match step {
@@ -182,31 +183,31 @@ impl<'a> Replay<'a> {
                     && self.holds.map_or(0, |(_, at)| at) != expected
                     && !(expected == 0 && self.excuse_absence(revision, frontier))
                 {
-                    return blame(Promise::OneOrder, "a swap went through although it was beaten");
+                    return report(Promise::OneOrder, "a swap went through although it was beaten");
                 }
                 self.holds = (!deletes).then_some((operation, revision));
                 self.version = if deletes { 0 } else { self.version + 1 };
                 self.last_write = Some(operation);
             }
-            Step::Sighting(None) => {
+            Step::Observation(None) => {
                 if self.holds.is_some() && !self.excuse_absence(revision, frontier) {
                     let what = format!("k{key:08x} is missing at revision {revision}");
-                    return blame(Promise::WritesStay, &what);
+                    return report(Promise::WritesStay, &what);
                 }
             }
-            Step::Sighting(Some(found)) => {
+            Step::Observation(Some(found)) => {
                 if found.revision > revision {
                     let what = format!("{found} is newer than the answer's revision");
-                    return blame(Promise::OneOrder, &what);
+                    return report(Promise::OneOrder, &what);
                 }
                 if self.holds.map(|(write, _)| write.id) != found.writer {
                     let what = format!("{found} had been replaced by revision {revision}");
-                    return blame(Promise::WritesStay, &what);
+                    return report(Promise::WritesStay, &what);
                 }
                 let unseen = found.version - self.version;
                 if unseen > self.unplaced_puts || unseen < 0 && self.unplaced_deletes.is_empty() {
                     let what = format!("{found} should be at version {}", self.version);
-                    return blame(Promise::OneOrder, &what);
+                    return report(Promise::OneOrder, &what);
                 }
                 self.unplaced_puts -= unseen.max(0);
                 self.version = found.version;
@@ -215,7 +216,7 @@ impl<'a> Replay<'a> {
         true
     }
 
-    /// Spends an unplaced delete that can have happened by `revision`, if there is one.
+    /// Uses up an unplaced delete that can have happened by `revision`, if there is one.
     fn excuse_absence(&mut self, revision: i64, frontier: &Frontier<'_>) -> bool {
         let in_time = self.unplaced_deletes.iter().position(|delete| {
             frontier.before(delete.sent).is_none_or(|(known, _)| known < revision)

@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::history::{Key, Operation, Time};
 
-/// One lost batch breaks a promise thousands of times; the first few tell the story.
+/// One lost batch breaks a promise thousands of times, and the first few are evidence enough.
 const KEPT_PER_PROMISE: usize = 4;
 
 /// What the documents promise. `docs/promises.md` has the full wording.
@@ -64,19 +64,19 @@ impl fmt::Display for Promise {
 /// One broken promise.
 #[derive(Clone, Debug)]
 pub struct Violation {
-    /// Which.
+    /// The promise that was broken.
     pub promise: Promise,
     /// When it showed.
     pub at: Time,
     /// The key that it showed on, if any.
     pub key: Option<Key>,
     /// What happened, with the operations involved on lines of their own.
-    pub story: String,
+    pub description: String,
 }
 
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "BROKEN at {}, \"{}\": {}", self.at, self.promise, self.story)
+        write!(f, "BROKEN at {}, \"{}\": {}", self.at, self.promise, self.description)
     }
 }
 
@@ -88,13 +88,13 @@ pub struct Violations {
 }
 
 impl Violations {
-    /// Adds one that no single operation shows.
-    pub fn add(&mut self, promise: Promise, at: Time, story: impl Into<String>) {
-        self.insert(Violation { promise, at, key: None, story: story.into() });
+    /// Adds a violation that no single operation shows.
+    pub fn add(&mut self, promise: Promise, at: Time, description: impl Into<String>) {
+        self.insert(Violation { promise, at, key: None, description: description.into() });
     }
 
-    /// Adds one that the last of `evidence` showed, on `key`.
-    pub(super) fn blame(
+    /// Adds a violation on `key` that the last operation of `evidence` showed.
+    pub(super) fn add_with_evidence(
         &mut self,
         promise: Promise,
         key: Key,
@@ -102,9 +102,9 @@ impl Violations {
         evidence: &[&Operation],
     ) {
         let lines = evidence.iter().map(|operation| format!("\n      {operation}"));
-        let story = std::iter::once(what.to_owned()).chain(lines).collect();
+        let description = std::iter::once(what.to_owned()).chain(lines).collect();
         let at = evidence.last().map_or(Time(0), |operation| operation.returned);
-        self.insert(Violation { promise, at, key: Some(key), story });
+        self.insert(Violation { promise, at, key: Some(key), description });
     }
 
     /// Takes over all of `other`.
@@ -113,18 +113,18 @@ impl Violations {
         other.kept.into_iter().for_each(|violation| self.insert(violation));
     }
 
-    /// The ones that were kept, earliest first.
+    /// The violations that were kept, earliest first.
     pub fn kept(&self) -> &[Violation] {
         &self.kept
     }
 
-    /// How many there were in all.
+    /// The number of violations in all.
     pub fn count(&self) -> usize {
         self.count
     }
 
     fn insert(&mut self, violation: Violation) {
-        if self.kept.iter().any(|kept| kept.story == violation.story) {
+        if self.kept.iter().any(|kept| kept.description == violation.description) {
             return;
         }
         self.count += 1;

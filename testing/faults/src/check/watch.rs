@@ -1,4 +1,5 @@
-//! A watch shows every write once and in order. That it shows them rightly is the replay's business.
+//! Checks that a watch shows every write once and in order. The replay checks the contents of its
+//! events.
 
 use std::collections::HashSet;
 use std::ops::Range;
@@ -16,7 +17,7 @@ pub(super) fn check(operations: &[Operation], watched: &[Range<i64>], out: &mut 
     events.sort_unstable_by_key(|(_, event)| event.id);
     for pair in events.windows(2).filter(|pair| pair[0].0 >= pair[1].0) {
         let what = "an event came twice or out of order";
-        out.blame(Promise::WholeWatch, pair[1].0.1, what, &[pair[0].1, pair[1].1]);
+        out.add_with_evidence(Promise::WholeWatch, pair[1].0.1, what, &[pair[0].1, pair[1].1]);
     }
     let shown: HashSet<_> = events.into_iter().map(|(place, _)| place).collect();
     for write in operations {
@@ -24,7 +25,12 @@ pub(super) fn check(operations: &[Operation], watched: &[Range<i64>], out: &mut 
         if watched.iter().any(|span| span.contains(&revision))
             && let Some(key) = write.request.keys().find(|&key| !shown.contains(&(revision, key)))
         {
-            out.blame(Promise::WholeWatch, key, "the watch passed over a write", &[write]);
+            out.add_with_evidence(
+                Promise::WholeWatch,
+                key,
+                "the watch passed over a write",
+                &[write],
+            );
         }
     }
 }

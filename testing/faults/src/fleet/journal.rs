@@ -1,5 +1,5 @@
-//! What a machine leaves for the merge beside its clusters' reports: a line of JSON an event,
-//! appended at once, since the machine may lose power at any moment.
+//! The events that a machine records for the merge, as one line of JSON each. A line is appended at
+//! once, since the machine may lose power at any moment.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::Write;
@@ -25,7 +25,7 @@ pub(super) enum Event {
     },
     Violation {
         cluster: usize,
-        story: String,
+        description: String,
     },
     /// A hash of each block of entries that a node held at the end, by the block's first index.
     Entries {
@@ -43,7 +43,7 @@ impl Journal {
         fs::create_dir_all(&plan.args.out)?;
         let path = plan.args.out.join(format!("host-{}.{EXTENSION}", plan.place));
         let mut journal = Self(OpenOptions::new().create(true).append(true).open(path)?);
-        let (clusters, hosts) = (plan.args.clusters, plan.args.spread.hosts.len());
+        let (clusters, hosts) = (plan.args.clusters, plan.args.host_flags.hosts.len());
         journal.add(&Event::Started { clusters, hosts })?;
         Ok(journal)
     }

@@ -1,14 +1,15 @@
-//! A fleet on one machine: runs of `faults`, shared out among a few processes.
+//! Runs a fleet on one machine, as fault runs that are shared out among a few processes.
 //!
-//! A cluster's proxies and clients take over a hundred descriptors, so one process would run out.
+//! A cluster's proxies and clients take over a hundred file descriptors, so one process would run
+//! out.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
 use super::Args;
-use crate::runner::{self, Run};
-use crate::trial::{Report, Summary};
+use crate::run::{Report, Summary};
+use crate::runner::{self, RunPlan};
 use tidemark_cluster::{Process, command_that_dies_with_parent};
 
 const CLUSTERS_PER_PROCESS: usize = 25;
@@ -18,65 +19,69 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
 pub(super) fn run(args: &Args) -> Result<()> {
     let disks = args.disks.unwrap_or_else(runner::best_disks);
-    let runs = (0..args.clusters).map(|cluster| Run {
-        terms: args.terms(cluster),
+    let plans = (0..args.clusters).map(|cluster| RunPlan {
+        settings: args.settings(cluster),
         binary: args.binary(),
         arguments: runner::node_arguments(args.rate),
         disks,
-        stories: Vec::new(),
+        scenarios: Vec::new(),
         duration: Some(Duration::from_secs(args.seconds)),
         respite: Duration::from_secs(RESPITE_SECONDS),
-        dir: runner::run_dir(&args.out, args.terms(cluster).seed),
+        dir: runner::run_dir(&args.out, args.settings(cluster).seed),
     });
-    let runs: Vec<_> = runs.collect();
-    runs.iter().try_for_each(Run::clear_dir)?;
+    let plans: Vec<_> = plans.collect();
+    plans.iter().try_for_each(RunPlan::clear_dir)?;
     let start = Instant::now();
     let spawn = |share| spawn_share(args, share);
-    let mut shares: Vec<_> = runs.chunks(CLUSTERS_PER_PROCESS).map(spawn).collect::<Result<_>>()?;
+    let mut shares: Vec<_> =
+        plans.chunks(CLUSTERS_PER_PROCESS).map(spawn).collect::<Result<_>>()?;
     while let Some(share) = shares.last_mut() {
         if share.wait(PROGRESS_EVERY).is_some() {
             shares.pop();
             continue;
         }
-        let reports: Vec<_> = runs.iter().filter_map(|run| Report::load(&run.dir).ok()?).collect();
+        let reports: Vec<_> =
+            plans.iter().filter_map(|plan| Report::load(&plan.dir).ok()?).collect();
         let failed = reports.iter().filter(|report| report.violation_count > 0).count();
         let (seconds, done) = (start.elapsed().as_secs(), reports.len());
-        eprintln!("[{seconds:>4} s] {done} of {} clusters done, {failed} failed", runs.len());
+        eprintln!("[{seconds:>4} s] {done} of {} clusters done, {failed} failed", plans.len());
     }
 
     let (mut reports, mut failed) = (Vec::new(), 0);
-    for run in &runs {
-        let report = Report::load(&run.dir)?;
+    for plan in &plans {
+        let report = Report::load(&plan.dir)?;
         match &report {
             Some(report) if report.violation_count == 0 => {}
             Some(report) => println!("{report}"),
-            None => println!("seed {} left no report: see {}", run.terms.seed, args.out.display()),
+            None => {
+                println!("seed {} left no report: see {}", plan.settings.seed, args.out.display());
+            }
         }
         if report.as_ref().is_none_or(|report| report.violation_count > 0) {
-            println!("    to repeat: {}", run.command());
+            println!("    to repeat: {}", plan.command());
             failed += 1;
         }
         reports.extend(report);
     }
     println!("{}", Summary(&reports));
-    ensure!(failed == 0, "{failed} of {} clusters failed", runs.len());
+    ensure!(failed == 0, "{failed} of {} clusters failed", plans.len());
     Ok(())
 }
 
-fn spawn_share(args: &Args, share: &[Run]) -> Result<Process> {
+fn spawn_share(args: &Args, share: &[RunPlan]) -> Result<Process> {
     let first = &share[0];
     let mut command = command_that_dies_with_parent(std::env::current_exe()?);
     // Each FUSE thread has a 16 MiB buffer, nearly all unused. Left to itself, glibc soon takes
     // those from the heap and zeroes them, which makes 300 MB a cluster. The nodes inherit this
     // setting but are not affected, since they use mimalloc.
     command.env("MALLOC_MMAP_THRESHOLD_", (4 << 20).to_string());
-    command.arg("run").args(first.flags()).args(args.tier.map(|tier| format!("--tier={tier}")));
+    command.arg("run").args(first.flags()).args(args.mode.map(|mode| format!("--tier={mode}")));
     command.args([
         format!("--runs={}", share.len()),
         format!("--jobs={}", share.len()),
         format!("--binary={}", first.binary.display()),
         format!("--out={}", args.out.display()),
     ]);
-    let output = args.out.join(format!("from-seed-{}.txt", first.terms.seed));
+    let output = args.out.join(format!("from-seed-{}.txt", first.settings.seed));
     Process::spawn(command, &output)
 }

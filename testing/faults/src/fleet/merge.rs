@@ -1,4 +1,5 @@
-//! One report from the folders of every machine. Whatever is missing counts as a failure.
+//! Makes one report from the output directories of every machine. Whatever is missing counts as a
+//! failure.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs;
@@ -7,25 +8,25 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 
 use super::journal::{self, Event, Journal};
-use crate::trial::{Report, Summary};
+use crate::run::{Report, Summary};
 
 #[derive(Default)]
-struct Findings {
+struct Collected {
     reports: BTreeMap<usize, Report>,
     journals: Vec<Vec<Event>>,
 }
 
 pub(super) fn run(dir: &Path) -> Result<()> {
-    let mut findings = Findings::default();
-    findings.gather(dir).with_context(|| format!("cannot read {}", dir.display()))?;
-    let Findings { mut reports, journals } = findings;
+    let mut collected = Collected::default();
+    collected.gather(dir).with_context(|| format!("cannot read {}", dir.display()))?;
+    let Collected { mut reports, journals } = collected;
     let (mut size, mut starts, mut compared) = (None, 0_usize, 0);
     let mut hashes = HashMap::new();
     for event in journals.iter().flatten() {
-        let mut convict = |cluster, story| {
+        let mut add_violation = |cluster, description| {
             if let Some(report) = reports.get_mut(cluster) {
                 report.violation_count += 1;
-                report.violations.push(format!("BROKEN: {story}"));
+                report.violations.push(format!("BROKEN: {description}"));
             }
         };
         match event {
@@ -34,13 +35,18 @@ pub(super) fn run(dir: &Path) -> Result<()> {
                 starts += 1;
             }
             Event::Finished => {}
-            Event::Violation { cluster, story } => convict(cluster, story.clone()),
+            Event::Violation { cluster, description } => {
+                add_violation(cluster, description.clone());
+            }
             Event::Entries { cluster, blocks } => {
                 for &(first, hash) in blocks {
                     let Some(other) = hashes.insert((cluster, first), hash) else { continue };
                     compared += 1;
                     if other != hash {
-                        convict(cluster, format!("two nodes' entries differ after index {first}"));
+                        add_violation(
+                            cluster,
+                            format!("two nodes' entries differ after index {first}"),
+                        );
                     }
                 }
             }
@@ -59,7 +65,8 @@ pub(super) fn run(dir: &Path) -> Result<()> {
         println!("{report}\n    to repeat it alone, give --clusters 1 --seed {}", report.seed);
     }
     println!("{}", Summary(&reports));
-    // By machine: one that was started again after the end has finished twice.
+    // Count machines and not events, since one that was started again after the end has finished
+    // twice.
     let is_end = |event: &Event| matches!(event, Event::Finished);
     let finished = journals.iter().filter(|events| events.iter().any(is_end)).count();
     let restarts = starts.saturating_sub(journals.len());
@@ -71,7 +78,7 @@ pub(super) fn run(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-impl Findings {
+impl Collected {
     fn gather(&mut self, dir: &Path) -> Result<()> {
         for entry in fs::read_dir(dir)? {
             let path = entry?.path();

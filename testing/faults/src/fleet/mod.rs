@@ -1,19 +1,20 @@
-//! `tidemark-faults fleet`: many five-node clusters at once, each under its own load and faults.
+//! `tidemark-faults fleet` runs many five-node clusters at once, each under its own load and
+//! faults.
 //!
-//! Clusters share nothing, so a fleet proves nothing about scale. It buys many crashes in little
-//! time, and shows what a node costs.
+//! The clusters share nothing, so a fleet proves nothing about scale. It gives many crashes in
+//! little time, and shows what a node costs.
 //!
-//! On one machine, each cluster is a run of [`faults`](crate::runner). With `--hosts`, the same
-//! command is started on every machine, and each works out its part from the `plan`: a `keeper`
-//! of nodes, or a `driver` of load. Nothing is started remotely. Whoever runs the fleet does to
-//! the keepers' machines what they like, starts the command again on those that lost power or
-//! were replaced, and at the end collects the folders to `merge`.
+//! On one machine, each cluster is a run of the [`runner`](crate::runner). With `--hosts`, the same
+//! command is started on every machine, and each works out its part from the flags. A *node host*
+//! runs nodes, and a *driver* sends load. Nothing is started remotely. Whoever runs the fleet
+//! injects faults into the node hosts, and starts the command again on those that lost power or
+//! were replaced. At the end they collect every machine's output directory for `--merge`.
 
-mod driver;
 mod journal;
-mod keeper;
+mod load_host;
 mod local;
 mod merge;
+mod node_host;
 mod plan;
 
 use std::path::PathBuf;
@@ -22,11 +23,11 @@ use anyhow::Result;
 
 use self::plan::Plan;
 use crate::load::Sizes;
+use crate::run::RunSettings;
 use crate::runner::{self, Disks};
-use crate::trial::Terms;
 use tidemark_cluster::{Mode, System};
 
-/// Runs many clusters under load and faults, on this machine or on many, and merges the verdicts.
+/// Runs many clusters under load and faults, on this machine or on many, and merges their reports.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
     /// How many five-node clusters
@@ -41,9 +42,9 @@ pub struct Args {
     /// Writes a second to each cluster
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
-    /// [default: strict for an even seed, relaxed for an odd one]
-    #[arg(long)]
-    pub tier: Option<Mode>,
+    /// The durability mode [default: strict for an even seed, relaxed for an odd one]
+    #[arg(long = "tier", value_name = "MODE")]
+    pub mode: Option<Mode>,
     /// The server [default: tidemark beside this program]
     #[arg(long)]
     pub binary: Option<PathBuf>,
@@ -58,13 +59,13 @@ pub struct Args {
     pub merge: Option<PathBuf>,
     /// The flags of a fleet on many machines.
     #[command(flatten)]
-    pub spread: Spread,
+    pub host_flags: HostFlags,
 }
 
 /// The flags of a fleet on many machines. All but `--place` are the same on each.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Many machines")]
-pub struct Spread {
+pub struct HostFlags {
     /// Every machine's name or address, the drivers last
     #[arg(long, value_delimiter = ',', requires_all = ["place", "start_at"])]
     pub hosts: Vec<String>,
@@ -99,10 +100,10 @@ pub struct Spread {
 }
 
 impl Args {
-    fn terms(&self, cluster: usize) -> Terms {
+    fn settings(&self, cluster: usize) -> RunSettings {
         let seed = self.seed + cluster as u64;
-        let tier = self.tier.unwrap_or(runner::tier_of(seed));
-        Terms { system: System::Tidemark, tier, seed, rate: self.rate, sizes: Sizes::Light }
+        let mode = self.mode.unwrap_or(runner::mode_of(seed));
+        RunSettings { system: System::Tidemark, mode, seed, rate: self.rate, sizes: Sizes::Light }
     }
 
     fn binary(&self) -> PathBuf {
@@ -119,10 +120,10 @@ pub fn run(args: &Args) -> Result<()> {
     if let Some(dir) = &args.merge {
         return merge::run(dir);
     }
-    if !args.spread.hosts.is_empty() {
+    if !args.host_flags.hosts.is_empty() {
         runner::raise_open_files_limit();
         let plan = Plan::new(args)?;
-        return if plan.is_driver() { driver::run(&plan) } else { keeper::run(&plan) };
+        return if plan.is_driver() { load_host::run(&plan) } else { node_host::run(&plan) };
     }
     local::run(args)
 }

@@ -1,12 +1,12 @@
 //! Open-loop clients that record everything that they send and get.
 //!
-//! Requests go to every node alike, healthy or not, and are never retried: a node that was cut
-//! off or paused always has fresh requests to answer wrongly.
+//! Requests go to every node alike, healthy or not, and are never retried. So a node that was cut
+//! off or paused always has fresh requests that it could answer wrongly.
 
+mod requests;
 mod value;
 mod watcher;
 mod wire;
-mod workload;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -19,9 +19,9 @@ use tidemark_etcd::{CallError, Client, NOT_APPLIED, OUTCOME_UNKNOWN};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
+pub use self::requests::REGISTERS;
+use self::requests::{LastRevisions, RequestStream};
 pub use self::value::Sizes;
-pub use self::workload::REGISTERS;
-use self::workload::{Sightings, Workload};
 use crate::history::{Clock, Key, Operation, Outcome, Request, Time};
 use tidemark_harness::runtime::runtime;
 
@@ -29,11 +29,11 @@ use tidemark_harness::runtime::runtime;
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The keys in one read of a scan.
 const PAGE_KEYS: Key = 256;
-/// After a stall of its own, the generator drops what it owes beyond this.
+/// If the generator itself stalls, it skips the requests that are more than this far overdue.
 const BACKLOG_MAX: Duration = Duration::from_millis(100);
 
-/// Calls under way on one register through one node. Porcupine's search is exponential in overlap,
-/// and a stall makes everything overlap.
+/// The most calls that may be under way on one register through one node. Porcupine's search is
+/// exponential in the number of overlapping calls, and a stall makes all calls overlap.
 const REGISTER_CALLS_MAX: usize = 2;
 
 /// What the clients have seen so far.
@@ -81,11 +81,12 @@ struct Shared {
     sizes: Sizes,
     clients: Vec<Client>,
     next_id: AtomicU32,
-    resting: AtomicBool,
-    workload: Mutex<Workload>,
-    sightings: Sightings,
-    /// Every call holds a clone of the one that was current when it began.
-    cohort: Mutex<Arc<()>>,
+    paused: AtomicBool,
+    requests: Mutex<RequestStream>,
+    last_revisions: LastRevisions,
+    /// Every call holds a clone of this. [`Load::drain`] replaces it, and waits for the old clones
+    /// to be dropped.
+    call_group: Mutex<Arc<()>>,
     seen: Mutex<(Progress, Recording)>,
 }
 
@@ -102,10 +103,10 @@ impl Load {
                 .map(|at| Client::new(at).with_timeout(CALL_TIMEOUT))
                 .collect(),
             next_id: AtomicU32::new(0),
-            resting: AtomicBool::new(false),
-            workload: Mutex::new(Workload::new(seed, rate, sizes)),
-            sightings: Sightings::new(),
-            cohort: Mutex::default(),
+            paused: AtomicBool::new(false),
+            requests: Mutex::new(RequestStream::new(seed, rate, sizes)),
+            last_revisions: LastRevisions::new(),
+            call_group: Mutex::default(),
             seen: Mutex::new((progress, Recording::default())),
         });
         let generator = runtime().spawn(generate(Arc::clone(&shared), rate));
@@ -118,21 +119,21 @@ impl Load {
         self.shared.seen.lock().0.clone()
     }
 
-    /// Stops sending for a while, or goes on. No call begins after this has stopped it.
-    pub fn set_resting(&self, resting: bool) {
-        let _between_batches = self.shared.workload.lock();
-        self.shared.resting.store(resting, Relaxed);
+    /// Pauses or resumes sending. No call begins after this has paused it.
+    pub fn set_paused(&self, paused: bool) {
+        let _between_batches = self.shared.requests.lock();
+        self.shared.paused.store(paused, Relaxed);
     }
 
-    /// Whether sending is stopped for a while.
-    pub fn is_resting(&self) -> bool {
-        self.shared.resting.load(Relaxed)
+    /// Whether sending is paused.
+    pub fn is_paused(&self) -> bool {
+        self.shared.paused.load(Relaxed)
     }
 
     /// Waits until every call that is under way now has ended.
-    pub fn settle(&self) {
-        let cohort = std::mem::take(&mut *self.shared.cohort.lock());
-        while Arc::strong_count(&cohort) > 1 {
+    pub fn drain(&self) {
+        let call_group = std::mem::take(&mut *self.shared.call_group.lock());
+        while Arc::strong_count(&call_group) > 1 {
             std::thread::sleep(Duration::from_millis(5));
         }
     }
@@ -143,18 +144,18 @@ impl Load {
         while !self.tasks.iter().all(JoinHandle::is_finished) {
             std::thread::sleep(Duration::from_millis(1));
         }
-        self.settle();
+        self.drain();
     }
 
     /// Reads every key through one node, into the record. Gives up when a page has not been
-    /// answered for `patience`.
-    pub fn scan(&self, node: usize, local: bool, patience: Duration) -> Result<(), CallError> {
-        let end = self.shared.workload.lock().keys_end();
+    /// answered for `time_limit`.
+    pub fn scan(&self, node: usize, local: bool, time_limit: Duration) -> Result<(), CallError> {
+        let end = self.shared.requests.lock().keys_end();
         runtime().block_on(async {
             for start in (0..end).step_by(PAGE_KEYS as usize) {
                 let keys = start..start + PAGE_KEYS;
                 let page = if local { Request::LocalRead(keys) } else { Request::Read(keys) };
-                let deadline = Instant::now() + patience;
+                let deadline = Instant::now() + time_limit;
                 while let Err(error) = self.shared.call(node, page.clone()).await {
                     if Instant::now() > deadline {
                         return Err(error);
@@ -166,7 +167,7 @@ impl Load {
         })
     }
 
-    /// Hands over the record.
+    /// Stops the load, and returns its record.
     pub fn finish(&self) -> Recording {
         self.stop();
         std::mem::take(&mut self.shared.seen.lock().1)
@@ -180,31 +181,31 @@ impl Drop for Load {
 }
 
 async fn generate(shared: Arc<Shared>, rate: u32) {
-    let gap = Duration::from_secs_f64(1.0 / Workload::requests_per_second(rate));
+    let gap = Duration::from_secs_f64(1.0 / RequestStream::requests_per_second(rate));
     let mut due = Instant::now();
     let mut turns: BTreeMap<(Key, usize), Arc<()>> = BTreeMap::new();
     loop {
         tokio::time::sleep_until(due).await;
         let now = Instant::now();
         due = due.max(now - BACKLOG_MAX);
-        let mut workload = shared.workload.lock();
+        let mut requests = shared.requests.lock();
         while due <= now {
             due += gap;
-            if shared.resting.load(Relaxed) {
+            if shared.paused.load(Relaxed) {
                 continue;
             }
-            let node = workload.node(shared.clients.len());
-            let request = workload.next(&shared.sightings);
+            let node = requests.node(shared.clients.len());
+            let request = requests.next(&shared.last_revisions);
             let key = request.keys().start;
             let turn = REGISTERS.contains(&key).then(|| turns.entry((key, node)).or_default());
             if turn.as_ref().is_some_and(|turn| Arc::strong_count(turn) > REGISTER_CALLS_MAX) {
                 continue;
             }
             let turn = turn.cloned();
-            let (shared, cohort) = (Arc::clone(&shared), Arc::clone(&shared.cohort.lock()));
+            let (shared, call_group) = (Arc::clone(&shared), Arc::clone(&shared.call_group.lock()));
             tokio::spawn(async move {
                 let _ = shared.call(node, request).await;
-                drop((cohort, turn));
+                drop((call_group, turn));
             });
         }
     }
@@ -224,7 +225,7 @@ impl Shared {
         let (progress, recording) = &mut *self.seen.lock();
         let (outcome, result) = match result {
             Ok(answer) => {
-                self.sightings.note(&request, &answer);
+                self.last_revisions.note(&request, &answer);
                 if answer.wrote {
                     progress.writes += 1;
                     progress.revision = progress.revision.max(answer.revision);

@@ -1,4 +1,4 @@
-//! Values that name their writer, and whose every byte can be checked from that name alone.
+//! Values that carry the id of their write, and whose every byte can be checked from that id alone.
 
 use std::sync::LazyLock;
 
@@ -44,7 +44,7 @@ impl Sizes {
         [&id.to_be_bytes(), self.body(id)].concat().into()
     }
 
-    /// Whose value this is, if it is exactly what was sent.
+    /// Returns the id of the operation that wrote this value, if the value is exactly what it sent.
     pub(super) fn writer(self, value: &[u8]) -> Option<u32> {
         let (name, body) = value.split_first_chunk::<NAME_BYTES>()?;
         Some(u32::from_be_bytes(*name)).filter(|&id| body == self.body(id))

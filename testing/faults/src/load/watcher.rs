@@ -1,7 +1,7 @@
-//! One watch of every key, carried on from node to node for the whole run.
+//! One watch of every key, which is resumed from node to node for the whole run.
 //!
-//! Each event goes into the record as a sighting of its key, so the checker holds it against the
-//! writes like any other answer.
+//! Each event goes into the history as an observation of its key, so the checker compares it with
+//! the writes like any other answer.
 
 use std::sync::Arc;
 use std::time::Duration;

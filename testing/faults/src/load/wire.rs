@@ -1,4 +1,4 @@
-//! A [`Request`] as a call of etcd's API, and its reply as an [`Answer`].
+//! Sends a [`Request`] as a call of etcd's API, and turns the reply into an [`Answer`].
 
 use bytes::Bytes;
 use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};

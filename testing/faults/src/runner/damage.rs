@@ -1,7 +1,7 @@
-//! What rot and careless operators do to a node's files.
+//! Damages a node's files, as bad disks and careless operators do.
 //!
-//! It all goes through the ordinary file system, so it works the same on a mounted disk and on a
-//! plain directory. It is flushed, so that no power cut can undo it.
+//! All damage goes through the ordinary file system, so it works the same on a mounted disk and on
+//! a plain directory. It is synced, so that no power cut can undo it.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
@@ -12,16 +12,17 @@ use std::{fmt, io};
 use anyhow::Result;
 use prost::encoding::decode_varint;
 
-use super::stage::Stage;
+use super::harness::Harness;
 use crate::check::Promise;
-use crate::history::Amnesia;
-use crate::trial::{RECOVERY_LIMIT, Terms};
+use crate::history::DiskChange;
+use crate::run::{RECOVERY_LIMIT, RunSettings};
 use tidemark_cluster::{node_name, remove_dir_if_present};
 
 /// The most that is damaged of a tail, as a power of two.
 const TAIL_BYTES_LOG2_MAX: u32 = 20;
-/// The scrub promises a rate, not a time. So a state that would take it longer than this at its
-/// default rate, which is half of what [`RECOVERY_LIMIT`] leaves after its rest, gets a higher one.
+/// The scrub promises a rate, and not a time. If one pass at the default rate would take longer
+/// than this, the node gets a higher rate. This is half of what [`RECOVERY_LIMIT`] leaves after the
+/// pause between two passes.
 const SCRUB_PASS_SECONDS: u64 = 45;
 const SCRUB_REST_SECONDS: u64 = 30;
 const SCRUB_RATE_DEFAULT: u64 = 8 << 20;
@@ -42,12 +43,12 @@ pub(super) enum Damage {
     EmptyDisk,
     OldCopy,
     OldCopyInPlace,
-    /// The latest copy, as new files.
+    /// The directory is replaced by an up-to-date copy of itself, so its files are new.
     Moved,
-    RottenSegment,
+    CorruptSegment,
     MissingSegment,
-    RottenState,
-    RottenMeta,
+    CorruptState,
+    CorruptMeta,
 }
 
 impl Damage {
@@ -58,7 +59,7 @@ impl Damage {
         Self::FlippedTail,
         Self::MissingTail,
     ];
-    /// These make it another disk, which has to join under a new id.
+    /// These make the disk count as a different one, which has to join under a new id.
     pub const DISKS: [Self; 5] =
         [Self::LostLog, Self::LostVote, Self::EmptyDisk, Self::OldCopy, Self::OldCopyInPlace];
 
@@ -82,22 +83,22 @@ impl Damage {
             Self::OldCopy => "old copy",
             Self::OldCopyInPlace => "old copy, restored in place",
             Self::Moved => "directory moved",
-            Self::RottenSegment => "rot in a segment",
-            Self::RottenState => "rot in the state",
-            Self::RottenMeta => "rot in one copy of the log's metadata",
+            Self::CorruptSegment => "corruption in a segment",
+            Self::CorruptState => "corruption in the state",
+            Self::CorruptMeta => "corruption in one copy of the log's metadata",
         }
     }
 }
 
 /// A byte that was flipped, and what it became.
 #[derive(Clone)]
-pub(super) struct Rot {
+pub(super) struct Corruption {
     path: PathBuf,
     offset: u64,
     byte: u8,
 }
 
-impl Rot {
+impl Corruption {
     fn is_still_there(&self) -> bool {
         let mut byte = [0];
         let read =
@@ -108,7 +109,8 @@ impl Rot {
     }
 }
 
-/// How much of a file of values counts, by its database's list. A segment goes on beyond that.
+/// Returns the size that the database's list gives for a blob file. A shared segment may go on
+/// beyond that, with bytes that the state never reads.
 fn listed_size(path: &Path) -> Option<u64> {
     let number: u64 = path.file_name()?.to_str()?.strip_suffix(".values")?.parse().ok()?;
     let list = fs::read(path.with_file_name("VALUES")).ok()?;
@@ -118,7 +120,7 @@ fn listed_size(path: &Path) -> Option<u64> {
     records.iter().find(|record| record[0] == number).map(|record| record[5])
 }
 
-impl fmt::Display for Rot {
+impl fmt::Display for Corruption {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "at {} in {}", self.offset, self.path.display())
     }
@@ -128,7 +130,7 @@ impl fmt::Display for Rot {
 #[derive(Default)]
 pub(super) struct Backup(BTreeMap<PathBuf, Option<Vec<u8>>>);
 
-impl Stage {
+impl Harness {
     /// Copies the files of a node that is stopped or paused.
     pub fn back_up(&mut self, node: usize) -> Result<Backup> {
         let mut backup = Backup::default();
@@ -139,7 +141,7 @@ impl Stage {
         Ok(backup)
     }
 
-    /// Damages a node, which must be stopped unless the damage is rot. Damage that finds nothing
+    /// Damages a node, which must be stopped unless the damage is corruption. Damage that finds nothing
     /// to strike, such as the tail of an empty log, is not counted.
     pub fn damage(&mut self, node: usize, damage: Damage, backup: &Backup) -> Result<()> {
         let dir = self.data_dir(node).to_owned();
@@ -161,14 +163,16 @@ impl Stage {
             Damage::EmptyDisk => Some(remove(&dir)?),
             Damage::OldCopy | Damage::Moved => Some(remove(&dir)? + &restore(&dir, backup)?),
             Damage::OldCopyInPlace => Some(restore(&dir, backup)?),
-            Damage::RottenSegment => {
-                self.log_rot[node] = true;
+            Damage::CorruptSegment => {
+                self.log_is_corrupt[node] = true;
                 let segments = files(&dir.join("log"), |name| name.contains(".seg"))?;
-                let rot = self.rot_one_of(&segments)?;
-                rot.iter().try_for_each(|rot| self.note_rot_in_segment(node, rot))?;
-                rot.map(|rot| rot.to_string())
+                let corruption = self.corrupt_one_of(&segments)?;
+                corruption
+                    .iter()
+                    .try_for_each(|corruption| self.note_corruption_in_segment(node, corruption))?;
+                corruption.map(|corruption| corruption.to_string())
             }
-            Damage::RottenState => {
+            Damage::CorruptState => {
                 let databases = files(&dir.join("state"), |name| name.starts_with("db-"))?;
                 let matters = |name: &str| {
                     [".sst", ".values", ".slots", "VALUES", "MANIFEST", "CURRENT"]
@@ -177,16 +181,18 @@ impl Stage {
                 };
                 let newest =
                     databases.last().map(|database| files(database, matters)).transpose()?;
-                let rot = self.rot_one_of(&newest.unwrap_or_default())?;
-                if let Some(rot) = &rot {
-                    self.log_rot[node] |= !names_in(&dir.join("log"), &rot.path)?.is_empty();
+                let corruption = self.corrupt_one_of(&newest.unwrap_or_default())?;
+                if let Some(corruption) = &corruption {
+                    self.log_is_corrupt[node] |=
+                        !names_in(&dir.join("log"), &corruption.path)?.is_empty();
                 }
-                self.state_rot[node].extend(rot.clone());
-                rot.map(|rot| rot.to_string())
+                self.state_corruption[node].extend(corruption.clone());
+                corruption.map(|corruption| corruption.to_string())
             }
-            Damage::RottenMeta => {
+            Damage::CorruptMeta => {
                 let is_copy = |name: &str| name.starts_with("meta.") || name.starts_with("list.");
-                self.rot_one_of(&files(&dir.join("log"), is_copy)?)?.map(|rot| rot.to_string())
+                self.corrupt_one_of(&files(&dir.join("log"), is_copy)?)?
+                    .map(|corruption| corruption.to_string())
             }
             _ => {
                 let scale = 1 << self.rng.u32(..TAIL_BYTES_LOG2_MAX);
@@ -195,8 +201,8 @@ impl Stage {
             }
         };
         if Damage::DISKS.contains(&damage) {
-            self.absolve(node);
-            self.trial.history.amnesias.push(Amnesia { node, at: self.trial.clock.now() });
+            self.forget_reports(node);
+            self.run.history.disk_changes.push(DiskChange { node, at: self.run.clock.now() });
         }
         if let Some(detail) = detail {
             self.record(damage.name(), &[node], &detail);
@@ -204,11 +210,15 @@ impl Stage {
         Ok(())
     }
 
-    /// Rot in a segment that the state has borrowed is rot in the state too.
-    fn note_rot_in_segment(&mut self, node: usize, rot: &Rot) -> io::Result<()> {
-        for path in self.names_in_state(node, &rot.path)? {
+    /// Corruption in a segment that the state has hard-linked is corruption in the state too.
+    fn note_corruption_in_segment(
+        &mut self,
+        node: usize,
+        corruption: &Corruption,
+    ) -> io::Result<()> {
+        for path in self.names_in_state(node, &corruption.path)? {
             self.record("damage to a segment that the state shares", &[node], "");
-            self.state_rot[node].push(Rot { path, ..rot.clone() });
+            self.state_corruption[node].push(Corruption { path, ..corruption.clone() });
         }
         Ok(())
     }
@@ -221,7 +231,7 @@ impl Stage {
 
     /// Deletes a stopped node's tail until it is a segment that the state shares, or none is left.
     pub fn uncover_shared_tail(&mut self, node: usize) -> Result<bool> {
-        while let Some(tail) = self.survey(node)?.tail {
+        while let Some(tail) = self.inspect_log(node)?.tail {
             let path = self.data_dir(node).join(tail.path);
             if !self.names_in_state(node, &path)?.is_empty() {
                 return Ok(true);
@@ -231,10 +241,12 @@ impl Stage {
         Ok(false)
     }
 
-    /// Waits until no rot lies unread in this node's state, as it must before that becomes the only
-    /// copy. A start finds rot in RocksDB's own records, and the scrub has to find the rest.
+    /// Waits until all corruption in this node's state has been repaired, as it must be before that
+    /// state becomes the only copy. A start finds corruption in RocksDB's own records, and the
+    /// scrub has to find the rest.
     pub fn await_scrub(&mut self, node: usize) -> Result<()> {
-        let is_sound = |stage: &Self| !stage.state_rot[node].iter().any(Rot::is_still_there);
+        let is_sound =
+            |harness: &Self| !harness.state_corruption[node].iter().any(Corruption::is_still_there);
         if is_sound(self) {
             return Ok(());
         }
@@ -242,30 +254,29 @@ impl Stage {
         let faster = self.scrub_rate_needed(node)?.map(|rate| format!("--scrub-rate={rate}"));
         self.start_with(&[node], faster.as_slice())?;
         if !self.until(RECOVERY_LIMIT, is_sound)? {
-            let story =
-                format!("{}'s state is still rotten after {RECOVERY_LIMIT:?}", node_name(node));
-            return Err(self.convict(Promise::Heals, &story));
+            let description =
+                format!("{}'s state is still corrupt after {RECOVERY_LIMIT:?}", node_name(node));
+            return Err(self.report_violation(Promise::Heals, &description));
         }
-        self.record("unread rot was found and repaired", &[node], "");
+        self.record("unread corruption was found and repaired", &[node], "");
         self.heal().map(drop)
     }
 
-    /// The rate at which a stopped node's next pass ends in time, if the default is too low. By then
-    /// its state has gained what is in its log, and what is written during the scrub's rest.
+    /// Returns the rate at which a stopped node's next scrub pass ends in time, if the default is
+    /// too low. By then its state will have gained what is in its log, and what is written before
+    /// the pass begins.
     fn scrub_rate_needed(&self, node: usize) -> io::Result<Option<u64>> {
         let files = walk(self.data_dir(node))?;
         let held: u64 = files.iter().filter_map(|it| it.metadata().ok()).map(|it| it.len()).sum();
-        let Terms { rate, sizes, .. } = self.trial.terms;
-        let writes = if self.trial.load.is_resting() { 0 } else { u64::from(rate) };
+        let RunSettings { rate, sizes, .. } = self.run.settings;
+        let writes = if self.run.load.is_paused() { 0 } else { u64::from(rate) };
         let bytes = held + SCRUB_REST_SECONDS * writes * sizes.entry_bytes();
         let rate = SCRUB_RATE_DEFAULT.max(bytes / SCRUB_PASS_SECONDS);
-        self.trial
-            .timeline
-            .note(format!("  the scrub has up to {bytes} bytes, at {rate} a second"));
+        self.run.timeline.note(format!("  the scrub has up to {bytes} bytes, at {rate} a second"));
         Ok((rate > SCRUB_RATE_DEFAULT).then_some(rate))
     }
 
-    /// Empties a stopped node's runtime directory, which takes the exact mark with it.
+    /// Empties a stopped node's runtime directory, which takes the copy of the ack mark in it too.
     pub fn lose_runtime_dir(&mut self, node: usize) -> Result<()> {
         self.machines.cluster.clear_runtime_dir(node)?;
         self.record("runtime directory lost", &[node], "");
@@ -275,7 +286,7 @@ impl Stage {
     /// Damages the last `length` bytes of a stopped node's log, as far as they are in one file.
     pub fn damage_tail(&mut self, node: usize, damage: Damage, length: u64) -> Result<()> {
         let mut noise = self.rng.fork();
-        let tail = self.survey(node)?.tail.filter(|tail| tail.end_offset > 0);
+        let tail = self.inspect_log(node)?.tail.filter(|tail| tail.end_offset > 0);
         let Some(tail) = tail else { return Ok(()) };
         let (path, end) = (self.data_dir(node).join(tail.path), tail.end_offset);
         if damage == Damage::MissingTail {
@@ -300,13 +311,16 @@ impl Stage {
         // A file that is short is noticed at the next start. Changed bytes may lie unread.
         let after = fs::read(&path)?;
         if let Some(at) = before.iter().zip(&after).position(|(old, new)| old != new) {
-            self.note_rot_in_segment(node, &Rot { path, offset: at as u64, byte: after[at] })?;
+            self.note_corruption_in_segment(
+                node,
+                &Corruption { path, offset: at as u64, byte: after[at] },
+            )?;
         }
         Ok(())
     }
 
     /// Flips one bit among the bytes in use. A running node may delete the file first.
-    fn rot_one_of(&mut self, paths: &[PathBuf]) -> io::Result<Option<Rot>> {
+    fn corrupt_one_of(&mut self, paths: &[PathBuf]) -> io::Result<Option<Corruption>> {
         let mut rng = self.rng.fork();
         let Some(path) = rng.choice(paths) else { return Ok(None) };
         let file = match OpenOptions::new().read(true).write(true).open(path) {
@@ -319,7 +333,7 @@ impl Stage {
         let bit = rng.u8(..8);
         flip(&file, offset as u64, bit)?;
         file.sync_all()?;
-        Ok(Some(Rot {
+        Ok(Some(Corruption {
             path: path.clone(),
             offset: offset as u64,
             byte: bytes[offset] ^ (1 << bit),
@@ -335,13 +349,13 @@ fn flip(file: &File, offset: u64, bit: u8) -> io::Result<()> {
 
 fn delete(path: &Path) -> io::Result<String> {
     fs::remove_file(path)?;
-    flush_parent(path)?;
+    sync_parent(path)?;
     Ok(path.display().to_string())
 }
 
 fn remove(dir: &Path) -> io::Result<String> {
     remove_dir_if_present(dir)?;
-    flush_parent(dir)?;
+    sync_parent(dir)?;
     Ok(String::new())
 }
 
@@ -357,16 +371,16 @@ fn restore(dir: &Path, backup: &Backup) -> io::Result<String> {
         }
     }
     backup.0.keys().try_for_each(|path| File::open(path)?.sync_all())?;
-    flush_parent(dir)?;
+    sync_parent(dir)?;
     Ok(format!("{} files and directories", backup.0.len()))
 }
 
 /// Makes the names of `root` and of everything under it durable.
-pub(super) fn flush_names(root: &Path) -> io::Result<()> {
-    walk(root)?.iter().try_for_each(|path| flush_parent(path))
+pub(super) fn sync_names(root: &Path) -> io::Result<()> {
+    walk(root)?.iter().try_for_each(|path| sync_parent(path))
 }
 
-fn flush_parent(path: &Path) -> io::Result<()> {
+fn sync_parent(path: &Path) -> io::Result<()> {
     path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
 }
 

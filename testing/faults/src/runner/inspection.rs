@@ -1,4 +1,5 @@
-//! What `tidemark inspect` finds on stopped nodes, held against what is known of them.
+//! Runs `tidemark inspect` on stopped nodes, and checks what it finds against what is known of
+//! them.
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
@@ -7,13 +8,13 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use super::stage::{ALL, MAJORITY, NODES, Stage};
+use super::harness::{ALL, Harness, MAJORITY, NODES};
 use crate::check::Promise;
 use tidemark_cluster::node_name;
 
 /// The part of `inspect --json` that the promises speak of.
 #[derive(Clone, Debug, Deserialize)]
-pub struct Survey {
+pub struct LogSummary {
     term: Option<u64>,
     vote: Option<u64>,
     /// The segment that the log ends in. It may be null but not missing, or a renamed field would
@@ -23,7 +24,7 @@ pub struct Survey {
     #[serde(default)]
     last_term: u64,
     last_index: u64,
-    /// The end of an fsync whose entries are missing.
+    /// The *intent*: the position at which an fsync was meant to end, if its entries are missing.
     intent: Option<Position>,
 }
 
@@ -50,7 +51,7 @@ pub struct Entry {
     pub index: u64,
     /// Its term.
     pub term: u64,
-    /// The same on every node.
+    /// The checksum of its contents, which is the same on every node.
     pub checksum: u64,
 }
 
@@ -62,13 +63,13 @@ pub fn entries(binary: &Path, data_dir: &Path) -> Result<Vec<Entry>> {
 
 fn inspect(binary: &Path, data_dir: &Path, flag: &str) -> Result<Vec<u8>> {
     let output = Command::new(binary).arg("inspect").arg(data_dir).arg(flag).output()?;
-    let complaint = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "inspect {flag} ended with {}: {complaint}", output.status);
+    let errors = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "inspect {flag} ended with {}: {errors}", output.status);
     Ok(output.stdout)
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-struct Ballot {
+struct HardState {
     term: u64,
     vote: Option<u64>,
 }
@@ -76,13 +77,16 @@ struct Ballot {
 /// What earlier inspections found.
 #[derive(Default)]
 pub(super) struct Inspections {
-    /// By node: a ballot that was durable. One seen after a kill may only have been written.
-    ballots: [Ballot; NODES],
-    /// By node: whether it has lost power since it last ran, which leaves only what was durable.
+    /// For each node, a term and vote that were durable. Those seen after a kill may only have been
+    /// written.
+    hard_states: [HardState; NODES],
+    /// For each node, whether it has lost power since it last ran, which leaves only what was
+    /// durable.
     all_is_durable: [bool; NODES],
-    /// By node: the highest term of the cluster when its disk was last changed for another.
-    amnesia_terms: [u64; NODES],
-    /// By node: whether `member add` or a recovery has given its seat an id before it had a disk.
+    /// For each node, the highest term of the cluster when its disk was last replaced.
+    disk_change_terms: [u64; NODES],
+    /// For each node, whether `member add` or a recovery gave its seat an id before it had a disk.
+    /// A *seat* is a name's place in the membership, which different disks may occupy over time.
     pub seat_was_vacant: [bool; NODES],
     /// Committed entries by index, and who held them.
     committed: HashMap<u64, (Entry, usize)>,
@@ -98,37 +102,40 @@ impl Inspections {
     }
 }
 
-impl Stage {
-    /// Releases a stopped node from the terms and votes of the disk that it no longer has.
-    pub fn absolve(&mut self, node: usize) {
-        // The views of nodes that were absolved just now are empty, so the leaders count too.
-        let accounts = self.trial.monitor.accounts();
-        let terms =
-            accounts.views.iter().map(|view| view.term).chain(accounts.leaders.keys().copied());
-        self.inspections.amnesia_terms[node] = terms.max().unwrap_or(0);
-        drop(accounts);
-        self.inspections.ballots[node] = Ballot::default();
+impl Harness {
+    /// Forgets the terms and votes of a disk that a stopped node no longer has.
+    pub fn forget_reports(&mut self, node: usize) {
+        // The views of nodes whose reports were just forgotten are empty, so the known leaders
+        // count too.
+        let reports = self.run.monitor.reports();
+        let settings =
+            reports.views.iter().map(|view| view.term).chain(reports.leaders.keys().copied());
+        self.inspections.disk_change_terms[node] = settings.max().unwrap_or(0);
+        drop(reports);
+        self.inspections.hard_states[node] = HardState::default();
         self.inspections.all_is_durable[node] = false;
-        self.trial.monitor.absolve(node);
+        self.run.monitor.forget_reports(node);
     }
 
     /// The leader was elected before the others joined, so their disks hold no votes for it.
     pub fn excuse_last_election(&mut self) {
-        let term = self.trial.monitor.accounts().leaders.keys().max().copied();
-        self.inspections.amnesia_terms = [term.unwrap_or(0); NODES];
+        let term = self.run.monitor.reports().leaders.keys().max().copied();
+        self.inspections.disk_change_terms = [term.unwrap_or(0); NODES];
     }
 
-    /// Surveys a stopped node. That must work whatever was done to its files, and change none.
-    pub fn survey(&mut self, node: usize) -> Result<Survey> {
-        let changes = |stage: &Self| stage.machines.mounts.get(node).map(|it| it.disk().changes());
+    /// Inspects a stopped node's log. That must work whatever was done to its files, and change
+    /// none of them.
+    pub fn inspect_log(&mut self, node: usize) -> Result<LogSummary> {
+        let changes =
+            |harness: &Self| harness.machines.mounts.get(node).map(|it| it.disk().changes());
         let changes_before = changes(self);
         let json = inspect(&self.machines.cluster.spec().binary, self.data_dir(node), "--json");
-        let survey = json.and_then(|json| {
+        let inspect_log = json.and_then(|json| {
             ensure!(changes(self) == changes_before, "inspect wrote to the disk");
             serde_json::from_slice(&json).context("inspect --json")
         });
-        survey.map_err(|error| {
-            self.convict(Promise::StaysUp, &format!("on {}, {error:#}", node_name(node)))
+        inspect_log.map_err(|error| {
+            self.report_violation(Promise::StaysUp, &format!("on {}, {error:#}", node_name(node)))
         })
     }
 
@@ -142,10 +149,11 @@ impl Stage {
         if !self.is_tidemark() || !self.is_strict() {
             return Ok(bare);
         }
-        let surveys: Vec<_> = returning.iter().map(|&it| self.survey(it)).collect::<Result<_>>()?;
+        let summaries: Vec<_> =
+            returning.iter().map(|&it| self.inspect_log(it)).collect::<Result<_>>()?;
         let suffices = |&count: &usize| {
-            let back = &surveys[..count];
-            let end = |it: &Survey| Position { term: it.last_term, index: it.last_index };
+            let back = &summaries[..count];
+            let end = |it: &LogSummary| Position { term: it.last_term, index: it.last_index };
             let longest = back.iter().map(end).max();
             let torn = back.iter().filter(|it| it.intent > longest).count();
             torn + (returning.len() - count) <= MAJORITY
@@ -158,56 +166,59 @@ impl Stage {
     }
 
     /// A stopped node's disk must hold the term that it reported, and any vote that it held.
-    pub fn inspect_ballot(&mut self, node: usize) -> Result<()> {
+    pub fn inspect_hard_state(&mut self, node: usize) -> Result<()> {
         let durable = std::mem::take(&mut self.inspections.all_is_durable[node]);
-        let reported = self.trial.monitor.accounts().views[node].term;
-        let before = self.inspections.ballots[node];
+        let reported = self.run.monitor.reports().views[node].term;
+        let before = self.inspections.hard_states[node];
         if !self.is_tidemark() || reported.max(before.term) == 0 {
             return Ok(());
         }
-        let now = self.ballot(node)?;
+        let now = self.hard_state(node)?;
         let changed_its_vote = before.vote.is_some_and(|vote| now.vote != Some(vote));
         if now.term < reported.max(before.term) || now.term == before.term && changed_its_vote {
             let name = node_name(node);
-            let story =
+            let description =
                 format!("{name} held {before:?}, reported term {reported}, and holds {now:?}");
-            return Err(self.convict(Promise::VotesStay, &story));
+            return Err(self.report_violation(Promise::VotesStay, &description));
         }
         if durable {
-            self.inspections.ballots[node] = now;
+            self.inspections.hard_states[node] = now;
         }
         Ok(())
     }
 
-    /// With every node stopped: the votes that made the last leader must be on a majority's disks,
-    /// its own among them.
-    pub fn inspect_mandate(&mut self) -> Result<()> {
-        let last = self.trial.monitor.accounts().leaders.clone().into_iter().max();
+    /// Checks that the votes which elected the last leader are on a majority's disks, its own among
+    /// them. Every node must be stopped.
+    pub fn inspect_election_votes(&mut self) -> Result<()> {
+        let last = self.run.monitor.reports().leaders.clone().into_iter().max();
         let Some((term, (leader, member))) = last.filter(|_| self.is_tidemark()) else {
             return Ok(());
         };
-        let ballots: Vec<_> =
-            ALL.into_iter().map(|node| self.ballot(node)).collect::<Result<_>>()?;
-        let moved_on =
-            |node: usize| ballots[node].term > term || self.inspections.amnesia_terms[node] >= term;
+        let hard_states: Vec<_> =
+            ALL.into_iter().map(|node| self.hard_state(node)).collect::<Result<_>>()?;
+        let moved_on = |node: usize| {
+            hard_states[node].term > term || self.inspections.disk_change_terms[node] >= term
+        };
         // A vote names a disk. That is the member id, unless the seat was once vacant: then
         // the leader's own vote says which, and failing that the votes must at least agree.
         let names = if !self.inspections.seat_was_vacant[leader] {
             vec![Some(member)]
         } else if moved_on(leader) {
-            ballots.iter().map(|ballot| ballot.vote).collect()
+            hard_states.iter().map(|hard_state| hard_state.vote).collect()
         } else {
-            vec![ballots[leader].vote]
+            vec![hard_states[leader].vote]
         };
-        let has_mandate = |name: &Option<u64>| {
-            let voted = |it: Ballot| name.is_some() && (it.term, it.vote) == (term, *name);
-            let may_have_voted = |&node: &usize| moved_on(node) || voted(ballots[node]);
+        let has_majority = |name: &Option<u64>| {
+            let voted = |it: HardState| name.is_some() && (it.term, it.vote) == (term, *name);
+            let may_have_voted = |&node: &usize| moved_on(node) || voted(hard_states[node]);
             may_have_voted(&leader) && ALL.into_iter().filter(may_have_voted).count() >= MAJORITY
         };
-        if !names.iter().any(has_mandate) {
-            let story =
-                format!("{} led term {term}, but the disks hold {ballots:?}", node_name(leader));
-            return Err(self.convict(Promise::VotesStay, &story));
+        if !names.iter().any(has_majority) {
+            let description = format!(
+                "{} led term {term}, but the disks hold {hard_states:?}",
+                node_name(leader)
+            );
+            return Err(self.report_violation(Promise::VotesStay, &description));
         }
         Ok(())
     }
@@ -217,9 +228,10 @@ impl Stage {
         if !self.is_tidemark() {
             return Ok(());
         }
-        let applied = self.trial.monitor.accounts().views[node].applied;
+        let applied = self.run.monitor.reports().views[node].applied;
         let held = entries(&self.machines.cluster.spec().binary, self.data_dir(node));
-        let held = held.map_err(|error| self.convict(Promise::StaysUp, &format!("{error:#}")))?;
+        let held =
+            held.map_err(|error| self.report_violation(Promise::StaysUp, &format!("{error:#}")))?;
         let mut compared = 0;
         for entry in held.into_iter().filter(|entry| entry.index <= applied) {
             let Some((known, holder)) =
@@ -230,17 +242,17 @@ impl Stage {
             compared += 1;
             if known != entry {
                 let (a, b) = (node_name(holder), node_name(node));
-                let story = format!("{a} applied {known:?}, and {b} applied {entry:?}");
-                return Err(self.convict(Promise::SameEntries, &story));
+                let description = format!("{a} applied {known:?}, and {b} applied {entry:?}");
+                return Err(self.report_violation(Promise::SameEntries, &description));
             }
         }
         let name = node_name(node);
-        self.trial.timeline.note(format!("  {compared} entries of {name} match those seen before"));
+        self.run.timeline.note(format!("  {compared} entries of {name} match those seen before"));
         Ok(())
     }
 
-    fn ballot(&mut self, node: usize) -> Result<Ballot> {
-        let Survey { term, vote, .. } = self.survey(node)?;
-        Ok(Ballot { term: term.unwrap_or(0), vote })
+    fn hard_state(&mut self, node: usize) -> Result<HardState> {
+        let LogSummary { term, vote, .. } = self.inspect_log(node)?;
+        Ok(HardState { term: term.unwrap_or(0), vote })
     }
 }

@@ -1,19 +1,21 @@
-//! `tidemark-faults run`: real processes under load and seeded faults, judged from outside.
+//! `tidemark-faults run` puts real processes under load and seeded faults, and judges them from
+//! outside.
 //!
-//! A [`Run`] deals `stories` to a `stage`, which injects them through `machines`, `network` and
-//! `damage` while a [`Trial`](crate::trial::Trial) records what clients see.
+//! A *scenario* is a short script of faults. A [`RunPlan`] plays scenarios in a seeded order on a
+//! harness, which injects the faults through `machines`, `network` and `damage`. Meanwhile a
+//! [`Run`](crate::run::Run) records what the clients see.
 //!
-//! The seed decides the requests, the stories and every choice in them. It cannot decide how the
-//! kernel schedules five processes, so the same seed gives the same faults, not the same bytes.
+//! The seed decides the requests, the scenarios and every choice in them. It cannot decide how the
+//! kernel schedules five processes, so the same seed gives the same faults but not the same bytes.
 
 mod batch;
 mod damage;
+mod harness;
 pub mod inspection;
 mod machines;
 mod network;
-mod run;
-mod stage;
-mod stories;
+mod plan;
+mod scenarios;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -23,10 +25,10 @@ use clap::builder::PossibleValuesParser;
 
 use self::batch::play_all;
 pub use self::batch::raise_open_files_limit;
-pub use self::run::{Disks, Run};
-pub use self::stage::NODES;
+pub use self::harness::NODES;
+pub use self::plan::{Disks, RunPlan};
 use crate::load::Sizes;
-use crate::trial::Terms;
+use crate::run::RunSettings;
 use tidemark_cluster::{Mode, System};
 use tidemark_harness::mount::Mount;
 
@@ -42,18 +44,18 @@ pub struct Args {
     /// How many runs at a time
     #[arg(long, default_value_t = 2)]
     pub jobs: usize,
-    /// Begin stories for this long [default: play each story once]
+    /// Begin scenarios for this long [default: play each scenario once]
     #[arg(long)]
     pub seconds: Option<u64>,
-    /// Leave the cluster alone for up to this many seconds before each story
+    /// Leave the cluster alone for up to this many seconds before each scenario
     #[arg(long, default_value_t = 0)]
     pub respite: u64,
-    /// Play only these stories
-    #[arg(long, value_delimiter = ',', value_parser = PossibleValuesParser::new(story_names()))]
-    pub story: Vec<String>,
-    /// [default: strict for an even seed, relaxed for an odd one]
-    #[arg(long)]
-    pub tier: Option<Mode>,
+    /// Play only these scenarios
+    #[arg(long, alias = "story", value_delimiter = ',', value_parser = PossibleValuesParser::new(scenario_names()))]
+    pub scenario: Vec<String>,
+    /// The durability mode [default: strict for an even seed, relaxed for an odd one]
+    #[arg(long = "tier", value_name = "MODE")]
+    pub mode: Option<Mode>,
     /// Writes a second, with a third as many reads beside them
     #[arg(long, default_value_t = 5000, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
@@ -74,17 +76,18 @@ pub struct Args {
     pub out: PathBuf,
 }
 
-/// The names of all the stories.
-pub fn story_names() -> impl Iterator<Item = &'static str> {
-    stories::STORIES.iter().map(|story| story.name)
+/// The names of all the scenarios.
+pub fn scenario_names() -> impl Iterator<Item = &'static str> {
+    scenarios::SCENARIOS.iter().map(|scenario| scenario.name)
 }
 
-/// The tier that a seed stands for, unless one is asked for.
-pub fn tier_of(seed: u64) -> Mode {
+/// The mode that a seed stands for, unless one is asked for.
+pub fn mode_of(seed: u64) -> Mode {
     if seed.is_multiple_of(2) { Mode::Strict } else { Mode::Relaxed }
 }
 
-/// Flags that make a node small, so that it trims, flushes and outruns a laggard within seconds.
+/// Returns flags that make a node small, so that within seconds it trims its log, takes snapshots
+/// and leaves a lagging peer behind.
 pub fn node_arguments(rate: u32) -> Vec<String> {
     let (segment, retain, memory) = match rate {
         ..2000 => ("2MiB", "2MiB", "64MiB"),
@@ -95,7 +98,7 @@ pub fn node_arguments(rate: u32) -> Vec<String> {
     flags.map(|(flag, value)| format!("--{flag}={value}")).into()
 }
 
-/// Mounted disks if this machine allows them, and otherwise plain ones and a warning.
+/// Returns mounted disks if this machine allows them. Otherwise it warns, and returns plain ones.
 pub fn best_disks() -> Disks {
     let Err(error) = Mount::probe() else { return Disks::Mounted };
     eprintln!(
@@ -116,13 +119,13 @@ pub fn run(args: &Args) -> Result<()> {
     let &Args { system, rate, sizes, .. } = args;
     let is_tidemark = system == System::Tidemark;
     let runs = (args.seed..args.seed + args.runs).map(|seed| {
-        let tier = if is_tidemark { args.tier.unwrap_or(tier_of(seed)) } else { Mode::Strict };
-        Run {
-            terms: Terms { system, tier, seed, rate, sizes },
+        let mode = if is_tidemark { args.mode.unwrap_or(mode_of(seed)) } else { Mode::Strict };
+        RunPlan {
+            settings: RunSettings { system, mode, seed, rate, sizes },
             binary: args.binary.clone().unwrap_or_else(|| system.binary()),
             arguments: if is_tidemark { node_arguments(rate) } else { Vec::new() },
             disks,
-            stories: args.story.clone(),
+            scenarios: args.scenario.clone(),
             duration: args.seconds.map(Duration::from_secs),
             dir: run_dir(&args.out, seed),
             respite: Duration::from_secs(args.respite),

@@ -1,13 +1,13 @@
-//! Partitions, and the record of who could reach no majority when.
+//! Partitions the network, and records when each node could reach no majority.
 //!
-//! That record errs on the cluster's side. A node counts as isolated only if too few live nodes
-//! are joined to it by any chain of links, in any direction; and only from after a fault is in
-//! force until before anything is lifted.
+//! That record never blames the cluster wrongly. A node counts as isolated only if too few live
+//! nodes are joined to it by any chain of links, in any direction. It counts so only from after a
+//! fault is in force until before anything is lifted.
 
-use super::stage::{ALL, Life, MAJORITY, Stage, names};
+use super::harness::{ALL, Harness, MAJORITY, ProcessState, names};
 use crate::history::Isolation;
 
-impl Stage {
+impl Harness {
     /// Holds everything between one side and the others, in both directions.
     pub fn separate(&mut self, kind: &str, side: &[usize], others: &[usize]) {
         self.cut_links(others, side);
@@ -21,8 +21,8 @@ impl Stage {
         self.record("partition, one-way", from, &format!("cannot reach {}", names(to)));
     }
 
-    /// Mends every link. What was held arrives late or, half of the time, never.
-    pub fn mend(&mut self) {
+    /// Restores every link. What was held arrives late or, half of the time, never.
+    pub fn restore_network(&mut self) {
         let (links, reset) = (&self.machines.partitions, self.rng.bool());
         let is_cut = |&node: &usize| ALL.into_iter().any(|to| links.is_cut(node, to));
         let cut: Vec<_> = ALL.into_iter().filter(is_cut).collect();
@@ -35,7 +35,7 @@ impl Stage {
         links.restore_all();
         self.begin_isolations();
         let held = if reset { "is lost" } else { "arrives late" };
-        self.trial.timeline.note(format!("  the network is mended; what it held {held}"));
+        self.run.timeline.note(format!("  the network is restored; what it held {held}"));
     }
 
     /// Breaks every connection between this node and its peers.
@@ -44,9 +44,9 @@ impl Stage {
         self.record("connections reset", &[node], "");
     }
 
-    /// Call after any fault has come into force.
+    /// Records which nodes are isolated from now on. Call this after any fault has come into force.
     pub fn begin_isolations(&mut self) {
-        let now = self.trial.clock.now();
+        let now = self.run.clock.now();
         for node in ALL {
             if self.reach(node) < MAJORITY {
                 self.isolated_since[node].get_or_insert(now);
@@ -54,12 +54,12 @@ impl Stage {
         }
     }
 
-    /// Call before any fault is lifted.
+    /// Ends all recorded isolations. Call this before any fault is lifted.
     pub fn end_isolations(&mut self) {
-        let now = self.trial.clock.now();
+        let now = self.run.clock.now();
         for node in ALL {
             if let Some(since) = self.isolated_since[node].take() {
-                self.trial.history.isolations.push(Isolation { node, during: since..now });
+                self.run.history.isolations.push(Isolation { node, during: since..now });
             }
         }
     }
@@ -76,7 +76,9 @@ impl Stage {
     /// How many live nodes are joined to this one, itself included.
     fn reach(&self, node: usize) -> usize {
         let links = &self.machines.partitions;
-        let is_live = |node: usize| matches!(self.lives[node], Life::Running | Life::Pausing);
+        let is_live = |node: usize| {
+            matches!(self.process_states[node], ProcessState::Running | ProcessState::Pausing)
+        };
         let joined = |a, b| is_live(a) && is_live(b) && !(links.is_cut(a, b) && links.is_cut(b, a));
         let mut reached = vec![node];
         while let Some(next) = ALL.into_iter().find(|other| {

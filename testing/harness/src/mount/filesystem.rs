@@ -1,6 +1,7 @@
-//! FUSE's requests, turned into operations on a [`FaultDisk`].
+//! Turns FUSE requests into operations on a [`FaultDisk`].
 //!
-//! Files bypass the kernel's page cache: the disk has its own, and only that one can be cut.
+//! Files bypass the kernel's page cache. The disk has a cache of its own, and only that one can
+//! lose power.
 
 use std::collections::HashMap;
 use std::ffi::OsStr;
@@ -19,9 +20,9 @@ use fuser::{
 use parking_lot::Mutex;
 use tidemark_disk::{Disk, FaultDisk};
 
+use super::blob_events::BlobEventCounts;
 use super::gate::{Access, Gate};
 use super::inodes::{Inode, Inodes};
-use super::tally::Tally;
 
 /// Every change comes through this mount, so what the kernel remembers of names stays true.
 const TTL: Duration = Duration::from_hours(1);
@@ -32,7 +33,7 @@ type Listing = Vec<(INodeNo, FileType, String)>;
 pub(super) struct DiskFilesystem {
     disk: FaultDisk,
     gate: Arc<Gate>,
-    tally: Arc<Tally>,
+    blob_events: Arc<BlobEventCounts>,
     inodes: Inodes,
     /// An open directory is listed once, so that removing names while reading it skips none.
     listings: Mutex<HashMap<FileHandle, Listing>>,
@@ -40,12 +41,12 @@ pub(super) struct DiskFilesystem {
 }
 
 impl DiskFilesystem {
-    pub(super) fn new(disk: FaultDisk, gate: Arc<Gate>, tally: Arc<Tally>) -> Self {
+    pub(super) fn new(disk: FaultDisk, gate: Arc<Gate>, blob_events: Arc<BlobEventCounts>) -> Self {
         let inodes = Inodes::new(disk.clone());
         Self {
             disk,
             gate,
-            tally,
+            blob_events,
             inodes,
             listings: Mutex::default(),
             next_listing: AtomicU64::new(1),
@@ -74,7 +75,7 @@ impl DiskFilesystem {
     }
 
     fn list(&self, dir: INodeNo) -> io::Result<Listing> {
-        let dir = self.inode(Access::Look, dir)?.path;
+        let dir = self.inode(Access::Read, dir)?.path;
         let entries = self.disk.list(&dir)?.into_iter().filter_map(|name| {
             let stat = self.disk.stat(&dir.join(&name)).ok()?;
             let kind = if stat.is_dir { FileType::Directory } else { FileType::RegularFile };
@@ -102,7 +103,7 @@ impl Filesystem for DiskFilesystem {
     }
 
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let found = self.child(Access::Look, parent, name).and_then(|at| self.inodes.look_up(at));
+        let found = self.child(Access::Read, parent, name).and_then(|at| self.inodes.look_up(at));
         answer!(reply, found, |found| reply.entry(&TTL, &found, Generation(0)));
     }
 
@@ -181,7 +182,7 @@ impl Filesystem for DiskFilesystem {
 
     fn link(&self, _: &Request, number: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let linked = self.add_name(parent, name, |path| {
-            self.inodes.link(number, path).inspect(|()| self.tally.note_link(path))
+            self.inodes.link(number, path).inspect(|()| self.blob_events.note_link(path))
         });
         answer!(reply, linked, |linked| reply.entry(&TTL, &linked, Generation(0)));
     }
@@ -212,14 +213,14 @@ impl Filesystem for DiskFilesystem {
         }
         let renamed = self.child(Access::Rename, parent, name).and_then(|from| {
             let to = self.inodes.get(new_parent)?.path.join(new_name);
-            self.inodes.rename(&from, &to).inspect(|()| self.tally.note_rename(&from, &to))
+            self.inodes.rename(&from, &to).inspect(|()| self.blob_events.note_rename(&from, &to))
         });
         answer!(reply, renamed, |()| reply.ok());
     }
 
     fn open(&self, _: &Request, number: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
         // Advice to drop cached pages does not reach us. A kernel may drop them at any time.
-        let evicted = self.inode(Access::Look, number).and_then(|inode| inode.file()?.evict());
+        let evicted = self.inode(Access::Read, number).and_then(|inode| inode.file()?.evict());
         answer!(reply, evicted, |()| reply.opened(FileHandle(0), OPENED));
     }
 
@@ -235,7 +236,7 @@ impl Filesystem for DiskFilesystem {
         reply: ReplyData,
     ) {
         let mut bytes = vec![0; size as usize];
-        let inode = self.inode(Access::Look, number);
+        let inode = self.inode(Access::Read, number);
         let read = inode.and_then(|inode| inode.file()?.read_at(offset, &mut bytes));
         answer!(reply, read, |length| reply.data(&bytes[..length]));
     }
@@ -272,14 +273,14 @@ impl Filesystem for DiskFilesystem {
 
     fn fsync(&self, _: &Request, number: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         let inode = self.inodes.get(number);
-        let flushed = inode.and_then(|inode| self.gate.flush(&inode.path, || inode.file()?.sync()));
-        answer!(reply, flushed, |()| reply.ok());
+        let synced = inode.and_then(|inode| self.gate.sync(&inode.path, || inode.file()?.sync()));
+        answer!(reply, synced, |()| reply.ok());
     }
 
     fn fsyncdir(&self, _: &Request, number: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        let flush = || self.disk.sync_dir(&self.inodes.get(number)?.path);
-        let flushed = self.inodes.get(number).and_then(|dir| self.gate.flush(&dir.path, flush));
-        answer!(reply, flushed, |()| reply.ok());
+        let sync = || self.disk.sync_dir(&self.inodes.get(number)?.path);
+        let synced = self.inodes.get(number).and_then(|dir| self.gate.sync(&dir.path, sync));
+        answer!(reply, synced, |()| reply.ok());
     }
 
     fn opendir(&self, _: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
@@ -320,7 +321,7 @@ impl Filesystem for DiskFilesystem {
         reply.ok();
     }
 
-    /// Always roomy: a disk that is made full is so without warning.
+    /// Always reports plenty of space, so that a disk which is made full gives no warning.
     fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
         let blocks = 1 << 28;
         reply.statfs(blocks, blocks, blocks, blocks, blocks, 4096, 255, 4096);

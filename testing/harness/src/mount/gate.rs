@@ -1,5 +1,5 @@
-//! The gate that every operation on a mount passes: where a disk is slow, hangs, or is stopped
-//! at a chosen moment.
+//! The gate that every operation on a mount passes through. This is where a disk is made slow,
+//! hangs, or stops at a chosen operation.
 
 use std::io;
 use std::path::Path;
@@ -10,12 +10,12 @@ use parking_lot::{Condvar, Mutex};
 /// What an operation does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
-    /// Changes nothing.
-    Look,
+    /// Reads data or metadata.
+    Read,
     /// Changes a file's bytes or length.
     Write,
-    /// Flushes a file or directory.
-    Flush,
+    /// Syncs a file or directory.
+    Sync,
     /// Adds a name.
     Create,
     /// Moves a name.
@@ -24,19 +24,19 @@ pub enum Access {
     Remove,
 }
 
-/// Hangs the disk just before a chosen operation, so that a fault can land exactly there.
+/// Hangs the disk just before a chosen operation, so that a crash can happen exactly there.
 #[derive(Clone, Copy, Debug)]
-pub struct Tripwire {
-    /// Arms it: the first operation of one of these kinds...
+pub struct Breakpoint {
+    /// The breakpoint is armed by the first operation of one of these kinds on a matching path.
     pub accesses: &'static [Access],
-    /// ...on a path that contains this.
+    /// A path matches if it contains this text.
     pub path_part: &'static str,
-    /// It then lets this many changes of any kind through, counting that one.
+    /// Once armed, it lets this many changes of any kind through, counting the one that armed it.
     pub changes_allowed: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Position {
+pub(super) enum GateState {
     #[default]
     Open,
     /// Operations wait.
@@ -46,74 +46,78 @@ pub(super) enum Position {
 }
 
 #[derive(Default)]
-struct State {
-    position: Position,
-    tripwire: Option<Tripwire>,
+struct Inner {
+    state: GateState,
+    breakpoint: Option<Breakpoint>,
     armed: bool,
-    flush_time: Duration,
+    sync_time: Duration,
 }
 
 #[derive(Default)]
 pub(super) struct Gate {
-    state: Mutex<State>,
+    inner: Mutex<Inner>,
     moved: Condvar,
 }
 
 impl Gate {
-    pub(super) fn position(&self) -> Position {
-        self.state.lock().position
+    pub(super) fn state(&self) -> GateState {
+        self.inner.lock().state
     }
 
-    /// Also takes away the tripwire.
-    pub(super) fn set_position(&self, position: Position) {
-        let mut state = self.state.lock();
-        (state.position, state.tripwire) = (position, None);
+    /// Sets the state, and removes any breakpoint.
+    pub(super) fn set_state(&self, state: GateState) {
+        let mut inner = self.inner.lock();
+        inner.state = state;
+        inner.breakpoint = None;
         self.moved.notify_all();
     }
 
-    pub(super) fn set_tripwire(&self, tripwire: Tripwire) {
-        let mut state = self.state.lock();
-        (state.tripwire, state.armed) = (Some(tripwire), false);
+    pub(super) fn set_breakpoint(&self, breakpoint: Breakpoint) {
+        let mut inner = self.inner.lock();
+        inner.breakpoint = Some(breakpoint);
+        inner.armed = false;
     }
 
-    pub(super) fn set_flush_time(&self, flush_time: Duration) {
-        self.state.lock().flush_time = flush_time;
+    pub(super) fn set_sync_time(&self, sync_time: Duration) {
+        self.inner.lock().sync_time = sync_time;
     }
 
     pub(super) fn pass(&self, access: Access, path: &Path) -> io::Result<()> {
-        let mut state = self.state.lock();
-        if let Some(tripwire) = state.tripwire.filter(|_| access != Access::Look) {
-            state.armed |= tripwire.accesses.contains(&access)
-                && path.to_string_lossy().contains(tripwire.path_part);
-            if state.armed {
-                let left = tripwire.changes_allowed.checked_sub(1);
-                state.tripwire =
-                    left.map(|changes_allowed| Tripwire { changes_allowed, ..tripwire });
+        let mut inner = self.inner.lock();
+        if let Some(breakpoint) = inner.breakpoint.filter(|_| access != Access::Read) {
+            inner.armed |= breakpoint.accesses.contains(&access)
+                && path.to_string_lossy().contains(breakpoint.path_part);
+            if inner.armed {
+                let left = breakpoint.changes_allowed.checked_sub(1);
+                inner.breakpoint =
+                    left.map(|changes_allowed| Breakpoint { changes_allowed, ..breakpoint });
                 if left.is_none() {
-                    state.position = Position::Hung;
+                    inner.state = GateState::Hung;
                 }
             }
         }
-        self.moved.wait_while(&mut state, |state| state.position == Position::Hung);
-        match state.position {
-            Position::Dead => Err(rustix::io::Errno::IO.into()),
-            Position::Open | Position::Hung => Ok(()),
+        self.moved.wait_while(&mut inner, |inner| inner.state == GateState::Hung);
+        match inner.state {
+            GateState::Dead => Err(rustix::io::Errno::IO.into()),
+            GateState::Open | GateState::Hung => Ok(()),
         }
     }
 
-    /// A flush takes time, and takes effect at some moment within it. A cut before that moment
-    /// finds an early acknowledgement; a write after it finds one that trusted the wrong flush.
-    pub(super) fn flush(
+    /// Performs an fsync, which takes effect at a random moment within the time that it takes.
+    ///
+    /// A power cut before that moment exposes a server that acknowledged too early. A write after
+    /// that moment exposes a server that relied on an fsync which had already begun.
+    pub(super) fn sync(
         &self,
         path: &Path,
-        flush: impl FnOnce() -> io::Result<()>,
+        sync: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
-        let flush_time = self.state.lock().flush_time;
-        let before = flush_time.mul_f64(fastrand::f64());
+        let sync_time = self.inner.lock().sync_time;
+        let before = sync_time.mul_f64(fastrand::f64());
         std::thread::sleep(before);
-        self.pass(Access::Flush, path)?;
-        flush()?;
-        std::thread::sleep(flush_time.saturating_sub(before));
+        self.pass(Access::Sync, path)?;
+        sync()?;
+        std::thread::sleep(sync_time.saturating_sub(before));
         Ok(())
     }
 }

@@ -1,13 +1,13 @@
-//! A [`FaultDisk`] mounted with FUSE, so that an unchanged server runs on it, RocksDB and all.
+//! Mounts a [`FaultDisk`] with FUSE, so that an unchanged server runs on it, RocksDB included.
 //!
-//! A power cut is: [`Mount::hang`], signal the process, [`Mount::fail_waiting`], reap the process,
-//! [`Mount::power_cycle`]. In that order no flush completes after the cut, and the process never
-//! sees an error to act on.
+//! To cut a node's power, call [`Mount::hang`], kill the process, call [`Mount::fail_waiting`],
+//! reap the process, and call [`Mount::power_cycle`]. In that order no fsync completes after the
+//! cut, and the process never sees an error that it could act on.
 
+mod blob_events;
 mod filesystem;
 mod gate;
 mod inodes;
-mod tally;
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -18,13 +18,13 @@ use fuser::{BackgroundSession, Config, MountOption};
 use rustix::mount::{UnmountFlags, unmount};
 use tidemark_disk::FaultDisk;
 
+pub use self::blob_events::BlobEvent;
+use self::blob_events::BlobEventCounts;
 use self::filesystem::DiskFilesystem;
-pub use self::gate::{Access, Tripwire};
-use self::gate::{Gate, Position};
-pub use self::tally::Passage;
-use self::tally::Tally;
+pub use self::gate::{Access, Breakpoint};
+use self::gate::{Gate, GateState};
 
-/// A flush sleeps on one of these, and a node has a few under way at once.
+/// An fsync occupies one FUSE thread while it sleeps, and a node has a few under way at once.
 const THREADS: usize = 4;
 
 /// One node's disk. Dropping it unmounts it, and its files are gone.
@@ -32,7 +32,7 @@ pub struct Mount {
     path: PathBuf,
     disk: FaultDisk,
     gate: Arc<Gate>,
-    tally: Arc<Tally>,
+    blob_events: Arc<BlobEventCounts>,
     session: Option<BackgroundSession>,
 }
 
@@ -46,7 +46,7 @@ impl Mount {
     pub fn of(path: &Path, disk: FaultDisk) -> io::Result<Self> {
         let path = path.to_owned();
         let mut mount =
-            Self { path, disk, gate: Arc::default(), tally: Arc::default(), session: None };
+            Self { path, disk, gate: Arc::default(), blob_events: Arc::default(), session: None };
         mount.attach()?;
         Ok(mount)
     }
@@ -57,47 +57,48 @@ impl Mount {
         Self::new(dir.path(), 0).map(drop)
     }
 
-    /// The disk, to make it full, failing or dishonest. Change its files only through the mount.
+    /// Returns the disk, so that it can be made to fill up, fail or ignore fsyncs. Change its files
+    /// only through the mount.
     pub fn disk(&self) -> &FaultDisk {
         &self.disk
     }
 
-    /// How often this has happened here, across power cuts.
-    pub fn count(&self, passage: Passage) -> u64 {
-        self.tally.count(passage)
+    /// Returns how often an event has happened on this disk, across power cuts.
+    pub fn count(&self, event: BlobEvent) -> u64 {
+        self.blob_events.count(event)
     }
 
-    /// How long each flush takes.
-    pub fn set_flush_time(&self, flush_time: Duration) {
-        self.gate.set_flush_time(flush_time);
+    /// Sets how long each fsync takes.
+    pub fn set_sync_time(&self, sync_time: Duration) {
+        self.gate.set_sync_time(sync_time);
     }
 
     /// Makes every operation wait. A process cannot die while one of its own does.
     pub fn hang(&self) {
-        self.gate.set_position(Position::Hung);
+        self.gate.set_state(GateState::Hung);
     }
 
     /// Hangs the disk at a chosen operation.
-    pub fn set_tripwire(&self, tripwire: Tripwire) {
-        self.gate.set_tripwire(tripwire);
+    pub fn set_breakpoint(&self, breakpoint: Breakpoint) {
+        self.gate.set_breakpoint(breakpoint);
     }
 
     /// Whether operations are waiting, or would.
     pub fn is_hung(&self) -> bool {
-        self.gate.position() == Position::Hung
+        self.gate.state() == GateState::Hung
     }
 
     /// Fails, without effect, the operations that are waiting and all later ones.
     pub fn fail_waiting(&self) {
-        self.gate.set_position(Position::Dead);
+        self.gate.set_state(GateState::Dead);
     }
 
-    /// Lets operations through again, and takes away the tripwire.
+    /// Lets operations through again, and takes away the breakpoint.
     pub fn release(&self) {
-        self.gate.set_position(Position::Open);
+        self.gate.set_state(GateState::Open);
     }
 
-    /// Loses what was not flushed, and mounts what is left afresh. Nothing may be using it.
+    /// Loses what was not synced, and mounts what is left afresh. Nothing may be using it.
     pub fn power_cycle(&mut self) -> io::Result<()> {
         self.detach()?;
         self.disk.power_loss();
@@ -110,7 +111,7 @@ impl Mount {
         config.mount_options = vec![MountOption::FSName("tidemark-harness".to_owned())];
         config.n_threads = Some(THREADS);
         let filesystem =
-            DiskFilesystem::new(self.disk.clone(), self.gate.clone(), self.tally.clone());
+            DiskFilesystem::new(self.disk.clone(), self.gate.clone(), self.blob_events.clone());
         self.session = Some(fuser::spawn_mount(filesystem, &self.path, &config)?);
         Ok(())
     }
@@ -140,8 +141,11 @@ pub fn clear_stale(path: &Path) {
     }
 }
 
-/// For a test that needs FUSE for `what`. Without it, says so past the harness, which hides the
-/// output of a test that passes, and in the file `$TIDEMARK_NOT_RUN`, which ends `make test`.
+/// Returns whether FUSE is available for a test of `what`.
+///
+/// If it is not, this says so directly on standard error, since the test harness hides the output
+/// of a test that passes. It also appends a line to the file `$TIDEMARK_NOT_RUN`, which `make test`
+/// prints at its end.
 pub fn can_mount(what: &str) -> bool {
     let Err(error) = Mount::probe() else { return true };
     let test = std::thread::current().name().unwrap_or_default().to_owned();
@@ -163,10 +167,10 @@ mod tests {
 
     use super::*;
 
-    /// It runs the next test where the probe has no directory to mount on.
+    /// This runs the next test in an environment where the probe has no directory to mount on.
     #[test]
     fn a_test_that_cannot_mount_passes_but_is_listed() -> io::Result<()> {
-        let (dir, test) = (tempfile::tempdir()?, "a_power_cut_keeps_what_was_flushed");
+        let (dir, test) = (tempfile::tempdir()?, "a_power_cut_keeps_what_was_synced");
         let list = dir.path().join("not-run");
         let mut command = Command::new(std::env::current_exe()?);
         command.arg(test).env("TMPDIR", dir.path().join("none")).env("TIDEMARK_NOT_RUN", &list);
@@ -179,7 +183,7 @@ mod tests {
     }
 
     #[test]
-    fn a_power_cut_keeps_what_was_flushed_and_can_take_the_rest() -> io::Result<()> {
+    fn a_power_cut_keeps_what_was_synced_and_can_take_the_rest() -> io::Result<()> {
         if !can_mount("a power cut") {
             return Ok(());
         }
@@ -188,19 +192,19 @@ mod tests {
         let mut losses = 0;
         for seed in 0..10 {
             let mut mount = Mount::new(dir.path(), seed)?;
-            fs::write(&exposed, "flushed")?;
+            fs::write(&exposed, "synced")?;
             File::open(&exposed)?.sync_all()?;
             fs::hard_link(&exposed, &kept)?;
             fs::remove_file(&exposed)?;
             File::open(dir.path())?.sync_all()?;
-            fs::write(&exposed, "not flushed")?;
+            fs::write(&exposed, "not synced")?;
             let identity = |file: fs::Metadata| (file.ino(), file.created().ok());
             let before = identity(fs::metadata(&kept)?);
 
             mount.power_cycle()?;
-            assert_eq!(fs::read_to_string(&kept)?, "flushed");
+            assert_eq!(fs::read_to_string(&kept)?, "synced");
             assert_eq!(identity(fs::metadata(&kept)?), before);
-            losses += usize::from(!fs::read(&exposed).is_ok_and(|left| left == b"not flushed"));
+            losses += usize::from(!fs::read(&exposed).is_ok_and(|left| left == b"not synced"));
         }
         assert!(losses > 0);
         Ok(())

@@ -1,4 +1,5 @@
-//! A file, a write and a flush: the floor, and the cheapest way to try a design on its own.
+//! A bare file that is written and synced. It is the floor for a log, and the cheapest way to try
+//! one design choice on its own.
 
 use std::fs::File;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -12,9 +13,9 @@ use tidemark_log::Entry;
 
 use super::contender::{BATCH_BYTES_MAX, Commit, Contender};
 
-/// A pre-written file is used round and round.
+/// A pre-written file of this size is reused as a ring.
 const RING_BYTES: u64 = 256 << 20;
-/// More than any run writes at the rates for which the variants are meant.
+/// This is more than any run writes at the rates for which these variants are meant.
 const FALLOCATED_BYTES: u64 = 4 << 30;
 const START: u64 = 2 * BLOCK as u64;
 

@@ -1,4 +1,5 @@
-//! Everything that can be measured, behind one interface: entries go in, and progress comes out.
+//! Puts every contender behind one interface, which takes entries and reports when they are
+//! durable.
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -16,41 +17,43 @@ use super::traffic::payload_bytes;
 use super::{bare, peers};
 
 pub const BATCH_BYTES_MAX: u64 = 4 << 20;
-/// What a log that trims keeps: enough for its segments to leave the page cache, as a node's do.
+/// A log that is trimmed keeps this much. That is enough for its segments to leave the page cache,
+/// as a node's do.
 pub const RETAIN_BYTES: u64 = 256 << 20;
 const LINGER: Duration = Duration::from_micros(100);
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Contender {
-    /// Strict, trimmed as it goes, so that it soon runs on recycled segments.
+    /// Our log in strict mode. It is trimmed as it goes, so it soon runs on recycled segments.
     Tidemark,
-    /// Never trimmed, as at the start of a node's life: every segment is pre-written.
+    /// Our log without trimming, as at the start of a node's life. Every segment is pre-written.
     TidemarkFresh,
-    /// Never trimmed, and without pre-writing.
+    /// Our log without trimming, and without pre-written segments.
     TidemarkGrowing,
-    /// As `tidemark`, but relaxed, and timed to written.
+    /// Our log in relaxed mode, timed until an entry is written.
     TidemarkRelaxed,
     /// A buffered write and `fdatasync` on a pre-written file.
     Bare,
     BareGrowing,
     BareFallocated,
     BareDirect,
-    /// It waits 100 µs for more entries before each write.
+    /// A bare file that waits 100 µs for more entries before each write.
     BareLinger,
-    /// It also writes a block at the start of the file.
+    /// A bare file that also writes an ack mark at its start.
     BareMarkWithin,
-    /// It also writes and flushes a block in a second file.
+    /// A bare file that also writes and syncs an ack mark in a second file.
     BareMarkApart,
     RaftEngine,
     Okaywal,
-    /// A sole voter of raft-rs on our adapter. This and the next three are timed to applied.
+    /// A sole voter of raft-rs on our adapter. This and the next three are timed until an entry is
+    /// applied.
     RaftRsTidemark,
     RaftRsRaftEngine,
     OpenraftTidemark,
     OpenraftRocksdb,
 }
 
-/// Writes a batch and flushes it.
+/// Writes a batch and syncs it.
 pub type Commit = Box<dyn FnMut(&[Entry]) -> Result<()> + Send>;
 
 /// What has been acknowledged, and when.
@@ -79,10 +82,10 @@ pub struct Running {
     pub progress: Arc<Progress>,
     /// The last index that was submitted.
     pub last: u64,
-    inlet: Inlet,
+    sink: Sink,
 }
 
-enum Inlet {
+enum Sink {
     Tidemark(Tidemark),
     Thread(mpsc::Sender<Vec<Entry>>, JoinHandle<()>),
 }
@@ -160,10 +163,10 @@ impl Running {
             _ => {}
         })?;
         let tidemark = Tidemark { log, tickets: 0, appends, trim_at: trim.then(Instant::now) };
-        Ok(Self { progress, last, inlet: Inlet::Tidemark(tidemark) })
+        Ok(Self { progress, last, sink: Sink::Tidemark(tidemark) })
     }
 
-    /// Group commit for a log whose calls block.
+    /// Runs a log whose calls block on a thread of its own, with group commit.
     pub fn thread(mut commit: Commit, last: u64, linger: bool) -> Self {
         let progress = Arc::new(Progress { last: last.into(), ..Progress::default() });
         let ((sender, queue), report) = (mpsc::channel::<Vec<Entry>>(), progress.clone());
@@ -186,14 +189,14 @@ impl Running {
                 }
             }
         });
-        Self { progress, last, inlet: Inlet::Thread(sender, thread) }
+        Self { progress, last, sink: Sink::Thread(sender, thread) }
     }
 
     pub fn submit(&mut self, entries: Vec<Entry>) -> Result<()> {
         self.last += entries.len() as u64;
-        match &mut self.inlet {
-            Inlet::Thread(sender, _) => sender.send(entries)?,
-            Inlet::Tidemark(tidemark) => {
+        match &mut self.sink {
+            Sink::Thread(sender, _) => sender.send(entries)?,
+            Sink::Tidemark(tidemark) => {
                 tidemark.appends.lock().push_back((Ticket(tidemark.tickets + 1), self.last));
                 tidemark.tickets = tidemark.log.append(entries)?.0;
                 if let Some(at) = tidemark.trim_at.filter(|at| *at <= Instant::now()) {
@@ -206,7 +209,7 @@ impl Running {
     }
 
     pub fn trim(&mut self, through: u64, retain_bytes: u64) -> Result<()> {
-        if let Inlet::Tidemark(tidemark) = &mut self.inlet {
+        if let Sink::Tidemark(tidemark) = &mut self.sink {
             tidemark.tickets = tidemark
                 .log
                 .submit(Op::TruncatePrefix { through: Index(through), retain_bytes })?
@@ -216,14 +219,14 @@ impl Running {
     }
 
     pub fn log(&self) -> Option<&Log> {
-        match &self.inlet {
-            Inlet::Tidemark(tidemark) => Some(&tidemark.log),
-            Inlet::Thread(..) => None,
+        match &self.sink {
+            Sink::Tidemark(tidemark) => Some(&tidemark.log),
+            Sink::Thread(..) => None,
         }
     }
 
-    /// How many flushes there have been, those of the mark alone included.
-    pub fn flushes(&self) -> u64 {
+    /// Returns the number of fsyncs so far, including those of the ack mark alone.
+    pub fn syncs(&self) -> u64 {
         match self.log().map(|log| log.stats()) {
             Some(stats) => stats.sync_entries.count + stats.mark_syncs,
             None => self.progress.steps.lock().len() as u64,
@@ -231,13 +234,13 @@ impl Running {
     }
 
     pub fn stop(self) -> Result<()> {
-        match self.inlet {
-            Inlet::Tidemark(Tidemark { log, .. }) => {
+        match self.sink {
+            Sink::Tidemark(Tidemark { log, .. }) => {
                 let runtime_dir = log.config().runtime_dir.clone();
                 log.close()?;
                 std::fs::remove_dir_all(runtime_dir)?;
             }
-            Inlet::Thread(sender, thread) => {
+            Sink::Thread(sender, thread) => {
                 drop(sender);
                 thread.join().map_err(|_| anyhow::anyhow!("the contender panicked"))?;
             }

@@ -1,4 +1,4 @@
-//! The two ways of offering entries: on a schedule, and flat out.
+//! The two ways of offering entries: on a schedule, and as fast as possible.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -9,7 +9,7 @@ use anyhow::Result;
 use super::contender::Running;
 use super::traffic::Traffic;
 
-/// Flat out, this much is on its way at any time.
+/// At full speed, this many appends are in flight at any time.
 const APPENDS_IN_FLIGHT: usize = 128;
 const APPEND_BYTES: usize = 256 << 10;
 
@@ -17,14 +17,14 @@ const APPEND_BYTES: usize = 256 << 10;
 #[derive(Default)]
 pub struct Timing {
     micros: Vec<u32>,
-    flushes: u64,
+    syncs: u64,
 }
 
 impl Timing {
     pub fn merge(mut self, other: Self) -> Self {
         self.micros.extend(other.micros);
         self.micros.sort_unstable();
-        self.flushes += other.flushes;
+        self.syncs += other.syncs;
         self
     }
 
@@ -36,21 +36,21 @@ impl Timing {
 impl fmt::Display for Timing {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|quantile| self.at(quantile));
-        let flushes = self.flushes as f64 / self.micros.len() as f64;
-        write!(f, "{p50} {p99} {p999} {max} {flushes:.3}")
+        let syncs = self.syncs as f64 / self.micros.len() as f64;
+        write!(f, "{p50} {p99} {p999} {max} {syncs:.3}")
     }
 }
 
-pub const TIMING_COLUMNS: &str = "p50 p99 p99.9 max (µs), flushes/entry";
+pub const TIMING_COLUMNS: &str = "p50 p99 p99.9 max (µs), fsyncs/entry";
 
-/// Open loop: entries are due evenly, whatever the answers do. `go_on` is asked as they are.
+/// Offers entries at an even rate, whatever the log does, until `go_on` returns false.
 pub fn paced(
     running: &mut Running,
     traffic: &Traffic,
     rate: u64,
     mut go_on: impl FnMut(&mut Running, Duration) -> Result<bool>,
 ) -> Result<Timing> {
-    let (first, flushes, start) = (running.last + 1, running.flushes(), Instant::now());
+    let (first, syncs, start) = (running.last + 1, running.syncs(), Instant::now());
     let steps_before = running.progress.steps.lock().len();
     let due = |index: u64| start + Duration::from_nanos((index - first) * 1_000_000_000 / rate);
     while go_on(running, due(running.last + 1) - start)? {
@@ -67,10 +67,11 @@ pub fn paced(
         let acknowledged = first + micros.len() as u64..=last;
         micros.extend(acknowledged.map(|index| (at - due(index)).as_micros() as u32));
     }
-    Ok(Timing::default().merge(Timing { micros, flushes: running.flushes() - flushes }))
+    Ok(Timing::default().merge(Timing { micros, syncs: running.syncs() - syncs }))
 }
 
-/// Appends until `go_on` says no to the entries and bytes so far, and returns those.
+/// Appends at full speed until `go_on` returns false for the entries and bytes so far, and returns
+/// those two counts.
 pub fn flat_out(
     running: &mut Running,
     traffic: &Traffic,

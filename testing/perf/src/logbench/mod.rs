@@ -1,7 +1,8 @@
-//! Benchmarks of the log alone, each with the bare disk and its peers in the same run.
+//! Benchmarks of the log alone, each beside a bare file and other logs in the same run.
 //!
-//! Every contender gets the same entries at the same times, and commits in groups: what arrives
-//! during one flush is the next batch. What Tidemark wrote is read back and compared afterwards.
+//! Everything that is measured is a *contender*. All contenders get the same entries at the same
+//! times, and use group commit: what arrives during one fsync is the next batch. What Tidemark
+//! wrote is read back and compared afterwards.
 
 mod adapters;
 mod bare;

@@ -70,7 +70,7 @@ fn in_child(dir: &Path, contender: Contender, flags: &[&str]) -> Result<String> 
 }
 
 /// Leaves the worst that a power loss can: a nearly full tail, half a record, and no runtime copy.
-/// It takes a stepped log to stop between a write and its flush.
+/// It takes a stepped log to stop between a write and its fsync.
 fn tear(dir: &Path) -> Result<()> {
     let (config, traffic) = (contender::config(dir), Traffic::new(Sizes::Harbor));
     let found = Log::examine(Arc::new(RealDisk), config.clone())?;
@@ -160,7 +160,7 @@ pub fn plot() -> Result<()> {
             .into(),
         x: Axis::linear("log size, GB"),
         panels: vec![Panel { y: Axis::log("seconds"), lines, limit: Some(1.0) }],
-        marks: Vec::new(),
+        annotations: Vec::new(),
     };
     print!("{chart}");
     Ok(())

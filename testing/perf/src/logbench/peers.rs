@@ -1,4 +1,5 @@
-//! The other logs, set up as favourably as we know how: no compression, and files used again.
+//! Other logs to compare with. They are set up as favourably as we know how, with no compression
+//! and with recycled files.
 
 use std::path::Path;
 
@@ -36,7 +37,7 @@ pub fn raft_engine_last_index(engine: &Engine) -> u64 {
     engine.last_index(GROUP).unwrap_or(0)
 }
 
-fn write(engine: &Engine, entries: &[Entry], flush: bool) -> Result<()> {
+fn write(engine: &Engine, entries: &[Entry], sync: bool) -> Result<()> {
     let convert = |entry: &Entry| raft::eraftpb::Entry {
         index: entry.index.0,
         term: entry.term.0,
@@ -45,12 +46,12 @@ fn write(engine: &Engine, entries: &[Entry], flush: bool) -> Result<()> {
     };
     let mut batch = LogBatch::default();
     batch.add_entries::<RaftEntry>(GROUP, &entries.iter().map(convert).collect::<Vec<_>>())?;
-    engine.write(&mut batch, flush)?;
+    engine.write(&mut batch, sync)?;
     Ok(())
 }
 
-/// Fills quickly, but in the batches of a millisecond at 40,000 entries a second: its open reads
-/// the end of every batch, so their size decides how long that takes.
+/// Fills the log quickly, but in the batches that a millisecond has at 40,000 entries a second.
+/// Opening raft-engine reads the end of every batch, so their size decides how long that takes.
 pub fn raft_engine_filler(engine: Engine) -> Commit {
     Box::new(move |entries: &[Entry]| {
         entries.chunks(40).try_for_each(|batch| write(&engine, batch, false))?;
@@ -58,7 +59,7 @@ pub fn raft_engine_filler(engine: Engine) -> Commit {
     })
 }
 
-/// A second thread compacts and purges behind it.
+/// Commits to raft-engine, while a second thread compacts and purges old entries.
 pub fn raft_engine(engine: Engine) -> Commit {
     let engine = std::sync::Arc::new(engine);
     let (purge, purges) = std::sync::mpsc::channel();
@@ -82,7 +83,8 @@ pub fn raft_engine(engine: Engine) -> Commit {
     })
 }
 
-/// A batch is one of its entries, and each of ours a chunk. It recycles its segments by itself.
+/// Commits to okaywal, which recycles its segments by itself. A batch becomes one of its entries,
+/// and each of our entries becomes a chunk of that.
 pub fn okaywal(dir: &Path) -> Result<Commit> {
     let log = okaywal::Configuration::default_for(dir)
         .preallocate_bytes(64 << 20)

@@ -18,10 +18,10 @@ const RATE: u64 = 40_000;
 const STREAM_BYTES_PER_SECOND: f64 = 200e6;
 /// Every contender gets this long, untimed, to create its first files.
 const WARM_UP: Duration = Duration::from_millis(500);
-/// One that recycles gets this much before that, to have files to recycle.
+/// A contender that recycles files is first given this many bytes, so that it has files to recycle.
 const RECYCLING_BYTES: u64 = 1 << 30;
 
-/// A new directory, on a disk that is done with whatever was removed before.
+/// Makes a new directory, after the disk has finished with whatever was removed before.
 pub fn scratch(dir: &Path) -> Result<TempDir> {
     rustix::fs::syncfs(std::fs::File::open(dir)?)?;
     Ok(tempfile::Builder::new().prefix("logbench").tempdir_in(dir)?)

@@ -1,5 +1,5 @@
-//! The entries: incompressible, new in each run, and a function of their index so that they can be
-//! checked.
+//! The entries of a log benchmark. They do not compress and are new in each run. Each is a function
+//! of its index, so that it can be checked when it is read back.
 
 use bytes::Bytes;
 use fastrand::Rng;

@@ -1,4 +1,4 @@
-//! The main job beside one client that sends the most expensive requests that it can.
+//! Measures the usual load beside one client that sends the most expensive requests that it can.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -10,12 +10,13 @@ use tidemark_etcd::pb::TxnRequest;
 use tidemark_etcd::{CallError, Client, grpc, method};
 use tokio::task::JoinSet;
 
-use super::stage::Stage;
+use super::harness::Harness;
 use tidemark_harness::runtime::runtime;
 
 const RETAIN_S: f64 = 5.0;
-const PATIENT: Duration = Duration::from_secs(30);
-/// How long a caller pauses after an error, so that the sender does not starve the main job's.
+const LONG_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a caller pauses after an error, so that the attack does not starve the load generator
+/// of CPU.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(5);
 
 /// What the cluster holds before an attack begins.
@@ -37,44 +38,45 @@ struct Attack {
     timeout: Duration,
 }
 
-const fn patient(
+const fn attack_of(
     label: &'static str,
     data: Data,
     request: fn() -> TxnRequest,
     callers: usize,
 ) -> Attack {
-    Attack { label, data, request, callers, timeout: PATIENT }
+    Attack { label, data, request, callers, timeout: LONG_TIMEOUT }
 }
 
 const ATTACKS: [Attack; 9] = [
-    patient("no attack", Data::None, TxnRequest::default, 0),
-    patient("sorts", Data::LargeValues, || attack::sort_large_values(100), 4),
-    patient("refused deletes", Data::Keys(100_000), || attack::delete_all_keys(1), 64),
-    patient("tombstones", Data::Tombstones(3_000_000), || attack::delete_all_keys(1), 4),
-    patient("deep nesting", Data::None, attack::deeply_nested, 4),
-    patient("large replies", Data::LargeValues, attack::return_large_values, 400),
+    attack_of("no attack", Data::None, TxnRequest::default, 0),
+    attack_of("sorts", Data::LargeValues, || attack::sort_large_values(100), 4),
+    attack_of("refused deletes", Data::Keys(100_000), || attack::delete_all_keys(1), 64),
+    attack_of("tombstones", Data::Tombstones(3_000_000), || attack::delete_all_keys(1), 4),
+    attack_of("deep nesting", Data::None, attack::deeply_nested, 4),
+    attack_of("large replies", Data::LargeValues, attack::return_large_values, 400),
     Attack {
         timeout: Duration::from_millis(100),
-        ..patient("abandoned counts", Data::Keys(100_000), || attack::count_all_keys(100), 400)
+        ..attack_of("abandoned counts", Data::Keys(100_000), || attack::count_all_keys(100), 400)
     },
-    patient("flood of small puts", Data::None, || attack::plain_put(200), 5000),
-    patient("flood of large puts", Data::None, || attack::plain_put(1 << 20), 64),
+    attack_of("flood of small puts", Data::None, || attack::plain_put(200), 5000),
+    attack_of("flood of large puts", Data::None, || attack::plain_put(1 << 20), 64),
 ];
 
-pub(super) fn hostile(stage: &mut Stage) -> Result<()> {
-    stage.floor()?;
+pub(super) fn hostile(harness: &mut Harness) -> Result<()> {
+    harness.floor()?;
     for attack in &ATTACKS {
-        let mut nodes = stage.running_cluster(&stage.retaining(RETAIN_S))?;
+        let mut nodes = harness.running_cluster(&harness.retaining(RETAIN_S))?;
         let [_, follower, ..] = nodes.leader_first()?;
-        let client = Client::new(&nodes.cluster.endpoints()[follower]).with_timeout(PATIENT);
+        let client = Client::new(&nodes.cluster.endpoints()[follower]).with_timeout(LONG_TIMEOUT);
         runtime().block_on(prepare(&client, attack.data))?;
 
         let served = Arc::new(AtomicU64::new(0));
         let callers = start(attack, &client, &served);
-        let report = stage.measure_calm(&mut nodes, attack.label, &stage.bounded_keys())?;
+        let report =
+            harness.measure_without_faults(&mut nodes, attack.label, &harness.bounded_keys())?;
         drop(callers);
 
-        let (writes, results) = (report.writes, &mut stage.results);
+        let (writes, results) = (report.writes, &mut harness.results);
         results.at_most("main job's write p99, ms", writes.latency.p99_ms, 5.0);
         results.at_most("main job's failed writes", (writes.offered - writes.answered) as f64, 0.0);
         results.at_most("elections", report.elections() as f64, 0.0);

@@ -1,16 +1,23 @@
-//! `tidemark-perf scenario`: benchmarks of a real five-node cluster while things happen to it.
+//! `tidemark-perf scenario` benchmarks a real five-node cluster while things happen to it.
 //!
-//! A scenario is a short script on a [`Stage`]. The scripts are in [`steady`] (no faults),
-//! [`hostile`] (an expensive client), [`loss`] (nodes that go and return) and
-//! [`scale`] (what only shows at size).
+//! A scenario is a short script that drives a [`Harness`]. The scripts are grouped by what happens:
+//!
+//! - In [`steady`], only the traffic changes.
+//! - In [`hostile`], one client sends expensive requests.
+//! - In [`loss`], nodes fail and return.
+//! - In [`slow`], one node becomes slow without failing.
+//! - In [`scale`], the log or the state is large.
+//!
+//! Each scenario leaves `results.json`, a plot for each measurement and the nodes' logs in a
+//! directory of its own under `--out`.
 
+mod harness;
 mod hostile;
 mod loss;
 mod nodes;
 mod results;
 mod scale;
 mod slow;
-mod stage;
 mod steady;
 mod usage;
 
@@ -21,11 +28,11 @@ use bytesize::ByteSize;
 use clap::builder::PossibleValue;
 use tidemark_cluster::network::NetworkSettings;
 
-use self::stage::Stage;
+use self::harness::Harness;
 
-/// A script, its name, and what it shows.
+/// A scenario's name, its script, and a description for the help text.
 #[derive(Clone, Copy, Debug)]
-pub struct Scenario(&'static str, fn(&mut Stage) -> Result<()>, &'static str);
+pub struct Scenario(&'static str, fn(&mut Harness) -> Result<()>, &'static str);
 
 #[rustfmt::skip]
 const SCENARIOS: &[Scenario] = &[
@@ -45,7 +52,7 @@ const SCENARIOS: &[Scenario] = &[
     Scenario("slow-disk", loss::slow_disk, "a follower's disk drops to 50 writes a second"),
     Scenario("rolling-restart", loss::rolling_restart, "each node in turn is stopped and started"),
     Scenario("restart-all", loss::restart_all, "all five are killed at once"),
-    Scenario("catch-up", loss::catch_up, "by log, by snapshot and from an empty disk; paced and not"),
+    Scenario("catch-up", loss::catch_up, "by log, by snapshot and from an empty disk; throttled and not"),
     Scenario("trimming", scale::trimming, "two cycles that each trim --entries entries"),
     Scenario("transfer", scale::transfer, "a transfer of --size [4GB] outlasts the log; both ends crash"),
     Scenario("restart", scale::restart, "a node with --size [50GB] of log, a torn tail and a cold cache"),
@@ -71,8 +78,8 @@ pub struct Args {
     /// What to run, in order.
     #[arg(required = true, value_name = "SCENARIO")]
     scenarios: Vec<Scenario>,
-    /// Writes a second. Key sets and retention follow it, so a low rate needs little disk
-    /// [default: 40000 for most].
+    /// Writes a second. The number of keys and the log's retention scale with it, so a low rate
+    /// needs little disk [default: 40000 for most].
     #[arg(long, value_name = "N")]
     rate: Option<u64>,
     /// How long a measurement lasts, unless its events take longer.
@@ -81,16 +88,16 @@ pub struct Args {
     /// The size of the log or state, where a scenario names one.
     #[arg(long)]
     size: Option<ByteSize>,
-    /// `restart` makes do with the log that it has after this long [default: no limit].
+    /// Stop filling the log of `restart` after this many seconds [default: no limit].
     #[arg(long, value_name = "N")]
     fill_seconds: Option<u64>,
     /// Entries in one cycle of `trimming`.
     #[arg(long, default_value_t = 30_000_000, value_name = "N")]
     entries: u64,
-    /// What a node of `large-state` may use, page cache included.
+    /// The memory that a node of `large-state` may use, page cache included.
     #[arg(long, default_value = "512MiB", value_name = "SIZE")]
     memory: ByteSize,
-    /// The cgroup under which `large-state` and `slow-disk` make theirs [default: this process's].
+    /// The cgroup under which scenarios make their own, to limit a node [default: this process's].
     #[arg(long, value_name = "DIR")]
     cgroup: Option<PathBuf>,
     /// More flags for `tidemark serve`, which override the scenario's.
@@ -105,7 +112,7 @@ pub struct Args {
     /// Where the nodes keep their data while they run.
     #[arg(long, default_value = "data", value_name = "DIR")]
     data_dir: PathBuf,
-    /// Where the plots, the figures as JSON and the nodes' messages are left.
+    /// Where the plots, the results as JSON and the nodes' logs are left.
     #[arg(long, default_value = "out/scenario", value_name = "DIR")]
     out: PathBuf,
     /// Which nodes the clients connect to.
@@ -131,16 +138,16 @@ enum Clients {
     Followers,
 }
 
-/// Runs the scenarios, and sums up each in a line.
+/// Runs the scenarios, and prints a summary of each at the end.
 pub fn run(args: &Args) -> Result<()> {
     tidemark_task::keep_off_disk_interrupts();
     let mut summaries = Vec::new();
     let mut failed = 0;
     for &Scenario(name, script, about) in &args.scenarios {
         println!("\n=== {name}: {about}");
-        let mut stage = Stage::new(name, args).context("cannot make the directories")?;
-        let outcome = script(&mut stage);
-        let summary = stage.close()?;
+        let mut harness = Harness::new(name, args).context("cannot make the directories")?;
+        let outcome = script(&mut harness);
+        let summary = harness.close()?;
         failed += usize::from(outcome.is_err());
         summaries.push(match outcome {
             Ok(()) => format!("{name}: {summary}"),

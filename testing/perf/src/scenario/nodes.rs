@@ -1,7 +1,7 @@
-//! The cluster under a scenario: asking its nodes where they are, and waiting for them.
+//! The cluster under a scenario, with ways to ask its nodes for their status and to wait for them.
 //!
-//! Every wait goes through [`Nodes::wait_for`], which meanwhile meters the nodes, and gives up if
-//! one of them exits or the disk is about to fill.
+//! Every wait goes through [`Nodes::wait_for`]. That samples the nodes' resource use meanwhile, and
+//! gives up if one of them exits or the disk is about to fill.
 
 use std::fs::{self, File};
 use std::time::{Duration, Instant};
@@ -18,10 +18,10 @@ use tidemark_cluster::{Cluster, node_name};
 use tidemark_harness::runtime::runtime;
 
 pub(super) const NODES: usize = 5;
-/// For what should take a second or two.
-pub(super) const SOON: Duration = Duration::from_mins(1);
-/// For what takes as long as its size.
-pub(super) const EVENTUALLY: Duration = Duration::from_hours(1);
+/// The limit on a wait that should take a second or two.
+pub(super) const SHORT_WAIT: Duration = Duration::from_mins(1);
+/// The limit on a wait whose length depends on the amount of data.
+pub(super) const LONG_WAIT: Duration = Duration::from_hours(1);
 
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 const METER_PERIOD: Duration = Duration::from_millis(250);
@@ -51,28 +51,28 @@ impl Nodes {
         serde_json::from_str(&runtime().block_on(page)?).ok()
     }
 
-    /// The node that leads, and what it knows.
+    /// Returns the node that leads, and its status.
     pub(super) fn leader_now(&self) -> Option<(usize, Status)> {
         let statuses = (0..NODES).filter_map(|node| Some((node, self.status(node)?)));
         statuses.filter(|(_, it)| it.role == Role::Leader).max_by_key(|(_, it)| it.term)
     }
 
-    /// The leader, then the others.
+    /// Waits for a leader, and returns all nodes with the leader first.
     pub(super) fn leader_first(&mut self) -> Result<[usize; NODES]> {
-        let (leader, _) = self.wait_for("a leader", SOON, Self::leader_now)?;
+        let (leader, _) = self.wait_for("a leader", SHORT_WAIT, Self::leader_now)?;
         Ok(std::array::from_fn(|place| (leader + place) % NODES))
     }
 
-    /// Waits until `look` finds something.
+    /// Waits until `sample` finds something.
     pub(super) fn wait_for<T>(
         &mut self,
         what: &str,
         limit: Duration,
-        mut look: impl FnMut(&Self) -> Option<T>,
+        mut sample: impl FnMut(&Self) -> Option<T>,
     ) -> Result<T> {
         let (began, mut reports) = (Instant::now(), 1);
         loop {
-            if let Some(found) = look(self) {
+            if let Some(found) = sample(self) {
                 return Ok(found);
             }
             ensure!(began.elapsed() < limit, "waited {limit:?} for {what}: {}", self.positions());
@@ -81,7 +81,7 @@ impl Nodes {
                 reports += 1;
             }
             if self.metered.elapsed() > METER_PERIOD {
-                self.look_after()?;
+                self.check_and_sample()?;
             }
             std::thread::sleep(POLL_PERIOD);
         }
@@ -107,7 +107,7 @@ impl Nodes {
     pub(super) fn wait_caught_up(&mut self, node: usize) -> Result<f64> {
         let mut target = u64::MAX;
         let what = format!("{} to catch up", node_name(node));
-        self.wait_until(&what, EVENTUALLY, |nodes| {
+        self.wait_until(&what, LONG_WAIT, |nodes| {
             let is_there = nodes.status(node).is_some_and(|it| {
                 let votes = matches!(it.role, Role::Follower | Role::Leader) && !it.doubt;
                 it.ready && votes && it.applied_index >= target
@@ -118,14 +118,14 @@ impl Nodes {
     }
 
     pub(super) fn wait_all_ready(&mut self) -> Result<f64> {
-        self.wait_until("every node to be ready", SOON, |nodes| {
+        self.wait_until("every node to be ready", SHORT_WAIT, |nodes| {
             (0..NODES).all(|node| nodes.status(node).is_some_and(|it| it.ready))
         })
     }
 
     /// Waits until the logs of the nodes that are up all begin after `index`.
     pub(super) fn wait_trimmed_past(&mut self, index: u64) -> Result<f64> {
-        self.wait_until(&format!("the log to be trimmed past {index}"), EVENTUALLY, |nodes| {
+        self.wait_until(&format!("the log to be trimmed past {index}"), LONG_WAIT, |nodes| {
             let first = (0..NODES).filter_map(|node| Some(nodes.status(node)?.first_index)).min();
             first.is_some_and(|first| first > index)
         })
@@ -136,11 +136,11 @@ impl Nodes {
         let client = Client::new(&self.cluster.nodes()[node].client).with_timeout(STATUS_TIMEOUT);
         let put = pb::PutRequest { key: "probe".into(), ..Default::default() };
         let is_served = |_: &Self| runtime().block_on(client.put(&put)).is_ok();
-        self.wait_until("a write to be acknowledged", EVENTUALLY, is_served)
+        self.wait_until("a write to be acknowledged", LONG_WAIT, is_served)
     }
 
     /// Drops a stopped node's files from the page cache, and nobody else's.
-    pub(super) fn chill(&self, node: usize) -> Result<()> {
+    pub(super) fn evict_page_cache(&self, node: usize) -> Result<()> {
         let mut paths = Vec::new();
         each_file(&self.cluster.nodes()[node].data_dir, &mut |file| paths.push(file.path()));
         paths.iter().try_for_each(|path| {
@@ -158,18 +158,18 @@ impl Nodes {
         self.meter = Meter::start((0..NODES).filter_map(|node| self.cluster.pid(node)));
     }
 
-    pub(super) fn look_after(&mut self) -> Result<()> {
+    pub(super) fn check_and_sample(&mut self) -> Result<()> {
         self.metered = Instant::now();
         for node in 0..NODES {
             let exit = self.cluster.take_exit(node);
-            let seat = &self.cluster.nodes()[node];
+            let spec = &self.cluster.nodes()[node];
             if let Some(exit) = exit {
-                let messages = fs::read_to_string(&seat.log_path)?;
+                let messages = fs::read_to_string(&spec.log_path)?;
                 let last = messages.lines().last().unwrap_or_default();
-                bail!("{} ended by itself ({exit}). Its last words: {last}", seat.name);
+                bail!("{} ended by itself ({exit}). Its log ends with: {last}", spec.name);
             }
             if let Some(pid) = self.cluster.pid(node) {
-                self.meter.look(pid, &seat.data_dir);
+                self.meter.sample(pid, &spec.data_dir);
             }
         }
         let disk = statvfs(&self.cluster.spec().dir)?;

@@ -1,4 +1,4 @@
-//! What a scenario found. Each part is printed as it comes, and all are saved as JSON at the end.
+//! The results of a scenario. Each is printed as it comes, and all are saved as JSON at the end.
 
 use std::fmt;
 
@@ -104,13 +104,13 @@ impl Results {
         Self { scenario, cores, network: args.network, clients: args.clients, ..Self::default() }
     }
 
-    /// A figure that has no target.
+    /// Records a figure that has no target.
     pub(super) fn note(&mut self, name: &str, value: f64) {
         println!("           {name:<44}{value:>10.2}");
         self.notes.push(Note { name: self.labelled(name), value });
     }
 
-    /// A figure that should not exceed `limit`.
+    /// Records a figure that should not exceed `limit`.
     pub(super) fn at_most(&mut self, name: &str, value: f64, limit: f64) {
         let mut check = Check::at_most(name, value, limit);
         if let Some(last) = self.measurements.last() {
@@ -120,12 +120,12 @@ impl Results {
         self.checks.push(Check { name: self.labelled(name), ..check });
     }
 
-    /// Every figure of the budget.
+    /// Checks a report against every target of the budget.
     pub(super) fn budget(&mut self, report: &Report) {
         for Check { name, value, limit, .. } in report.budget() {
             self.at_most(&name, value, limit);
         }
-        // Tells a cluster that was slow from one that turned requests away.
+        // This tells a cluster that was slow from one that refused requests.
         if report.writes.answered < report.writes.offered {
             self.note(
                 "p99 of the writes that were answered, ms",
@@ -146,7 +146,7 @@ impl Results {
         parts.join("; ") + &self.measurements.iter().map(Measurement::headline).collect::<String>()
     }
 
-    /// A figure belongs to the last measurement.
+    /// Prefixes a name with the label of the last measurement, to which the figure belongs.
     fn labelled(&self, name: &str) -> String {
         self.measurements.last().map_or(name.into(), |last| format!("[{}] {name}", last.label))
     }

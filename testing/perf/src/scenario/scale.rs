@@ -1,4 +1,4 @@
-//! Scenarios about what only shows at size: long logs, large states and deep backlogs.
+//! Scenarios for the effects that only show at scale: long logs, large states and deep backlogs.
 
 use std::fs::OpenOptions;
 use std::os::unix::fs::FileExt;
@@ -9,29 +9,31 @@ use anyhow::{Context, Result, ensure};
 use tidemark_bench::{Load, Workload};
 use tidemark_core::status::TransferStatus;
 
+use super::harness::Harness;
 use super::loss::{avoiding, await_catch_up, kill, start};
-use super::nodes::{EVENTUALLY, NODES, Nodes};
-use super::stage::Stage;
+use super::nodes::{LONG_WAIT, NODES, Nodes};
 use super::usage::{Totals, dir_bytes};
 use tidemark_cluster::{node_name, remove_dir_if_present};
 use tidemark_harness::cgroup::Cgroup;
 
 const GB: u64 = 1_000_000_000;
-const SETTLE: Duration = Duration::from_secs(3);
+const EVENT_SPACING: Duration = Duration::from_secs(3);
 const RETAIN_S: f64 = 5.0;
 const MEMORY_LIMIT_MIB: u64 = 2048;
-/// Times the usual rate.
+/// An overload is this many times the usual rate.
 const OVERLOAD: u64 = 6;
-/// Of the usual rate, while a log is only being filled. It must be served: a refused claim deletes no
-/// old slot, so under overload the keys are not bounded, and fill the disk.
+/// The rate at which a log is filled, as a percentage of the usual rate.
+///
+/// The cluster must be able to serve it. A refused claim deletes no old slot, so under overload the
+/// keys would not be bounded, and would fill the disk.
 const FILLING_PERCENT: u64 = 250;
 
-fn size(stage: &Stage, default_bytes: u64) -> u64 {
-    stage.args.size.map_or(default_bytes, |size| size.as_u64())
+fn size(harness: &Harness, default_bytes: u64) -> u64 {
+    harness.args.size.map_or(default_bytes, |size| size.as_u64())
 }
 
-fn keys_in(stage: &Stage, bytes: u64) -> u64 {
-    (bytes as f64 / stage.workload.mean_bytes()) as u64
+fn keys_in(harness: &Harness, bytes: u64) -> u64 {
+    (bytes as f64 / harness.workload.mean_bytes()) as u64
 }
 
 fn log_bytes(nodes: &Nodes, node: usize) -> u64 {
@@ -40,27 +42,27 @@ fn log_bytes(nodes: &Nodes, node: usize) -> u64 {
 
 /// The log is trimmed a few segments at a time, so a cycle is the time in which its start moves
 /// on by that many entries.
-pub(super) fn trimming(stage: &mut Stage) -> Result<()> {
-    stage.workload = Workload::Small;
-    stage.floor()?;
-    let entries = stage.args.entries;
-    let cycle_s = entries as f64 / stage.rate as f64;
-    let mut nodes = stage.running_cluster(&stage.retaining(cycle_s / 4.0))?;
+pub(super) fn trimming(harness: &mut Harness) -> Result<()> {
+    harness.workload = Workload::Small;
+    harness.floor()?;
+    let entries = harness.args.entries;
+    let cycle_s = entries as f64 / harness.rate as f64;
+    let mut nodes = harness.running_cluster(&harness.retaining(cycle_s / 4.0))?;
     let mut disk_bytes = Vec::new();
     let report =
-        stage.measure(&mut nodes, "two cycles", &stage.bounded_keys(), |nodes, load| {
+        harness.measure(&mut nodes, "two cycles", &harness.bounded_keys(), |nodes, load| {
             for cycle in 1..=2 {
-                // In quarters, so that no single wait runs out of patience.
+                // Wait in quarters, so that no single wait reaches its limit.
                 for quarter in 1..=4 {
                     nodes.wait_trimmed_past((cycle - 1) * entries + quarter * entries / 4)?;
                 }
-                load.mark(format!("{} trimmed", cycle * entries));
+                load.annotate(format!("{} trimmed", cycle * entries));
                 disk_bytes.push(nodes.meter.usage(1.0, 1).peak_disk_bytes as f64);
             }
             Ok(())
         })?;
-    stage.results.budget(&report);
-    stage.results.at_most(
+    harness.results.budget(&report);
+    harness.results.at_most(
         "peak disk, second cycle over first",
         disk_bytes[1] / disk_bytes[0],
         1.25,
@@ -70,7 +72,7 @@ pub(super) fn trimming(stage: &mut Stage) -> Result<()> {
 
 /// Waits until `node` has received this share of a checkpoint.
 fn received(nodes: &mut Nodes, node: usize, share: f64) -> Result<TransferStatus> {
-    let found = nodes.wait_for("a transfer to progress", EVENTUALLY, |nodes| {
+    let found = nodes.wait_for("a transfer to progress", LONG_WAIT, |nodes| {
         let status = nodes.status(node)?;
         let is_far = |it: &TransferStatus| it.bytes_done as f64 > share * it.bytes_total as f64;
         let transfer = status.transfer.filter(is_far);
@@ -79,17 +81,17 @@ fn received(nodes: &mut Nodes, node: usize, share: f64) -> Result<TransferStatus
     found.context("the transfer was over before it could be interrupted: raise --size")
 }
 
-pub(super) fn transfer(stage: &mut Stage) -> Result<()> {
-    stage.floor()?;
-    let mut nodes = stage.running_cluster(&stage.retaining(1.0))?;
-    let keys = keys_in(stage, size(stage, 4 * GB));
-    let flags = format!("{} --cold-keys {keys} --preload {keys}", stage.bounded_keys());
+pub(super) fn transfer(harness: &mut Harness) -> Result<()> {
+    harness.floor()?;
+    let mut nodes = harness.running_cluster(&harness.retaining(1.0))?;
+    let keys = keys_in(harness, size(harness, 4 * GB));
+    let flags = format!("{} --cold-keys {keys} --preload {keys}", harness.bounded_keys());
     let (mut figures, mut refetched) = (Vec::new(), Vec::new());
-    let report = stage.measure(&mut nodes, "transfer", &flags, |nodes, load| {
+    let report = harness.measure(&mut nodes, "transfer", &flags, |nodes, load| {
         let [leader, receiver, ..] = nodes.leader_first()?;
         kill(nodes, load, receiver);
         nodes.cluster.wipe(receiver)?;
-        nodes.sleep(3 * SETTLE)?;
+        nodes.sleep(3 * EVENT_SPACING)?;
         figures
             .push(("leader's log beside a dead node, MB", log_bytes(nodes, leader) as f64 / 1e6));
         let began = load.elapsed();
@@ -110,7 +112,7 @@ pub(super) fn transfer(stage: &mut Stage) -> Result<()> {
         nodes.sleep(Duration::from_millis(200))?;
         let stalled = nodes.status(receiver).and_then(|it| it.transfer);
         start(nodes, load, sender)?;
-        let after = nodes.wait_for("the transfer to go on", EVENTUALLY, |nodes| {
+        let after = nodes.wait_for("the transfer to go on", LONG_WAIT, |nodes| {
             let status = nodes.status(receiver)?;
             let moved =
                 status.transfer.filter(|it| it.bytes_done > 0 && Some(it) != stalled.as_ref());
@@ -123,17 +125,17 @@ pub(super) fn transfer(stage: &mut Stage) -> Result<()> {
         await_catch_up(nodes, load, receiver)?;
         figures.push(("replaced after, s", load.elapsed().saturating_sub(began).as_secs_f64()));
         await_catch_up(nodes, load, sender)?;
-        nodes.sleep(SETTLE)
+        nodes.sleep(EVENT_SPACING)
     })?;
     for (name, value) in figures {
-        stage.results.note(name, value);
+        harness.results.note(name, value);
     }
     for (end, before, after) in refetched {
         let lost = before.bytes_done.saturating_sub(after.bytes_done) as f64;
         let name = format!("progress lost with the {end}, %");
-        stage.results.at_most(&name, 100.0 * lost / before.bytes_done as f64, 50.0);
+        harness.results.at_most(&name, 100.0 * lost / before.bytes_done as f64, 50.0);
     }
-    stage.results.budget(&report);
+    harness.results.budget(&report);
     Ok(())
 }
 
@@ -149,24 +151,25 @@ fn tear_tail(nodes: &Nodes, node: usize) -> Result<()> {
     Ok(file.write_all_at(&noise, end)?)
 }
 
-/// Two other nodes stay down, so no write is acknowledged unless the big one votes and flushes.
-pub(super) fn restart(stage: &mut Stage) -> Result<()> {
+/// Restarts a node with a huge log. Two other nodes stay down, so no write is acknowledged until
+/// the big one votes and syncs again.
+pub(super) fn restart(harness: &mut Harness) -> Result<()> {
     const BIG: usize = 0;
-    stage.floor()?;
-    let bytes = size(stage, 50 * GB);
-    let mut nodes = stage.cluster(&stage.retaining(RETAIN_S))?;
-    let retain_all = stage.arguments(&format!("--log-retain {}", 10 * bytes));
+    harness.floor()?;
+    let bytes = size(harness, 50 * GB);
+    let mut nodes = harness.cluster(&harness.retaining(RETAIN_S))?;
+    let retain_all = harness.arguments(&format!("--log-retain {}", 10 * bytes));
     nodes.cluster.start_with(BIG, &retain_all)?;
     nodes.cluster.start_new()?;
     nodes.wait_all_ready()?;
-    let keys = stage.bounded_keys();
+    let keys = harness.bounded_keys();
     nodes.cluster.kill(NODES - 1);
     nodes.cluster.kill(NODES - 2);
-    // Few keys, so that the disk's time goes to the log and not to compaction.
-    let filling = format!("--keys 3000 --rate {}", FILLING_PERCENT * stage.rate / 100);
-    let patience = stage.args.fill_seconds.map_or(Duration::MAX, Duration::from_secs);
-    stage.measure(&mut nodes, "filling", &filling, |nodes, load| {
-        while log_bytes(nodes, BIG) < bytes && load.elapsed() < patience {
+    // Use few keys, so that the disk's time goes to the log and not to compaction.
+    let filling = format!("--keys 3000 --rate {}", FILLING_PERCENT * harness.rate / 100);
+    let time_limit = harness.args.fill_seconds.map_or(Duration::MAX, Duration::from_secs);
+    harness.measure(&mut nodes, "filling", &filling, |nodes, load| {
+        while log_bytes(nodes, BIG) < bytes && load.elapsed() < time_limit {
             nodes.sleep(Duration::from_secs(1))?;
         }
         Ok(())
@@ -177,7 +180,7 @@ pub(super) fn restart(stage: &mut Stage) -> Result<()> {
         let (mut unapplied, mut rejoin_s, mut rejoined) = (0, 0.0, Totals::default());
         let mut started = std::time::Instant::now();
         let script = |nodes: &mut Nodes, load: &Load| {
-            nodes.sleep(SETTLE)?;
+            nodes.sleep(EVENT_SPACING)?;
             let status = nodes.status(BIG).context("the big node is silent")?;
             let kept = if loses_state { 0 } else { status.state_flushed_index };
             unapplied = status.written_index - kept;
@@ -186,19 +189,19 @@ pub(super) fn restart(stage: &mut Stage) -> Result<()> {
             if loses_state {
                 remove_dir_if_present(&nodes.cluster.nodes()[BIG].data_dir.join("state"))?;
             }
-            nodes.chill(BIG)?;
+            nodes.evict_page_cache(BIG)?;
             // By then the others know that they have no majority.
             nodes.sleep(Duration::from_secs(1))?;
-            load.mark(format!("start {}", node_name(BIG)));
+            load.annotate(format!("start {}", node_name(BIG)));
             started = std::time::Instant::now();
             nodes.cluster.start_with(BIG, &retain_all)?;
             nodes.wait_serving(BIG + 1)?;
             rejoin_s = started.elapsed().as_secs_f64();
             rejoined = Totals::of(nodes.pid(BIG)?).context("the big node is gone")?;
-            nodes.sleep(SETTLE)
+            nodes.sleep(EVENT_SPACING)
         };
-        stage.measure(&mut nodes, label, &format!("{keys} --read-back 1000"), script)?;
-        let results = &mut stage.results;
+        harness.measure(&mut nodes, label, &format!("{keys} --read-back 1000"), script)?;
+        let results = &mut harness.results;
         results.note("log, GB", log_bytes(&nodes, BIG) as f64 / 1e9);
         results.note("entries not in its snapshot", unapplied as f64);
         results.at_most("voting and acknowledging after, s", rejoin_s, 30.0);
@@ -213,80 +216,87 @@ pub(super) fn restart(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn large_state(stage: &mut Stage) -> Result<()> {
-    stage.floor()?;
-    let memory = stage.args.memory.as_u64();
-    let limit = |_| Cgroup::limiting_memory(stage.args.cgroup.as_deref(), memory);
+pub(super) fn large_state(harness: &mut Harness) -> Result<()> {
+    harness.floor()?;
+    let memory = harness.args.memory.as_u64();
+    let limit = |_| Cgroup::limiting_memory(harness.args.cgroup.as_deref(), memory);
     let cgroups = (0..NODES).map(limit).collect::<Result<Vec<_>>>()?;
     let start_limited = |nodes: &mut Nodes, node: usize| {
         nodes.cluster.start(node)?;
         cgroups[node].admit(nodes.pid(node)?)
     };
-    // The other half is for the page cache. Segments must be small enough for the state to borrow.
-    let (retention, segment) = (stage.retaining(RETAIN_S), (memory / 64).min(64 << 20));
+    // The other half of the memory is for the page cache. Segments must be small enough for the
+    // state to link them as blob files.
+    let (retention, segment) = (harness.retaining(RETAIN_S), (memory / 64).min(64 << 20));
     let flags = format!("{retention} --memory-limit {} --segment-size {segment}", memory / 2);
-    let mut nodes = stage.cluster(&flags)?;
+    let mut nodes = harness.cluster(&flags)?;
     (0..NODES).try_for_each(|node| start_limited(&mut nodes, node))?;
     nodes.cluster.bootstrap("")?;
     nodes.wait_all_ready()?;
 
     let mut preloaded = 0;
-    for bytes in [8, 4, 2, 1].map(|part| size(stage, 8 * GB) / part) {
-        let keys = keys_in(stage, bytes);
+    for bytes in [8, 4, 2, 1].map(|part| size(harness, 8 * GB) / part) {
+        let keys = keys_in(harness, bytes);
         let preload = keys - std::mem::replace(&mut preloaded, keys);
-        let flags = format!("{} --cold-keys {keys} --preload {preload}", stage.bounded_keys());
-        let report =
-            stage.measure_calm(&mut nodes, &format!("{} MB", bytes / 1_000_000), &flags)?;
+        let flags = format!("{} --cold-keys {keys} --preload {preload}", harness.bounded_keys());
+        let report = harness.measure_without_faults(
+            &mut nodes,
+            &format!("{} MB", bytes / 1_000_000),
+            &flags,
+        )?;
         let usage = nodes.meter.usage(report.seconds, report.writes.answered);
         let (_, leader) = nodes.leader_now().context("there is no leader")?;
-        stage.results.note("state over memory", leader.state_bytes as f64 / memory as f64);
-        stage.results.note("the last snapshot took, ms", leader.state_flush_ms as f64);
-        let amplification = usage.disk_bytes_per_write / NODES as f64 / stage.workload.mean_bytes();
-        stage.results.note("write amplification, log included", amplification);
-        stage.results.budget(&report);
+        harness.results.note("state over memory", leader.state_bytes as f64 / memory as f64);
+        harness.results.note("the last snapshot took, ms", leader.state_flush_ms as f64);
+        let amplification =
+            usage.disk_bytes_per_write / NODES as f64 / harness.workload.mean_bytes();
+        harness.results.note("write amplification, log included", amplification);
+        harness.results.budget(&report);
 
         let [_, follower, ..] = nodes.leader_first()?;
         nodes.cluster.kill(follower);
-        nodes.chill(follower)?;
+        nodes.evict_page_cache(follower)?;
         start_limited(&mut nodes, follower)?;
-        stage.results.note("cold restart until caught up, s", nodes.wait_caught_up(follower)?);
+        harness.results.note("cold restart until caught up, s", nodes.wait_caught_up(follower)?);
     }
     Ok(())
 }
 
-pub(super) fn memory(stage: &mut Stage) -> Result<()> {
-    let rate = stage.rate;
+pub(super) fn memory(harness: &mut Harness) -> Result<()> {
+    let rate = harness.rate;
     for limit_mib in [MEMORY_LIMIT_MIB, MEMORY_LIMIT_MIB / 4] {
-        stage.rate = rate;
-        overload_within(stage, limit_mib)?;
+        harness.rate = rate;
+        overload_within(harness, limit_mib)?;
     }
     Ok(())
 }
 
-fn overload_within(stage: &mut Stage, limit_mib: u64) -> Result<()> {
-    let flags = format!("{} --memory-limit {limit_mib}MiB", stage.retaining(RETAIN_S));
-    let (mut nodes, length) = (stage.running_cluster(&flags)?, stage.length());
+fn overload_within(harness: &mut Harness, limit_mib: u64) -> Result<()> {
+    let flags = format!("{} --memory-limit {limit_mib}MiB", harness.retaining(RETAIN_S));
+    let (mut nodes, length) = (harness.running_cluster(&flags)?, harness.length());
     // A node that has just started has empty caches, and so memory to spare.
-    let filling = format!("--workload small --rate {} {}", 2 * stage.rate, stage.bounded_keys());
+    let filling =
+        format!("--workload small --rate {} {}", 2 * harness.rate, harness.bounded_keys());
     let label = format!("filling {limit_mib} MiB");
-    stage.measure(&mut nodes, &label, &filling, |nodes, _| nodes.sleep(4 * length))?;
+    harness.measure(&mut nodes, &label, &filling, |nodes, _| nodes.sleep(4 * length))?;
 
     let [_, frozen, ..] = nodes.leader_first()?;
-    let flags = format!("{} {} --connections 2000", stage.bounded_keys(), avoiding(&nodes, frozen));
-    stage.rate *= OVERLOAD;
+    let flags =
+        format!("{} {} --connections 2000", harness.bounded_keys(), avoiding(&nodes, frozen));
+    harness.rate *= OVERLOAD;
     let label = format!("overload in {limit_mib} MiB");
-    let report = stage.measure(&mut nodes, &label, &flags, |nodes, load| {
-        load.mark(format!("freeze {}", node_name(frozen)));
+    let report = harness.measure(&mut nodes, &label, &flags, |nodes, load| {
+        load.annotate(format!("freeze {}", node_name(frozen)));
         nodes.cluster.pause(frozen);
         nodes.sleep(length / 2)?;
-        load.mark("thaw");
+        load.annotate("thaw");
         nodes.cluster.resume(frozen);
         nodes.sleep(length / 2)
     })?;
     let catch_up_s = nodes.wait_caught_up(frozen)?;
-    nodes.look_after()?;
-    stage.results.note("catch-up once the load is off, s", catch_up_s);
+    nodes.check_and_sample()?;
+    harness.results.note("catch-up once the load is off, s", catch_up_s);
     let peak = nodes.meter.usage(report.seconds, report.writes.answered).peak_memory_bytes;
-    stage.results.at_most("peak memory, MiB", (peak >> 20) as f64, limit_mib as f64);
+    harness.results.at_most("peak memory, MiB", (peak >> 20) as f64, limit_mib as f64);
     Ok(())
 }

@@ -10,9 +10,9 @@ use clap::ValueEnum;
 use tidemark_bench::{Load, Point, Report};
 use tidemark_cluster::network::{BitRate, LinkConditions};
 
+use super::harness::Harness;
 use super::loss::avoiding;
 use super::nodes::Nodes;
-use super::stage::Stage;
 use super::usage::Totals;
 use tidemark_cluster::node_name;
 use tidemark_harness::cgroup::Cgroup;
@@ -69,7 +69,7 @@ impl Victim {
         nodes.sleep(BASELINE)?;
         let cores = (cpu_s()? - cpu_s_before) / BASELINE.as_secs_f64();
 
-        load.mark(format!("{} of {}", self.handicap.name(), node_name(node)));
+        load.annotate(format!("{} of {}", self.handicap.name(), node_name(node)));
         let network = nodes.network.as_ref().context("the network is not emulated")?;
         match self.handicap {
             Handicap::Delay => network.change_links_from(node, |link| link.delay += ADDED_DELAY),
@@ -106,15 +106,15 @@ struct Run {
 }
 
 /// Handicaps the node at this place in the order that begins with the leader.
-fn run(stage: &mut Stage, handicap: Handicap, place: usize) -> Result<Run> {
-    stage.needs_network = true;
+fn run(harness: &mut Harness, handicap: Handicap, place: usize) -> Result<Run> {
+    harness.needs_network = true;
     // Declared before the nodes, so that it is dropped after them.
     let mut victim = Victim { node: 0, handicap, cgroup: None };
-    let mut nodes = stage.running_cluster(&stage.retaining(RETAIN_S))?;
+    let mut nodes = harness.running_cluster(&harness.retaining(RETAIN_S))?;
     victim.node = nodes.leader_first()?[place];
-    let flags = format!("{} {}", stage.bounded_keys(), avoiding(&nodes, victim.node));
-    let (args, end, mut led_for_s) = (stage.args.clone(), BASELINE + stage.length(), 0.0);
-    let report = stage.measure(&mut nodes, &handicap.name(), &flags, |nodes, load| {
+    let flags = format!("{} {}", harness.bounded_keys(), avoiding(&nodes, victim.node));
+    let (args, end, mut led_for_s) = (harness.args.clone(), BASELINE + harness.length(), 0.0);
+    let report = harness.measure(&mut nodes, &handicap.name(), &flags, |nodes, load| {
         victim.impose(nodes, load, &args)?;
         led_for_s = nodes.wait_until("another leader", Duration::MAX, |nodes| {
             load.elapsed() > end || nodes.leader_now().is_some_and(|(it, _)| it != victim.node)
@@ -124,17 +124,17 @@ fn run(stage: &mut Stage, handicap: Handicap, place: usize) -> Result<Run> {
     Ok(Run { report, led_for_s })
 }
 
-fn chosen(stage: &Stage, usual: &[Handicap]) -> Vec<Handicap> {
-    if stage.args.handicaps.is_empty() { usual.to_vec() } else { stage.args.handicaps.clone() }
+fn chosen(harness: &Harness, usual: &[Handicap]) -> Vec<Handicap> {
+    if harness.args.handicaps.is_empty() { usual.to_vec() } else { harness.args.handicaps.clone() }
 }
 
-pub(super) fn slow_leader(stage: &mut Stage) -> Result<()> {
+pub(super) fn slow_leader(harness: &mut Harness) -> Result<()> {
     use Handicap::{Bandwidth, Cpu, Delay, LargePackets};
-    stage.floor()?;
-    for handicap in chosen(stage, &[Delay, Bandwidth, LargePackets, Cpu]) {
-        let Run { report, led_for_s } = run(stage, handicap, 0)?;
+    harness.floor()?;
+    for handicap in chosen(harness, &[Delay, Bandwidth, LargePackets, Cpu]) {
+        let Run { report, led_for_s } = run(harness, handicap, 0)?;
         let (writes, imposed_s) = (report.writes, report.events[0].at_s);
-        let results = &mut stage.results;
+        let results = &mut harness.results;
         results.at_most("another node leads after, s", led_for_s, REPLACED_WITHIN_S);
         let slow_for_s = slow_until_s(&report.timeline, imposed_s) - imposed_s;
         results.at_most("latency is back after, s", slow_for_s, REPLACED_WITHIN_S);
@@ -144,12 +144,12 @@ pub(super) fn slow_leader(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn slow_follower(stage: &mut Stage) -> Result<()> {
+pub(super) fn slow_follower(harness: &mut Harness) -> Result<()> {
     use Handicap::{Bandwidth, Cpu, Delay, Freeze, Loss};
-    stage.floor()?;
-    for handicap in chosen(stage, &[Delay, Bandwidth, Loss, Cpu, Freeze]) {
-        let Run { report, .. } = run(stage, handicap, 1)?;
-        let (writes, results) = (report.writes, &mut stage.results);
+    harness.floor()?;
+    for handicap in chosen(harness, &[Delay, Bandwidth, Loss, Cpu, Freeze]) {
+        let Run { report, .. } = run(harness, handicap, 1)?;
+        let (writes, results) = (report.writes, &mut harness.results);
         let (before, after) = split_at(&report.timeline, report.events[0].at_s);
         let p99 = |points| median(points, |point| point.writes.p99_ms);
         results.at_most("typical p99 over that before", p99(after) / p99(before), 1.25);

@@ -5,11 +5,12 @@ use std::time::Duration;
 use anyhow::Result;
 use tidemark_bench::{Report, Workload};
 
+use super::harness::Harness;
 use super::nodes::NODES;
-use super::stage::Stage;
 use tidemark_harness::certificates;
 
-/// Short enough that trimming goes on through most of a measurement.
+/// The seconds of log to retain. This is short enough that trimming goes on through most of a
+/// measurement.
 const RETAIN_S: f64 = 5.0;
 const CAPACITY_STEP: f64 = 1.25;
 const CAPACITY_STEP_LENGTH: Duration = Duration::from_secs(4);
@@ -23,66 +24,80 @@ const UNTUNED: [(&str, &str); 6] = [
     ("2000 connections", "--connections 2000"),
 ];
 
-/// One measurement on a cluster of its own.
-fn fresh(stage: &mut Stage, label: &str, flags: &str) -> Result<Report> {
-    let mut nodes = stage.running_cluster(&stage.retaining(RETAIN_S))?;
-    stage.measure_calm(&mut nodes, label, &format!("{} {flags}", stage.bounded_keys()))
+/// Makes one measurement on a fresh cluster.
+fn fresh(harness: &mut Harness, label: &str, flags: &str) -> Result<Report> {
+    let mut nodes = harness.running_cluster(&harness.retaining(RETAIN_S))?;
+    harness.measure_without_faults(
+        &mut nodes,
+        label,
+        &format!("{} {flags}", harness.bounded_keys()),
+    )
 }
 
-pub(super) fn harbor(stage: &mut Stage) -> Result<()> {
-    let floor = stage.floor()?;
-    let report = fresh(stage, "steady", "")?;
-    stage.results.budget(&report);
-    stage.results.at_most("p99 over the floor's", report.writes.latency.p99_ms / floor.p99_ms, 2.5);
+pub(super) fn harbor(harness: &mut Harness) -> Result<()> {
+    let floor = harness.floor()?;
+    let report = fresh(harness, "steady", "")?;
+    harness.results.budget(&report);
+    harness.results.at_most(
+        "p99 over the floor's",
+        report.writes.latency.p99_ms / floor.p99_ms,
+        2.5,
+    );
     Ok(())
 }
 
-pub(super) fn small(stage: &mut Stage) -> Result<()> {
-    (stage.workload, stage.rate) = (Workload::Small, stage.args.rate.unwrap_or(150_000));
-    stage.floor()?;
-    let report = fresh(stage, "steady", "")?;
-    stage.results.budget(&report);
+pub(super) fn small(harness: &mut Harness) -> Result<()> {
+    harness.workload = Workload::Small;
+    harness.rate = harness.args.rate.unwrap_or(150_000);
+    harness.floor()?;
+    let report = fresh(harness, "steady", "")?;
+    harness.results.budget(&report);
     Ok(())
 }
 
-pub(super) fn quiet(stage: &mut Stage) -> Result<()> {
-    stage.rate = 100;
-    let floor = stage.floor()?;
-    let report = fresh(stage, "steady", "")?;
-    stage.results.at_most("p50 over the floor's", report.writes.latency.p50_ms / floor.p50_ms, 1.5);
+pub(super) fn quiet(harness: &mut Harness) -> Result<()> {
+    harness.rate = 100;
+    let floor = harness.floor()?;
+    let report = fresh(harness, "steady", "")?;
+    harness.results.at_most(
+        "p50 over the floor's",
+        report.writes.latency.p50_ms / floor.p50_ms,
+        1.5,
+    );
     Ok(())
 }
 
-pub(super) fn untuned(stage: &mut Stage) -> Result<()> {
-    stage.floor()?;
+pub(super) fn untuned(harness: &mut Harness) -> Result<()> {
+    harness.floor()?;
     for (label, flags) in UNTUNED {
-        let report = fresh(stage, label, flags)?;
-        stage.results.budget(&report);
+        let report = fresh(harness, label, flags)?;
+        harness.results.budget(&report);
     }
     Ok(())
 }
 
-/// Capacity is the most that is served as the rate rises, until a twentieth of it is not.
-pub(super) fn overload(stage: &mut Stage) -> Result<()> {
-    stage.floor()?;
-    let (retention, keys) = (stage.retaining(RETAIN_S), stage.bounded_keys());
+/// Finds the capacity, and then offers twice as much. The capacity is the highest throughput while
+/// the rate is raised in steps, until 5% of the offered writes are not served.
+pub(super) fn overload(harness: &mut Harness) -> Result<()> {
+    harness.floor()?;
+    let (retention, keys) = (harness.retaining(RETAIN_S), harness.bounded_keys());
     let mut capacity = 0.0_f64;
     loop {
-        let mut nodes = stage.running_cluster(&retention)?;
-        let label = format!("{} offered", stage.rate);
+        let mut nodes = harness.running_cluster(&retention)?;
+        let label = format!("{} offered", harness.rate);
         let step =
-            stage.measure(&mut nodes, &label, &keys, |it, _| it.sleep(CAPACITY_STEP_LENGTH))?;
+            harness.measure(&mut nodes, &label, &keys, |it, _| it.sleep(CAPACITY_STEP_LENGTH))?;
         capacity = capacity.max(step.writes.per_second);
-        if step.writes.per_second < 0.95 * stage.rate as f64 {
+        if step.writes.per_second < 0.95 * harness.rate as f64 {
             break;
         }
-        stage.rate = (stage.rate as f64 * CAPACITY_STEP) as u64;
+        harness.rate = (harness.rate as f64 * CAPACITY_STEP) as u64;
     }
 
-    stage.rate = 2 * capacity as u64;
-    let mut nodes = stage.running_cluster(&retention)?;
-    let report = stage.measure_calm(&mut nodes, "twice the capacity", &keys)?;
-    let (writes, results) = (report.writes, &mut stage.results);
+    harness.rate = 2 * capacity as u64;
+    let mut nodes = harness.running_cluster(&retention)?;
+    let report = harness.measure_without_faults(&mut nodes, "twice the capacity", &keys)?;
+    let (writes, results) = (report.writes, &mut harness.results);
     results.note("capacity, writes/s", capacity);
     results.note("p99 of admitted writes, ms", writes.answered_latency.p99_ms);
     results.note("p99 of refusals, ms", writes.failed_latency.p99_ms);
@@ -94,22 +109,22 @@ pub(super) fn overload(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn tls(stage: &mut Stage) -> Result<()> {
-    stage.floor()?;
+pub(super) fn tls(harness: &mut Harness) -> Result<()> {
+    harness.floor()?;
     for round in 1..=3 {
-        let plain = fresh(stage, &format!("plain {round}"), "")?;
-        let mut nodes = stage.cluster("")?;
+        let plain = fresh(harness, &format!("plain {round}"), "")?;
+        let mut nodes = harness.cluster("")?;
         let (serve, load) = certificates::issue(&nodes.cluster.spec().dir, nodes.cluster.nodes())?;
-        let arguments = stage.arguments(&format!("{} {serve}", stage.retaining(RETAIN_S)));
+        let arguments = harness.arguments(&format!("{} {serve}", harness.retaining(RETAIN_S)));
         (0..NODES).try_for_each(|node| nodes.cluster.start_with(node, &arguments))?;
         nodes.cluster.bootstrap(&load)?;
         nodes.wait_all_ready()?;
-        let flags = format!("{} {load}", stage.bounded_keys());
-        let report = stage.measure_calm(&mut nodes, &format!("tls {round}"), &flags)?;
+        let flags = format!("{} {load}", harness.bounded_keys());
+        let report = harness.measure_without_faults(&mut nodes, &format!("tls {round}"), &flags)?;
         let (plain, tls) = (plain.writes.latency, report.writes.latency);
-        stage.results.note("p50 added by TLS, ms", tls.p50_ms - plain.p50_ms);
-        stage.results.note("p99 added by TLS, ms", tls.p99_ms - plain.p99_ms);
-        stage.results.budget(&report);
+        harness.results.note("p50 added by TLS, ms", tls.p50_ms - plain.p50_ms);
+        harness.results.note("p99 added by TLS, ms", tls.p99_ms - plain.p99_ms);
+        harness.results.budget(&report);
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! What the nodes cost, as the kernel counts it.
+//! The CPU, memory, disk and network that the nodes use.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -8,8 +8,8 @@ use serde::Serialize;
 
 use tidemark_cluster::node_name;
 
-/// The unit of `/proc/<pid>/stat`, which Linux fixes whatever its own clock does.
-const TICKS_A_SECOND: f64 = 100.0;
+/// The unit of time in `/proc/<pid>/stat`, which is the same on every Linux kernel.
+const TICKS_PER_SECOND: f64 = 100.0;
 
 /// One process's totals since it started.
 #[derive(Clone, Copy, Default)]
@@ -21,28 +21,29 @@ pub(super) struct Totals {
     pub open_files: usize,
 }
 
-/// Follows processes that come and go. What one uses after the last look at it is missed.
+/// Tracks processes that come and go. What a process uses after its last sample is missed.
 #[derive(Default)]
 pub(super) struct Meter {
-    /// By process id: the totals when the meter started, and the latest.
+    /// For each process id, the totals when the meter started and the latest totals.
     processes: BTreeMap<u32, (Totals, Totals)>,
     peak_disk_bytes: u64,
 }
 
-/// The cost of one measurement. CPU and disk traffic are of all nodes, the peaks of any one.
+/// The cost of one measurement. CPU and disk traffic are summed over all nodes, and each peak is
+/// that of the worst node.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(super) struct Usage {
     pub cores: f64,
     pub cpu_us_per_write: f64,
     pub disk_bytes_per_write: f64,
-    /// Since the process started.
+    /// The peak since the process started, which may be before the measurement.
     pub peak_memory_bytes: u64,
     pub peak_disk_bytes: u64,
     pub open_files: usize,
 }
 
 impl Totals {
-    /// `None` if the process is gone.
+    /// Reads a process's totals, or returns `None` if it is gone.
     pub(super) fn of(pid: u32) -> Option<Self> {
         let read = |name| fs::read_to_string(format!("/proc/{pid}/{name}")).ok();
         let field = |text: &str, name| {
@@ -53,7 +54,7 @@ impl Totals {
         // User and system time are the 12th and 13th fields after the program's name.
         let ticks = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
         Some(Self {
-            cpu_s: ticks.map(|it| it.parse::<f64>().ok()).sum::<Option<f64>>()? / TICKS_A_SECOND,
+            cpu_s: ticks.map(|it| it.parse::<f64>().ok()).sum::<Option<f64>>()? / TICKS_PER_SECOND,
             read_bytes: field(&io, "read_bytes:")?,
             written_bytes: field(&io, "write_bytes:")?,
             peak_memory_bytes: field(&status, "VmHWM:")? << 10,
@@ -69,7 +70,7 @@ impl Meter {
         Self { processes: pids.filter_map(now).collect(), peak_disk_bytes: 0 }
     }
 
-    pub(super) fn look(&mut self, pid: u32, data_dir: &Path) {
+    pub(super) fn sample(&mut self, pid: u32, data_dir: &Path) {
         if let Some(totals) = Totals::of(pid) {
             self.processes.entry(pid).or_default().1 = totals;
         }

@@ -1,6 +1,6 @@
-//! When requests are due, and waking up for them.
+//! Decides when requests are due, and wakes up for them.
 //!
-//! The load is open loop: the schedule is fixed beforehand, and no answer or lack of one moves it.
+//! The schedule is fixed beforehand. Neither an answer nor the lack of one moves it.
 
 use std::io;
 use std::ops::ControlFlow;
@@ -14,7 +14,7 @@ use tokio::net::unix::pipe;
 
 /// The part of each second that a burst takes.
 const BURST_SHARE: f64 = 0.1;
-/// A pacer that is behind still lets answers in after this many requests.
+/// A sender that is behind still yields to incoming answers after this many requests.
 const FIRINGS_IN_A_ROW_MAX: usize = 64;
 
 /// Times since the start, `rate` a second, and `burst` times as many in each second's last 100 ms.
@@ -45,7 +45,8 @@ pub(crate) async fn pace(
 ) -> io::Result<()> {
     let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
     let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;
-    // Not a pipe, but this is how tokio waits for an owned descriptor without `unsafe`.
+    // The timer is not a pipe, but this is how tokio waits for an owned descriptor without
+    // `unsafe`.
     let timer = pipe::Receiver::from_owned_fd_unchecked(timer)?;
     let mut in_a_row = 0;
     for due in schedule.map(|offset| start + offset) {

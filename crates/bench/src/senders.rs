@@ -1,6 +1,7 @@
-//! The threads that send requests, each with connections of its own.
+//! The pool of threads that send requests. Each thread has connections of its own.
 //!
-//! A request is built, sent, received and checked on one thread, so that it waits for no hand-off.
+//! A request is built, sent, received and checked on one thread, so that no hand-off between
+//! threads is part of its measured latency.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -15,9 +16,9 @@ use tokio::task::{JoinHandle, JoinSet};
 
 const REDIAL_PERIOD: Duration = Duration::from_millis(100);
 /// A thread can send several times as many, but its own queue would then show in the tail.
-const REQUESTS_A_THREAD: f64 = 10_000.0;
+const REQUESTS_PER_THREAD: f64 = 10_000.0;
 
-pub(crate) struct Crew {
+pub(crate) struct SenderPool {
     threads: Vec<Thread>,
 }
 
@@ -27,7 +28,7 @@ struct Thread {
     _ends_when_dropped: oneshot::Sender<()>,
 }
 
-/// Takes turns over the connections that are up, as a stock client's balancer does.
+/// Picks connections round robin among those that are up, as a stock client's load balancer does.
 pub(crate) struct Balancer {
     clients: Vec<Client>,
     turn: AtomicUsize,
@@ -36,11 +37,12 @@ pub(crate) struct Balancer {
     admitted: Vec<AtomicBool>,
 }
 
-impl Crew {
-    /// Enough threads for this many requests a second, within a quarter of the machine.
+impl SenderPool {
+    /// Returns enough threads for this many requests a second, but no more than a quarter of the
+    /// cores.
     pub(crate) fn threads_for(request_rate: f64) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        ((request_rate / REQUESTS_A_THREAD).ceil() as usize).min(cores / 4).max(1)
+        ((request_rate / REQUESTS_PER_THREAD).ceil() as usize).min(cores / 4).max(1)
     }
 
     /// Connects the clients, and keeps reconnecting them. Fails only if no endpoint answers.
@@ -69,17 +71,17 @@ impl Crew {
                 .name("load".into())
                 .spawn(move || runtime.block_on(ended))?;
         }
-        let crew = Self { threads };
-        let dialled = crew.wait(crew.spawn(|_, balancer| balancer.dial()))?;
+        let pool = Self { threads };
+        let dialled = pool.wait(pool.spawn(|_, balancer| balancer.dial()))?;
         dialled.into_iter().reduce(Result::or).expect("there is a thread")?;
-        crew.spawn(|_, balancer| async move {
+        pool.spawn(|_, balancer| async move {
             loop {
                 tokio::time::sleep(REDIAL_PERIOD).await;
                 // What is still down is tried again next time.
                 let _ = Arc::clone(&balancer).dial().await;
             }
         });
-        Ok(crew)
+        Ok(pool)
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -104,7 +106,7 @@ impl Crew {
 }
 
 impl Balancer {
-    /// The number of the next connection that is up, or of any if none is.
+    /// Returns the number of the next connection that is up, or of any connection if none is.
     pub(crate) fn pick(&self) -> usize {
         let mut turns = (0..self.clients.len()).map(|_| self.turn.fetch_add(1, Relaxed));
         let up = turns.find(|turn| self.is_up(*turn));

@@ -1,7 +1,8 @@
-//! Turns the outcomes of requests into figures.
+//! Turns the outcomes of requests into statistics.
 //!
-//! Latency runs from the time at which a request was due, and belongs to that time. A request that
-//! failed counts as having taken the whole timeout, so refusing work never improves a percentile.
+//! Latency runs from the time at which a request was due, and is attributed to that time. A request
+//! that failed counts as having taken the whole timeout, so refusing work never improves a
+//! percentile.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
@@ -9,7 +10,7 @@ use std::time::{Duration, Instant};
 use tidemark_etcd::CallError;
 
 use crate::latency::Latencies;
-use crate::report::{Figures, Point, Report};
+use crate::report::{Point, Report, RequestStats};
 
 const POINT_WIDTH: Duration = Duration::from_millis(100);
 const ERROR_KINDS_MAX: usize = 12;
@@ -23,7 +24,7 @@ pub(super) struct Outcome {
     pub term: Result<u64, CallError>,
 }
 
-pub(super) struct Tally {
+pub(super) struct Stats {
     start: Instant,
     end: Instant,
     timeout: Duration,
@@ -47,7 +48,7 @@ struct Counts {
     refused: u64,
 }
 
-/// Stretches of time of one width. Only those that may still get outcomes keep a histogram.
+/// Consecutive windows of equal width. Only those that may still get outcomes keep a histogram.
 struct Windows {
     width: Duration,
     closed: Vec<Point>,
@@ -62,8 +63,8 @@ struct Window {
     failed: u64,
 }
 
-impl Tally {
-    /// A tally of the requests that are due from `start` until `end`.
+impl Stats {
+    /// Makes statistics for the requests that are due from `start` until `end`.
     pub(super) fn new(start: Instant, end: Instant, timeout: Duration) -> Self {
         let windows = |width| Windows { width, closed: Vec::new(), open: VecDeque::new() };
         Self {
@@ -91,14 +92,14 @@ impl Tally {
     pub(super) fn add(&mut self, mut outcomes: Vec<Outcome>) {
         outcomes.sort_by_key(|outcome| outcome.ended);
         let Some(last) = outcomes.last() else { return };
-        let settled = (last.ended - self.start).saturating_sub(2 * self.timeout);
+        let complete_before = (last.ended - self.start).saturating_sub(2 * self.timeout);
         for outcome in outcomes {
             if outcome.due >= self.start {
                 self.add_one(outcome);
             }
         }
-        self.points.close_before(settled);
-        self.seconds.close_before(settled);
+        self.points.close_before(complete_before);
+        self.seconds.close_before(complete_before);
     }
 
     fn add_one(&mut self, Outcome { is_write, due, sent, ended, term }: Outcome) {
@@ -163,8 +164,8 @@ impl Tally {
 }
 
 impl Counts {
-    fn figures(&self, length: Duration) -> Figures {
-        Figures {
+    fn figures(&self, length: Duration) -> RequestStats {
+        RequestStats {
             offered: self.all.len(),
             answered: self.answered.len(),
             refused: self.refused,
@@ -218,18 +219,18 @@ impl Window {
 mod tests {
     use super::*;
 
-    /// Ten seconds of a write each millisecond. `fate` gives when it ended, and if it succeeded.
-    fn report_of(fate: impl Fn(u64) -> (u64, bool)) -> Report {
+    /// Ten seconds of a write each millisecond. `ending` gives when it ended, and if it succeeded.
+    fn report_of(ending: impl Fn(u64) -> (u64, bool)) -> Report {
         let start = Instant::now();
         let at = |ms| start + Duration::from_millis(ms);
-        let mut tally = Tally::new(start, at(10_000), Duration::from_secs(2));
+        let mut stats = Stats::new(start, at(10_000), Duration::from_secs(2));
         let outcome = |due| {
-            let (ended, answered) = fate(due);
+            let (ended, answered) = ending(due);
             let term = if answered { Ok(1) } else { Err(CallError::NotSent("down".into())) };
             Outcome { is_write: true, due: at(due), sent: at(due), ended: at(ended), term }
         };
-        tally.add((0..10_000).map(outcome).collect());
-        tally.report()
+        stats.add((0..10_000).map(outcome).collect());
+        stats.report()
     }
 
     #[test]

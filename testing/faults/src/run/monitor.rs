@@ -1,4 +1,4 @@
-//! Keeps asking every node how it is, and holds it to what it said before.
+//! Polls every node's status, and checks it against what the nodes reported before.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use tidemark_harness::runtime::runtime;
 
 pub(super) const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A node's latest account of itself.
+/// The latest status that a node reported.
 #[derive(Clone, Debug, Default)]
 pub struct View {
     /// When it was asked.
@@ -27,11 +27,11 @@ pub struct View {
     pub member: u64,
     /// The member that it takes for the leader, or zero.
     pub leader: u64,
-    /// Its flushed term.
+    /// The highest term that it has made durable.
     pub term: u64,
     /// Its applied index.
     pub applied: u64,
-    /// What only Tidemark tells.
+    /// The fields that only Tidemark reports.
     pub detail: Option<Detail>,
 }
 
@@ -40,7 +40,7 @@ pub struct View {
 pub struct Detail {
     /// It says that it will serve a request.
     pub ready: bool,
-    /// Its log may have lost entries.
+    /// It is in doubt: its log may have lost entries that it had acknowledged.
     pub doubt: bool,
     /// The oldest entry in its log.
     pub first_index: u64,
@@ -67,110 +67,111 @@ pub struct Member {
 /// Revisions that may have been acknowledged and are now void.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct PossibleLoss {
-    /// The first.
+    /// The first such revision.
     pub first_index: i64,
-    /// The last.
+    /// The last such revision.
     pub last_index: i64,
 }
 
-/// Everything that the nodes have said.
+/// Everything that the nodes have reported.
 #[derive(Default)]
-pub struct Accounts {
-    /// By node. A node that stops answering keeps its last.
+pub struct NodeReports {
+    /// The latest status of each node. A node that stops answering keeps its last.
     pub views: Vec<View>,
     /// The highest tidemark that any node has reported.
     pub tidemark: i64,
     /// Every loss that any node has reported.
     pub losses: Vec<PossibleLoss>,
-    /// The node that said that it led, and its member id then, by term.
+    /// For each term, the node that reported leading it, and its member id at the time.
     pub leaders: HashMap<u64, (usize, u64)>,
     pub(super) violations: Violations,
-    /// By node: what it said until then no longer binds it, since its disk was changed.
-    absolved: Vec<Time>,
+    /// For each node, the time up to which its reports are ignored because its disk was changed.
+    ignored_until: Vec<Time>,
 }
 
 /// Polls until it is dropped.
 pub struct Monitor {
     clock: Clock,
-    accounts: Arc<Mutex<Accounts>>,
+    reports: Arc<Mutex<NodeReports>>,
     _pollers: JoinSet<()>,
 }
 
 impl Monitor {
     pub(super) fn start(
-        seats: &[NodeSpec],
+        specs: &[NodeSpec],
         system: System,
         period: Duration,
         clock: Clock,
         timeline: &Timeline,
     ) -> Self {
-        let accounts = Arc::new(Mutex::new(Accounts {
-            views: vec![View::default(); seats.len()],
-            absolved: vec![Time(0); seats.len()],
-            ..Accounts::default()
+        let reports = Arc::new(Mutex::new(NodeReports {
+            views: vec![View::default(); specs.len()],
+            ignored_until: vec![Time(0); specs.len()],
+            ..NodeReports::default()
         }));
         let mut pollers = JoinSet::new();
-        for (node, seat) in seats.iter().enumerate() {
-            let client = Client::new(&seat.client).with_timeout(ASK_TIMEOUT);
-            let http = (system == System::Tidemark).then(|| seat.http.clone());
-            let (accounts, timeline) = (Arc::clone(&accounts), timeline.clone());
+        for (node, spec) in specs.iter().enumerate() {
+            let client = Client::new(&spec.client).with_timeout(ASK_TIMEOUT);
+            let http = (system == System::Tidemark).then(|| spec.http.clone());
+            let (reports, timeline) = (Arc::clone(&reports), timeline.clone());
             let poll = async move {
                 loop {
-                    if let Some(view) = ask(&client, http.as_deref(), clock.now()).await {
-                        accounts.lock().hear(node, view, &timeline);
+                    if let Some(view) = fetch_view(&client, http.as_deref(), clock.now()).await {
+                        reports.lock().record(node, view, &timeline);
                     }
                     tokio::time::sleep(period).await;
                 }
             };
             pollers.spawn_on(poll, runtime().handle());
         }
-        Self { clock, accounts, _pollers: pollers }
+        Self { clock, reports, _pollers: pollers }
     }
 
-    /// What the nodes have said. Polling waits while this is held.
-    pub fn accounts(&self) -> parking_lot::MutexGuard<'_, Accounts> {
-        self.accounts.lock()
+    /// Returns what the nodes have reported. Polling waits while the guard is held.
+    pub fn reports(&self) -> parking_lot::MutexGuard<'_, NodeReports> {
+        self.reports.lock()
     }
 
-    /// Stops listening to a node until it is next absolved. What a node outside the cluster's history
-    /// reports, such as a loss, must not excuse the cluster.
-    pub fn disregard(&self, node: usize) {
-        self.absolve(node);
-        self.accounts().absolved[node] = Time(u64::MAX);
+    /// Ignores a node until [`Self::forget_reports`] is called for it. What a node outside the
+    /// cluster's history reports, such as a loss, must not excuse the cluster.
+    pub fn ignore_reports(&self, node: usize) {
+        self.forget_reports(node);
+        self.reports().ignored_until[node] = Time(u64::MAX);
     }
 
-    /// Releases a stopped node from what it has said, because it is given another disk.
-    pub fn absolve(&self, node: usize) {
-        let mut accounts = self.accounts();
-        accounts.absolved[node] = self.clock.now();
-        accounts.views[node] = View::default();
+    /// Forgets what a stopped node has reported, because it is being given another disk.
+    pub fn forget_reports(&self, node: usize) {
+        let mut reports = self.reports();
+        reports.ignored_until[node] = self.clock.now();
+        reports.views[node] = View::default();
     }
 }
 
-impl Accounts {
+impl NodeReports {
     /// The node that says that it leads, in the highest term.
     pub fn leader(&self) -> Option<usize> {
         let claims = self.views.iter().enumerate().filter(|(_, view)| view.leads());
         claims.max_by_key(|(_, view)| view.term).map(|(node, _)| node)
     }
 
-    fn hear(&mut self, node: usize, view: View, timeline: &Timeline) {
-        if view.at <= self.absolved[node] {
+    fn record(&mut self, node: usize, view: View, timeline: &Timeline) {
+        if view.at <= self.ignored_until[node] {
             return;
         }
         let (name, before) = (node_name(node), &self.views[node]);
         if view.member == before.member && view.term < before.term {
-            let story = format!("{name} reported term {}, and then {}", before.term, view.term);
-            self.violations.add(Promise::VotesStay, view.at, story);
+            let description =
+                format!("{name} reported term {}, and then {}", before.term, view.term);
+            self.violations.add(Promise::VotesStay, view.at, description);
         }
         if view.leads() {
             match self.leaders.insert(view.term, (node, view.member)) {
                 None => timeline.note(format!("    {name} leads term {}", view.term)),
                 // etcd reads its leader and its term at different moments, so they prove nothing.
                 Some(other) if other != (node, view.member) && view.detail.is_some() => {
-                    let story =
+                    let description =
                         format!("{name} and member {} both led term {}", other.1, view.term);
-                    self.violations.add(Promise::VotesStay, view.at, story);
+                    self.violations.add(Promise::VotesStay, view.at, description);
                 }
                 Some(_) => {}
             }
@@ -193,7 +194,7 @@ impl Accounts {
                 timeline.note(format!("    {name} is {condition}{why}"));
             }
         }
-        // A node that is still opening its log has nothing to say for itself yet.
+        // A node that is still opening its log does not know its id or term yet.
         if view.member != 0 {
             self.views[node] = view;
         } else {
@@ -220,7 +221,7 @@ impl Detail {
     }
 }
 
-async fn ask(client: &Client, http: Option<&str>, at: Time) -> Option<View> {
+async fn fetch_view(client: &Client, http: Option<&str>, at: Time) -> Option<View> {
     let status = client.status().await.ok()?;
     let detail = match http {
         Some(address) => {

@@ -1,6 +1,7 @@
-//! One cluster on trial: its clients, its monitor and its timeline, and the verdict at the end.
+//! Observes one cluster during a fault run, and judges it at the end.
 //!
-//! A trial only watches. Whoever owns the processes injects the faults and tells it about them.
+//! A [`Run`] holds the clients, the monitor and the timeline. It injects no faults. Whoever owns
+//! the processes does that, and records in the run what the checker must know of them.
 
 mod monitor;
 mod report;
@@ -11,7 +12,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-pub use self::monitor::{Accounts, Detail, Member, Monitor, PossibleLoss, View};
+pub use self::monitor::{Detail, Member, Monitor, NodeReports, PossibleLoss, View};
 pub use self::report::{Counts, Report, Summary};
 pub use self::timeline::Timeline;
 use crate::check::{Promise, Violation, Violations, check};
@@ -21,8 +22,8 @@ use tidemark_cluster::{Mode, NodeSpec, System, node_name};
 use tidemark_harness::runtime::runtime;
 use tidemark_harness::status::status_page;
 
-/// How long a cluster with a healthy majority may take to acknowledge a write. Speed is the
-/// benchmarks' business: these limits only tell "slow" from "never", on a busy machine too.
+/// How long a cluster with a healthy majority may take to acknowledge a write. This does not test
+/// speed. It only tells "slow" from "never", also on a busy machine.
 pub const SERVICE_LIMIT: Duration = Duration::from_secs(30);
 /// How long every node may take to catch up and vote again once all faults are lifted.
 pub const RECOVERY_LIMIT: Duration = Duration::from_mins(2);
@@ -33,13 +34,13 @@ const WATCHED_WRITES_MIN: u64 = 100;
 /// The operations this close to the first violation are written out.
 const EVIDENCE_US: u64 = 500_000;
 
-/// What a trial is of, and how hard it presses.
+/// The system that a run tests, and the load that it applies.
 #[derive(Clone, Copy, Debug)]
-pub struct Terms {
+pub struct RunSettings {
     /// Tidemark or etcd.
     pub system: System,
-    /// The cluster's tier.
-    pub tier: Mode,
+    /// The cluster's mode.
+    pub mode: Mode,
     /// The seed of the load.
     pub seed: u64,
     /// Writes a second.
@@ -48,49 +49,49 @@ pub struct Terms {
     pub sizes: Sizes,
 }
 
-/// A running trial.
-pub struct Trial {
-    /// What it is of.
-    pub terms: Terms,
-    /// Times everything.
+/// A run that is in progress.
+pub struct Run {
+    /// Its settings.
+    pub settings: RunSettings,
+    /// The clock that times all requests and faults.
     pub clock: Clock,
-    /// For people.
+    /// The log of the run, for a person to read.
     pub timeline: Timeline,
     /// The clients.
     pub load: Load,
-    /// What the nodes say of themselves.
+    /// Polls the nodes' status.
     pub monitor: Monitor,
     /// The faults that the checker has to know of. The operations are added at the end.
     pub history: History,
-    /// What was found while it ran.
+    /// The violations that were found while it ran.
     pub violations: Violations,
     /// Counts of what was done, filled in as it goes.
     pub report: Report,
     http: Vec<String>,
 }
 
-impl Trial {
+impl Run {
     /// Starts the load on these nodes, running or not, and keeps its files in `dir`.
-    pub fn begin(terms: Terms, seats: &[NodeSpec], dir: &Path) -> anyhow::Result<Self> {
-        let Terms { system, tier, seed, rate, sizes } = terms;
+    pub fn begin(settings: RunSettings, specs: &[NodeSpec], dir: &Path) -> anyhow::Result<Self> {
+        let RunSettings { system, mode, seed, rate, sizes } = settings;
         let clock = Clock::start();
         fs::create_dir_all(dir)?;
         let timeline = Timeline::create(&dir.join("timeline.txt"), clock)?;
-        timeline.note(format!("{system}, {tier}, seed {seed}, {rate} writes/s"));
-        let endpoints: Vec<_> = seats.iter().map(|seat| seat.client.clone()).collect();
-        // Asking must stay cheap beside the load, or a fleet would do little else.
+        timeline.note(format!("{system}, {mode}, seed {seed}, {rate} writes/s"));
+        let endpoints: Vec<_> = specs.iter().map(|spec| spec.client.clone()).collect();
+        // Polling must stay cheap beside the load, or a fleet would do little else.
         let period = Duration::from_millis((50_000 / u64::from(rate)).clamp(25, 500));
         Ok(Self {
-            terms,
+            settings,
             clock,
             load: Load::start(&endpoints, clock, seed, rate, sizes),
-            monitor: Monitor::start(seats, system, period, clock, &timeline),
+            monitor: Monitor::start(specs, system, period, clock, &timeline),
             timeline,
             history: History::default(),
             violations: Violations::default(),
             report: Report {
                 seed,
-                tier,
+                mode,
                 dir: dir.to_owned(),
                 seconds: 0.0,
                 writes: 0,
@@ -99,7 +100,7 @@ impl Trial {
                 failures: 0,
                 searched: 0,
                 writes_lost: 0,
-                stories: Counts::new(),
+                scenarios: Counts::new(),
                 faults: Counts::new(),
                 reached: Counts::new(),
                 latency_ms: [0.0; 2],
@@ -108,14 +109,14 @@ impl Trial {
                 violations: Vec::new(),
                 violation_count: 0,
             },
-            http: seats.iter().map(|seat| seat.http.clone()).collect(),
+            http: specs.iter().map(|spec| spec.http.clone()).collect(),
         })
     }
 
-    /// Records a violation, and what every node has to say for itself at this moment.
-    pub fn convict(&mut self, promise: Promise, story: &str) {
-        self.timeline.note(format!("BROKEN, \"{promise}\": {story}"));
-        self.violations.add(promise, self.clock.now(), story);
+    /// Records a violation, and puts every node's status at this moment on the timeline.
+    pub fn report_violation(&mut self, promise: Promise, description: &str) {
+        self.timeline.note(format!("BROKEN, \"{promise}\": {description}"));
+        self.violations.add(promise, self.clock.now(), description);
         for (node, address) in self.http.iter().enumerate() {
             let page = runtime().block_on(status_page(address, monitor::ASK_TIMEOUT));
             let page = page.as_deref().map_or("does not answer", str::trim);
@@ -128,11 +129,12 @@ impl Trial {
         self.load.progress().last_write_sent.iter().any(|&sent| sent > since)
     }
 
-    /// Why the cluster is not yet whole, if it is not. It is whole when every node has, after
-    /// `since`, acknowledged a write if any are sent, applied `revision`, and counted all as voters.
-    pub fn ailment(&self, since: Time, revision: i64) -> Option<String> {
+    /// Returns why the cluster has not fully recovered, if it has not. It has once every node has,
+    /// after `since`, acknowledged a write (if any are sent), applied `revision`, and counted all
+    /// nodes as voters.
+    pub fn unhealthy_reason(&self, since: Time, revision: i64) -> Option<String> {
         let last_write_sent = self.load.progress().last_write_sent;
-        let views = self.monitor.accounts().views.clone();
+        let views = self.monitor.reports().views.clone();
         let mut everyone: Vec<_> = views.iter().map(|view| (view.member, false)).collect();
         everyone.sort_unstable();
         views.iter().enumerate().find_map(|(node, view)| {
@@ -145,7 +147,7 @@ impl Trial {
             });
             let why = match detail.map_or("ready", Detail::condition) {
                 _ if view.at <= since => "does not say how it is",
-                "ready" if last_write_sent[node] <= since && !self.load.is_resting() => {
+                "ready" if last_write_sent[node] <= since && !self.load.is_paused() => {
                     "acknowledges no write"
                 }
                 "ready" if view.applied.cast_signed() < revision => "has not caught up",
@@ -166,13 +168,13 @@ impl Trial {
         self.report.seconds = self.clock.since(Time(0)).as_secs_f64();
         self.timeline.note("the load stops, and every key is read");
         let healthy = self.violations.count() == 0;
-        let patience = if healthy { SERVICE_LIMIT } else { Duration::from_secs(2) };
-        let reader = self.monitor.accounts().leader().unwrap_or(0);
+        let time_limit = if healthy { SERVICE_LIMIT } else { Duration::from_secs(2) };
+        let reader = self.monitor.reports().leader().unwrap_or(0);
         let local = (0..self.http.len()).map(|node| (node, true));
         let scans = std::thread::scope(|scope| {
             let load = &self.load;
             let scan =
-                |(node, local)| scope.spawn(move || (node, load.scan(node, local, patience)));
+                |(node, local)| scope.spawn(move || (node, load.scan(node, local, time_limit)));
             let scans: Vec<_> = [(reader, false)].into_iter().chain(local).map(scan).collect();
             scans.into_iter().map(|scan| scan.join().expect("a scan panicked")).collect::<Vec<_>>()
         });
@@ -180,50 +182,54 @@ impl Trial {
             if let Err(error) = scan
                 && healthy
             {
-                let story = format!("{} cannot be read at the end: {error}", node_name(node));
-                self.convict(Promise::Heals, &story);
+                let description = format!("{} cannot be read at the end: {error}", node_name(node));
+                self.report_violation(Promise::Heals, &description);
             }
         }
     }
 
-    /// Checks the history, and leaves the report and any evidence in the trial's directory.
+    /// Checks the history, and leaves the report and any evidence in the run's directory.
     pub fn conclude(mut self) -> anyhow::Result<Report> {
         let (recording, progress) = (self.load.finish(), self.load.progress());
         for (message, count) in &recording.errors {
             self.timeline.note(format!("{count} calls failed with: {message}"));
         }
-        let (end, is_tidemark) = (self.clock.now(), self.terms.system == System::Tidemark);
+        let (end, is_tidemark) = (self.clock.now(), self.settings.system == System::Tidemark);
         if let Some((at, error)) = recording.vague_error.filter(|_| is_tidemark) {
-            let story = format!("this does not say whether the write may have happened: {error}");
-            self.violations.add(Promise::HonestErrors, at, story);
+            let description =
+                format!("this does not say whether the write may have happened: {error}");
+            self.violations.add(Promise::HonestErrors, at, description);
         }
-        let offered = f64::from(self.terms.rate) * self.report.seconds;
+        let offered = f64::from(self.settings.rate) * self.report.seconds;
         if (progress.writes as f64) <= offered * WORK_SHARE_MIN {
-            let story =
+            let description =
                 format!("only {} of {offered:.0} writes were acknowledged", progress.writes);
-            self.violations.add(Promise::Conclusive, end, story);
+            self.violations.add(Promise::Conclusive, end, description);
         }
         // The watch is judged by the revisions that it went through, so a dead one would pass.
         if progress.events == 0 && progress.writes >= WATCHED_WRITES_MIN {
-            let story = format!("the watch showed none of {} writes", progress.writes);
-            self.violations.add(Promise::WholeWatch, end, story);
+            let description = format!("the watch showed none of {} writes", progress.writes);
+            self.violations.add(Promise::WholeWatch, end, description);
         }
 
-        (self.history.operations, self.history.watched) = (recording.operations, recording.watched);
-        let verdict = check(&self.history, REGISTERS);
-        self.violations.merge(verdict.violations);
-        let mut accounts = std::mem::take(&mut *self.monitor.accounts());
+        self.history.operations = recording.operations;
+        self.history.watched = recording.watched;
+        let findings = check(&self.history, REGISTERS);
+        self.violations.merge(findings.violations);
+        let mut reports = std::mem::take(&mut *self.monitor.reports());
         drop(self.monitor);
-        self.violations.merge(std::mem::take(&mut accounts.violations));
-        for (blackout, lost) in self.history.blackouts.iter().zip(&verdict.writes_lost) {
+        self.violations.merge(std::mem::take(&mut reports.violations));
+        for (blackout, lost) in self.history.blackouts.iter().zip(&findings.writes_lost) {
             let Some((first, last)) = lost.first().zip(lost.last()) else { continue };
-            let story = format!("the blackout took {} writes, from {first} to {last}", lost.len());
-            self.timeline.note(format!("at {}, {story}", blackout.at));
+            let description =
+                format!("the blackout took {} writes, from {first} to {last}", lost.len());
+            self.timeline.note(format!("at {}, {description}", blackout.at));
             let covers =
                 |loss: &PossibleLoss| loss.first_index <= *first && *last <= loss.last_index;
-            if !accounts.losses.iter().any(covers) {
-                let story = format!("{story}, but the nodes reported {:?}", accounts.losses);
-                self.violations.add(Promise::LossIsReported, blackout.at, story);
+            if !reports.losses.iter().any(covers) {
+                let description =
+                    format!("{description}, but the nodes reported {:?}", reports.losses);
+                self.violations.add(Promise::LossIsReported, blackout.at, description);
             }
         }
 
@@ -239,8 +245,8 @@ impl Trial {
             reads: progress.reads,
             events: progress.events,
             failures: progress.failures,
-            searched: verdict.searched as u64,
-            writes_lost: verdict.writes_lost.iter().map(|lost| lost.len() as u64).sum(),
+            searched: findings.searched as u64,
+            writes_lost: findings.writes_lost.iter().map(|lost| lost.len() as u64).sum(),
             latency_ms: write_latency_ms(&self.history.operations),
             stall_ms: longest_stall_ms(&self.history.operations),
             violations: violations.iter().map(Violation::to_string).collect(),
@@ -267,7 +273,8 @@ fn longest_stall_ms(operations: &[Operation]) -> f64 {
     times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0) as f64 / 1e3
 }
 
-/// The operations around the first violation, and all on the first key that one showed on.
+/// Lists the operations around the first violation, and all operations on the first key that showed
+/// one.
 fn evidence(history: &History, violations: &[Violation]) -> String {
     let key = violations.iter().find_map(|violation| violation.key);
     let relevant = history.operations.iter().filter(|operation| {

@@ -1,4 +1,4 @@
-//! Which request comes next. Each range of keys is there to show one kind of mistake.
+//! Chooses the next request. Each range of keys is there to expose one kind of mistake.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
@@ -8,22 +8,25 @@ use fastrand::Rng;
 use super::Sizes;
 use crate::history::{Answer, Key, Request};
 
-/// Fought over by swaps, deletes and transactions that are in flight together.
+/// Keys on which swaps, deletes and transactions race each other.
 const HOT: Range<Key> = 0..8;
-/// Quiet enough for porcupine, and never deleted.
+/// Keys that are never deleted, and get few enough requests for the porcupine linearizability
+/// checker.
 pub const REGISTERS: Range<Key> = HOT.end..256;
-/// Overwritten unseen, so that only their versions show a write that was lost or repeated.
+/// Keys that are overwritten without being read, so only their versions show a write that was lost
+/// or repeated.
 const RECYCLED: Range<Key> = REGISTERS.end..2048;
-/// Few enough for large values.
+/// The recycled keys that get large values. They are few, so that the state stays small.
 const CHURNED: Range<Key> = RECYCLED.start..RECYCLED.start + 256;
-/// Slots, each claimed by a few buyers at once. They are written once, so a loss stays visible.
+/// The first of the slots, each of which a few buyers claim at once. A slot is written only once,
+/// so a lost write stays visible.
 const SLOTS_START: Key = RECYCLED.end;
 
 /// Reads for each write.
 const READ_SHARE: f64 = 1.0 / 3.0;
 
 /// The seeded stream of requests.
-pub(super) struct Workload {
+pub(super) struct RequestStream {
     rng: Rng,
     registers: Range<Key>,
     next_slot: Key,
@@ -31,9 +34,9 @@ pub(super) struct Workload {
 }
 
 /// The last revision seen of each key that swaps are tried on, so that many of them succeed.
-pub(super) struct Sightings(Vec<AtomicI64>);
+pub(super) struct LastRevisions(Vec<AtomicI64>);
 
-impl Sightings {
+impl LastRevisions {
     pub(super) fn new() -> Self {
         Self((0..REGISTERS.end).map(|_| AtomicI64::new(0)).collect())
     }
@@ -49,7 +52,7 @@ impl Sightings {
     }
 }
 
-impl Workload {
+impl RequestStream {
     pub(super) fn new(seed: u64, writes_per_second: u32, sizes: Sizes) -> Self {
         // About twenty operations a second on each.
         let registers = (writes_per_second / 150).clamp(2, REGISTERS.len() as u32);
@@ -71,14 +74,15 @@ impl Workload {
         self.rng.usize(..nodes)
     }
 
-    pub(super) fn next(&mut self, sightings: &Sightings) -> Request {
+    pub(super) fn next(&mut self, last_revisions: &LastRevisions) -> Request {
         if self.rng.f64() < READ_SHARE / (1.0 + READ_SHARE) {
             return self.read();
         }
         let hot = self.rng.u32(HOT.start..HOT.end - 1);
         let register = self.rng.u32(self.registers.clone());
         match self.rng.u32(..100) {
-            // A few slots are left, so that every file of values keeps some that must be moved.
+            // A few slots are still claimed, so that every blob file keeps some live values that
+            // must be moved.
             4..48 | 52..76 if self.sizes == Sizes::Churn => {
                 Request::BlindPut(self.rng.u32(CHURNED))
             }
@@ -89,10 +93,10 @@ impl Workload {
             40..52 => Request::Swap(self.recent_slot(4), 0),
             52..76 => Request::BlindPut(self.rng.u32(RECYCLED)),
             76..82 => Request::Put(register),
-            82..86 => sightings.swap(register),
+            82..86 => last_revisions.swap(register),
             86..89 => Request::Put(hot),
             89..92 => Request::PutPair(hot),
-            92..96 => sightings.swap(hot),
+            92..96 => last_revisions.swap(hot),
             96..98 => Request::Swap(hot, 0),
             _ => Request::Delete(hot),
         }
@@ -106,7 +110,7 @@ impl Workload {
             38..55 => (self.rng.u32(RECYCLED), 1),
             55..72 => (self.recent_slot(64), 1),
             72..78 => (self.recent_slot(16), 8),
-            // Old slots come from files rather than from memory, which is where rot would show.
+            // Old slots come from files and not from memory, which is where corruption would show.
             _ => (self.recent_slot(Key::MAX), 1),
         };
         if self.rng.u32(..5) == 0 {

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::history::Clock;
 
-/// A file that every line is written to at once, so that a run that hangs has one too.
+/// A log file that is not buffered, so that it is complete even if the run hangs.
 #[derive(Clone)]
 pub struct Timeline {
     clock: Clock,
@@ -26,7 +26,7 @@ impl Timeline {
     pub fn note(&self, what: impl AsRef<str>) {
         let day = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
         let line = format!("{:>10} {}  {}\n", self.clock.now(), &day[11..23], what.as_ref());
-        // A full disk here must not turn into a verdict on the cluster.
+        // A full disk here must not be reported as a failure of the cluster.
         let _ = self.file.lock().write_all(line.as_bytes());
     }
 }

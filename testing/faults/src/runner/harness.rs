@@ -1,4 +1,4 @@
-//! The stage that stories are played on: a cluster on trial, and the means to wait on it.
+//! The harness that scenarios drive: a cluster under observation, and ways to wait on it.
 //!
 //! The faults themselves are in `machines`, `network` and `damage`.
 
@@ -10,37 +10,38 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use fastrand::Rng;
 
-use super::damage::Rot;
+use super::damage::Corruption;
 use super::inspection::Inspections;
 use crate::check::Promise;
 use crate::history::Time;
-use crate::trial::{RECOVERY_LIMIT, SERVICE_LIMIT, Terms, Trial};
+use crate::run::{RECOVERY_LIMIT, Run, RunSettings, SERVICE_LIMIT};
 use tidemark_cluster::{Cluster, ClusterSpec, Mode, System, node_name};
 use tidemark_harness::mount::Mount;
 use tidemark_harness::partitions::Partitions;
 
-/// Every story is written for five nodes.
+/// Every scenario is written for five nodes.
 pub const NODES: usize = 5;
 pub(super) const MAJORITY: usize = 3;
 pub(super) const ALL: [usize; NODES] = [0, 1, 2, 3, 4];
-/// What a flush takes on a mounted disk that is well.
-pub(super) const FLUSH_TIME: Duration = Duration::from_micros(500);
+/// How long an fsync takes on a healthy mounted disk.
+pub(super) const SYNC_TIME: Duration = Duration::from_micros(500);
 
-/// Ends a run after a violation has been recorded: what follows would only bury it.
+/// The error that ends a run once a violation has been recorded, since later failures would only
+/// bury it.
 #[derive(Debug)]
-pub(super) struct Convicted;
+pub(super) struct PromiseBroken;
 
-impl fmt::Display for Convicted {
+impl fmt::Display for PromiseBroken {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("a promise was broken")
     }
 }
 
-impl std::error::Error for Convicted {}
+impl std::error::Error for PromiseBroken {}
 
 /// What the runner has done to a node's process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Life {
+pub(super) enum ProcessState {
     Stopped,
     Running,
     /// Sent SIGSTOP, but not known to have stopped.
@@ -66,55 +67,55 @@ impl Drop for Machines {
     }
 }
 
-pub(super) struct Stage {
-    pub trial: Trial,
+pub(super) struct Harness {
+    pub run: Run,
     pub machines: Machines,
     pub rng: Rng,
-    pub lives: [Life; NODES],
+    pub process_states: [ProcessState; NODES],
     /// A node whose disk is failing may exit, and is restarted when all is healed.
     pub disk_is_bad: [bool; NODES],
-    /// Whether the disks only pretend to flush.
+    /// Whether the disks only pretend to sync.
     pub disks_lie: bool,
-    /// Since when a node has had no way to a majority.
+    /// For each node, the time since which it has been unable to reach a majority.
     pub isolated_since: [Option<Time>; NODES],
-    /// By node: the bits that were flipped in its state, repaired since or not.
-    pub state_rot: [Vec<Rot>; NODES],
-    /// By node: whether a bit was ever flipped in one of its segments.
-    pub log_rot: [bool; NODES],
+    /// For each node, the bits that were flipped in its state, repaired since or not.
+    pub state_corruption: [Vec<Corruption>; NODES],
+    /// For each node, whether a bit was ever flipped in one of its segments.
+    pub log_is_corrupt: [bool; NODES],
     pub inspections: Inspections,
 }
 
-impl Stage {
+impl Harness {
     /// Sets everything up, and starts the load but no node.
-    pub fn new(spec: ClusterSpec, terms: Terms, mounted: bool) -> Result<Self> {
-        let mut rng = Rng::with_seed(terms.seed);
+    pub fn new(spec: ClusterSpec, settings: RunSettings, mounted: bool) -> Result<Self> {
+        let mut rng = Rng::with_seed(settings.seed);
         let cluster = Cluster::new(spec)?;
         let mut mounts = Vec::new();
         for node in ALL.into_iter().filter(|_| mounted) {
             let mount = Mount::new(&cluster.spec().dir.join(node_name(node)), rng.u64(..))?;
-            mount.set_flush_time(FLUSH_TIME);
+            mount.set_sync_time(SYNC_TIME);
             mounts.push(mount);
         }
         Ok(Self {
-            trial: Trial::begin(terms, cluster.nodes(), &cluster.spec().dir)?,
+            run: Run::begin(settings, cluster.nodes(), &cluster.spec().dir)?,
             machines: Machines { partitions: Partitions::new(&cluster)?, cluster, mounts },
             rng,
-            lives: [Life::Stopped; NODES],
+            process_states: [ProcessState::Stopped; NODES],
             disk_is_bad: [false; NODES],
             disks_lie: false,
             isolated_since: [None; NODES],
-            state_rot: Default::default(),
-            log_rot: [false; NODES],
+            state_corruption: Default::default(),
+            log_is_corrupt: [false; NODES],
             inspections: Inspections::default(),
         })
     }
 
     pub fn is_strict(&self) -> bool {
-        self.trial.terms.tier == Mode::Strict
+        self.run.settings.mode == Mode::Strict
     }
 
     pub fn is_tidemark(&self) -> bool {
-        self.trial.terms.system == System::Tidemark
+        self.run.settings.system == System::Tidemark
     }
 
     pub fn is_mounted(&self) -> bool {
@@ -127,26 +128,26 @@ impl Stage {
 
     /// Counts a fault of this kind, and puts it on the timeline.
     pub fn record(&mut self, kind: &str, nodes: &[usize], detail: &str) {
-        *self.trial.report.faults.entry(kind.to_owned()).or_default() += 1;
-        self.trial.timeline.note(format!("  {kind}: {} {detail}", names(nodes)));
+        *self.run.report.faults.entry(kind.to_owned()).or_default() += 1;
+        self.run.timeline.note(format!("  {kind}: {} {detail}", names(nodes)));
     }
 
-    pub fn convict(&mut self, promise: Promise, story: &str) -> anyhow::Error {
-        self.trial.convict(promise, story);
-        Convicted.into()
+    pub fn report_violation(&mut self, promise: Promise, description: &str) -> anyhow::Error {
+        self.run.report_violation(promise, description);
+        PromiseBroken.into()
     }
 
-    /// All the nodes, the leader first and the others in a seeded order.
+    /// Returns all the nodes, with the leader first and the others in a seeded order.
     pub fn leader_first(&mut self) -> [usize; NODES] {
         let mut nodes = ALL;
         self.rng.shuffle(&mut nodes);
-        let leader = self.trial.monitor.accounts().leader();
+        let leader = self.run.monitor.reports().leader();
         nodes.sort_by_key(|&node| Some(node) != leader);
         nodes
     }
 
-    /// All the nodes in a seeded order, with the leader first at least half of the time.
-    pub fn cast(&mut self) -> [usize; NODES] {
+    /// Returns all the nodes in a seeded order, with the leader first at least half of the time.
+    pub fn shuffled_nodes(&mut self) -> [usize; NODES] {
         let mut nodes = self.leader_first();
         nodes.swap(0, self.rng.usize(..2 * NODES).saturating_sub(NODES));
         nodes
@@ -168,69 +169,75 @@ impl Stage {
             if is_done || left.is_zero() {
                 return Ok(is_done);
             }
-            // Prompt at first, for faults that must land at a moment; cheap in a long wait.
+            // Poll often at first, for faults that must land at a precise moment, and rarely in a
+            // long wait.
             let pause =
                 (start.elapsed() / 20).clamp(Duration::from_millis(2), Duration::from_millis(50));
             std::thread::sleep(pause.min(left));
         }
     }
 
-    /// The cluster must serve as it is now.
+    /// Requires the cluster to acknowledge a write, with the present faults still in force.
     pub fn expect_service(&mut self) -> Result<()> {
-        let since = self.trial.clock.now();
-        if !self.until(SERVICE_LIMIT, |stage| stage.trial.has_served(since))? {
-            let story = format!("a healthy majority acknowledged no write in {SERVICE_LIMIT:?}");
-            return Err(self.convict(Promise::Heals, &story));
+        let since = self.run.clock.now();
+        if !self.until(SERVICE_LIMIT, |harness| harness.run.has_served(since))? {
+            let description =
+                format!("a healthy majority acknowledged no write in {SERVICE_LIMIT:?}");
+            return Err(self.report_violation(Promise::Heals, &description));
         }
-        self.trial.timeline.note("  it serves");
+        self.run.timeline.note("  it serves");
         Ok(())
     }
 
     /// Stops the clients, and waits until every node has all that they wrote.
-    pub fn rest(&mut self) -> Result<()> {
-        self.trial.load.set_resting(true);
-        self.trial.load.settle();
-        self.trial.timeline.note("  the clients rest");
+    pub fn pause_clients(&mut self) -> Result<()> {
+        self.run.load.set_paused(true);
+        self.run.load.drain();
+        self.run.timeline.note("  the clients pause");
         self.heal().map(drop)
     }
 
     /// Lifts every fault. Every node must then catch up and vote again, unaided.
     pub fn heal(&mut self) -> Result<Duration> {
-        self.mend();
+        self.restore_network();
         for node in ALL {
-            self.cure_disk(node);
+            self.repair_disk(node);
         }
         self.resume(&ALL);
         self.start(&ALL)?;
-        let since = self.trial.clock.now();
-        let revision = self.trial.load.progress().revision;
-        self.until(RECOVERY_LIMIT, |stage| stage.trial.ailment(since, revision).is_none())?;
-        // Asked again, since a leader may be lost at any moment on a busy machine.
-        if self.trial.clock.since(since) >= RECOVERY_LIMIT
-            && let Some(ailment) = self.trial.ailment(since, revision)
+        let since = self.run.clock.now();
+        let revision = self.run.load.progress().revision;
+        self.until(RECOVERY_LIMIT, |harness| {
+            harness.run.unhealthy_reason(since, revision).is_none()
+        })?;
+        // The limit is checked too, since a healthy cluster may lose its leader at any moment on a
+        // busy machine.
+        if self.run.clock.since(since) >= RECOVERY_LIMIT
+            && let Some(unhealthy_reason) = self.run.unhealthy_reason(since, revision)
         {
-            let story = format!("{RECOVERY_LIMIT:?} after every fault was lifted, {ailment}");
-            return Err(self.convict(Promise::Heals, &story));
+            let description =
+                format!("{RECOVERY_LIMIT:?} after every fault was lifted, {unhealthy_reason}");
+            return Err(self.report_violation(Promise::Heals, &description));
         }
-        let progress = self.trial.load.progress();
+        let progress = self.run.load.progress();
         let (writes, revision) = (progress.writes, progress.revision);
-        self.trial.timeline.note(format!("  all is well: {writes} writes, revision {revision}"));
-        Ok(self.trial.clock.since(since))
+        self.run.timeline.note(format!("  all is well: {writes} writes, revision {revision}"));
+        Ok(self.run.clock.since(since))
     }
 
     pub fn check_exits(&mut self) -> Result<()> {
         for node in ALL {
             let Some(status) = self.machines.cluster.take_exit(node) else { continue };
-            self.lives[node] = Life::Stopped;
+            self.process_states[node] = ProcessState::Stopped;
             let output = self.output(node);
             let last_lines: Vec<_> = output.lines().rev().take(4).collect();
-            let last_words = last_lines.iter().rev().flat_map(|line| ["\n      ", line]);
-            let story = format!("{} ended with {status}:", node_name(node));
-            let story = story + &last_words.collect::<String>();
+            let excerpt = last_lines.iter().rev().flat_map(|line| ["\n      ", line]);
+            let description = format!("{} ended with {status}:", node_name(node));
+            let description = description + &excerpt.collect::<String>();
             if !self.disk_is_bad[node] {
-                return Err(self.convict(Promise::StaysUp, &story));
+                return Err(self.report_violation(Promise::StaysUp, &description));
             }
-            self.trial.timeline.note(format!("    {story}"));
+            self.run.timeline.note(format!("    {description}"));
         }
         Ok(())
     }

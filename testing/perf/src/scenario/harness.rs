@@ -1,4 +1,4 @@
-//! What a scenario's script works with: a fresh cluster, a load on it, and a place for results.
+//! What a scenario's script works with: fresh clusters, a load to put on them, and the results.
 
 use std::fs;
 use std::path::PathBuf;
@@ -22,10 +22,10 @@ const FLOOR_LENGTH_MAX: Duration = Duration::from_secs(5);
 /// The bounded key set holds as many keys as there are writes in this many seconds.
 const KEY_SET_SECONDS: u64 = 25;
 
-pub(super) struct Stage {
+pub(super) struct Harness {
     pub args: Args,
     pub results: Results,
-    /// The sizes and the rate of the loads from now on.
+    /// The workload of the measurements from now on.
     pub workload: Workload,
     pub rate: u64,
     /// Whether the next clusters get an emulated network even if no flag asks for one.
@@ -36,7 +36,7 @@ pub(super) struct Stage {
     clusters_made: usize,
 }
 
-impl Stage {
+impl Harness {
     pub(super) fn new(name: &'static str, args: &Args) -> Result<Self> {
         fs::create_dir_all(&args.data_dir)?;
         remove_dir_if_present(&args.out.join(name))?;
@@ -67,7 +67,7 @@ impl Stage {
         format!("--log-retain {} --segment-size {segment}", bytes.max(16 << 20))
     }
 
-    /// The flag for a load whose state levels off.
+    /// Returns the load's flag that bounds the number of keys, so that the state stops growing.
     pub(super) fn bounded_keys(&self) -> String {
         format!("--keys {}", (self.rate * KEY_SET_SECONDS).max(3000))
     }
@@ -88,12 +88,13 @@ impl Stage {
         Ok(floor)
     }
 
-    /// A node's flags: the scenario's, then the user's.
+    /// Returns a node's flags. The user's come after the scenario's, and so override them.
     pub(super) fn arguments(&self, flags: &str) -> Vec<String> {
         flags.split_whitespace().chain(self.args.serve.split_whitespace()).map(Into::into).collect()
     }
 
-    /// Five nodes that are not started yet. The last cluster, whose data goes, must be dropped.
+    /// Makes five nodes, and does not start them. This removes the data of the previous cluster,
+    /// which must have been dropped.
     pub(super) fn cluster(&mut self, flags: &str) -> Result<Nodes> {
         self.clear()?;
         // No cluster pays for what the one before it left to write.
@@ -110,7 +111,7 @@ impl Stage {
         Nodes::new(Cluster::new(spec)?, &self.args.network)
     }
 
-    /// Five nodes that are ready.
+    /// Starts five nodes, and waits until they are ready.
     pub(super) fn running_cluster(&mut self, flags: &str) -> Result<Nodes> {
         let mut nodes = self.cluster(flags)?;
         nodes.cluster.start_new()?;
@@ -135,8 +136,9 @@ impl Stage {
         ))?)?;
         nodes.start_meter();
         let bytes_before = nodes.network.as_ref().map(Network::bytes_sent);
-        // The plot of a script that failed is the most telling of all, so it is drawn first.
-        let outcome = script(nodes, &load).and_then(|()| nodes.look_after());
+        // A script's error is returned only after the plot is drawn, since that plot is the most
+        // useful of all.
+        let outcome = script(nodes, &load).and_then(|()| nodes.check_and_sample());
         load.stop();
         let bytes_after = nodes.network.as_ref().map(Network::bytes_sent);
         let report = load.finish()?;
@@ -167,7 +169,7 @@ impl Stage {
             report: report.clone(),
         };
         self.results.measurements.push(measurement);
-        report.ensure_right().and(outcome)?;
+        report.ensure_correct().and(outcome)?;
         Ok(report)
     }
 
@@ -182,7 +184,7 @@ impl Stage {
     }
 
     /// Measures for the usual time, while nothing happens to the nodes.
-    pub(super) fn measure_calm(
+    pub(super) fn measure_without_faults(
         &mut self,
         nodes: &mut Nodes,
         label: &str,
@@ -199,7 +201,7 @@ impl Stage {
         Ok(self.results.summary())
     }
 
-    /// Removes the last cluster's directory, but for the nodes' messages.
+    /// Removes the last cluster's directory, and keeps copies of the nodes' logs.
     fn clear(&self) -> Result<()> {
         let dir = self.dir.path().join("cluster");
         for entry in fs::read_dir(&dir).into_iter().flatten().flatten() {

@@ -1,4 +1,4 @@
-//! What one cluster's run came to, and the sum of many.
+//! The result of one cluster's run, and the summary of many.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -19,8 +19,9 @@ pub type Counts = BTreeMap<String, u64>;
 pub struct Report {
     /// The seed of its load and faults.
     pub seed: u64,
-    /// Its tier.
-    pub tier: Mode,
+    /// Its durability mode.
+    #[serde(rename = "tier")]
+    pub mode: Mode,
     /// Where its timeline and its nodes' output are.
     pub dir: PathBuf,
     /// How long it was under load.
@@ -33,26 +34,29 @@ pub struct Report {
     pub events: u64,
     /// Calls that ended without an answer.
     pub failures: u64,
-    /// Operations that porcupine put in order.
+    /// The number of operations for which porcupine found a linearizable order.
     pub searched: u64,
-    /// Acknowledged writes that blackouts took, as the relaxed tier allows.
+    /// Acknowledged writes that blackouts took, as the relaxed mode allows.
     pub writes_lost: u64,
-    /// Stories that were played to their end.
-    pub stories: Counts,
+    /// Scenarios that were played to their end.
+    #[serde(rename = "stories")]
+    pub scenarios: Counts,
     /// Faults by kind.
     pub faults: Counts,
-    /// What the mounted disks saw happen to files of values.
+    /// How often each event in the life of a blob file happened on the mounted disks.
     #[serde(default)]
     pub reached: Counts,
-    /// The median and the 99th percentile of acknowledged writes, faults and all.
+    /// The median and the 99th percentile of the latency of acknowledged writes, including those
+    /// during faults.
     pub latency_ms: [f64; 2],
     /// The longest time between two acknowledged writes, times without a majority included.
     pub stall_ms: f64,
-    /// From each healing until every node had caught up and was voting.
+    /// For each time that the faults were lifted, how long it took until every node had caught up
+    /// and was voting.
     pub recoveries_ms: Vec<f64>,
     /// The first few violations of each promise.
     pub violations: Vec<String>,
-    /// How many there were in all.
+    /// The number of violations in all.
     pub violation_count: usize,
 }
 
@@ -72,9 +76,9 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seed, tier, seconds, writes, reads, .. } = self;
+        let Self { seed, mode, seconds, writes, reads, .. } = self;
         let faults: u64 = self.faults.values().sum();
-        write!(f, "seed {seed}, {tier}: {seconds:.0} s, {writes} writes, {reads} reads, ")?;
+        write!(f, "seed {seed}, {mode}: {seconds:.0} s, {writes} writes, {reads} reads, ")?;
         if self.violation_count == 0 {
             return write!(f, "{faults} faults: every promise kept");
         }
@@ -97,7 +101,7 @@ impl Summary<'_> {
         let mut rows: BTreeMap<&str, [u64; 2]> = BTreeMap::new();
         for report in self.0 {
             for (name, count) in counts(report) {
-                rows.entry(name).or_default()[report.tier as usize] += count;
+                rows.entry(name).or_default()[report.mode as usize] += count;
             }
         }
         if !rows.is_empty() {
@@ -109,7 +113,7 @@ impl Summary<'_> {
 
 impl fmt::Display for Summary<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.table(f, "stories", |report| &report.stories)?;
+        self.table(f, "scenarios", |report| &report.scenarios)?;
         self.table(f, "faults", |report| &report.faults)?;
         self.table(f, "reached", |report| &report.reached)?;
         let reports = || self.0.iter();

@@ -1,5 +1,7 @@
-//! A machine that runs nodes: it keeps each of them as the plan says, and notes what they do
-//! unasked. Every start of a keeper counts as a boot, so the runtime directories begin empty.
+//! A machine that runs nodes. It starts, pauses and kills them as the plan says, and records when
+//! one exits by itself.
+//!
+//! Every start of this command counts as a boot, so the runtime directories begin empty.
 
 use std::fs::{self, File};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -10,21 +12,21 @@ use anyhow::Result;
 use rustix::process::Signal;
 
 use super::journal::{Event, Journal};
-use super::plan::{Order, Plan};
+use super::plan::{DesiredState, Plan};
 use crate::runner::{inspection, node_arguments};
 use tidemark_cluster::{NodeSpec, Process, System, remove_dir_if_present, runtime_root};
 
 const TICK: Duration = Duration::from_millis(20);
 /// A node that exits by itself is left down this long, so that it cannot flood the journal.
-const RESPITE: Duration = Duration::from_secs(5);
+const RESTART_DELAY: Duration = Duration::from_secs(5);
 const BLOCK_ENTRIES: u64 = 256;
 
 struct Node {
     cluster: usize,
     number: usize,
-    seat: NodeSpec,
+    spec: NodeSpec,
     process: Option<Process>,
-    doing: Order,
+    current: DesiredState,
     down_until: Duration,
 }
 
@@ -36,19 +38,19 @@ pub(super) fn run(plan: &Plan<'_>) -> Result<()> {
     data_dir.ancestors().try_for_each(|dir| File::open(dir)?.sync_all())?;
 
     let mut nodes = Vec::new();
-    for (cluster, number) in plan.nodes_kept() {
-        let mut seat = plan.seat(cluster, number, runtime_root.path());
-        if let Some(listen) = &plan.args.spread.listen {
-            for address in [&mut seat.client, &mut seat.peer, &mut seat.http] {
+    for (cluster, number) in plan.nodes_hosted() {
+        let mut spec = plan.spec(cluster, number, runtime_root.path());
+        if let Some(listen) = &plan.args.host_flags.listen {
+            for address in [&mut spec.client, &mut spec.peer, &mut spec.http] {
                 address.replace_range(..address.rfind(':').unwrap_or(0), listen);
             }
         }
-        let (doing, down_until) = (Order::BeDead, Duration::ZERO);
-        nodes.push(Node { cluster, number, seat, process: None, doing, down_until });
+        let (current, down_until) = (DesiredState::Stopped, Duration::ZERO);
+        nodes.push(Node { cluster, number, spec, process: None, current, down_until });
     }
-    eprintln!("keeping {} nodes", nodes.len());
-    while plan.elapsed() < plan.faults_end() + plan.settle_time() {
-        nodes.iter_mut().try_for_each(|node| node.keep(plan, &mut journal))?;
+    eprintln!("running {} nodes", nodes.len());
+    while plan.elapsed() < plan.faults_end() + plan.wind_down_time() {
+        nodes.iter_mut().try_for_each(|node| node.reconcile(plan, &mut journal))?;
         std::thread::sleep(TICK);
     }
     for node in &mut nodes {
@@ -60,56 +62,58 @@ pub(super) fn run(plan: &Plan<'_>) -> Result<()> {
 }
 
 impl Node {
-    fn keep(&mut self, plan: &Plan<'_>, journal: &mut Journal) -> Result<()> {
+    fn reconcile(&mut self, plan: &Plan<'_>, journal: &mut Journal) -> Result<()> {
         let (cluster, now) = (self.cluster, plan.elapsed());
         let fault = |kind: &str| Event::Fault { cluster, kind: kind.to_owned() };
         if let Some(status) = self.process.as_mut().and_then(Process::exit_status) {
-            (self.process, self.doing) = (None, Order::BeDead);
+            self.process = None;
+            self.current = DesiredState::Stopped;
             if status.signal() == Some(Signal::KILL.as_raw()) {
                 journal.add(&fault("kill, from outside"))?;
             } else {
-                let story = format!("{} ended with {status} at {now:.1?}", self.seat.name);
-                journal.add(&Event::Violation { cluster, story })?;
-                self.down_until = now + RESPITE;
+                let description = format!("{} ended with {status} at {now:.1?}", self.spec.name);
+                journal.add(&Event::Violation { cluster, description })?;
+                self.down_until = now + RESTART_DELAY;
             }
         }
-        let order = plan.order(cluster, self.number, now);
-        if order == self.doing || now < self.down_until {
+        let desired = plan.desired_state(cluster, self.number, now);
+        if desired == self.current || now < self.down_until {
             return Ok(());
         }
-        match (order, &mut self.process) {
-            (Order::BeDead, process) => {
+        match (desired, &mut self.process) {
+            (DesiredState::Stopped, process) => {
                 *process = None;
                 journal.add(&fault("kill"))?;
             }
-            (Order::BePaused, Some(process)) => {
+            (DesiredState::Paused, Some(process)) => {
                 process.signal(Signal::STOP);
                 journal.add(&fault("pause"))?;
             }
-            (Order::BePaused, None) => return Ok(()),
-            (Order::Run, Some(process)) => process.signal(Signal::CONT),
-            (Order::Run, None) => {
-                let (args, seat) = (plan.args, &self.seat);
-                seat.runtime_dir.iter().try_for_each(fs::create_dir_all)?;
-                let mut command = seat.command(System::Tidemark, &args.binary());
-                command.arg(format!("--durability={}", args.terms(cluster).tier));
+            (DesiredState::Paused, None) => return Ok(()),
+            (DesiredState::Running, Some(process)) => process.signal(Signal::CONT),
+            (DesiredState::Running, None) => {
+                let (args, spec) = (plan.args, &self.spec);
+                spec.runtime_dir.iter().try_for_each(fs::create_dir_all)?;
+                let mut command = spec.command(System::Tidemark, &args.binary());
+                command.arg(format!("--durability={}", args.settings(cluster).mode));
                 command.args(node_arguments(args.rate));
-                self.process = Some(Process::spawn(command, &seat.log_path)?);
+                self.process = Some(Process::spawn(command, &spec.log_path)?);
             }
         }
-        self.doing = order;
+        self.current = desired;
         Ok(())
     }
 
-    /// The load stopped long ago, so every entry is committed and must be the same on all five.
+    /// Records the node's entries for comparison. The load stopped long ago, so every entry is
+    /// committed and must be the same on all five nodes.
     fn examine(&self, plan: &Plan<'_>, journal: &mut Journal) -> Result<()> {
         let cluster = self.cluster;
         let violation =
-            |what| Event::Violation { cluster, story: format!("{} {what}", self.seat.name) };
-        if String::from_utf8_lossy(&fs::read(&self.seat.log_path)?).contains("panicked at") {
+            |what| Event::Violation { cluster, description: format!("{} {what}", self.spec.name) };
+        if String::from_utf8_lossy(&fs::read(&self.spec.log_path)?).contains("panicked at") {
             journal.add(&violation("panicked".to_owned()))?;
         }
-        let entries = match inspection::entries(&plan.args.binary(), &self.seat.data_dir) {
+        let entries = match inspection::entries(&plan.args.binary(), &self.spec.data_dir) {
             Ok(entries) => entries,
             Err(error) => return journal.add(&violation(format!("{error:#}"))),
         };

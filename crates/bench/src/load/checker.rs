@@ -1,13 +1,14 @@
-//! What the answers so far imply, and the check of each new answer against that.
+//! Checks each answer, as it arrives, against what the earlier answers imply.
 //!
 //! - Whatever any answer showed before a request was sent, that request sees, or something newer.
-//! - A write's revision is above every revision shown before it was sent, and is its own.
-//! - A slot has one holder, and a refused claim names another.
+//! - A write's revision is unique, and above every revision that was shown before it was sent.
+//! - A slot has one holder, and a refused claim names a different holder.
 //! - A value is byte for byte what was written to that key, at the revision that was acknowledged.
 //! - A write that was reported as not applied is never seen.
 //!
-//! Memory is bounded, so the book forgets: it knows of each key whether it exists, but the revision
-//! and the writer only of the newest keys. Forgetting can hide a wrong answer, never invent one.
+//! The checker's memory is bounded. It knows of each key whether it exists, but it knows the
+//! revision and the writer only of the newest keys. Forgetting can hide a wrong answer, but it can
+//! never make a right answer look wrong.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::SeqCst};
@@ -24,7 +25,7 @@ const EXISTENCE_BITS_MAX: u64 = 1 << 28;
 
 /// Why an answer cannot be right.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Wrong {
+pub(super) enum WrongAnswer {
     RevisionWentBack,
     RevisionGivenTwice,
     RevisionDiffersFromAcknowledged,
@@ -38,9 +39,9 @@ pub(super) enum Wrong {
     KeysNotAskedFor,
 }
 
-pub(super) struct Book {
+pub(super) struct OnlineChecker {
     keys: Arc<KeySpace>,
-    classes: [ClassBook; Class::ALL.len()],
+    classes: [ClassRecord; Class::ALL.len()],
     revision_shown: AtomicI64,
     /// Recently acknowledged revisions, and the ids of writes reported as not applied. Each is
     /// kept at its own number modulo the length, until another takes its place.
@@ -48,7 +49,7 @@ pub(super) struct Book {
     writes_refused: Vec<AtomicU64>,
 }
 
-struct ClassBook {
+struct ClassRecord {
     exists: Vec<AtomicU64>,
     newest: Vec<Mutex<Row>>,
 }
@@ -73,17 +74,17 @@ fn table<T: Default>(rows: usize) -> Vec<T> {
     std::iter::repeat_with(T::default).take(rows).collect()
 }
 
-fn require(holds: bool, otherwise: Wrong) -> Result<(), Wrong> {
+fn require(holds: bool, otherwise: WrongAnswer) -> Result<(), WrongAnswer> {
     if holds { Ok(()) } else { Err(otherwise) }
 }
 
-impl Book {
-    /// A book with room for the existence of `writes` keys of a class.
+impl OnlineChecker {
+    /// Makes a checker that can remember the existence of `writes` keys in each class.
     pub(super) fn new(keys: Arc<KeySpace>, writes: u64) -> Self {
         let class = |class| {
             let bits = if class == Class::Cold { 0 } else { writes.max(keys.count(class)) };
             let words = bits.min(EXISTENCE_BITS_MAX).div_ceil(64) as usize;
-            ClassBook { exists: table(words), newest: table(ROWS) }
+            ClassRecord { exists: table(words), newest: table(ROWS) }
         };
         Self {
             classes: Class::ALL.map(class),
@@ -99,7 +100,7 @@ impl Book {
             || self.existence_bit(key).is_some_and(|(word, bit)| word.load(SeqCst) & bit != 0)
     }
 
-    /// Call this before sending a request for `key`.
+    /// Returns what is known now. Call this before sending a request for `key`.
     pub(super) fn known(&self, key: Key) -> Known {
         let row = *self.row(key).lock();
         Known {
@@ -120,16 +121,16 @@ impl Book {
         request: Request,
         known: Known,
         answer: &Answer,
-    ) -> Result<(), Wrong> {
+    ) -> Result<(), WrongAnswer> {
         let (key, revision) = (request.key(), answer.header.revision);
         let must_exist = known.key_exists && !self.keys.may_be_released(key);
         let Some(found) = &answer.found else {
             let write = request.write().expect("a read's answer has a list of keys");
-            require(!(must_exist && key.class == Class::Slot), Wrong::SlotSoldTwice)?;
-            require(revision > known.revision, Wrong::RevisionWentBack)?;
+            require(!(must_exist && key.class == Class::Slot), WrongAnswer::SlotSoldTwice)?;
+            require(revision > known.revision, WrongAnswer::RevisionWentBack)?;
             let before = self.revisions_given[revision as usize % ROWS].swap(revision, SeqCst);
-            require(before != revision, Wrong::RevisionGivenTwice)?;
-            return self.witness(key, revision, write);
+            require(before != revision, WrongAnswer::RevisionGivenTwice)?;
+            return self.observe(key, revision, write);
         };
 
         let name = self.keys.name(key);
@@ -141,38 +142,41 @@ impl Book {
         } else {
             found.len() == usize::from(own.is_some())
         };
-        require(asked_for, Wrong::KeysNotAskedFor)?;
-        require(own.is_some() || !must_exist, Wrong::KeyLost)?;
-        require(own.is_none_or(|own| own.mod_revision >= known.key_revision), Wrong::StaleValue)?;
+        require(asked_for, WrongAnswer::KeysNotAskedFor)?;
+        require(own.is_some() || !must_exist, WrongAnswer::KeyLost)?;
+        require(
+            own.is_none_or(|own| own.mod_revision >= known.key_revision),
+            WrongAnswer::StaleValue,
+        )?;
         // A cluster that was never written to may be at revision 0 or 1.
-        require(revision.max(1) >= known.revision, Wrong::RevisionWentBack)?;
+        require(revision.max(1) >= known.revision, WrongAnswer::RevisionWentBack)?;
         if let Request::Claim(_, write) = request {
-            require(own.is_some(), Wrong::ClaimRefusedWithoutRival)?;
+            require(own.is_some(), WrongAnswer::ClaimRefusedWithoutRival)?;
             self.refused(write);
         }
         found.iter().try_for_each(|pair| self.check_pair(pair, revision))
     }
 
-    fn check_pair(&self, pair: &KeyValue, header_revision: i64) -> Result<(), Wrong> {
-        let write = Write::of(&pair.key, &pair.value).ok_or(Wrong::DamagedValue)?;
-        require(pair.mod_revision <= header_revision, Wrong::ValueNewerThanHeader)?;
+    fn check_pair(&self, pair: &KeyValue, header_revision: i64) -> Result<(), WrongAnswer> {
+        let write = Write::of(&pair.key, &pair.value).ok_or(WrongAnswer::DamagedValue)?;
+        require(pair.mod_revision <= header_revision, WrongAnswer::ValueNewerThanHeader)?;
         let refused = self.writes_refused[write.id as usize % ROWS].load(SeqCst) == write.id;
-        require(!refused, Wrong::RefusedWriteApplied)?;
+        require(!refused, WrongAnswer::RefusedWriteApplied)?;
         let Some(key) = self.keys.parse(&pair.key) else { return Ok(()) };
-        require(key.class != Class::Slot || pair.version == 1, Wrong::SlotSoldTwice)?;
-        self.witness(key, pair.mod_revision, write)
+        require(key.class != Class::Slot || pair.version == 1, WrongAnswer::SlotSoldTwice)?;
+        self.observe(key, pair.mod_revision, write)
     }
 
     /// Learns that `key` held this write at this revision.
-    fn witness(&self, key: Key, revision: i64, write: Write) -> Result<(), Wrong> {
+    fn observe(&self, key: Key, revision: i64, write: Write) -> Result<(), WrongAnswer> {
         let mut row = self.row(key).lock();
         if row.number == key.number && row.revision != 0 {
             if row.write_id == write.id {
-                require(row.revision == revision, Wrong::RevisionDiffersFromAcknowledged)?;
+                require(row.revision == revision, WrongAnswer::RevisionDiffersFromAcknowledged)?;
             } else {
                 let may_change = key.class != Class::Slot || self.keys.may_be_released(key);
-                require(may_change, Wrong::SlotSoldTwice)?;
-                require(row.revision != revision, Wrong::RevisionGivenTwice)?;
+                require(may_change, WrongAnswer::SlotSoldTwice)?;
+                require(row.revision != revision, WrongAnswer::RevisionGivenTwice)?;
             }
         }
         if (key.number, revision) > (row.number, row.revision) {

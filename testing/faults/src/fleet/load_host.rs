@@ -1,4 +1,5 @@
-//! A machine that sends load to some of the clusters, and judges each by what its clients saw.
+//! A driver, which is a machine that sends load to some of the clusters and judges each by what its
+//! clients saw.
 
 use std::path::Path;
 use std::thread::sleep;
@@ -11,8 +12,8 @@ use super::plan::Plan;
 use crate::check::Promise;
 use crate::history::Blackout;
 use crate::load::CALL_TIMEOUT;
+use crate::run::{Report, Run};
 use crate::runner::NODES;
-use crate::trial::{Report, Trial};
 use tidemark_cluster::{Init, Mode};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -22,7 +23,8 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
 pub(super) fn run(plan: &Plan<'_>) -> Result<()> {
     let mut journal = Journal::open(plan)?;
-    // They run beside the load if the nodes are late. A cluster that never forms fails its trial.
+    // The inits run beside the load if the nodes are late. A cluster that never forms fails its
+    // run.
     let _inits: Vec<_> = plan.clusters_driven().map(|it| init(plan, it)).collect::<Result<_>>()?;
     while plan.elapsed().is_zero() {
         sleep(TICK);
@@ -42,47 +44,51 @@ pub(super) fn run(plan: &Plan<'_>) -> Result<()> {
 }
 
 fn init(plan: &Plan<'_>, cluster: usize) -> Result<Init> {
-    let client = |node| plan.seat(cluster, node, Path::new("")).client;
+    let client = |node| plan.spec(cluster, node, Path::new("")).client;
     let endpoints: Vec<_> = (0..NODES).map(client).collect();
     Init::spawn(&plan.args.binary(), &endpoints, "", &plan.args.cluster_dir(cluster))
 }
 
 fn drive(plan: &Plan<'_>, cluster: usize) -> Result<Report> {
-    let terms = plan.args.terms(cluster);
-    let seats: Vec<_> = (0..NODES).map(|node| plan.seat(cluster, node, Path::new(""))).collect();
-    let mut trial = Trial::begin(terms, &seats, &plan.args.cluster_dir(cluster))?;
-    trial.timeline.note(format!("the nodes are at {}", seats[0].members.join(" ")));
-    let may_lose = plan.args.spread.blackouts && terms.tier == Mode::Relaxed;
+    let settings = plan.args.settings(cluster);
+    let specs: Vec<_> = (0..NODES).map(|node| plan.spec(cluster, node, Path::new(""))).collect();
+    let mut run = Run::begin(settings, &specs, &plan.args.cluster_dir(cluster))?;
+    run.timeline.note(format!("the nodes are at {}", specs[0].members.join(" ")));
+    let may_lose = plan.args.host_flags.blackouts && settings.mode == Mode::Relaxed;
     let shows_progress = plan.clusters_driven().next() == Some(cluster);
 
-    let (mut writes, mut last_write, mut last_shown) = (0, None, trial.clock.now());
+    let (mut writes, mut last_write, mut last_shown) = (0, None, run.clock.now());
     while plan.elapsed() < plan.faults_end() {
         sleep(TICK);
-        let (progress, now) = (trial.load.progress(), trial.clock.now());
+        let (progress, now) = (run.load.progress(), run.clock.now());
         if progress.writes > writes {
-            (writes, last_write) = (progress.writes, Some(now));
+            writes = progress.writes;
+            last_write = Some(now);
         }
-        if last_write.take_if(|at| trial.clock.since(*at) > BLACKOUT_SILENCE).is_some() {
-            let tidemark = trial.monitor.accounts().tidemark;
-            trial.timeline.note(format!("no write for {BLACKOUT_SILENCE:?}; tidemark {tidemark}"));
-            trial.history.blackouts.extend(may_lose.then_some(Blackout { at: now, tidemark }));
+        if last_write.take_if(|at| run.clock.since(*at) > BLACKOUT_SILENCE).is_some() {
+            let tidemark = run.monitor.reports().tidemark;
+            run.timeline.note(format!("no write for {BLACKOUT_SILENCE:?}; tidemark {tidemark}"));
+            run.history.blackouts.extend(may_lose.then_some(Blackout { at: now, tidemark }));
         }
-        if shows_progress && trial.clock.since(last_shown) > PROGRESS_EVERY {
+        if shows_progress && run.clock.since(last_shown) > PROGRESS_EVERY {
             eprintln!("[{:>4} s] cluster {cluster}: {writes} writes", plan.elapsed().as_secs());
             last_shown = now;
         }
     }
 
-    let (since, revision) = (trial.clock.now(), trial.load.progress().revision);
+    let (since, revision) = (run.clock.now(), run.load.progress().revision);
     let limit = plan.heal_time();
-    while let Some(ailment) = trial.ailment(since, revision) {
-        if trial.clock.since(since) > limit {
-            trial.convict(Promise::Heals, &format!("{limit:?} after the faults ended, {ailment}"));
+    while let Some(unhealthy_reason) = run.unhealthy_reason(since, revision) {
+        if run.clock.since(since) > limit {
+            run.report_violation(
+                Promise::Heals,
+                &format!("{limit:?} after the faults ended, {unhealthy_reason}"),
+            );
             break;
         }
         sleep(TICK);
     }
-    trial.report.recoveries_ms.push(trial.clock.since(since).as_secs_f64() * 1e3);
-    trial.read_everything();
-    trial.conclude()
+    run.report.recoveries_ms.push(run.clock.since(since).as_secs_f64() * 1e3);
+    run.read_everything();
+    run.conclude()
 }

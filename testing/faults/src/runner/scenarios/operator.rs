@@ -1,0 +1,227 @@
+//! Scenarios in which an operator changes the cluster under load, or follows the runbook.
+
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::Result;
+use prost::Message;
+use tidemark_etcd::{Client, method, pb};
+
+use crate::check::Promise;
+use crate::load::CALL_TIMEOUT;
+use crate::run::SERVICE_LIMIT;
+use crate::runner::damage::{Backup, Damage};
+use crate::runner::harness::{ALL, Harness, MAJORITY, NODES};
+use tidemark_cluster::node_name;
+use tidemark_harness::runtime::runtime;
+
+/// Leadership is passed round, and a successor may be killed as it takes over.
+pub(super) fn hand_over(harness: &mut Harness) -> Result<()> {
+    for round in 0..6 {
+        let [leader, successor, ..] = harness.leader_first();
+        let target_id = harness.run.monitor.reports().views[successor].member;
+        call_node(harness, leader, method::MOVE_LEADER, &pb::MoveLeaderRequest { target_id });
+        harness.record("leadership moved", &[leader, successor], "");
+        if round % 2 == 1 {
+            harness.kill(&[successor])?;
+            harness.start(&[successor])?;
+        }
+        harness.wait(0..300)?;
+    }
+    Ok(())
+}
+
+/// A member is removed, and added again with an empty disk, while another is killed.
+pub(super) fn remove_and_add(harness: &mut Harness) -> Result<()> {
+    let [node, bystander, asked, ..] = harness.shuffled_nodes();
+    let id = harness.run.monitor.reports().views[node].member;
+    harness.record("member removed", &[node], "");
+    retry_until_applied(
+        harness,
+        asked,
+        method::MEMBER_REMOVE,
+        &pb::MemberRemoveRequest { id },
+        NODES - 1,
+    )?;
+    harness.kill(&[bystander])?;
+    harness.expect_service()?;
+    harness.kill(&[node])?;
+    harness.damage(node, Damage::EmptyDisk, &Backup::default())?;
+    harness.start(&[bystander])?;
+
+    let peer_urls = vec![format!("http://{}", harness.machines.cluster.nodes()[node].peer)];
+    let add = pb::MemberAddRequest { peer_urls, is_learner: false };
+    harness.inspections.seat_was_vacant[node] = true;
+    retry_until_applied(harness, asked, method::MEMBER_ADD, &add, NODES)
+}
+
+/// A member is removed by mistake and added again, while it keeps running on the same disk.
+pub(super) fn remove_and_add_back(harness: &mut Harness) -> Result<()> {
+    let [node, asked, ..] = harness.shuffled_nodes();
+    let id = harness.run.monitor.reports().views[node].member;
+    harness.record("member removed", &[node], "");
+    retry_until_applied(
+        harness,
+        asked,
+        method::MEMBER_REMOVE,
+        &pb::MemberRemoveRequest { id },
+        NODES - 1,
+    )?;
+    harness.wait(0..1000)?;
+    // It comes back under a new id, which has cast none of the old one's votes.
+    harness.forget_reports(node);
+    harness.inspections.seat_was_vacant[node] = true;
+    let peer_urls = vec![format!("http://{}", harness.machines.cluster.nodes()[node].peer)];
+    let add = pb::MemberAddRequest { peer_urls, is_learner: false };
+    retry_until_applied(harness, asked, method::MEMBER_ADD, &add, NODES)
+}
+
+/// A majority's disks are emptied, and the cluster must wait. The operator then goes on from a
+/// survivor. It had every write, so none may be lost, and no revision used again.
+pub(super) fn accept_loss(harness: &mut Harness) -> Result<()> {
+    let nodes = harness.shuffled_nodes();
+    let (emptied, survivor) = (&nodes[..MAJORITY], nodes[MAJORITY]);
+    harness.await_scrub(survivor)?;
+    harness.pause_clients()?;
+    harness.kill(emptied)?;
+    emptied
+        .iter()
+        .try_for_each(|&node| harness.damage(node, Damage::EmptyDisk, &Backup::default()))?;
+    expect_no_service(harness, emptied)?;
+
+    // After a kill the recovery has to apply the log, and corruption there would rightly stop it
+    // short. So a node whose log may be corrupt is shut down cleanly, which takes a snapshot.
+    if harness.log_is_corrupt[survivor] {
+        harness.terminate(survivor)?;
+    } else {
+        harness.kill(&[survivor])?;
+    }
+    recover(harness, survivor, "--accept-loss")?;
+    // Every disk is about to be discarded or to get a new id.
+    harness.kill(&ALL)?;
+    for node in ALL {
+        harness.forget_reports(node);
+        harness.inspections.seat_was_vacant[node] = node != survivor;
+    }
+    harness.heal()?;
+    harness.excuse_last_election();
+    Ok(())
+}
+
+/// A node is recovered during an outage that then ends by itself. The cluster must keep every write,
+/// while that node runs beside it and the others fail, until the operator makes the node rejoin.
+pub(super) fn stale_recovery(harness: &mut Harness) -> Result<()> {
+    let [stale, others @ ..] = harness.shuffled_nodes();
+    harness.await_scrub(stale)?;
+    // As in `accept_loss`, a shutdown spares the recovery a log that may have corruption.
+    if harness.log_is_corrupt[stale] {
+        harness.terminate(stale)?;
+    }
+    harness.kill(&ALL)?;
+    recover(harness, stale, "--accept-loss")?;
+    harness.forget_reports(stale);
+    harness.run.monitor.ignore_reports(stale);
+    harness.start(&others)?;
+    harness.expect_service()?;
+
+    harness.start(&[stale])?;
+    harness.wait(0..3000)?;
+    // One at a time, so that each hears the recovered node while the cluster has no majority.
+    harness.kill(&others)?;
+    for node in others {
+        harness.start(&[node])?;
+        harness.wait(0..2000)?;
+    }
+    harness.expect_service()?;
+    harness.kill(&others[..1])?;
+    harness.damage(others[0], Damage::EmptyDisk, &Backup::default())?;
+    harness.start(&others[..1])?;
+    harness.wait(0..3000)?;
+    harness.expect_service()?;
+
+    harness.kill(&[stale])?;
+    recover(harness, stale, "--rejoin")?;
+    harness.forget_reports(stale);
+    Ok(())
+}
+
+/// Every directory is moved, so all look like old copies. The operator adopts them, and nothing
+/// is lost.
+pub(super) fn adopt(harness: &mut Harness) -> Result<()> {
+    harness.kill(&ALL)?;
+    for node in ALL {
+        let backup = harness.back_up(node)?;
+        harness.damage(node, Damage::Moved, &backup)?;
+        harness.forget_reports(node);
+    }
+    if harness.rng.bool() {
+        expect_no_service(harness, &ALL)?;
+        harness.kill(&ALL)?;
+    }
+    ALL.into_iter().try_for_each(|node| recover(harness, node, "--adopt"))
+}
+
+/// Starts these nodes under load, and requires that the cluster still acknowledges no write.
+pub(super) fn expect_no_service(harness: &mut Harness, nodes: &[usize]) -> Result<()> {
+    let since = harness.run.clock.now();
+    harness.run.load.set_paused(false);
+    harness.start(nodes)?;
+    if harness.until(Duration::from_secs(2), |harness| harness.run.has_served(since))? {
+        let description =
+            "a write was acknowledged although a majority's disks are empty or copies";
+        return Err(harness.report_violation(Promise::NoAnswerAlone, description));
+    }
+    Ok(())
+}
+
+fn recover(harness: &mut Harness, node: usize, flag: &str) -> Result<()> {
+    let cluster = &harness.machines.cluster;
+    let spec = &cluster.nodes()[node];
+    let mut command = Command::new(&cluster.spec().binary);
+    command.arg("recover").arg(&spec.data_dir).arg("--runtime-dir").arg(cluster.runtime_dir(node));
+    let output = command.arg(flag).output()?;
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).replace('\n', " ");
+    harness.record(&format!("recover {flag}"), &[node], &said);
+    if !output.status.success() {
+        let description = format!("recover {flag} on {} failed: {said}", node_name(node));
+        return Err(harness.report_violation(Promise::Heals, &description));
+    }
+    Ok(())
+}
+
+/// Makes a call until `node` knows of this many members. An answer alone would not do: the
+/// change may have happened although the call failed.
+fn retry_until_applied(
+    harness: &mut Harness,
+    node: usize,
+    path: &'static str,
+    request: &impl Message,
+    members: usize,
+) -> Result<()> {
+    let since = harness.run.clock.now();
+    let is_done = |harness: &Harness| {
+        let view = &harness.run.monitor.reports().views[node];
+        view.at > since && view.detail.as_ref().is_some_and(|it| it.members.len() == members)
+    };
+    while harness.run.clock.since(since) < SERVICE_LIMIT {
+        call_node(harness, node, path, request);
+        if harness.until(Duration::from_secs(1), is_done)? {
+            return Ok(());
+        }
+    }
+    Err(harness
+        .report_violation(Promise::Heals, &format!("{path} had no effect in {SERVICE_LIMIT:?}")))
+}
+
+pub(super) fn call_node(
+    harness: &Harness,
+    node: usize,
+    path: &'static str,
+    request: &impl Message,
+) {
+    let client = Client::new(&harness.machines.cluster.nodes()[node].client);
+    let client = client.with_timeout(CALL_TIMEOUT);
+    if let Err(error) = runtime().block_on(client.call::<()>(path, request)) {
+        harness.run.timeline.note(format!("    {path} on {}: {error}", node_name(node)));
+    }
+}
