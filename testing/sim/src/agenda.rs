@@ -1,17 +1,18 @@
-//! The virtual clock, and what is due when.
+//! The virtual clock, and the queue of events that are due at some time on it.
 
 use std::collections::BTreeMap;
 
-use fastrand::Rng;
-
-/// Thousandths of a tick.
+/// A moment or a duration on the virtual clock, in thousandths of a [`TICK`].
 pub type Time = u64;
 
+/// The period of a node's timer. The server's default is 25 ms.
 pub const TICK: Time = 1000;
 
-/// Events in the order of their times, and within one time in the order of their scheduling.
+/// Events in the order of their times, and within one time in the order of their scheduling. The
+/// clock moves only when an event is taken, so a run never waits.
 pub struct Agenda<E> {
     now: Time,
+    /// How many events were ever scheduled. It breaks ties between events of the same time.
     scheduled: u64,
     due: BTreeMap<(Time, u64), Box<E>>,
 }
@@ -25,12 +26,13 @@ impl<E> Agenda<E> {
         self.now
     }
 
+    /// Schedules an event for `delay` from now.
     pub fn after(&mut self, delay: Time, event: E) {
         self.scheduled += 1;
         self.due.insert((self.now + delay, self.scheduled), Box::new(event));
     }
 
-    /// Moves the clock to the next event.
+    /// Takes the next event, and moves the clock to its time.
     pub fn pop(&mut self) -> Option<E> {
         let ((time, _), event) = self.due.pop_first()?;
         self.now = time;
@@ -38,19 +40,27 @@ impl<E> Agenda<E> {
     }
 }
 
-/// How long something takes: usually little, and now and then very long.
-#[derive(Clone, Copy, Debug)]
-pub struct Latency {
-    pub usual_max: Time,
-    pub stalls_per_mille: u32,
-    pub stall_max: Time,
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-impl Latency {
-    pub const QUICK: Self = Self { usual_max: TICK / 10, stalls_per_mille: 0, stall_max: 0 };
+    #[test]
+    fn events_come_by_time_and_then_in_the_order_of_scheduling() {
+        let mut agenda = Agenda::new();
+        for (delay, event) in [(5, 'c'), (2, 'b'), (5, 'a')] {
+            agenda.after(delay, event);
+        }
+        assert_eq!(std::iter::from_fn(|| agenda.pop()).collect::<String>(), "bca");
+    }
 
-    pub fn draw(&self, rng: &mut Rng) -> Time {
-        let stalls = rng.u32(..1000) < self.stalls_per_mille;
-        rng.u64(1..=if stalls { self.stall_max } else { self.usual_max })
+    #[test]
+    fn a_delay_counts_from_the_last_event_that_was_taken() {
+        let mut agenda = Agenda::new();
+        agenda.after(7, ());
+        assert_eq!(agenda.now(), 0);
+        agenda.pop();
+        agenda.after(3, ());
+        agenda.pop();
+        assert_eq!(agenda.now(), 10);
     }
 }

@@ -1,7 +1,7 @@
-//! The rare things that a run can reach. Counting them shows what a soak has really tried, and
-//! the nemesis lies in wait for some.
+//! Coverage marks: the rare things that a run can reach. Counting them shows what a soak has really
+//! tried, and the nemesis uses some as triggers for its faults.
 
-macro_rules! sights {
+macro_rules! coverage_marks {
     ($($name:ident: $words:literal,)+) => {
         /// Something worth counting.
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,7 +14,7 @@ macro_rules! sights {
     };
 }
 
-sights! {
+coverage_marks! {
     WriteAnswered: "writes acknowledged",
     ReadAnswered: "reads answered",
     ClaimRefused: "writes answered that wrote nothing",
@@ -65,27 +65,62 @@ sights! {
     AwaitsOperator: "runs that rightly waited for an operator",
 }
 
-/// How often each [`CoverageMark`] was seen.
+/// How often each [`CoverageMark`] was reached, and which ones the latest step reached.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Coverage([u64; CoverageMark::ALL.len()]);
+pub struct Coverage {
+    counts: [u64; CoverageMark::ALL.len()],
+    latest: Vec<(usize, CoverageMark)>,
+}
 
 impl Default for Coverage {
     fn default() -> Self {
-        Self([0; CoverageMark::ALL.len()])
+        Self { counts: [0; CoverageMark::ALL.len()], latest: Vec::new() }
     }
 }
 
 impl Coverage {
-    /// How often it was seen.
-    pub fn of(&self, sight: CoverageMark) -> u64 {
-        self.0[sight as usize]
+    pub fn count(&self, mark: CoverageMark) -> u64 {
+        self.counts[mark as usize]
     }
 
-    pub(super) fn count(&mut self, sight: CoverageMark) {
-        self.0[sight as usize] += 1;
+    /// Counts a mark that belongs to no machine.
+    pub fn add(&mut self, mark: CoverageMark) {
+        self.counts[mark as usize] += 1;
     }
 
-    pub(super) fn add(&mut self, other: &Self) {
-        self.0.iter_mut().zip(other.0).for_each(|(sum, count)| *sum += count);
+    /// Counts a mark that this machine has reached in the present step.
+    pub fn hit(&mut self, machine: usize, mark: CoverageMark) {
+        self.add(mark);
+        self.latest.push((machine, mark));
+    }
+
+    pub fn begin_step(&mut self) {
+        self.latest.clear();
+    }
+
+    /// The first machine that reached one of these marks in the latest step.
+    pub fn just_reached(&self, marks: &[CoverageMark]) -> Option<usize> {
+        self.latest.iter().find(|(_, mark)| marks.contains(mark)).map(|(machine, _)| *machine)
+    }
+
+    /// Adds the counts of another run.
+    pub fn merge(&mut self, other: &Self) {
+        self.counts.iter_mut().zip(other.counts).for_each(|(sum, count)| *sum += count);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mark_is_a_trigger_for_one_step_and_is_counted_for_good() {
+        let mut coverage = Coverage::default();
+        coverage.hit(1, CoverageMark::Booted);
+        coverage.hit(2, CoverageMark::Voted);
+        assert_eq!(coverage.just_reached(&[CoverageMark::Voted]), Some(2));
+        coverage.begin_step();
+        assert_eq!(coverage.just_reached(&[CoverageMark::Voted]), None);
+        assert_eq!(coverage.count(CoverageMark::Voted), 1);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! | Part | Files |
 //! |---|---|
-//! | A run | `run`, `soak`, `plan`, `trace`, `sight` |
+//! | A run | `run`, `soak`, `plan`, `trace`, `mark` |
 //! | The world | `world`, `agenda`, `machine` |
 //! | The host of the real code | `boot`, `process`, `log`, `state` |
 //! | Faults | `fault`, `harm`, and the `nemesis` that picks them |
@@ -11,12 +11,18 @@
 
 mod agenda;
 mod checks;
+mod clients;
+mod cluster;
 mod coverage;
 mod disks;
 mod faults;
 mod host;
+mod latency;
 mod machine;
+mod network;
+mod operator;
 mod plan;
+mod random;
 mod run;
 mod soak;
 #[cfg(test)]
@@ -86,8 +92,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             eprintln!("{} of {} seeds; failed: {failed:?}", soak.runs, args.seeds);
         }
     });
-    for (sight, words) in CoverageMark::ALL {
-        println!("{:12}  {words}", soak.coverage.of(*sight));
+    for (mark, words) in CoverageMark::ALL {
+        println!("{:12}  {words}", soak.coverage.count(*mark));
     }
     let (runs, failed) = (soak.runs, soak.failures.len());
     println!("{runs} seeds and {} steps in {:.0?}: {failed} failed", soak.steps, began.elapsed());

@@ -1,20 +1,104 @@
-//! A machine: what outlasts its process.
+//! A simulated machine, on which one process after another runs. Machines are known by their
+//! numbers, and machine 3 has the name `n3`. Their disks are in [`crate::disks`].
 
 use std::fmt;
-use std::path::Path;
 
-use bytes::Bytes;
-use tidemark_log::FaultDisk;
-use tidemark_replica::{Identity, Name, Space};
+use fastrand::Rng;
+use tidemark_replica::{Name, Space};
 
 use crate::agenda::Time;
-use crate::disks::{Backup, DiskFault, Rollback, UnmountedDisk};
 use crate::host::process::Process;
-use crate::host::state::State;
-use crate::plan::Plan;
 
-pub const LOG_DIR: &str = "/data/log";
-pub const RUNTIME_DIR: &str = "/run";
+pub fn name_of(machine: usize) -> Name {
+    format!("n{machine}").into()
+}
+
+pub fn address_of(machine: usize) -> String {
+    format!("n{machine}:2380")
+}
+
+/// The reverse of both [`name_of`] and [`address_of`].
+pub fn number_of(name: &str) -> usize {
+    usize::from(name.as_bytes()[1] - b'0')
+}
+
+pub struct Machine {
+    pub name: Name,
+    pub process: Option<Box<Process>>,
+    /// Rises at every start and stop, so that the events of a dead process can be dropped.
+    pub incarnation: u64,
+    /// When the next process starts, if the machine is down and a start is scheduled.
+    pub boot_at: Option<Time>,
+    /// Until then the process is frozen, as by SIGSTOP.
+    pub paused_until: Time,
+    pub io: IoDelays,
+    /// What the process is told of the free space on its disk.
+    pub space: Space,
+}
+
+impl Machine {
+    pub fn new(number: usize) -> Self {
+        Self {
+            name: name_of(number),
+            process: None,
+            incarnation: 0,
+            boot_at: None,
+            paused_until: 0,
+            io: IoDelays::default(),
+            space: Space::Ample,
+        }
+    }
+
+    /// False for a spare that the operator has not started yet.
+    pub fn has_ever_started(&self) -> bool {
+        self.incarnation > 0
+    }
+}
+
+/// A kind of I/O that can hang by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Io {
+    /// Everything that the log does.
+    Log,
+    /// The fsync of entries.
+    LogSync,
+    /// Applying entries to the state.
+    Apply,
+    /// Reads and snapshots of the state.
+    State,
+}
+
+/// The I/O of one machine that is hung or slow for a while.
+#[derive(Default)]
+pub struct IoDelays {
+    hung_until: [Time; 4],
+    slow_until: Time,
+    slow_step_max: Time,
+}
+
+impl IoDelays {
+    pub fn hang(&mut self, io: Io, until: Time) {
+        self.hung_until[io as usize] = until;
+    }
+
+    pub fn is_hung(&self, io: Io, now: Time) -> bool {
+        now < self.hung_until[io as usize] || (io == Io::LogSync && self.is_hung(Io::Log, now))
+    }
+
+    /// Makes each operation of the log take up to `step_max` longer.
+    pub fn slow_down_log(&mut self, step_max: Time, until: Time) {
+        self.slow_step_max = step_max;
+        self.slow_until = until;
+    }
+
+    /// The extra delay of an operation of the log that begins now. It ends with the fault.
+    pub fn draw_log_delay(&self, now: Time, rng: &mut Rng) -> Time {
+        match self.slow_until.saturating_sub(now) {
+            0 => 0,
+            left => rng.u64(..=self.slow_step_max).min(left),
+        }
+    }
+}
 
 /// Some of the machines, of which there are at most seven.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,114 +131,38 @@ impl MachineSet {
 
 impl fmt::Debug for MachineSet {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        // The eighth bit marks a complement.
+        // No machine has the eighth bit, so a set that has it is a complement.
         let (words, listed) = if self.has(7) { ("all but ", self.others()) } else { ("", *self) };
         let names: Vec<Name> = (0..7).filter(|it| listed.has(*it)).map(name_of).collect();
         write!(f, "{words}[{}]", names.join(" "))
     }
 }
 
-pub fn name_of(machine: usize) -> Name {
-    format!("n{machine}").into()
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-/// The reverse of [`name_of`], which also serves for an address.
-pub fn number_of(name: &str) -> usize {
-    usize::from(name.as_bytes()[1] - b'0')
-}
-
-/// What a machine is started with. It is chosen before the first start, and never changes.
-#[derive(Clone, Copy)]
-pub struct CommandLine {
-    /// Those in `--initial-cluster`.
-    pub listed: MachineSet,
-    pub join: bool,
-}
-
-pub struct Machine {
-    pub name: Name,
-    pub command_line: CommandLine,
-    pub disk: FaultDisk,
-    /// The state as it was last flushed.
-    pub stored: State,
-    pub process: Option<Box<Process>>,
-    /// Rises at every start and stop, so that work dies with its process. Zero until the first.
-    pub incarnation: u64,
-    /// When it is started next, if it is down and anyone means to.
-    pub boot_at: Option<Time>,
-    pub paused_until: Time,
-    /// Until then, each operation of its log takes up to this long.
-    pub slow: (Time, Time),
-    /// Until then, its log does nothing, it flushes no entries, and it applies none.
-    pub writes_from: Time,
-    pub flushes_from: Time,
-    pub applies_from: Time,
-    /// Until then, reads and snapshots of the state hang.
-    pub state_io_from: Time,
-    /// What its process is told of the room on its disk.
-    pub space: Space,
-    /// Until then, its disk may refuse writes.
-    pub failing_until: Time,
-    /// How many changes of the disk the next boot survives.
-    pub boot_trap: Option<u64>,
-    /// Whether the runtime directory is as its last process left it.
-    pub has_runtime: bool,
-    /// What its disk suffers before the next boot.
-    pub harms: Vec<DiskFault>,
-    /// It has been harmed, and has not yet been seen to be a sound voter again.
-    pub harmed: bool,
-    /// Its log may have rot that a scrub would find.
-    pub rotten: bool,
-    pub backup: Option<Backup>,
-    pub shelved: Option<UnmountedDisk>,
-    pub rollback: Option<Rollback>,
-    /// The latest identity that is known to be on its disk.
-    pub saved: Bytes,
-}
-
-impl Machine {
-    pub fn new(number: usize, initial_members: usize, seed: u64) -> Self {
-        let disk = FaultDisk::new(seed);
-        disk.mount_volatile(Path::new(RUNTIME_DIR)).expect("a new disk does not fail");
-        Self {
-            name: name_of(number),
-            command_line: CommandLine { listed: MachineSet::of(0..initial_members), join: false },
-            disk,
-            stored: State::default(),
-            process: None,
-            incarnation: 0,
-            boot_at: None,
-            paused_until: 0,
-            slow: (0, 0),
-            writes_from: 0,
-            flushes_from: 0,
-            applies_from: 0,
-            state_io_from: 0,
-            space: Space::Ample,
-            failing_until: 0,
-            boot_trap: None,
-            has_runtime: false,
-            harms: Vec::new(),
-            harmed: false,
-            rotten: false,
-            backup: None,
-            shelved: None,
-            rollback: None,
-            saved: Bytes::new(),
-        }
+    #[test]
+    fn a_hung_log_syncs_nothing_but_a_hung_sync_leaves_writes_alone() {
+        let mut delays = IoDelays::default();
+        delays.hang(Io::LogSync, 20);
+        assert!(delays.is_hung(Io::LogSync, 19) && !delays.is_hung(Io::Log, 19));
+        assert!(!delays.is_hung(Io::LogSync, 20));
+        delays.hang(Io::Log, 30);
+        assert!(delays.is_hung(Io::LogSync, 29) && !delays.is_hung(Io::Apply, 29));
     }
 
-    pub fn saved_identity(&self) -> Option<Identity> {
-        Identity::decode(&self.saved).ok()
+    #[test]
+    fn a_slow_operation_ends_with_the_fault() {
+        let (mut delays, rng) = (IoDelays::default(), &mut Rng::with_seed(0));
+        delays.slow_down_log(1 << 40, 100);
+        assert_eq!(delays.draw_log_delay(90, rng), 10);
+        assert_eq!(delays.draw_log_delay(100, rng), 0);
     }
-}
 
-pub fn log_config(plan: &Plan) -> tidemark_log::Config {
-    let mut config = tidemark_log::Config::new(LOG_DIR, RUNTIME_DIR);
-    config.mode = plan.tier;
-    config.segment_size = plan.segment_size;
-    config.recycled_segments_max = 2;
-    // As in the server. The simulator keeps the time itself, so any delay will do.
-    config.mark_delay = std::time::Duration::from_millis(2);
-    config
+    #[test]
+    fn a_complement_is_shown_by_what_it_leaves_out() {
+        let set = MachineSet::of([0, 3]);
+        assert_eq!(format!("{set:?}, {:?}", set.others()), "[n0 n3], all but [n0 n3]");
+    }
 }

@@ -8,59 +8,15 @@ use tidemark_core::Limits;
 use tidemark_log::Mode;
 use tidemark_mutant::Mutant;
 
-use crate::agenda::{Latency, TICK, Time};
-
-/// How long things take, and how the network misbehaves apart from partitions.
-#[derive(Clone, Copy, Debug)]
-pub struct LatencyProfile {
-    pub network: Latency,
-    pub lost_per_mille: u32,
-    pub repeated_per_mille: u32,
-    pub disk: Latency,
-    /// The relaxed tier's timer.
-    pub unsynced_max: Time,
-    pub apply: Latency,
-    pub read: Latency,
-    pub fetch: Latency,
-}
-
-impl LatencyProfile {
-    /// As it is once everything has healed.
-    pub const HEALTHY: Self = Self {
-        network: Latency::QUICK,
-        lost_per_mille: 0,
-        repeated_per_mille: 0,
-        disk: Latency::QUICK,
-        unsynced_max: 2 * TICK,
-        apply: Latency::QUICK,
-        read: Latency::QUICK,
-        fetch: Latency { usual_max: 2 * TICK, ..Latency::QUICK },
-    };
-
-    fn draw(rng: &mut Rng) -> Self {
-        let mut latency = |usual: [Time; 4], stalls: [u32; 4]| Latency {
-            usual_max: pick(rng, usual),
-            stalls_per_mille: pick(rng, stalls),
-            stall_max: pick(rng, [5, 20, 60]) * TICK,
-        };
-        Self {
-            network: latency([50, 100, 400, 1500], [0, 0, 5, 40]),
-            disk: latency([50, 100, 400, 1000], [0, 0, 0, 5]),
-            apply: latency([50, 200, 1000, 6000], [0, 0, 10, 80]),
-            read: latency([50, 200, 1000, 3000], [0, 0, 10, 80]),
-            fetch: latency([500, 2000, 8000, 30_000], [0; 4]),
-            lost_per_mille: pick(rng, [0, 0, 0, 10, 80]),
-            repeated_per_mille: pick(rng, [0, 10, 100]),
-            unsynced_max: pick(rng, [2, 8, 40]) * TICK,
-        }
-    }
-}
+use crate::agenda::{TICK, Time};
+use crate::latency::LatencyProfile;
+use crate::random::pick;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub seed: u64,
     pub mutant: Option<Mutant>,
-    pub tier: Mode,
+    pub mode: Mode,
     /// The initial members. They are the first machines.
     pub initial_members: usize,
     /// Machines that stay off until an operator adds them.
@@ -90,9 +46,9 @@ pub struct Plan {
 impl Plan {
     /// A cluster in fair weather, for a story to start from.
     #[cfg(test)]
-    pub fn plain(tier: Mode, initial_members: usize) -> Self {
+    pub fn plain(mode: Mode, initial_members: usize) -> Self {
         Self {
-            tier,
+            mode,
             keys: 6,
             power_losses_tried: 8,
             pin_bytes_max: 0,
@@ -119,7 +75,7 @@ impl Plan {
         Self {
             seed,
             mutant,
-            tier: pick(rng, [Mode::Strict, Mode::Relaxed]),
+            mode: pick(rng, [Mode::Strict, Mode::Relaxed]),
             initial_members: pick(rng, [1, 3, 3, 3, 3, 3, 3, 5, 5, 5]),
             spares: pick(rng, [0, 0, 0, 1, 2]),
             window: pick(rng, [2, 4, 8, 32]),
@@ -156,8 +112,4 @@ impl Plan {
     pub fn machines(&self) -> usize {
         self.initial_members + self.spares
     }
-}
-
-pub fn pick<T: Copy, const N: usize>(rng: &mut Rng, choices: [T; N]) -> T {
-    choices[rng.usize(..N)]
 }

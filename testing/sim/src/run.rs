@@ -6,6 +6,7 @@ use std::sync::Once;
 
 use tidemark_mutant::Mutant;
 
+use crate::checks::healing::heal;
 use crate::coverage::{Coverage, CoverageMark};
 use crate::faults::nemesis::Nemesis;
 use crate::plan::Plan;
@@ -40,17 +41,17 @@ pub fn simulate(seed: u64, mutant: Option<Mutant>) -> Run {
             world.step()?;
             nemesis.act(&mut world);
         }
-        let end = world.heal()?;
-        note!("END: {end:?}{}", world.describe());
-        world.coverage.count(end);
+        let end = heal(&mut world)?;
+        note!("END: {end:?}{}", world.cluster().describe());
+        world.coverage.add(end);
         Ok(())
     })
     .err()
     // The documented limit of rule 10 ends a run, and is counted.
-    .filter(|_| world.coverage.of(CoverageMark::EveryCopyDestroyed) == 0);
+    .filter(|_| world.coverage.count(CoverageMark::EveryCopyDestroyed) == 0);
     Run {
         violation,
-        steps: world.steps,
+        steps: world.steps(),
         fingerprint: world.fingerprint(),
         coverage: world.coverage,
     }

@@ -45,7 +45,7 @@ impl Soak {
                 let mut soak = soak.lock();
                 soak.runs += 1;
                 soak.steps += run.steps;
-                soak.coverage.add(&run.coverage);
+                soak.coverage.merge(&run.coverage);
                 soak.failures.extend(run.violation.map(|violation| (seed, violation)));
                 progress(&soak);
             }

@@ -5,7 +5,7 @@ use std::fmt;
 /// What the simulator holds the cluster to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
-    /// A committed entry survives, unless the tier allows its loss.
+    /// A committed entry survives, unless the mode allows its loss.
     Durability,
     /// A lost index becomes void, and the loss is reported.
     Voids,

@@ -4,104 +4,22 @@
 //! linearization is needed: the order is the trunk, each answer must be what a serial evaluation
 //! gives at its revision, and no answer may be older than one that was given before its call began.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::{Buf, BufMut, Bytes};
-use fastrand::Rng;
 use tidemark_core::{Answer, Failure, Operation, Reply};
-use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
-use tidemark_etcd::pb::request_op::Request as Op;
-use tidemark_etcd::pb::{
-    Compare, DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest,
-};
 use tidemark_kv::{
     Effects, MemoryState, Outcome, Refusal, Request, Response, Sequencer, View, prefetch, read,
 };
 use tidemark_log::{Index, Position};
+use tidemark_replica::{Identity, Membership, Role};
 
+use super::history::{History, Record};
 use crate::agenda::Time;
-use crate::checks::history::{History, Record};
+use crate::clients::{CallId, writer_of};
 use crate::coverage::CoverageMark;
-use crate::plan::Plan;
-use crate::trace::At;
+use crate::trace::{At, detail};
 use crate::violation::{Checked, broken, require};
-
-/// A call's number.
-pub type CallId = usize;
-
-/// What a client can ask of a slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RequestKind {
-    /// Overwrite it, and learn what it held.
-    Put,
-    /// Take it if it is free, or else learn who has it.
-    Claim,
-    /// Free it if it is taken, against a receipt.
-    Release,
-    /// Touch it without a new value, which is refused if it is free.
-    Renew,
-    /// Read every slot.
-    Read,
-    /// The same, from whatever the node has.
-    ReadLocally,
-}
-
-impl RequestKind {
-    pub fn draw(rng: &mut Rng) -> Self {
-        match rng.u8(..16) {
-            0..4 => Self::Put,
-            4..8 => Self::Claim,
-            8..11 => Self::Release,
-            11 => Self::Renew,
-            12..15 => Self::Read,
-            _ => Self::ReadLocally,
-        }
-    }
-
-    pub fn request(self, id: CallId, plan: &Plan, rng: &mut Rng) -> Request {
-        let key = Bytes::from(vec![b'a' + rng.u8(..plan.keys)]);
-        let mut value = Vec::new();
-        value.put_u64(id as u64);
-        value.resize(rng.usize(8..=plan.value_bytes_max), b'.');
-        let put = PutRequest { key: key.clone(), value: value.into(), ..PutRequest::default() };
-        let receipt = Op::RequestPut(PutRequest { key: RECEIPT.into(), ..put.clone() });
-        let free = Compare {
-            result: CompareResult::Equal.into(),
-            target: CompareTarget::Create.into(),
-            key: key.clone(),
-            target_union: Some(TargetUnion::CreateRevision(0)),
-            ..Compare::default()
-        };
-        let branch =
-            |ops: Vec<Op>| ops.into_iter().map(|op| RequestOp { request: Some(op) }).collect();
-        let txn = |compare, success, failure| {
-            Request::Txn(TxnRequest { compare, success: branch(success), failure: branch(failure) })
-        };
-        match self {
-            Self::Put => Request::Put(PutRequest { prev_kv: true, ..put }),
-            Self::Claim => {
-                let owner = Op::RequestRange(RangeRequest { key, ..RangeRequest::default() });
-                txn(vec![free], vec![Op::RequestPut(put)], vec![owner])
-            }
-            Self::Release => {
-                let delete = DeleteRangeRequest { key, prev_kv: true, range_end: Bytes::new() };
-                txn(vec![free], vec![], vec![Op::RequestDeleteRange(delete), receipt])
-            }
-            Self::Renew => {
-                let touch = PutRequest { key, ignore_value: true, ..PutRequest::default() };
-                txn(vec![], vec![Op::RequestPut(touch), receipt], vec![])
-            }
-            Self::Read | Self::ReadLocally => Request::Range(RangeRequest {
-                key: "a".into(),
-                range_end: "{".into(),
-                serializable: self == Self::ReadLocally,
-                ..RangeRequest::default()
-            }),
-        }
-    }
-}
-
-const RECEIPT: &str = "receipt";
 
 pub struct Call {
     pub operation: Operation,
@@ -116,27 +34,104 @@ pub struct Call {
 }
 
 impl Call {
+    /// Decodes an answer that came encoded, as the client would.
+    fn receive(&self, id: CallId, answer: Answer) -> Answer {
+        let answer = match (answer, &self.operation) {
+            (Ok(Reply::Encoded(reply, _)), Operation::Kv(request)) => {
+                Ok(Reply::Kv(reply.decode(request).expect("a client can read the reply")))
+            }
+            (answer, _) => answer,
+        };
+        match &answer {
+            Ok(Reply::Kv(it)) => detail!("answers call {id} at {}", it.revision()),
+            Ok(_) => detail!("answers call {id}"),
+            Err(failure) => detail!("answers call {id}: {failure}"),
+        }
+        answer
+    }
+
     /// Whether only a majority can answer it.
     pub fn is_linearizable(&self) -> bool {
         matches!(&self.operation, Operation::Kv(request) if !request.is_serializable())
     }
 }
 
+/// Every call that was made, indexed by its number.
 #[derive(Default)]
 pub struct CallChecker {
-    /// Whether a story has left no majority with room on its disks.
-    pub majority_lacks_room: bool,
-    pub all: Vec<Call>,
+    all: Vec<Call>,
+    /// The latest write that any linearizable answer has shown.
     floor: Index,
+    /// For each machine, when the latest linearizable call began that it has answered.
+    served_at: BTreeMap<usize, Time>,
+    majority_lacks_room: bool,
+}
+
+impl std::ops::Index<CallId> for CallChecker {
+    type Output = Call;
+
+    fn index(&self, id: CallId) -> &Call {
+        &self.all[id]
+    }
 }
 
 impl CallChecker {
+    pub fn next_id(&self) -> CallId {
+        self.all.len()
+    }
+
     pub fn begin(&mut self, operation: Operation, now: Time) -> CallId {
-        let (floor, committed, denied, answer) = (self.floor, None, false, None);
-        self.all.push(Call { operation, began: now, floor, committed, denied, answer });
+        let floor = self.floor;
+        self.all.push(Call {
+            operation,
+            began: now,
+            floor,
+            committed: None,
+            denied: false,
+            answer: None,
+        });
         self.all.len() - 1
     }
 
+    /// Says whether a scenario has filled a majority of the disks. Only then may a put be refused
+    /// for lack of space.
+    #[cfg(test)]
+    pub fn set_majority_lacks_room(&mut self, lacks_room: bool) {
+        self.majority_lacks_room = lacks_room;
+    }
+
+    /// Whether that machine has answered a linearizable call that began after `time`.
+    pub fn has_served_since(&self, machine: usize, time: Time) -> bool {
+        self.served_at.get(&machine).is_some_and(|began| *began > time)
+    }
+
+    /// Checks that a node may answer this call with success. A disk that replaces another must have
+    /// taken its seat, and a linearizable answer needs a majority among the `heard` machines.
+    pub fn check_right_to_answer(
+        &mut self,
+        id: CallId,
+        machine: usize,
+        identity: &Identity,
+        heard: usize,
+        history: &History,
+    ) -> Checked {
+        let (call, Identity { disk, membership, .. }) = (&self.all[id], identity);
+        if matches!(call.operation, Operation::Kv(_)) {
+            let is_initial_member = membership.position.index.0 == 0 && membership.is_voter(*disk);
+            let has_seat = is_initial_member
+                || history.ever_had(*disk, |it| it.role == Role::Voter || !it.promote);
+            require!(has_seat, OldDisk, "n{machine} answered call {id} before it had its seat");
+        }
+        if call.is_linearizable() {
+            let needed = history.memberships().iter().map(Membership::majority).min();
+            require!(Some(heard) >= needed, Majority, "n{machine} answered call {id} on its own");
+            let served_at = self.served_at.entry(machine).or_default();
+            *served_at = call.began.max(*served_at);
+        }
+        Ok(())
+    }
+
+    /// Whether a write that began at `time` or later has been acknowledged.
     pub fn has_written_since(&self, time: Time) -> bool {
         let mut recent = self.all.iter().rev().take_while(|call| call.began >= time);
         recent.any(|call| call.committed.is_some() && matches!(call.answer, Some(Ok(_))))
@@ -146,8 +141,8 @@ impl CallChecker {
     pub fn check_commit(&mut self, record: &Record, history: &History) -> Checked {
         let position = record.entry.position();
         let last_put = Effects::of(&record.entry).flatten().filter_map(|it| it.content).last();
-        let Some((_, mut value)) = last_put else { return Ok(()) };
-        let id = value.get_u64() as CallId;
+        let Some((_, value)) = last_put else { return Ok(()) };
+        let id = writer_of(value);
         let call = &mut self.all[id];
         let Operation::Kv(request) = &call.operation else {
             unreachable!("only KV calls write values")
@@ -170,8 +165,9 @@ impl CallChecker {
         history: &History,
     ) -> Checked<CoverageMark> {
         let call = &mut self.all[id];
+        let answer = call.receive(id, answer);
         require!(call.answer.is_none(), Liveness, "call {id} was answered twice");
-        let sight = match (&call.operation, &answer) {
+        let mark = match (&call.operation, &answer) {
             (_, Err(Failure::OutcomeUnknown(_))) => CoverageMark::OutcomeUnknown,
             (Operation::Kv(request), Ok(Reply::Kv(response))) => {
                 let shown = check_response(id, call, request, response, history)?;
@@ -219,7 +215,7 @@ impl CallChecker {
             (_, Ok(_)) => return broken!(Linearizability, "call {id} got another call's answer"),
         };
         call.answer = Some(answer);
-        Ok(sight)
+        Ok(mark)
     }
 }
 

@@ -1,308 +1,263 @@
-//! The end of every run: the faults stop, and the cluster must come back by itself: first a
-//! bare majority, then everyone without the help of any write, then everyone under writes.
+//! The liveness check that ends every run. The faults stop, and the cluster must come back by itself.
 //!
-//! It is excused only if it says that it waits for an operator, and either too few of its voters
-//! have sound disks or a committed entry has been destroyed on all.
-
-use std::fmt::Write;
+//! 1. A bare majority must serve writes, while the other voters are off, deaf, mute or hung.
+//! 2. Every member must catch up with no write to help it, since a cluster may be idle for hours.
+//! 3. Every member must serve under writes, and its watcher must get the latest one.
+//!
+//! The cluster is excused only if it says that it waits for an operator, and its disks really are
+//! too damaged for it to go on.
 
 use tidemark_log::{Index, Mode};
-use tidemark_replica::{Member, Replica, Role, Space, Waiting};
+use tidemark_replica::{Member, Membership, Replica, Space, Waiting};
 
 use crate::agenda::{TICK, Time};
-use crate::checks::calls::RequestKind;
+use crate::clients::RequestKind;
+use crate::cluster::Cluster;
 use crate::coverage::CoverageMark;
-use crate::disks::DiskFault;
 use crate::faults::Stop;
 use crate::host::process::Process;
-use crate::machine::{MachineSet, number_of};
-use crate::plan::LatencyProfile;
+use crate::latency::LatencyProfile;
+use crate::machine::{Io, IoDelays, MachineSet, number_of};
 use crate::trace::{self, note};
 use crate::violation::{Checked, broken, require};
 use crate::world::World;
 
-/// Thirty seconds at the server's default tick.
+/// How long each stage may take: thirty seconds at the server's default tick.
 const HEALING_MAX: Time = 1200 * TICK;
 /// How long a cluster must stick to its excuse.
 const EXCUSE_MIN: Time = 100 * TICK;
 /// More than the smallest backlog, which a leader with a hung disk could take.
 const MAJORITY_WRITES: u64 = 16;
+/// The time between two looks at a cluster that heals.
 const ROUND: Time = 6 * TICK;
 
-impl World {
-    pub fn run_for(&mut self, span: Time) -> Checked {
-        let end = self.now() + span;
-        while self.now() < end {
-            self.step()?;
-        }
-        Ok(())
+/// Ends the faults and runs the three stages. Returns the mark for the way in which the run ended.
+pub fn heal(world: &mut World) -> Checked<CoverageMark> {
+    end_faults(world);
+    serve_without_a_minority(world)?;
+    end_faults(world);
+
+    let began = world.now();
+    let is_level = |it: &World| it.cluster().has_caught_up(it.history.last_committed().index);
+    if let Some(end) = await_healing(world, None, is_level)? {
+        return Ok(end);
     }
 
-    /// Returns how it ended.
-    pub fn heal(&mut self) -> Checked<CoverageMark> {
-        self.mend();
-        self.serve_without_a_minority()?;
-        self.mend();
-        let began = self.now();
-        // Catching up must not depend on clients: a cluster may have none for hours.
-        if let Some(end) = self.await_healing(None, |world| {
-            world.has_caught_up(world.history.last_committed().index)
-        })? {
-            return Ok(end);
-        }
-        let last_committed = self.history.last_committed().index;
-        let end = self.await_healing(Some(RequestKind::Put), |world| {
-            let members = world.history.membership().map_or(&[][..], |it| &it.members);
-            let serves = |it: &Member| world.served_at[number_of(&it.peer_address)] > began;
-            members.iter().all(serves)
-                && world.calls.has_written_since(began)
-                && world.has_caught_up(last_committed + 1)
-        })?;
-        if end.is_none() {
-            self.await_watchers()?;
-        }
-        Ok(end.unwrap_or(CoverageMark::Healed))
+    let goal = world.history.last_committed().index + 1;
+    let all_serve = |world: &World| {
+        let members = world.history.membership().map_or(&[][..], |it| &it.members);
+        let serves = |it: &Member| world.calls.has_served_since(number_of(&it.peer_address), began);
+        members.iter().all(serves)
+            && world.calls.has_written_since(began)
+            && world.cluster().has_caught_up(goal)
+    };
+    if let Some(end) = await_healing(world, Some(RequestKind::Put), all_serve)? {
+        return Ok(end);
     }
+    await_watchers(world)?;
+    Ok(CoverageMark::Healed)
+}
 
-    /// A sound majority must serve, whatever keeps the others away, unless rule 4 or 10 needs them.
-    fn serve_without_a_minority(&mut self) -> Checked {
-        let Some(membership) = self.history.membership().cloned() else { return Ok(()) };
-        let mut voters: Vec<usize> = membership.voters().map(|it| number_of(&it.name)).collect();
-        let leader = self.leader().filter(|_| self.rng.bool());
-        self.rng.shuffle(&mut voters);
-        voters.sort_by_key(|it| Some(*it) == leader);
-        let (present, absent) = voters.split_at(membership.majority());
-        for &machine in absent {
-            let (it, how) = (MachineSet::of([machine]), self.rng.u8(..4));
-            note!("n{machine} is {}", ["off", "deaf", "mute", "hung"][usize::from(how)]);
-            match how {
-                0 => {
-                    self.stop(machine, Stop::PowerLoss)?;
-                    self.boot_after(machine, 2 * HEALING_MAX);
-                }
-                1 => self.cut(MachineSet::ALL, it, Time::MAX),
-                2 => self.cut(it, MachineSet::ALL, Time::MAX),
-                _ => self.machines[machine].writes_from = Time::MAX,
-            }
+fn end_faults(world: &mut World) {
+    trace::locate(world.now(), None);
+    note!("HEALING");
+    world.stop_injecting();
+    world.network.heal();
+    world.clients.stop();
+    world.latency = LatencyProfile::HEALTHY;
+    for machine in 0..world.machines.len() {
+        let it = &mut world.machines[machine];
+        it.io = IoDelays::default();
+        it.space = Space::Ample;
+        world.disks[machine].heal(it.process.is_some());
+        if let Some(process) = &mut it.process {
+            process.applier.will_misapply = false;
         }
-        let (began, written) = (self.now(), self.coverage.of(CoverageMark::WriteAnswered));
-        while self.coverage.of(CoverageMark::WriteAnswered) < written + MAJORITY_WRITES {
-            let doubts = |at: &usize| {
-                self.replica(*at).is_some_and(|it| it.identity().doubt.ack_mark().is_some())
-            };
-            if self.machines.iter().any(|it| it.harmed)
-                || self.history.membership() != Some(&membership)
-                || (self.plan.tier == Mode::Relaxed && present.iter().any(doubts))
-                || self.is_torn_twice(present, voters.len())
-            {
-                return Ok(());
-            }
-            let in_time = self.now() < began + HEALING_MAX / 2;
-            require!(in_time, Liveness, "{present:?} do not serve alone{}", self.describe());
-            for &machine in present.iter().cycle().take(4) {
-                self.ask(machine, RequestKind::Put);
-            }
-            self.run_for(ROUND / 2)?;
-        }
-        self.coverage.count(CoverageMark::MajorityServed);
-        Ok(())
-    }
-
-    /// Whether rule 10 lets these machines wait: those whose last write was torn beyond the longest
-    /// of their logs, together with the absent voters, are more than a majority.
-    pub fn is_torn_twice(&self, present: &[usize], voters: usize) -> bool {
-        let processes = || present.iter().filter_map(|it| self.machines[*it].process.as_ref());
-        let longest = processes().map(|it| it.last).max();
-        let torn =
-            processes().filter(|it| it.core.replica().identity().doubt.intent() > longest).count();
-        processes().count() == present.len() && torn + (voters - present.len()) > voters / 2 + 1
-    }
-
-    fn mend(&mut self) {
-        trace::locate(self.now(), None);
-        note!("HEALING");
-        self.cut(MachineSet::ALL, MachineSet::ALL, 0);
-        self.connection_cut = None;
-        (self.healed, self.loaded, self.latency, self.censor) =
-            (true, false, LatencyProfile::HEALTHY, None);
-        for machine in 0..self.machines.len() {
-            let it = &mut self.machines[machine];
-            (it.slow, it.boot_trap) = ((0, 0), None);
-            (it.writes_from, it.flushes_from, it.applies_from) = (0, 0, 0);
-            (it.state_io_from, it.space) = (0, Space::Ample);
-            it.disk.set_capacity(None);
-            if let Some(process) = &mut it.process {
-                process.applier.will_misapply = false;
-                it.harms.clear();
-            }
-            if it.boot_at.is_some() {
-                self.boot_after(machine, 1);
-            }
+        if it.boot_at.is_some() {
+            world.boot_after(machine, 1);
         }
     }
+}
 
-    /// Reads from every machine, and maybe writes, until `done` or until there is an excuse.
-    fn await_healing(
-        &mut self,
-        write: Option<RequestKind>,
-        done: impl Fn(&Self) -> bool,
-    ) -> Checked<Option<CoverageMark>> {
-        let (began, mut excused_since) = (self.now(), None);
-        while self.now() < began + HEALING_MAX {
-            for machine in 0..self.machines.len() {
-                self.ask(machine, RequestKind::Read);
-                if let Some(write) = write {
-                    self.ask(machine, write);
-                }
-            }
-            self.empty_disks_of_a_failed_init()?;
-            self.run_for(ROUND)?;
-            if done(self) {
-                return Ok(None);
-            }
-            if self.majority_has(true) {
-                return Ok(Some(CoverageMark::UndetectableDivergence));
-            }
-            excused_since = self.has_excuse().then(|| excused_since.unwrap_or(self.now()));
-            if excused_since.is_some_and(|since| self.now() >= since + EXCUSE_MIN) {
-                return Ok(Some(CoverageMark::AwaitsOperator));
+/// A sound majority must serve, whatever keeps the others away, unless a rule of doubt needs them.
+fn serve_without_a_minority(world: &mut World) -> Checked {
+    let Some(membership) = world.history.membership().cloned() else { return Ok(()) };
+    let mut voters: Vec<usize> = membership.voters().map(|it| number_of(&it.name)).collect();
+    // Half of the time, the leader is among the absent.
+    let leader = world.leader().filter(|_| world.rng.bool());
+    world.rng.shuffle(&mut voters);
+    voters.sort_by_key(|it| Some(*it) == leader);
+    let (present, absent) = voters.split_at(membership.majority());
+    for &machine in absent {
+        keep_away(world, machine)?;
+    }
+    let acknowledged = |world: &World| world.coverage.count(CoverageMark::WriteAnswered);
+    let (deadline, goal) = (world.now() + HEALING_MAX / 2, acknowledged(world) + MAJORITY_WRITES);
+    while acknowledged(world) < goal {
+        let cluster = world.cluster();
+        if majority_may_wait(cluster, world.plan.mode, &membership, present) {
+            return Ok(());
+        }
+        let in_time = world.now() < deadline;
+        require!(in_time, Liveness, "{present:?} do not serve alone{}", cluster.describe());
+        for &machine in present.iter().cycle().take(4) {
+            world.request(machine, RequestKind::Put);
+        }
+        world.run_for(ROUND / 2)?;
+    }
+    world.coverage.add(CoverageMark::MajorityServed);
+    Ok(())
+}
+
+fn keep_away(world: &mut World, machine: usize) -> Checked {
+    let (it, how) = (MachineSet::of([machine]), world.rng.u8(..4));
+    note!("n{machine} is {}", ["off", "deaf", "mute", "hung"][usize::from(how)]);
+    match how {
+        0 => {
+            world.stop(machine, Stop::PowerLoss)?;
+            world.boot_after(machine, 2 * HEALING_MAX);
+        }
+        1 => world.network.cut(MachineSet::ALL, it, Time::MAX),
+        2 => world.network.cut(it, MachineSet::ALL, Time::MAX),
+        _ => world.machines[machine].io.hang(Io::Log, Time::MAX),
+    }
+    Ok(())
+}
+
+/// Whether the `present` voters, a bare majority of `membership`, are not promised to serve.
+fn majority_may_wait(
+    cluster: Cluster<'_>,
+    mode: Mode,
+    membership: &Membership,
+    present: &[usize],
+) -> bool {
+    let is_in_doubt = |machine: &usize| {
+        cluster.replica(*machine).is_some_and(|it| it.identity().doubt.ack_mark().is_some())
+    };
+    cluster.disks.iter().any(crate::disks::Disk::is_damaged)
+        || cluster.history.membership() != Some(membership)
+        || (mode == Mode::Relaxed && present.iter().any(is_in_doubt))
+        || may_lack_an_early_commit(cluster, present, membership.voters().count())
+}
+
+/// Whether these machines must wait for another voter. That is so if those whose last write was torn
+/// beyond the longest of their logs, together with the absent voters, are more than a majority.
+fn may_lack_an_early_commit(cluster: Cluster<'_>, present: &[usize], voters: usize) -> bool {
+    let processes = || present.iter().filter_map(|it| cluster.process(*it));
+    let longest = processes().map(|it| it.last).max();
+    let torn = processes().filter(|it| it.core.replica().identity().doubt.intent() > longest);
+    processes().count() == present.len() && torn.count() + (voters - present.len()) > voters / 2 + 1
+}
+
+/// Reads from every machine, and maybe writes, until `done`. Returns the mark of an excuse if the
+/// cluster has one instead.
+fn await_healing(
+    world: &mut World,
+    write: Option<RequestKind>,
+    done: impl Fn(&World) -> bool,
+) -> Checked<Option<CoverageMark>> {
+    let (deadline, mut excused_since) = (world.now() + HEALING_MAX, None);
+    while world.now() < deadline {
+        for machine in 0..world.machines.len() {
+            world.request(machine, RequestKind::Read);
+            if let Some(write) = write {
+                world.request(machine, write);
             }
         }
-        broken!(Liveness, "the cluster has not healed{}", self.describe())
+        if let Some(machine) = world.operator.disk_that_blocks_init(world.cluster()) {
+            world.disks[machine].empty_at_next_boot();
+            world.stop_and_restart(machine, Stop::Kill)?;
+        }
+        world.run_for(ROUND)?;
+        if done(world) {
+            return Ok(None);
+        }
+        let (cluster, now) = (world.cluster(), world.now());
+        if cluster.has_majority_diverged() {
+            return Ok(Some(CoverageMark::UndetectableDivergence));
+        }
+        let is_excused = rightly_awaits_operator(cluster, world.plan.mode);
+        excused_since = is_excused.then(|| excused_since.unwrap_or(now));
+        if excused_since.is_some_and(|since| now >= since + EXCUSE_MIN) {
+            return Ok(Some(CoverageMark::AwaitsOperator));
+        }
     }
+    broken!(Liveness, "the cluster has not healed{}", world.cluster().describe())
+}
 
-    /// A disk that was harmed while the cluster was being created can need the operator, who is told
-    /// to empty it. Either it has lost its identity, so `init` cannot know that it never held data,
-    /// or it came back with a cluster that it had created and told nobody of.
-    fn empty_disks_of_a_failed_init(&mut self) -> Checked {
-        let charter_of = |machine| self.replica(machine)?.identity().membership.cluster;
-        let has_no_cluster = self.history.membership().is_none()
-            && (0..self.plan.initial_members)
-                .all(|it| self.replica(it).is_some() && charter_of(it).is_none());
-        let is_in_the_way =
-            |machine: &usize| match self.replica(*machine).and_then(Replica::waiting) {
-                Some(Waiting::Orphaned) => has_no_cluster,
-                Some(Waiting::Stranger(_)) => (self.history.membership().zip(charter_of(*machine)))
-                    .is_some_and(|(ours, theirs)| ours.cluster != Some(theirs)),
-                _ => false,
-            };
-        let mut harmed = (0..self.plan.initial_members).filter(|it| self.machines[*it].harmed);
-        let Some(machine) = harmed.find(is_in_the_way) else { return Ok(()) };
-        self.machines[machine].harms.push(DiskFault::Emptied);
-        self.stop_and_restart(machine, Stop::Kill)
+fn rightly_awaits_operator(cluster: Cluster<'_>, mode: Mode) -> bool {
+    // The only disk that knew of the latest membership may be among those that were lost.
+    let known = cluster.processes().map(|it| &it.core.replica().identity().membership);
+    let known = known.filter(|it| it.cluster.is_some()).max_by_key(|it| it.position);
+    known.or(cluster.history.membership()).is_some_and(|membership| {
+        is_beyond_repair(cluster, mode, membership) && calls_for_operator(cluster, membership)
+    })
+}
+
+/// Whether the disks are too damaged for the cluster to go on safely by itself.
+fn is_beyond_repair(cluster: Cluster<'_>, mode: Mode, membership: &Membership) -> bool {
+    let voters = membership.voters().count();
+    let sound = membership.voters().filter(|it| !cluster.disks[number_of(&it.name)].is_damaged());
+    let sound = sound.count();
+    // A relaxed entry can be on one disk only, if the others that had it lost power.
+    let has_lost_every_copy = mode == Mode::Relaxed
+        && sound < voters
+        && rebuildable(cluster) < cluster.history.last_committed().index;
+    // Torn writes call for another vote, and the disks that could give it are gone.
+    let has_its_disk = |voter: &&Member| {
+        cluster.replica(number_of(&voter.name)).is_some_and(|it| it.identity().disk == voter.disk)
+    };
+    let left: Vec<usize> =
+        membership.voters().filter(has_its_disk).map(|it| number_of(&it.name)).collect();
+    let lacks_a_voter = left.len() < voters && may_lack_an_early_commit(cluster, &left, voters);
+    sound < membership.majority() || has_lost_every_copy || lacks_a_voter
+}
+
+/// Whether some node says that only an operator can help.
+fn calls_for_operator(cluster: Cluster<'_>, membership: &Membership) -> bool {
+    let can_give_state = |it: &Replica| it.has_complete_state() && it.may_answer();
+    let has_donor = membership
+        .voters()
+        .any(|voter| cluster.replica(number_of(&voter.name)).is_some_and(can_give_state));
+    cluster.processes().any(|process| match process.core.replica().waiting() {
+        Some(
+            Waiting::DisksGone { .. }
+            | Waiting::PossibleLoss { .. }
+            | Waiting::Orphaned
+            | Waiting::NeedsInit { .. },
+        ) => cluster.leader().is_none(),
+        Some(Waiting::Fetching { donor: None, .. }) => !has_donor,
+        _ => false,
+    })
+}
+
+/// How far the committed entries could be rebuilt from all the sound states and readable logs.
+fn rebuildable(cluster: Cluster<'_>) -> Index {
+    let states = cluster.processes().map(|it| &it.applier).filter(|it| !it.is_corrupt());
+    let positions = states.map(|it| it.state.position());
+    let mut reached =
+        positions.filter(|it| cluster.history.is_committed(*it)).max().unwrap_or_default().index;
+    let holds = |process: &Process, index| {
+        let read = process.log.reader().entries(index, index, 0);
+        read.is_ok_and(|entries| cluster.history.is_committed(entries[0].position()))
+    };
+    while cluster.processes().any(|it| holds(it, reached + 1)) {
+        reached = reached + 1;
     }
+    reached
+}
 
-    /// Every member is sound, has applied that much, and knows of any loss.
-    pub fn has_caught_up(&self, goal: Index) -> bool {
-        let Some(membership) = self.history.membership() else { return false };
-        let tolerated = !self.majority_has(false);
-        membership.members.iter().all(|member| {
-            let machine = number_of(&member.peer_address);
-            let Some(process) = &self.machines[machine].process else { return false };
-            let replica = process.core.replica();
-            (self.is_sound(process) || (tolerated && process.applier.state.has_diverged))
-                && replica.identity().disk == member.disk
-                && (member.role == Role::Voter || !member.promote)
-                && replica.applied() >= goal
-                && (replica.identity().loss.is_some() || !self.history.has_lost_entries())
-        })
-    }
-
-    /// Whether a majority of the voters have a state that has strayed, or one that has not. A state
-    /// that strays is found out only by a majority that does not.
-    fn majority_has(&self, has_diverged: bool) -> bool {
-        let is_such = |machine: usize| {
-            let process = self.machines[machine].process.as_ref();
-            process.is_some_and(|it| it.applier.state.has_diverged) == has_diverged
+/// In a healed cluster, the watcher on each sound member must come to have the latest write.
+fn await_watchers(world: &mut World) -> Checked {
+    let last_write = world.history.record(world.history.last_committed())?.last_write;
+    let deadline = world.now() + 100 * TICK;
+    loop {
+        let cluster = world.cluster();
+        let lags = |it: &&Process| !it.watcher.has_received(last_write) && cluster.is_sound(it);
+        let Some(Process { machine, watcher, .. }) = cluster.processes().find(lags) else {
+            return Ok(());
         };
-        self.history.membership().is_some_and(|membership| {
-            let such = membership.voters().filter(|it| is_such(number_of(&it.name)));
-            such.count() >= membership.majority()
-        })
-    }
-
-    fn has_excuse(&self) -> bool {
-        // The only disk that knew of the latest membership may be among those that were lost.
-        let machines = || 0..self.machines.len();
-        let known = machines().filter_map(|it| Some(&self.replica(it)?.identity().membership));
-        let known = known.filter(|it| it.cluster.is_some()).max_by_key(|it| it.position);
-        let Some(membership) = known.or(self.history.membership()) else { return false };
-        let voters = || membership.voters().map(|voter| number_of(&voter.name));
-        let sound = voters().filter(|machine| !self.machines[*machine].harmed).count();
-        let none_whole = !voters().any(|machine| {
-            self.replica(machine).is_some_and(|it| it.has_complete_state() && it.may_answer())
-        });
-        let calls_for_operator = |machine| match self.replica(machine).and_then(Replica::waiting) {
-            Some(
-                Waiting::DisksGone { .. }
-                | Waiting::PossibleLoss { .. }
-                | Waiting::Orphaned
-                | Waiting::NeedsInit { .. },
-            ) => self.leader().is_none(),
-            Some(Waiting::Fetching { donor: None, .. }) => none_whole,
-            _ => false,
-        };
-        // A relaxed entry can be on one disk only, if the others that had it lost power.
-        let destroyed = self.plan.tier == Mode::Relaxed
-            && sound < voters().count()
-            && self.rebuildable() < self.history.last_committed().index;
-        // Torn writes call for another vote (rule 10), and the disks that could give it are gone.
-        let has_its_disk = |voter: &&Member| {
-            self.replica(number_of(&voter.name)).is_some_and(|it| it.identity().disk == voter.disk)
-        };
-        let left: Vec<usize> =
-            membership.voters().filter(has_its_disk).map(|it| number_of(&it.name)).collect();
-        let unsettled =
-            left.len() < voters().count() && self.is_torn_twice(&left, voters().count());
-        (sound < membership.majority() || destroyed || unsettled)
-            && machines().any(calls_for_operator)
-    }
-
-    /// How far the trunk could be rebuilt from all the sound states and readable logs together.
-    fn rebuildable(&self) -> Index {
-        let processes = || self.machines.iter().filter_map(|it| it.process.as_ref());
-        let states =
-            processes().filter(|it| !it.applier.is_corrupt()).map(|it| it.applier.state.position());
-        let mut reached =
-            states.filter(|it| self.history.is_committed(*it)).max().unwrap_or_default().index;
-        let holds = |process: &Process, index| {
-            let read = process.log.reader().entries(index, index, 0);
-            read.is_ok_and(|entries| self.history.is_committed(entries[0].position()))
-        };
-        while processes().any(|it| holds(it, reached + 1)) {
-            reached = reached + 1;
-        }
-        reached
-    }
-
-    pub fn describe(&self) -> String {
-        let mut text = String::new();
-        for (machine, it) in self.machines.iter().enumerate() {
-            let Some(replica) = self.replica(machine) else { continue };
-            let (identity, progress) = (replica.identity(), replica.progress());
-            let role = identity.membership.member(identity.disk).map(|me| me.role);
-            let _ = write!(
-                text,
-                "\n  n{machine}: {role:?} in term {}, led by {:?}, log {}..{}, committed {}, \
-                 applied {}",
-                replica.term(),
-                replica.leader().map(|leader| &leader.name),
-                progress.trimmed,
-                progress.last,
-                progress.committed,
-                progress.applied,
-            );
-            let notes = [
-                it.harmed.then(|| "harmed".to_owned()),
-                it.rotten.then(|| "rotten".to_owned()),
-                identity.doubt.ack_mark().map(|mark| format!("in doubt up to {}", trace::At(mark))),
-                identity.doubt.intent().map(|intent| format!("intended {}", trace::At(intent))),
-                replica.waiting().map(|waiting| format!("{waiting:?}")),
-            ];
-            for note in notes.into_iter().flatten() {
-                let _ = write!(text, ", {note}");
-            }
-        }
-        text
+        require!(world.now() < deadline, Liveness, "n{machine}'s watcher is stuck at {watcher}");
+        world.run_for(TICK)?;
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A position names one entry with one predecessor, so the entries form a tree and a log is a path
 //! in it. What is committed is one such path, the *trunk*. It only ever grows, except when a
-//! relaxed cluster loses its end, and then this checks that the tier allows the loss.
+//! relaxed cluster loses its end, and then this checks that the mode allows the loss.
 
 use std::collections::BTreeMap;
 
@@ -30,8 +30,17 @@ pub struct Record {
     durable: Vec<DiskId>,
 }
 
+/// What a node's commit has changed.
+#[derive(Default)]
+pub struct Commit {
+    /// The entries that no node had committed before, in order.
+    pub newly_committed: Vec<Position>,
+    /// Whether they take the place of committed entries, which are now lost.
+    pub displaces_others: bool,
+}
+
 pub struct History {
-    tier: Mode,
+    mode: Mode,
     records: BTreeMap<Position, Record>,
     committed: Vec<Position>,
     /// Committed entries that were lost, by index.
@@ -47,7 +56,7 @@ pub struct History {
 }
 
 impl History {
-    pub fn new(tier: Mode) -> Self {
+    pub fn new(mode: Mode) -> Self {
         let root = Record {
             entry: Entry::default(),
             parent: Position::default(),
@@ -60,7 +69,7 @@ impl History {
             durable: Vec::new(),
         };
         Self {
-            tier,
+            mode,
             records: BTreeMap::from([(Position::default(), root)]),
             committed: vec![Position::default()],
             lost: Vec::new(),
@@ -78,6 +87,11 @@ impl History {
 
     pub fn last_committed(&self) -> Position {
         self.committed[self.committed.len() - 1]
+    }
+
+    /// Whether nothing has been committed yet.
+    pub fn is_empty(&self) -> bool {
+        self.committed.len() == 1
     }
 
     pub fn is_committed(&self, position: Position) -> bool {
@@ -170,37 +184,41 @@ impl History {
         self.records.retain(|position, it| position.term != term || !it.written.is_empty());
     }
 
-    /// That disk's log is written, or also durable, up to `last`.
-    pub fn note_held(&mut self, disk: DiskId, mut last: Position, durable: bool) {
-        if durable {
-            self.note_synced(disk, last);
-        }
-        while let Some(record) = self.records.get_mut(&last)
-            && !(if durable { &record.durable } else { &record.written }).contains(&disk)
-        {
-            if !record.written.contains(&disk) {
-                record.written.push(disk);
-            }
-            if durable {
-                record.durable.push(disk);
-            }
-            last = record.parent;
-        }
+    /// That disk's log is written up to `last`, though perhaps only to the page cache.
+    pub fn note_written(&mut self, disk: DiskId, last: Position) {
+        self.add_holder(disk, last, |record| &mut record.written);
+    }
+
+    /// That disk's log is synced up to `last`, and its ack mark on disk says so.
+    pub fn note_durable(&mut self, disk: DiskId, last: Position) {
+        self.note_written(disk, last);
+        self.note_synced(disk, last);
+        self.add_holder(disk, last, |record| &mut record.durable);
     }
 
     /// That disk's log is synced up to `last`, though its mark on disk may not say so.
-    pub fn note_synced(&mut self, disk: DiskId, mut last: Position) {
+    pub fn note_synced(&mut self, disk: DiskId, last: Position) {
+        self.add_holder(disk, last, |record| &mut record.synced);
+    }
+
+    /// Adds the disk to one list of the entry at `last`, and of each ancestor that lacks it.
+    fn add_holder(
+        &mut self,
+        disk: DiskId,
+        mut last: Position,
+        list: fn(&mut Record) -> &mut Vec<DiskId>,
+    ) {
         while let Some(record) = self.records.get_mut(&last)
-            && !record.synced.contains(&disk)
+            && !list(record).contains(&disk)
         {
-            record.synced.push(disk);
+            list(record).push(disk);
             last = record.parent;
         }
     }
 
-    /// The disks that have held an entry as the tier demands for an acknowledgement.
+    /// The disks that have held an entry as the mode demands for an acknowledgement.
     pub fn holders<'a>(&self, record: &'a Record) -> &'a [DiskId] {
-        if self.tier == Mode::Strict { &record.durable } else { &record.written }
+        if self.mode == Mode::Strict { &record.durable } else { &record.written }
     }
 
     pub fn note_possible_loss(&mut self, machine: usize, now: Time) {
@@ -229,13 +247,9 @@ impl History {
 
     /// A node that had the membership at `under` now holds `last` as committed. Returns the entries
     /// for which that is news, and whether they displace others.
-    pub fn note_commit(
-        &mut self,
-        last: Position,
-        under: Position,
-    ) -> Checked<(Vec<Position>, bool)> {
+    pub fn note_commit(&mut self, last: Position, under: Position) -> Checked<Commit> {
         if self.record(last)?.ever_committed {
-            return Ok((Vec::new(), false));
+            return Ok(Commit::default());
         }
         let (mut fresh, mut fork) = (Vec::new(), last);
         while !self.is_committed(fork) {
@@ -254,13 +268,13 @@ impl History {
         for position in &fresh {
             self.extend_committed(*position, first_membership)?;
         }
-        Ok((fresh, displaces))
+        Ok(Commit { newly_committed: fresh, displaces_others: displaces })
     }
 
     fn extend_committed(&mut self, position: Position, first_membership: usize) -> Checked {
         let record = &self.records[&position];
         // How many of them must also have the mark shows only in whether an entry is ever lost.
-        let holders = if self.tier == Mode::Strict { &record.synced } else { &record.written };
+        let holders = if self.mode == Mode::Strict { &record.synced } else { &record.written };
         let backed = self.memberships[first_membership..].iter().any(|it| is_majority(it, holders));
         require!(backed, Majority, "{} was committed when only {holders:?} held it", At(position));
 
@@ -280,7 +294,7 @@ impl History {
         Ok(())
     }
 
-    /// The relaxed tier may lose an entry only if it was durable on no majority, and every voter
+    /// The relaxed mode may lose an entry only if it was durable on no majority, and every voter
     /// that held it has since lost power or been damaged.
     fn lose_after(&mut self, fork: Position, usurper: Position) -> Checked {
         let lost = self.committed.split_off(fork.index.0 as usize + 1);
@@ -292,7 +306,7 @@ impl History {
             At(last)
         );
         note!("{what}");
-        require!(self.tier == Mode::Relaxed, Durability, "{what}");
+        require!(self.mode == Mode::Relaxed, Durability, "{what}");
         let membership = self.membership().expect("entries were committed");
         let flushed = is_majority(membership, &first.durable);
         require!(!flushed, Durability, "{what}, though {:?} had flushed the first", first.durable);
@@ -316,3 +330,6 @@ fn is_majority(membership: &Membership, disks: &[DiskId]) -> bool {
     let among = membership.voters().filter(|voter| disks.contains(&voter.disk));
     among.count() >= membership.majority()
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,6 +1,18 @@
-//! The checks.
+//! The checkers. Each is told what really happens on the disks and on the network, whatever the
+//! nodes believe, and returns a [`Violation`](crate::violation::Violation) when a promise is broken.
+//!
+//! | Module | What it checks |
+//! |---|---|
+//! | [`history`] | There is one history of entries, and a committed entry is not lost |
+//! | [`calls`] | Every answer to a client is linearizable |
+//! | [`votes`] | No disk forgets a term or a vote, or acknowledges what it does not hold |
+//! | [`replicas`] | Feeds those three after each poll, and checks old disks and false alarms |
+//! | [`watchers`] | A watcher gets exactly the committed events |
+//! | [`healing`] | Once the faults are over, the cluster serves again |
 
 pub mod calls;
+#[cfg(test)]
+pub mod fixtures;
 pub mod healing;
 pub mod history;
 pub mod replicas;

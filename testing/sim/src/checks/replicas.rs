@@ -1,82 +1,116 @@
-//! What is checked of a node each time it has done something.
+//! Looks at a replica after each poll, and passes what has changed to the other checkers.
 
+use tidemark_core::{Output, PeerMessage};
 use tidemark_log::{Mode, Position, Term};
-use tidemark_replica::{Loss, Member, Rejoin, Replica};
+use tidemark_replica::{Loss, Member, Pledge, Rejoin, Replica};
 
-use crate::coverage::CoverageMark;
+use super::calls::CallChecker;
+use super::history::History;
+use super::votes::VoteChecker;
+use crate::agenda::Time;
+use crate::clients::CallId;
+use crate::cluster::Cluster;
+use crate::coverage::{Coverage, CoverageMark};
+use crate::disks::Disks;
 use crate::host::process::Process;
-use crate::machine::number_of;
+use crate::machine::{Machine, number_of};
 use crate::trace::{At, detail, note};
 use crate::violation::{Checked, broken, require};
-use crate::world::World;
 
-/// How a replica stood when it was last looked at.
+/// The parts of a replica whose changes the checks follow.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct ReplicaSummary {
     committed: Position,
     membership: Position,
     leads: Option<Term>,
-    doubt: Option<Position>,
+    ack_mark: Option<Position>,
     loss: Option<Loss>,
     rejoin: Option<Rejoin>,
 }
 
 impl ReplicaSummary {
-    pub fn of(replica: &Replica) -> Self {
+    fn of(replica: &Replica) -> Self {
         let identity = replica.identity();
         Self {
             committed: replica.committed(),
             membership: identity.membership.position,
             leads: replica.is_leader().then(|| replica.term()),
-            doubt: identity.doubt.ack_mark(),
+            ack_mark: identity.doubt.ack_mark(),
             loss: identity.loss,
             rejoin: identity.rejoin,
         }
     }
 
-    /// As if nothing had been looked at yet, so that what a boot decided is checked too.
+    /// Leaves out what the boot itself decided, so that the first poll checks that too.
     pub fn at_boot(replica: &Replica) -> Self {
         Self { committed: Position::default(), rejoin: None, ..Self::of(replica) }
     }
 }
 
-impl World {
-    pub fn watch(&mut self, process: &mut Process) -> Checked {
+/// What it takes to check one process. That process is being run, so it is not in `machines`.
+pub struct ReplicaChecker<'a> {
+    pub now: Time,
+    pub mode: Mode,
+    pub machines: &'a [Machine],
+    pub disks: &'a mut Disks,
+    pub history: &'a mut History,
+    pub votes: &'a mut VoteChecker,
+    pub calls: &'a mut CallChecker,
+    pub coverage: &'a mut Coverage,
+}
+
+impl ReplicaChecker<'_> {
+    fn cluster(&self) -> Cluster<'_> {
+        Cluster { machines: self.machines, disks: self.disks, history: self.history }
+    }
+
+    /// A disk that was rolled back must not take part. Returns false if it is about to, and nothing
+    /// could have stopped it. The caller then drops the outputs and kills the process, and the disk
+    /// comes back empty.
+    pub fn may_proceed(&mut self, process: &Process, outputs: &[Output<CallId>]) -> Checked<bool> {
         let (machine, replica) = (process.machine, process.core.replica());
-        if process.applier.state.has_diverged {
-            self.strays.add(machine);
+        let pledges = |output: &Output<CallId>| match output {
+            Output::Send(_, PeerMessage::Replica(message)) => message.pledge() != Pledge::Nothing,
+            _ => false,
+        };
+        let takes_part =
+            || replica.may_answer() || replica.is_leader() || outputs.iter().any(pledges);
+        if !self.disks[machine].is_rolled_back() || !takes_part() {
+            return Ok(true);
         }
-        let now = ReplicaSummary::of(replica);
+        require!(
+            self.disks.is_rollback_undetectable(machine, &replica.identity().membership),
+            OldDisk,
+            "n{machine} takes part, and every majority knows it is old"
+        );
+        note!("is an old copy that no majority need know of; it is emptied instead");
+        self.coverage.hit(machine, CoverageMark::UndetectableCopy);
+        self.disks[machine].empty_at_next_boot();
+        Ok(false)
+    }
+
+    /// Checks what has changed since the last poll.
+    pub fn after_poll(&mut self, process: &mut Process) -> Checked {
+        let machine = process.machine;
+        if process.applier.state.has_diverged {
+            self.disks[machine].note_state_diverged();
+        }
+        let now = ReplicaSummary::of(process.core.replica());
         let before = std::mem::replace(&mut process.seen, now);
         if now == before {
             return Ok(());
         }
         if let Some(term) = now.leads.filter(|_| now.leads != before.leads) {
-            self.votes
-                .note_leader(term, (replica.identity().disk, self.machines[machine].incarnation))?;
-            self.see(machine, CoverageMark::Elected);
-            if self.is_every_copy_destroyed(process) {
-                self.see(machine, CoverageMark::EveryCopyDestroyed);
-                return broken!(Durability, "every copy of an early commit was destroyed");
-            }
+            self.check_election(process, term)?;
         }
         if now.loss.is_some_and(|loss| self.history.note_report(loss)) {
-            self.see(machine, CoverageMark::ElectedInDoubt);
+            self.coverage.hit(machine, CoverageMark::ElectedInDoubt);
         }
-        if before.doubt.is_some() && now.doubt.is_none() {
-            self.see(machine, CoverageMark::DoubtEnded);
+        if before.ack_mark.is_some() && now.ack_mark.is_none() {
+            self.coverage.hit(machine, CoverageMark::DoubtEnded);
         }
         if now.committed != before.committed {
-            detail!("holds {} as committed", At(now.committed));
-            self.history.note_cluster(&replica.identity().membership)?;
-            let (fresh, displaces) = self.history.note_commit(now.committed, before.membership)?;
-            if displaces {
-                self.see(machine, CoverageMark::EntriesLost);
-            }
-            for position in fresh {
-                self.calls.check_commit(self.history.record(position)?, &self.history)?;
-            }
-            self.sample_tidemark(process);
+            self.check_commit(process, before.membership)?;
         }
         match now.rejoin.filter(|_| before.rejoin.is_none()) {
             Some(rejoin) => self.check_rejoin(process, rejoin),
@@ -84,22 +118,60 @@ impl World {
         }
     }
 
-    /// Whether this new leader lacks a committed entry in the one way that rule 10 cannot tell from a
-    /// torn write: the entry committed early, and each voter that synced it was harmed and lost it.
+    /// Notices when a damaged node has become a sound member again.
+    pub fn after_tick(&mut self, process: &Process) {
+        self.sample_tidemark(process);
+        if self.disks[process.machine].is_damaged() && self.cluster().is_sound(process) {
+            note!("is sound again");
+            self.disks[process.machine].mark_sound();
+        }
+    }
+
+    fn check_election(&mut self, leader: &Process, term: Term) -> Checked {
+        let (machine, disk) = (leader.machine, leader.core.replica().identity().disk);
+        self.votes.note_leader(term, (disk, self.machines[machine].incarnation))?;
+        self.coverage.hit(machine, CoverageMark::Elected);
+        if self.is_every_copy_destroyed(leader) {
+            self.coverage.hit(machine, CoverageMark::EveryCopyDestroyed);
+            return broken!(Durability, "every copy of an early commit was destroyed");
+        }
+        Ok(())
+    }
+
+    /// `under` is the position of the membership that the node had before this poll.
+    fn check_commit(&mut self, process: &Process, under: Position) -> Checked {
+        let replica = process.core.replica();
+        detail!("holds {} as committed", At(replica.committed()));
+        self.history.note_cluster(&replica.identity().membership)?;
+        let commit = self.history.note_commit(replica.committed(), under)?;
+        if commit.displaces_others {
+            self.coverage.hit(process.machine, CoverageMark::EntriesLost);
+        }
+        for position in commit.newly_committed {
+            self.calls.check_commit(self.history.record(position)?, self.history)?;
+        }
+        self.sample_tidemark(process);
+        Ok(())
+    }
+
+    /// Whether this new leader lacks a committed entry in the one way that cannot be told from a
+    /// torn write: the entry committed early, and each voter that synced it was damaged and lost it.
     fn is_every_copy_destroyed(&self, leader: &Process) -> bool {
         let missing = self.history.first_missing(leader.last);
-        let Some(record) = missing.filter(|_| self.plan.tier == Mode::Strict) else { return false };
+        let Some(record) = missing.filter(|_| self.mode == Mode::Strict) else { return false };
         let position = record.entry.position();
         let has_lost_it = |voter: &&Member| {
             let machine = number_of(&voter.name);
-            let it = &self.machines[machine];
-            let process =
-                if machine == leader.machine { Some(leader) } else { it.process.as_deref() };
-            // A voter that is down may hold the entry, so a leader had to wait for it.
+            let process = if machine == leader.machine {
+                Some(leader)
+            } else {
+                self.cluster().process(machine)
+            };
+            // A voter that is down or gone may hold the entry, so a leader had to wait for it.
             process.is_some_and(|process| {
                 let is_same_disk = process.core.replica().identity().disk == voter.disk;
                 let holds = self.history.ancestor(process.last, position.index) == position;
-                is_same_disk && it.harmed && !holds
+                is_same_disk && self.disks[machine].is_damaged() && !holds
             })
         };
         self.history.unmarked_copies(record).is_some_and(|copies| copies.iter().all(has_lost_it))
@@ -108,60 +180,38 @@ impl World {
     /// Giving up an id or a history costs the cluster a voter for a while, so it needs a cause.
     fn check_rejoin(&mut self, process: &Process, rejoin: Rejoin) -> Checked {
         let (machine, replica) = (process.machine, process.core.replica());
-        let unseated = self
-            .history
-            .membership()
-            .is_some_and(|latest| latest.member(replica.identity().disk).is_none());
+        let identity = replica.identity();
+        let has_no_seat =
+            self.history.membership().is_some_and(|latest| latest.member(identity.disk).is_none());
         // Only a relaxed cluster can contradict what it has committed.
-        let diverged = (self.plan.tier, rejoin) == (Mode::Relaxed, Rejoin::Wipe)
+        let holds_lost_entries = (self.mode, rejoin) == (Mode::Relaxed, Rejoin::Wipe)
             && [replica.committed(), process.applier.state.position()]
                 .into_iter()
                 .any(|position| self.history.is_contested(position));
-        let strays = (0..self.machines.len()).filter(|it| self.strays.has(*it)).count();
-        let outvoted_by_strays = strays >= replica.identity().membership.majority();
-        let caused = self.machines[machine].harmed || unseated || diverged || outvoted_by_strays;
-        require!(caused, NoFalseAlarm, "n{machine} is sound, and decided on {rejoin:?}");
+        let diverged_states = self.disks.iter().filter(|it| it.state_ever_diverged()).count();
+        let is_outvoted = diverged_states >= identity.membership.majority();
+        let has_cause =
+            self.disks[machine].is_damaged() || has_no_seat || holds_lost_entries || is_outvoted;
+        require!(has_cause, NoFalseAlarm, "n{machine} is sound, and decided on {rejoin:?}");
         match rejoin {
-            Rejoin::NewId if !unseated => self.see(machine, CoverageMark::CopyWitnessed),
-            Rejoin::Wipe if diverged => self.see(machine, CoverageMark::Diverged),
+            Rejoin::NewId if !has_no_seat => {
+                self.coverage.hit(machine, CoverageMark::CopyWitnessed);
+            }
+            Rejoin::Wipe if holds_lost_entries => {
+                self.coverage.hit(machine, CoverageMark::Diverged);
+            }
             _ => {}
         }
-        self.machines[machine].harmed = true;
-        self.history.note_possible_loss(machine, self.now());
+        self.disks[machine].mark_damaged();
+        self.history.note_possible_loss(machine, self.now);
         Ok(())
     }
 
-    /// Only once the checks have seen the commits that it rests on.
+    /// Records a leader's tidemark, but only once the checks have seen the commits under it.
     fn sample_tidemark(&mut self, process: &Process) {
         let replica = process.core.replica();
         if replica.is_leader() && replica.committed() == process.seen.committed {
             self.history.note_tidemark(replica.progress().tidemark);
         }
-    }
-
-    pub fn watch_tick(&mut self, process: &Process) {
-        let machine = process.machine;
-        self.sample_tidemark(process);
-        if self.machines[machine].harmed && self.is_sound(process) {
-            note!("is sound again");
-            self.machines[machine].harmed = false;
-        }
-    }
-
-    /// Whether it is a member that serves, with nothing wrong that it has yet to find.
-    pub fn is_sound(&self, process: &Process) -> bool {
-        let (it, replica) = (&self.machines[process.machine], process.core.replica());
-        let (identity, applier) = (replica.identity(), &process.applier);
-        let latent = it.rotten
-            || applier.is_corrupt()
-            || applier.state.has_diverged
-            || applier.will_misapply;
-        !latent
-            && it.harms.is_empty()
-            && it.rollback.is_none()
-            && identity.doubt.furthest_lost().is_none()
-            && replica.waiting().is_none()
-            && self.history.is_committed(applier.state.position())
-            && self.history.membership().is_some_and(|it| it.member(identity.disk).is_some())
     }
 }

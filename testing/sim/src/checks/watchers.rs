@@ -3,22 +3,21 @@
 //! The watcher's thread may run between any two steps of its process. It has its own random
 //! numbers and no events on the agenda, so watching changes nothing else about a run.
 
+use std::fmt;
+
 use fastrand::Rng;
 use prost::Message;
 use tidemark_core::watch::{Feed, Watchers};
 use tidemark_etcd::grpc::Deframer;
 use tidemark_etcd::pb::{Event, ResponseHeader, WatchCreateRequest, WatchResponse};
 use tidemark_kv::Effects;
-use tidemark_log::{Index, Reader};
+use tidemark_log::{Index, Reader, SteppedLog};
 use tidemark_replica::{WatchLimit, WatchRefusal};
 
-use crate::agenda::TICK;
-use crate::checks::history::{History, Record};
-use crate::coverage::CoverageMark;
-use crate::host::process::Process;
+use super::history::{History, Record};
+use crate::coverage::{Coverage, CoverageMark};
 use crate::trace::detail;
 use crate::violation::{Checked, crash, require};
-use crate::world::World;
 
 /// Small enough that the feed forgets reads, and large enough that it keeps some.
 const FEED_BYTES: usize = 4 << 10;
@@ -49,6 +48,39 @@ impl Watcher {
     /// Takes what the driver publishes at the end of a round.
     pub fn publish(&mut self, limit: Result<WatchLimit, WatchRefusal>) {
         self.limit = limit;
+    }
+
+    pub fn has_received(&self, revision: Index) -> bool {
+        self.next > revision
+    }
+
+    /// Half of the time, lets the watcher's thread run, and checks what its client receives.
+    pub fn run(
+        &mut self,
+        machine: usize,
+        log: &SteppedLog,
+        history: &History,
+        coverage: &mut Coverage,
+    ) -> Checked {
+        if self.rng.bool() {
+            return Ok(());
+        }
+        let log = log.reader();
+        for response in self.take_turn(&log)? {
+            if response.canceled {
+                let first = Index(response.compact_revision.cast_unsigned());
+                let is_trimmed = self.next < first && first == log.terms().base().index + 1;
+                require!(is_trimmed, Watch, "n{machine}'s watcher was wrongly sent on to {first}");
+                self.stream = None;
+                self.next = first;
+                coverage.add(CoverageMark::WatchCompacted);
+            } else {
+                self.receive(machine, &response, history)?;
+                detail!("has shown its watcher everything before {}", self.next);
+                coverage.add(CoverageMark::WatchAnswered);
+            }
+        }
+        Ok(())
     }
 
     /// Lets the stream take one turn, and returns what the client receives.
@@ -84,7 +116,7 @@ impl Watcher {
         for index in (self.next.0..=last.0).map(Index) {
             let count = events.iter().take_while(|event| revision_of(event) == index).count();
             let shown = events.split_off(..count).expect("counted just now");
-            // In the relaxed tier an index can have been committed twice: as a write, then void.
+            // In the relaxed mode an index can have been committed twice: as a write, then void.
             let committed = history.committed_at(index).any(|record| events_of(record) == shown);
             require!(
                 committed,
@@ -119,48 +151,8 @@ fn events_of(record: &Record) -> Vec<Event> {
     Effects::of(&record.entry).events().flatten().collect()
 }
 
-impl World {
-    /// Perhaps lets the watcher's thread run, and checks what its client receives.
-    pub fn serve_watcher(&mut self, process: &mut Process) -> Checked {
-        let (machine, watcher) = (process.machine, &mut process.watcher);
-        if watcher.rng.bool() {
-            return Ok(());
-        }
-        let log = process.log.reader();
-        for response in watcher.take_turn(&log)? {
-            if response.canceled {
-                let first = Index(response.compact_revision.cast_unsigned());
-                let trimmed = watcher.next < first && first == log.terms().base().index + 1;
-                require!(
-                    trimmed,
-                    Watch,
-                    "n{machine}'s watcher was wrongly told to skip to {first}"
-                );
-                (watcher.stream, watcher.next) = (None, first);
-                self.coverage.count(CoverageMark::WatchCompacted);
-            } else {
-                watcher.receive(machine, &response, &self.history)?;
-                detail!("has shown its watcher everything before {}", watcher.next);
-                self.coverage.count(CoverageMark::WatchAnswered);
-            }
-        }
-        Ok(())
-    }
-
-    /// In a healed cluster, the watcher on each sound member must come to have the latest write.
-    pub fn await_watchers(&mut self) -> Checked {
-        let last_write = self.history.record(self.history.last_committed())?.last_write;
-        let deadline = self.now() + 100 * TICK;
-        loop {
-            let mut processes = self.machines.iter().filter_map(|it| it.process.as_deref());
-            let lags = |it: &&Process| it.watcher.next <= last_write && self.is_sound(it);
-            let Some(Process { machine, watcher, .. }) = processes.find(lags) else {
-                return Ok(());
-            };
-            let (next, limit) = (watcher.next, watcher.limit);
-            let in_time = self.now() < deadline;
-            require!(in_time, Liveness, "n{machine}'s watcher is stuck at {next}: {limit:?}");
-            self.run_for(TICK)?;
-        }
+impl fmt::Display for Watcher {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "revision {}, with the limit {:?}", self.next, self.limit)
     }
 }

@@ -1,282 +1,212 @@
-//! Everything that can be done to the cluster from outside.
+//! The fault injector: everything that can be done to the cluster from outside. An operator's
+//! commands count as faults, because they too must be safe at any moment.
+//!
+//! A scenario names its faults one by one. In a random run, the [`nemesis`] chooses them.
 
 pub mod nemesis;
 
-use tidemark_core::{Operation, PeerMessage};
+use tidemark_core::Operation;
 use tidemark_disk::Fault as IoFault;
-use tidemark_replica::{Change, DiskId, Replica};
+use tidemark_log::Index;
+use tidemark_replica::{Change, DiskId};
 
 use crate::agenda::Time;
+use crate::cluster::Cluster;
 use crate::disks::DiskFault;
-use crate::host::boot::address_of;
-use crate::machine::{CommandLine, MachineSet, number_of};
+use crate::machine::{Io, MachineSet, address_of};
+use crate::network::Connection;
+use crate::operator::{MISTAKEN_CLUSTER_ID, member_id};
 use crate::trace::note;
 use crate::violation::Checked;
-use crate::world::{Event, World};
+use crate::world::World;
 
+/// How a process ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
+    /// It shuts down in good order.
     Clean,
+    /// It is killed, and the page cache survives.
     Kill,
+    /// The machine loses power, and with it any part of what was not synced.
     PowerLoss,
 }
 
-/// Durations are in thousandths of a tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
-    Stop {
-        machine: usize,
-        how: Stop,
-        down: Time,
-    },
-    /// For a machine that is down, or soon will be.
-    Disk {
-        machine: usize,
-        harm: DiskFault,
-    },
-    /// The process dies in the middle of an operation, after so many changes of its disk. If it
-    /// is down, the next one does, as it recovers.
-    CrashAfter {
-        machine: usize,
-        changes: u64,
-    },
-    Pause {
-        machine: usize,
-        lasts: Time,
-    },
-    /// Messages are lost in that direction.
-    Cut {
-        from: MachineSet,
-        to: MachineSet,
-        lasts: Time,
-    },
-    /// And in both.
-    Isolate {
-        side: MachineSet,
-        lasts: Time,
-    },
-    /// Of the two connections from each peer, only the bulk one or only the control one is cut.
-    CutOneConnection {
-        to: MachineSet,
-        bulk: bool,
-        lasts: Time,
-    },
-    /// Each operation of the log takes up to `step`. A large one is a hung disk.
-    SlowDisk {
-        machine: usize,
-        step: Time,
-        lasts: Time,
-    },
-    /// Writes reach the page cache as fast as ever, and no flush of entries ends.
-    HungSync {
-        machine: usize,
-        lasts: Time,
-    },
-    /// Nothing is applied.
-    HungState {
-        machine: usize,
-        lasts: Time,
-    },
-    /// No I/O under the state returns: applying, snapshots and reads all hang. The log is well.
-    HungStateDisk {
-        machine: usize,
-        lasts: Time,
-    },
-    FullDisk {
-        machine: usize,
-        lasts: Time,
-    },
-    FailingDisk {
-        machine: usize,
-        what: IoFault,
-        after: u64,
-        lasts: Time,
-    },
-    RestoreCapacity {
-        machine: usize,
-    },
-    CorruptLog {
-        machine: usize,
-    },
-    CorruptState {
-        machine: usize,
-    },
-    /// The state applies one entry wrongly, and nothing fails.
-    MisapplyEntry {
-        machine: usize,
-    },
-    Backup {
-        machine: usize,
-    },
-    /// One repetition of a mistaken `tidemark init`.
-    Init {
-        machine: usize,
-    },
-    MoveLeader {
-        machine: usize,
-    },
-    Add {
-        machine: usize,
-        learner: bool,
-    },
-    Promote {
-        machine: usize,
-    },
-    Remove {
-        machine: usize,
-    },
+    /// The process ends, and another starts after `down`.
+    Stop { machine: usize, how: Stop, down: Time },
+    /// The disk suffers this just before the machine's next boot.
+    Disk { machine: usize, fault: DiskFault },
+    /// The process dies in the middle of an operation, after so many changes to its disk. If the
+    /// machine is down, the next process does, as it recovers.
+    CrashAfter { machine: usize, changes: u64 },
+    /// The process is frozen.
+    Pause { machine: usize, lasts: Time },
+
+    /// Messages are lost in one direction.
+    Cut { from: MachineSet, to: MachineSet, lasts: Time },
+    /// Messages between `side` and the others are lost in both directions.
+    Isolate { side: MachineSet, lasts: Time },
+    /// Of the two connections from each peer, only one is cut.
+    CutOneConnection { to: MachineSet, connection: Connection, lasts: Time },
+
+    /// Each operation of the log takes up to `step`. A large step is a hung disk.
+    SlowDisk { machine: usize, step: Time, lasts: Time },
+    /// Writes reach the page cache as fast as ever, and no fsync of entries returns.
+    HungSync { machine: usize, lasts: Time },
+    /// No entry is applied.
+    HungState { machine: usize, lasts: Time },
+    /// No I/O under the state returns: applying, snapshots and reads all hang. The log works.
+    HungStateDisk { machine: usize, lasts: Time },
+    /// The disk has no free space.
+    FullDisk { machine: usize, lasts: Time },
+    /// An operation of this kind returns an error, once `after` of them have succeeded.
+    FailingDisk { machine: usize, what: IoFault, after: u64, lasts: Time },
+    /// A full disk has room again.
+    RestoreCapacity { machine: usize },
+    /// A bit flips in a sealed segment of the log.
+    CorruptLog { machine: usize },
+    /// A file of the state fails its checksum.
+    CorruptState { machine: usize },
+    /// The state applies its next entry wrongly, and nothing fails.
+    MisapplyEntry { machine: usize },
+
+    /// The operator copies the disk, which [`DiskFault::OldCopy`] may bring back.
+    Backup { machine: usize },
+    /// The operator sends one request to init, although the cluster exists.
+    Init { machine: usize },
+    /// The operator asks for this machine to lead.
+    MoveLeader { machine: usize },
+    /// The operator adds a member, and starts its machine if that is a spare.
+    Add { machine: usize, learner: bool },
+    /// The operator makes a learner a voter.
+    Promote { machine: usize },
+    /// The operator removes a member.
+    Remove { machine: usize },
 }
 
-/// A [`Fault::CutOneConnection`] that is in force.
-#[derive(Clone, Copy)]
-pub struct ConnectionCut {
-    to: MachineSet,
-    bulk: bool,
-    until: Time,
-}
-
-impl ConnectionCut {
-    pub fn loses(self, to: usize, message: &PeerMessage, now: Time) -> bool {
-        now < self.until && self.to.has(to) && message.is_bulk() == self.bulk
-    }
-}
-
-impl World {
-    pub fn inflict_after(&mut self, delay: Time, fault: Fault) {
-        self.agenda.after(delay, Event::Fault(fault));
+impl Fault {
+    /// Whether this ends an earlier fault, and so happens even while the cluster heals.
+    pub fn is_repair(self) -> bool {
+        matches!(self, Self::RestoreCapacity { .. })
     }
 
-    pub fn inflict(&mut self, fault: Fault) -> Checked {
-        if self.healed && !matches!(fault, Fault::RestoreCapacity { .. }) {
-            return Ok(());
-        }
-        note!("FAULT {fault:?}");
-        let now = self.now();
-        match fault {
-            // A spare that nobody has started stays off.
-            Fault::Stop { machine, .. } if self.machines[machine].incarnation == 0 => {}
-            Fault::Stop { machine, how, down } => {
-                self.stop(machine, how)?;
-                self.boot_after(machine, down);
-            }
-            Fault::Disk { machine, harm } => {
-                self.machines[machine].harms.push(harm);
-                self.machines[machine].harmed |= harm.loses_data();
-            }
-            Fault::CrashAfter { machine, changes } => match &mut self.machines[machine] {
-                it if it.process.is_some() => it.disk.halt_after(changes),
-                it => it.boot_trap = Some(changes),
-            },
-            Fault::Pause { machine, lasts } => {
-                let it = &mut self.machines[machine];
-                it.paused_until = if it.process.is_some() { now + lasts } else { 0 };
-            }
-            Fault::Cut { from, to, lasts } => self.cut(from, to, now + lasts),
-            Fault::Isolate { side, lasts } => {
-                self.cut(side, side.others(), now + lasts);
-                self.cut(side.others(), side, now + lasts);
-            }
-            Fault::CutOneConnection { to, bulk, lasts } => {
-                self.connection_cut = Some(ConnectionCut { to, bulk, until: now + lasts });
-            }
-            Fault::SlowDisk { machine, step, lasts } => {
-                self.machines[machine].slow = (now + lasts, step);
-            }
-            Fault::HungSync { machine, lasts } => {
-                self.machines[machine].flushes_from = now + lasts;
-            }
-            Fault::HungState { machine, lasts } => {
-                self.machines[machine].applies_from = now + lasts;
-            }
-            Fault::HungStateDisk { machine, lasts } => {
-                self.machines[machine].applies_from = now + lasts;
-                self.machines[machine].state_io_from = now + lasts;
-            }
-            Fault::FullDisk { machine, lasts } => {
-                let disk = &self.machines[machine].disk;
-                disk.set_capacity(Some(disk.used_bytes()));
-                self.fail_disk(machine, lasts);
-            }
-            Fault::FailingDisk { machine, what, after, lasts } => {
-                self.machines[machine].disk.fail_after(what, after);
-                self.fail_disk(machine, lasts);
-            }
-            Fault::RestoreCapacity { machine } => self.machines[machine].disk.set_capacity(None),
-            Fault::CorruptLog { machine } => self.rot_log(machine, None),
-            Fault::CorruptState { machine } | Fault::MisapplyEntry { machine } => {
-                let it = &mut self.machines[machine];
-                let Some(process) = &mut it.process else { return Ok(()) };
-                if matches!(fault, Fault::MisapplyEntry { .. }) {
-                    (process.applier.will_misapply, it.harmed) = (true, true);
-                } else if it.stored.position().index.0 > 0 {
-                    (process.applier.state.rotten, it.stored.rotten, it.harmed) =
-                        (true, true, true);
+    /// Makes the fault happen now.
+    pub fn apply(self, world: &mut World) -> Checked {
+        note!("FAULT {self:?}");
+        let now = world.now();
+        match self {
+            Self::Stop { machine, how, down } => {
+                if world.machines[machine].has_ever_started() {
+                    world.stop(machine, how)?;
+                    world.boot_after(machine, down);
                 }
             }
-            Fault::Backup { machine } => self.take_backup(machine),
-            Fault::Init { machine } => self.init_by_mistake(machine),
-            Fault::MoveLeader { machine } => self.operate_on(machine, Operation::MoveLeader),
-            Fault::Add { machine, learner } => self.add(machine, learner),
-            Fault::Promote { machine } => {
-                self.operate_on(machine, |id| Operation::Change(Change::Promote(id)));
+            Self::Disk { machine, fault } => world.disks[machine].suffer_at_next_boot(fault),
+            Self::CrashAfter { machine, changes } => match world.machines[machine].process {
+                Some(_) => world.disks[machine].files().halt_after(changes),
+                None => world.disks[machine].crash_next_boot_after(changes),
+            },
+            Self::Pause { machine, lasts } => {
+                let it = &mut world.machines[machine];
+                it.paused_until = if it.process.is_some() { now + lasts } else { 0 };
             }
-            Fault::Remove { machine } => {
-                self.operate_on(machine, |id| Operation::Change(Change::Remove(id)));
+
+            Self::Cut { from, to, lasts } => world.network.cut(from, to, now + lasts),
+            Self::Isolate { side, lasts } => world.network.isolate(side, now + lasts),
+            Self::CutOneConnection { to, connection, lasts } => {
+                world.network.cut_connection(to, connection, now + lasts);
+            }
+
+            Self::SlowDisk { machine, step, lasts } => {
+                world.machines[machine].io.slow_down_log(step, now + lasts);
+            }
+            Self::HungSync { machine, lasts } => {
+                world.machines[machine].io.hang(Io::LogSync, now + lasts);
+            }
+            Self::HungState { machine, lasts } => {
+                world.machines[machine].io.hang(Io::Apply, now + lasts);
+            }
+            Self::HungStateDisk { machine, lasts } => {
+                world.machines[machine].io.hang(Io::Apply, now + lasts);
+                world.machines[machine].io.hang(Io::State, now + lasts);
+            }
+            Self::FullDisk { machine, lasts } => {
+                world.disks[machine].fill(now + lasts);
+                world.inject_after(lasts, Self::RestoreCapacity { machine });
+            }
+            Self::FailingDisk { machine, what, after, lasts } => {
+                world.disks[machine].fail_after(what, after, now + lasts);
+                world.inject_after(lasts, Self::RestoreCapacity { machine });
+            }
+            Self::RestoreCapacity { machine } => world.disks[machine].restore_capacity(),
+            Self::CorruptLog { machine } => corrupt_log(world, machine, None),
+            Self::CorruptState { machine } => corrupt_state(world, machine),
+            Self::MisapplyEntry { machine } => {
+                if let Some(process) = &mut world.machines[machine].process {
+                    process.applier.will_misapply = true;
+                    world.disks[machine].mark_damaged();
+                }
+            }
+
+            Self::Backup { machine } => world.disks[machine].take_backup(),
+            Self::Init { machine } => {
+                if world.operator.may_init_by_mistake(world.cluster()) {
+                    world.call(machine, Operation::Init(MISTAKEN_CLUSTER_ID));
+                }
+            }
+            Self::MoveLeader { machine } => command_on(world, machine, Operation::MoveLeader),
+            Self::Add { machine, learner } => add_member(world, machine, learner),
+            Self::Promote { machine } => {
+                command_on(world, machine, |id| Operation::Change(Change::Promote(id)));
+            }
+            Self::Remove { machine } => {
+                command_on(world, machine, |id| Operation::Change(Change::Remove(id)));
             }
         }
         Ok(())
     }
+}
 
-    pub fn cut(&mut self, from: MachineSet, to: MachineSet, until: Time) {
-        for (sender, row) in self.cut_until.iter_mut().enumerate() {
-            for (receiver, cut) in row.iter_mut().enumerate() {
-                if from.has(sender) && to.has(receiver) {
-                    *cut = until;
-                }
-            }
-        }
+/// Flips a bit in a random sealed segment, unless that would miss the `target` entry.
+pub fn corrupt_log(world: &mut World, machine: usize, target: Option<Index>) {
+    if let Some(error) = world.disks[machine].corrupt_log(target, &mut world.rng) {
+        note!("n{machine}'s log is corrupted: {error}");
+        world.history.note_possible_loss(machine, world.now());
     }
+}
 
-    fn fail_disk(&mut self, machine: usize, lasts: Time) {
-        let until = self.now() + lasts;
-        let it = &mut self.machines[machine];
-        it.failing_until = it.failing_until.max(until + 1);
-        self.inflict_after(lasts, Fault::RestoreCapacity { machine });
+fn corrupt_state(world: &mut World, machine: usize) {
+    let Some(process) = &mut world.machines[machine].process else { return };
+    let disk = &mut world.disks[machine];
+    // A state has no files until its first snapshot.
+    if disk.snapshot.position().index.0 > 0 {
+        process.applier.state.is_corrupt = true;
+        disk.snapshot.is_corrupt = true;
+        disk.mark_damaged();
     }
+}
 
-    fn operate_on(&mut self, machine: usize, operation: impl Fn(DiskId) -> Operation) {
-        let members = self.history.membership().map_or(&[][..], |it| &it.members);
-        let member = members.iter().find(|it| it.peer_address == address_of(machine));
-        if let Some(operation) = member.map(|member| operation(member.public_id())) {
-            self.operate(operation);
-        }
+fn add_member(world: &mut World, machine: usize, learner: bool) {
+    let Some(membership) = world.history.membership() else { return };
+    let it = &world.machines[machine];
+    if !it.has_ever_started() && it.boot_at.is_none() {
+        world.operator.configure_spare(machine, membership, &mut world.rng);
+        world.boot_after(machine, 1);
     }
+    command(world, Operation::Change(Change::Add { peer_address: address_of(machine), learner }));
+}
 
-    fn operate(&mut self, operation: Operation) {
-        let anyone = self.any_machine();
-        let directly =
-            self.rng.u8(..4) != 0 || !self.replica(anyone).is_some_and(Replica::may_answer);
-        let through = self.leader().filter(|_| directly).unwrap_or(anyone);
-        self.call(through, operation);
+/// Sends a command about the member on that machine, if there is one.
+fn command_on(world: &mut World, machine: usize, operation: impl Fn(DiskId) -> Operation) {
+    if let Some(id) = world.history.membership().and_then(|it| member_id(it, machine)) {
+        command(world, operation(id));
     }
+}
 
-    /// Left out while no founder has a sound disk: `init` may then rightly create a new cluster.
-    fn init_by_mistake(&mut self, machine: usize) {
-        if self.machines[..self.plan.initial_members].iter().any(|it| !it.harmed) {
-            self.call(machine, Operation::Init(3));
-        }
-    }
-
-    /// A spare is started with the members of that moment, as `etcdctl member add` prints them. Its
-    /// operator may forget `--join`.
-    fn add(&mut self, machine: usize, learner: bool) {
-        let Some(membership) = self.history.membership() else { return };
-        if self.machines[machine].incarnation == 0 && self.machines[machine].boot_at.is_none() {
-            let members = membership.members.iter().map(|it| number_of(&it.peer_address));
-            let (listed, join) = (MachineSet::of(members.chain([machine])), self.rng.bool());
-            self.machines[machine].command_line = CommandLine { listed, join };
-            self.boot_after(machine, 1);
-        }
-        self.operate(Operation::Change(Change::Add { peer_address: address_of(machine), learner }));
-    }
+fn command(world: &mut World, operation: Operation) {
+    let cluster =
+        Cluster { machines: &world.machines, disks: &world.disks, history: &world.history };
+    let target = world.operator.draw_target(cluster, &mut world.rng);
+    world.call(target, operation);
 }

@@ -14,7 +14,8 @@ use crate::disks::Damage::{Flipped, Truncated, Zeroed};
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
 use crate::machine::{MachineSet, number_of};
-use crate::plan::pick;
+use crate::network::Connection;
+use crate::random::pick;
 use crate::world::World;
 
 type FaultPlan = fn(&mut Nemesis, &mut World);
@@ -95,9 +96,9 @@ impl Nemesis {
             self.next_at = now + self.rng.u64(1..self.gap_max);
             self.fault_plans[self.rng.usize(..self.fault_plans.len())](self, world);
         }
-        let moment = world.sights.iter().find(|(_, sight)| self.triggers.contains(sight));
-        if let Some(&(machine, _)) =
-            moment.filter(|_| now >= self.next_trigger_from && self.rng.bool())
+        let triggered = world.coverage.just_reached(&self.triggers);
+        if let Some(machine) =
+            triggered.filter(|_| now >= self.next_trigger_from && self.rng.bool())
         {
             self.next_trigger_from = now + self.rng.u64(..50 * TICK);
             self.strike(world, machine);
@@ -110,10 +111,12 @@ impl Nemesis {
         match self.rng.u8(..7) {
             0 | 1 => self.stop(world, delay, machine),
             2 => world
-                .inflict_after(delay, Fault::CrashAfter { machine, changes: self.rng.u64(..12) }),
-            3 => world
-                .inflict_after(delay, Fault::Isolate { side: MachineSet::of([machine]), lasts }),
-            4 => world.inflict_after(delay, Fault::Pause { machine, lasts }),
+                .inject_after(delay, Fault::CrashAfter { machine, changes: self.rng.u64(..12) }),
+            3 => {
+                world
+                    .inject_after(delay, Fault::Isolate { side: MachineSet::of([machine]), lasts });
+            }
+            4 => world.inject_after(delay, Fault::Pause { machine, lasts }),
             5 => self.cut_power(world, delay, MachineSet::ALL),
             _ => self.forget(world, delay, machine, lasts / 8),
         }
@@ -145,10 +148,9 @@ impl Nemesis {
 
     fn may_damage(&mut self, world: &World, machine: usize) -> bool {
         let voters = self.voters(world);
-        let sound = voters.iter().filter(|it| **it != machine && !world.machines[**it].harmed);
+        let sound = voters.iter().filter(|it| **it != machine && !world.disks[**it].is_damaged());
         // If every disk forgot a cluster that has not committed yet, `init` would rightly go on.
-        let exceeds_tolerance =
-            self.exceeds_tolerance && world.history.last_committed().index.0 > 0;
+        let exceeds_tolerance = self.exceeds_tolerance && !world.history.is_empty();
         exceeds_tolerance || sound.count() > voters.len() / 2
     }
 
@@ -157,54 +159,56 @@ impl Nemesis {
             &mut self.rng,
             [Stop::Kill, Stop::Kill, Stop::PowerLoss, Stop::PowerLoss, Stop::Clean],
         );
-        world.inflict_after(delay, Fault::Stop { machine, how, down: self.span() / 2 + 1 });
+        world.inject_after(delay, Fault::Stop { machine, how, down: self.span() / 2 + 1 });
     }
 
     fn cut_power(&mut self, world: &mut World, delay: Time, machines: MachineSet) {
         let down_max = self.span() / 2 + 2;
         for machine in (0..world.machines.len()).filter(|it| machines.has(*it)) {
             let (how, down) = (Stop::PowerLoss, self.rng.u64(1..down_max));
-            world.inflict_after(delay, Fault::Stop { machine, how, down });
+            world.inject_after(delay, Fault::Stop { machine, how, down });
         }
     }
 
     /// Stops a machine and harms its disk, or only cuts its power if the cluster cannot spare it.
-    fn harm(
+    fn stop_and_damage(
         &mut self,
         world: &mut World,
         delay: Time,
         machine: usize,
-        harm: DiskFault,
+        fault: DiskFault,
         down: Time,
     ) {
         let mut how = pick(&mut self.rng, [Stop::Kill, Stop::Kill, Stop::PowerLoss, Stop::Clean]);
-        if !harm.loses_data() || self.may_damage(world, machine) {
+        if !fault.loses_data() || self.may_damage(world, machine) {
             // It counts from now, or several plots could each take the last disk to spare.
-            world.machines[machine].harmed |= harm.loses_data();
-            world.inflict_after(delay, Fault::Disk { machine, harm });
+            if fault.loses_data() {
+                world.disks[machine].mark_damaged();
+            }
+            world.inject_after(delay, Fault::Disk { machine, fault });
         } else {
             how = Stop::PowerLoss;
         }
-        world.inflict_after(delay, Fault::Stop { machine, how, down: down + 1 });
+        world.inject_after(delay, Fault::Stop { machine, how, down: down + 1 });
         if self.rng.u8(..5) == 0 {
-            world.inflict_after(delay, Fault::CrashAfter { machine, changes: self.rng.u64(..40) });
+            world.inject_after(delay, Fault::CrashAfter { machine, changes: self.rng.u64(..40) });
         }
     }
 
     /// Makes a machine lose the end of its log.
     fn forget(&mut self, world: &mut World, delay: Time, machine: usize, down: Time) {
-        if world.plan.tier == Mode::Relaxed && self.rng.u8(..4) != 0 {
-            return world.inflict_after(delay, Fault::Stop { machine, how: Stop::PowerLoss, down });
+        if world.plan.mode == Mode::Relaxed && self.rng.u8(..4) != 0 {
+            return world.inject_after(delay, Fault::Stop { machine, how: Stop::PowerLoss, down });
         }
-        let harm =
+        let fault =
             if self.rng.u8(..8) == 0 { DiskFault::Emptied } else { DiskFault::tail(&mut self.rng) };
-        self.harm(world, delay, machine, harm, down);
+        self.stop_and_damage(world, delay, machine, fault, down);
     }
 
     fn crash(&mut self, world: &mut World) {
         let machine = self.victim(world);
         if self.rng.u8(..3) == 0 {
-            world.inflict_after(0, Fault::CrashAfter { machine, changes: self.rng.u64(..40) });
+            world.inject_after(0, Fault::CrashAfter { machine, changes: self.rng.u64(..40) });
         } else {
             self.stop(world, 0, machine);
         }
@@ -216,7 +220,7 @@ impl Nemesis {
             // Sometimes their flushes hang first, so that there is more to lose.
             let lasts = pick(&mut self.rng, [0, 0, 0, 20 * TICK]);
             for machine in (0..world.machines.len()).filter(|it| lasts > 0 && machines.has(*it)) {
-                world.inflict_after(0, Fault::HungSync { machine, lasts });
+                world.inject_after(0, Fault::HungSync { machine, lasts });
             }
             return self.cut_power(world, lasts, machines);
         }
@@ -227,7 +231,7 @@ impl Nemesis {
 
     fn pause(&mut self, world: &mut World) {
         let fault = Fault::Pause { machine: self.victim(world), lasts: self.span() };
-        world.inflict_after(0, fault);
+        world.inject_after(0, fault);
     }
 
     fn partition(&mut self, world: &mut World) {
@@ -236,7 +240,11 @@ impl Nemesis {
         let (some, lasts) = (self.some(world), self.span());
         let cut = |from, to| Fault::Cut { from, to, lasts };
         let faults = match self.rng.u8(..7) {
-            6 => vec![Fault::CutOneConnection { to: some, bulk: self.rng.bool(), lasts }],
+            6 => {
+                let connection =
+                    if self.rng.bool() { Connection::Bulk } else { Connection::Control };
+                vec![Fault::CutOneConnection { to: some, connection, lasts }]
+            }
             0 => vec![Fault::Isolate { side: one, lasts }],
             1 => vec![Fault::Isolate { side: some, lasts }],
             2 => vec![cut(one, MachineSet::ALL)],
@@ -245,7 +253,7 @@ impl Nemesis {
             _ => vec![cut(some, self.some(world))],
         };
         for fault in faults {
-            world.inflict_after(0, fault);
+            world.inject_after(0, fault);
         }
     }
 
@@ -258,16 +266,16 @@ impl Nemesis {
             5 => Fault::HungState { machine, lasts },
             0 => Fault::SlowDisk { machine, step: 6 * TICK, lasts },
             1 => Fault::SlowDisk { machine, step: 10_000 * TICK, lasts },
-            _ if world.plan.tier == Mode::Relaxed && !self.may_damage(world, machine) => return,
+            _ if world.plan.mode == Mode::Relaxed && !self.may_damage(world, machine) => return,
             2 => Fault::FullDisk { machine, lasts },
             _ => Fault::FailingDisk { machine, what, after: self.rng.u64(..10), lasts },
         };
-        world.inflict_after(0, fault);
+        world.inject_after(0, fault);
     }
 
     fn damage(&mut self, world: &mut World) {
         let (machine, down) = (self.victim(world), self.span() / 2);
-        let harm = match self.rng.u8(..12) {
+        let fault = match self.rng.u8(..12) {
             0 => DiskFault::RuntimeLost,
             1 => DiskFault::OneMetaLost,
             2 => DiskFault::MetaLost,
@@ -276,14 +284,14 @@ impl Nemesis {
             6 | 7 => DiskFault::Emptied,
             _ => DiskFault::tail(&mut self.rng),
         };
-        self.harm(world, 0, machine, harm, down);
+        self.stop_and_damage(world, 0, machine, fault, down);
     }
 
     fn rot(&mut self, world: &mut World) {
         let machine = self.victim(world);
         let (log, state) = (Fault::CorruptLog { machine }, Fault::CorruptState { machine });
         if self.may_damage(world, machine) {
-            world.inflict_after(
+            world.inject_after(
                 0,
                 pick(&mut self.rng, [log, log, state, Fault::MisapplyEntry { machine }]),
             );
@@ -292,21 +300,21 @@ impl Nemesis {
 
     fn old_copy(&mut self, world: &mut World) {
         let machine = self.victim(world);
-        if world.machines[machine].backup.is_none() || self.rng.u8(..4) == 0 {
-            return world.inflict_after(0, Fault::Backup { machine });
+        if !world.disks[machine].has_backup() || self.rng.u8(..4) == 0 {
+            return world.inject_after(0, Fault::Backup { machine });
         }
         let (new_files, in_place) = (Some(Restore::NewFiles), Some(Restore::InPlace));
         let log = pick(&mut self.rng, [new_files, new_files, in_place, in_place, in_place, None]);
-        let harm = DiskFault::OldCopy { log, state: log.is_none() || self.rng.u8(..4) != 0 };
+        let fault = DiskFault::OldCopy { log, state: log.is_none() || self.rng.u8(..4) != 0 };
         let down = self.span() / 2;
-        self.harm(world, 0, machine, harm, down);
+        self.stop_and_damage(world, 0, machine, fault, down);
     }
 
     fn unmount(&mut self, world: &mut World) {
         let (machine, down, away) = (self.victim(world), self.span() / 4, self.span() / 2);
         if self.may_damage(world, machine) {
-            self.harm(world, 0, machine, DiskFault::Unmounted, down);
-            self.harm(world, down + away, machine, DiskFault::Remounted, down);
+            self.stop_and_damage(world, 0, machine, DiskFault::Unmounted, down);
+            self.stop_and_damage(world, down + away, machine, DiskFault::Remounted, down);
         }
     }
 
@@ -321,14 +329,14 @@ impl Nemesis {
             }
             Some(_) => Fault::Remove { machine },
         };
-        world.inflict_after(0, fault);
+        world.inject_after(0, fault);
     }
 
     /// Two voters are removed one right after the other, and the leader restarts meanwhile.
     fn shrink(&mut self, world: &mut World) {
         let mut delay = 0;
         for machine in self.voters(world).into_iter().take(2) {
-            world.inflict_after(delay, Fault::Remove { machine });
+            world.inject_after(delay, Fault::Remove { machine });
             delay += self.rng.u64(..2 * TICK);
         }
         if let Some(machine) = world.leader() {
@@ -340,15 +348,15 @@ impl Nemesis {
     fn init_again(&mut self, world: &mut World) {
         let machine = self.victim(world);
         for repetition in 0..40 {
-            world.inflict_after(repetition * TICK, Fault::Init { machine });
+            world.inject_after(repetition * TICK, Fault::Init { machine });
         }
     }
 
     /// Leadership goes away and comes back while reads of the first term are still under way.
     fn move_leader(&mut self, world: &mut World) {
-        world.inflict_after(0, Fault::MoveLeader { machine: self.voters(world)[0] });
+        world.inject_after(0, Fault::MoveLeader { machine: self.voters(world)[0] });
         if let Some(machine) = world.leader().filter(|_| self.rng.bool()) {
-            world.inflict_after(self.rng.u64(..12 * TICK), Fault::MoveLeader { machine });
+            world.inject_after(self.rng.u64(..12 * TICK), Fault::MoveLeader { machine });
         }
     }
 
@@ -356,8 +364,8 @@ impl Nemesis {
     fn depose(&mut self, world: &mut World) {
         let Some(machine) = world.leader() else { return };
         let lasts = self.rng.u64(14..40) * TICK;
-        world.inflict_after(0, Fault::Isolate { side: MachineSet::of([machine]), lasts });
-        world.inflict_after(lasts + self.rng.u64(..12 * TICK), Fault::MoveLeader { machine });
+        world.inject_after(0, Fault::Isolate { side: MachineSet::of([machine]), lasts });
+        world.inject_after(lasts + self.rng.u64(..12 * TICK), Fault::MoveLeader { machine });
     }
 
     /// A bare majority commits alone. Then some of it forget, and meet those who never heard.
@@ -369,13 +377,13 @@ impl Nemesis {
             ahead.iter().copied().filter(|it| *it != leader).take(minority).collect();
         ahead.retain(|it| !behind.contains(it));
         let (lead, lasts) = (self.rng.u64(TICK..20 * TICK), self.rng.u64(20..70) * TICK);
-        world.inflict_after(
+        world.inject_after(
             0,
             Fault::Isolate { side: MachineSet::of(behind.iter().copied()), lasts: lead },
         );
 
         let (forgetful, rest) = ahead.split_at(pick(&mut self.rng, [1, 1, 1, ahead.len()]));
-        world.inflict_after(
+        world.inject_after(
             lead,
             Fault::Isolate { side: MachineSet::of(rest.iter().copied()), lasts },
         );
@@ -385,7 +393,7 @@ impl Nemesis {
             if self.rng.u8(..3) == 0 {
                 let again = lead + down + self.rng.u64(1..3 * TICK);
                 let how = pick(&mut self.rng, [Stop::Kill, Stop::PowerLoss]);
-                world.inflict_after(again, Fault::Stop { machine, how, down: 1 });
+                world.inject_after(again, Fault::Stop { machine, how, down: 1 });
             }
         }
         // Sometimes it first hears a little from the old leader.
@@ -393,9 +401,9 @@ impl Nemesis {
             let glimpse = lead + self.rng.u64(..6 * TICK);
             let (from, to) =
                 (MachineSet::of(rest.iter().copied()), MachineSet::of(forgetful.iter().copied()));
-            world.inflict_after(lead, Fault::Cut { from, to, lasts: 0 });
-            world.inflict_after(lead, Fault::Cut { from: to, to: from, lasts: 0 });
-            world.inflict_after(glimpse, Fault::Isolate { side: from, lasts });
+            world.inject_after(lead, Fault::Cut { from, to, lasts: 0 });
+            world.inject_after(lead, Fault::Cut { from: to, to: from, lasts: 0 });
+            world.inject_after(glimpse, Fault::Isolate { side: from, lasts });
         }
         self.next_at = self.next_at.max(world.now() + lead + lasts / 2);
     }
@@ -406,17 +414,17 @@ impl Nemesis {
         let voters = self.voters(world);
         let Some((&behind, ahead)) = voters.split_first() else { return };
         let (lead, away) = (self.rng.u64(TICK..8 * TICK), self.rng.u64(20..70) * TICK);
-        world.inflict_after(0, Fault::Isolate { side: MachineSet::of([behind]), lasts: lead });
+        world.inject_after(0, Fault::Isolate { side: MachineSet::of([behind]), lasts: lead });
         for (place, &machine) in ahead.iter().enumerate() {
             let is_damaged = place < voters.len() / 2 && self.may_damage(world, machine);
             if is_damaged {
                 let damage = pick(&mut self.rng, [Flipped, Zeroed, Truncated]);
-                world.machines[machine].harmed = true;
+                world.disks[machine].mark_damaged();
                 world
-                    .inflict_after(lead, Fault::Disk { machine, harm: DiskFault::Tail(damage, 8) });
+                    .inject_after(lead, Fault::Disk { machine, fault: DiskFault::Tail(damage, 8) });
             }
             let down = if is_damaged { 1 } else { away };
-            world.inflict_after(lead, Fault::Stop { machine, how: Stop::PowerLoss, down });
+            world.inject_after(lead, Fault::Stop { machine, how: Stop::PowerLoss, down });
         }
         self.next_at = self.next_at.max(world.now() + lead + away / 2);
     }
@@ -424,8 +432,8 @@ impl Nemesis {
     /// The voters all lose power, and a learner does not.
     fn lose_what_a_learner_saw(&mut self, world: &mut World) {
         let (machine, voters) = (world.machines.len() - 1, self.voters(world));
-        if world.machines[machine].incarnation == 0 {
-            return world.inflict_after(0, Fault::Add { machine, learner: true });
+        if !world.machines[machine].has_ever_started() {
+            return world.inject_after(0, Fault::Add { machine, learner: true });
         }
         self.cut_power(world, 0, MachineSet::of(voters));
     }
@@ -437,21 +445,19 @@ impl Nemesis {
         if let Some(machine) =
             (initial_members..world.machines.len()).find(|it| !voters.contains(it))
         {
-            return world.inflict_after(0, Fault::Add { machine, learner: false });
+            return world.inject_after(0, Fault::Add { machine, learner: false });
         }
         let (down, away, come_back) = (self.span() / 4, self.span(), self.rng.u8(..4) != 0);
         let can_spare_them =
             voters.iter().filter(|it| **it >= initial_members).count() > voters.len() / 2;
-        if world.history.last_committed().index.0 == 0
-            || !(come_back || can_spare_them || self.exceeds_tolerance)
-        {
+        if world.history.is_empty() || !(come_back || can_spare_them || self.exceeds_tolerance) {
             return;
         }
-        let mut restart = |delay, harm| {
+        let mut restart = |delay, fault| {
             for machine in 0..initial_members {
                 let how = pick(&mut self.rng, [Stop::Kill, Stop::PowerLoss, Stop::Clean]);
-                world.inflict_after(delay, Fault::Disk { machine, harm });
-                world.inflict_after(delay, Fault::Stop { machine, how, down: down + 1 });
+                world.inject_after(delay, Fault::Disk { machine, fault });
+                world.inject_after(delay, Fault::Stop { machine, how, down: down + 1 });
             }
         };
         restart(0, if come_back { DiskFault::Unmounted } else { DiskFault::Emptied });
@@ -464,7 +470,7 @@ impl Nemesis {
     /// One machine is away for long enough to need a checkpoint.
     fn leave_behind(&mut self, world: &mut World) {
         let (side, lasts) = (MachineSet::of([self.victim(world)]), self.rng.u64(30..100) * TICK);
-        world.inflict_after(0, Fault::Isolate { side, lasts });
+        world.inject_after(0, Fault::Isolate { side, lasts });
         self.next_at = self.next_at.max(world.now() + lasts);
     }
 }

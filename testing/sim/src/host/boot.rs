@@ -7,12 +7,15 @@ use tidemark_log::{Error, Found, Log, Loss, Step, Verdict};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Boot, Config, Replica, Start, StateFound, boot};
 
-use crate::agenda::{Latency, TICK, Time};
+use crate::agenda::{TICK, Time};
 use crate::coverage::CoverageMark;
+use crate::disks::log_config;
 use crate::faults::Stop;
 use crate::host::process::{Process, Work};
 use crate::host::state::{Applier, State};
-use crate::machine::{CommandLine, log_config, name_of};
+use crate::latency::Latency;
+use crate::machine::{address_of, name_of};
+use crate::operator::CommandLine;
 use crate::trace::{At, note};
 use crate::violation::{Checked, broken};
 use crate::world::{Event, World};
@@ -28,22 +31,22 @@ impl World {
 
     pub fn boot(&mut self, machine: usize) -> Checked {
         self.machines[machine].boot_at = None;
-        self.suffer_harms(machine);
-        let it = &mut self.machines[machine];
-        it.incarnation += 1;
-        if let Some(changes) = it.boot_trap.take() {
-            it.disk.halt_after(changes);
+        let now = self.now();
+        if self.disks.apply_pending(machine, now, &self.plan, &mut self.rng) {
+            self.history.note_possible_loss(machine, now);
         }
+        self.machines[machine].incarnation += 1;
+        self.disks[machine].begin_boot();
         match self.open(machine)? {
             Ok(process) => self.machines[machine].process = Some(Box::new(process)),
             Err(error) => {
                 note!("fails to start: {error}");
-                self.see(machine, CoverageMark::BootFailed);
+                self.coverage.hit(machine, CoverageMark::BootFailed);
                 let how = self.stop_after_failure(machine, &error)?;
                 return self.stop_and_restart(machine, how);
             }
         }
-        self.see(machine, CoverageMark::Booted);
+        self.coverage.hit(machine, CoverageMark::Booted);
         self.schedule(machine, 0, Work::Poll);
         self.schedule(machine, TICK, Work::Tick);
         for peer in (0..self.machines.len()).filter(|peer| *peer != machine) {
@@ -61,15 +64,15 @@ impl World {
                 Ok(found) => found,
                 Err(error) => return Ok(Err(error)),
             };
-            let stored = &self.machines[machine].stored;
+            let stored = &self.disks[machine].snapshot;
             let membership = stored.memory.membership().map(|it| it.payload);
             match boot(&config, &found, StateFound { applied: stored.position(), membership }) {
                 Ok(Boot::Start(start)) => break (found, *start),
-                Ok(Boot::DiscardState) => self.machines[machine].stored = State::default(),
+                Ok(Boot::DiscardState) => self.disks[machine].snapshot = State::default(),
                 Ok(Boot::Wipe) => {
                     drop(found);
-                    self.see(machine, CoverageMark::Wiped);
-                    self.machines[machine].stored = State::default();
+                    self.coverage.hit(machine, CoverageMark::Wiped);
+                    self.disks[machine].snapshot = State::default();
                     if let Err(error) = self.set_aside(machine) {
                         return Ok(Err(error));
                     }
@@ -83,20 +86,16 @@ impl World {
             Ok(log) => log,
             Err(error) => return Ok(Err(error)),
         };
-        self.history.note_held(disk, terms.last(), true);
-        let it = &mut self.machines[machine];
-        (it.has_runtime, it.saved) = (true, meta.host.clone());
-        it.rollback.take_if(|rollback| rollback.disk != disk);
-        if let Some(rollback) = &mut it.rollback {
-            rollback.note_boot(&start.identity, &meta, terms.last());
-        } else {
+        self.history.note_durable(disk, terms.last());
+        self.disks[machine].finish_boot(&start.identity, &meta, terms.last());
+        if !self.disks[machine].is_rolled_back() {
             self.votes.check_boot((machine, disk), &meta)?;
             for term in self.votes.annul_terms(disk, meta.term) {
                 self.history.annul(term);
             }
         }
 
-        let (seed, stored) = (config.seed, it.stored.clone());
+        let (seed, stored) = (config.seed, self.disks[machine].snapshot.clone());
         let mut replica = Replica::new(config, start, terms);
         replica.handle_applied(stored.position().index, stored.memory.progress().hash);
         let mutant = match self.plan.mutant {
@@ -112,11 +111,11 @@ impl World {
     }
 
     fn examine(&mut self, machine: usize) -> Result<Found, Error> {
-        let (disk, config) = (self.machines[machine].disk.clone(), log_config(&self.plan));
+        let (disk, config) = (self.disks[machine].files().clone(), log_config(&self.plan));
         let examine = || Log::examine(Arc::new(disk.clone()), config.clone());
         match examine() {
             Err(Error::MetaLost { .. }) => {
-                self.see(machine, CoverageMark::MetaLost);
+                self.coverage.hit(machine, CoverageMark::MetaLost);
                 self.set_aside(machine)?;
                 examine()
             }
@@ -125,11 +124,11 @@ impl World {
     }
 
     fn set_aside(&self, machine: usize) -> Result<(), Error> {
-        Log::set_aside(Arc::new(self.machines[machine].disk.clone()), log_config(&self.plan))
+        Log::set_aside(Arc::new(self.disks[machine].files().clone()), log_config(&self.plan))
     }
 
     fn note_found(&mut self, machine: usize, found: &Found, start: &Start) {
-        let (terms, applied) = (&found.terms, self.machines[machine].stored.position());
+        let (terms, applied) = (&found.terms, self.disks[machine].snapshot.position());
         note!(
             "starts as {} in term {}, with its log from {} to {} and its state at {}{}",
             start.identity.disk,
@@ -143,37 +142,37 @@ impl World {
                 .ack_mark()
                 .map_or(String::new(), |it| format!(", in doubt up to {}", At(it)))
         );
-        let mut sights = Vec::new();
+        let mut marks = Vec::new();
         match &found.verdict {
             Verdict::Clean => {}
-            Verdict::Torn { .. } => sights.push(CoverageMark::Torn),
+            Verdict::Torn { .. } => marks.push(CoverageMark::Torn),
             Verdict::PossiblyLost { reason, exact_mark, .. } => {
-                sights.push(CoverageMark::Doubt);
-                let again = self.machines[machine]
+                marks.push(CoverageMark::Doubt);
+                let again = self.disks[machine]
                     .saved_identity()
                     .is_some_and(|it| it.doubt.ack_mark().is_some());
-                sights.extend(again.then_some(CoverageMark::DoubtAgain));
+                marks.extend(again.then_some(CoverageMark::DoubtAgain));
                 let unmarked = exact_mark.is_none() && *reason != Loss::CacheLost;
-                sights.extend(unmarked.then_some(CoverageMark::DoubtWithoutMark));
+                marks.extend(unmarked.then_some(CoverageMark::DoubtWithoutMark));
             }
         }
-        sights.extend(found.intent.map(|_| CoverageMark::Intent));
-        sights.extend(found.copied.map(|_| CoverageMark::CopyFound));
-        sights.extend((applied.index > terms.last().index).then_some(CoverageMark::StateAhead));
-        for sight in sights {
-            self.see(machine, sight);
+        marks.extend(found.intent.map(|_| CoverageMark::Intent));
+        marks.extend(found.copied.map(|_| CoverageMark::CopyFound));
+        marks.extend((applied.index > terms.last().index).then_some(CoverageMark::StateAhead));
+        for mark in marks {
+            self.coverage.hit(machine, mark);
         }
     }
 
     fn replica_config(&mut self, machine: usize) -> Config {
         let (plan, CommandLine { listed, join }) =
-            (&self.plan, self.machines[machine].command_line);
+            (&self.plan, self.operator.command_line(machine));
         let listed = (0..plan.machines()).filter(|it| listed.has(*it));
         Config {
             name: name_of(machine),
             initial_cluster: listed.map(|it| (name_of(it), address_of(it))).collect(),
             client_address: String::new(),
-            tier: plan.tier,
+            tier: plan.mode,
             join,
             listen_ticks: LISTEN_TICKS,
             window: plan.window,
@@ -201,7 +200,7 @@ impl World {
             && process.log.sync_is_due()
         {
             // The power fails in the middle of that flush, with the mark's block written as well.
-            self.machines[machine].disk.halt_after(1);
+            self.disks[machine].files().halt_after(1);
             process.log.step(Step::Sync);
         }
         let progress = process.as_ref().map(|it| it.core.replica().progress());
@@ -209,29 +208,30 @@ impl World {
         if let Some(process) = process.filter(|_| how == Stop::Clean) {
             let Process { core, log, applier, last, .. } = *process;
             if let Some(state) = applier.last_flush() {
-                self.machines[machine].stored = state;
+                self.disks[machine].snapshot = state;
             }
             match log.close() {
-                Ok(()) => self.history.note_held(core.replica().identity().disk, last, true),
+                Ok(()) => self.history.note_durable(core.replica().identity().disk, last),
                 Err(error) => how = self.stop_after_failure(machine, &error)?,
             }
         }
         note!("n{machine} is down: {how:?}");
         let now = self.now();
         if how == Stop::PowerLoss {
-            self.lose_power(machine, unflushed);
+            let may_lose_acknowledged = unflushed && self.plan.mode == tidemark_log::Mode::Relaxed;
+            let worst_of = may_lose_acknowledged.then_some(self.plan.power_losses_tried);
+            self.disks[machine].lose_power(worst_of, &mut self.rng);
         }
         let it = &mut self.machines[machine];
         (it.incarnation, it.paused_until) = (it.incarnation + 1, 0);
         if how == Stop::PowerLoss {
-            it.has_runtime = false;
             self.history.note_possible_loss(machine, now);
-            self.see(machine, CoverageMark::PowerLost);
+            self.coverage.hit(machine, CoverageMark::PowerLost);
             return Ok(());
         }
-        it.disk.crash();
+        self.disks[machine].files().crash();
         if how == Stop::Kill {
-            self.see(machine, CoverageMark::Killed);
+            self.coverage.hit(machine, CoverageMark::Killed);
         }
         // Its kernel closes its connections.
         for peer in 0..self.machines.len() {
@@ -239,8 +239,4 @@ impl World {
         }
         Ok(())
     }
-}
-
-pub fn address_of(machine: usize) -> String {
-    format!("n{machine}:2380")
 }

@@ -6,10 +6,11 @@ use bytes::Bytes;
 use tidemark_log::{Error, Index, Mode, Notice, Op, Position, Step, Ticket};
 use tidemark_replica::Kind;
 
-use crate::agenda::{Latency, TICK};
+use crate::agenda::TICK;
 use crate::coverage::CoverageMark;
 use crate::faults::Stop;
 use crate::host::process::{Process, Work};
+use crate::latency::Latency;
 use crate::trace::{At, detail, note};
 use crate::violation::{Checked, broken, require};
 use crate::world::World;
@@ -27,7 +28,7 @@ pub struct LogThreads {
     submitted: VecDeque<(Ticket, Submitted)>,
     /// On their way to the replica, in order.
     pub notices: VecDeque<Notice>,
-    /// Which steps are on the agenda, and whether the relaxed tier's timer is.
+    /// Which steps are on the agenda, and whether the relaxed mode's timer is.
     pub stepping: [bool; STEPS.len()],
     pub timing: bool,
 }
@@ -48,7 +49,7 @@ impl World {
                     process.last = entry.position();
                     if entry.kind == Kind::Membership as u8 {
                         check_proposer(process, entry.position())?;
-                        self.see(machine, CoverageMark::MembershipAppended);
+                        self.coverage.hit(machine, CoverageMark::MembershipAppended);
                     }
                 }
                 detail!("appends {} to {}", At(entries[0].position()), At(process.last));
@@ -57,7 +58,7 @@ impl World {
             Op::TruncateSuffix { from } => {
                 note!("cuts its log from {from} on; it ended at {}", At(process.last));
                 process.last = self.history.ancestor(process.last, *from - 1);
-                self.see(machine, CoverageMark::SuffixTruncated);
+                self.coverage.hit(machine, CoverageMark::SuffixTruncated);
             }
             Op::Reset(base) => {
                 note!("restarts its log after {}; it ended at {}", At(*base), At(process.last));
@@ -70,7 +71,7 @@ impl World {
                 );
                 process.last = *base;
                 outcome = Some(Submitted::Entries(*base));
-                self.see(machine, CoverageMark::Reset);
+                self.coverage.hit(machine, CoverageMark::Reset);
             }
             Op::Save(meta) => outcome = Some(Submitted::Identity(meta.host.clone())),
             _ => {}
@@ -93,11 +94,7 @@ impl World {
             if process.log_threads.stepping[step as usize] || !process.log.wants(step) {
                 continue;
             }
-            let (slow_until, slow_max) = self.machines[machine].slow;
-            let slowness = match slow_until.saturating_sub(self.now()) {
-                0 => 0,
-                left => self.rng.u64(..=slow_max).min(left),
-            };
+            let slowness = self.machines[machine].io.draw_log_delay(self.now(), &mut self.rng);
             let delay = slowness + self.latency.disk.draw(&mut self.rng);
             if step != Step::Sync || process.log.sync_is_due() {
                 process.log_threads.stepping[step as usize] = true;
@@ -123,11 +120,11 @@ impl World {
                 Notice::Durable { ticket } => self.note_done(process, *ticket, true),
                 Notice::PrefixTruncated { base } => {
                     detail!("trims its log through {}", At(*base));
-                    self.see(machine, CoverageMark::PrefixTruncated);
+                    self.coverage.hit(machine, CoverageMark::PrefixTruncated);
                 }
                 Notice::Failed(error) => {
                     note!("stops: {error}");
-                    self.see(machine, CoverageMark::LogFailed);
+                    self.coverage.hit(machine, CoverageMark::LogFailed);
                     process.ended = Some(self.stop_after_failure(machine, error)?);
                     return Ok(());
                 }
@@ -142,14 +139,18 @@ impl World {
     /// How a process ends whose log has failed. Only a fault of the disk may be the cause.
     pub fn stop_after_failure(&mut self, machine: usize, error: &Error) -> Checked<Stop> {
         let now = self.now();
-        let it = &mut self.machines[machine];
-        if it.disk.is_halted() {
+        let disk = &mut self.disks[machine];
+        if disk.files().is_halted() {
             return Ok(if self.rng.bool() { Stop::PowerLoss } else { Stop::Kill });
         }
-        require!(it.failing_until > 0, NoCrash, "n{machine}'s log failed on a sound disk: {error}");
-        if self.plan.tier == Mode::Relaxed {
+        require!(
+            disk.was_made_to_fail(),
+            NoCrash,
+            "n{machine}'s log failed on a sound disk: {error}"
+        );
+        if self.plan.mode == Mode::Relaxed {
             // A failed flush may have dropped what was acknowledged.
-            it.harmed = true;
+            disk.mark_damaged();
             self.history.note_possible_loss(machine, now);
         }
         Ok(Stop::Kill)
@@ -174,10 +175,15 @@ impl World {
             match done {
                 Submitted::Entries(last) => {
                     detail!("has {} {}", At(*last), if durable { "durable" } else { "written" });
-                    self.history.note_held(process.core.replica().identity().disk, *last, durable);
+                    let disk = process.core.replica().identity().disk;
+                    if durable {
+                        self.history.note_durable(disk, *last);
+                    } else {
+                        self.history.note_written(disk, *last);
+                    }
                 }
                 Submitted::Identity(bytes) if durable => {
-                    self.machines[machine].saved = bytes.clone();
+                    self.disks[machine].note_identity_saved(bytes.clone());
                 }
                 Submitted::Identity(_) => {}
             }
@@ -196,20 +202,20 @@ impl World {
         if let Err(Error::Damaged { through, .. }) = read {
             self.report_rot(process, through);
         }
-        self.see(process.machine, CoverageMark::OldEntriesRead);
+        self.coverage.hit(process.machine, CoverageMark::OldEntriesRead);
         let work = Work::LogRead(from, read.unwrap_or_default());
         self.schedule_with(process.machine, self.latency.read, work);
     }
 
     pub fn report_rot(&mut self, process: &mut Process, through: Index) {
-        self.see(process.machine, CoverageMark::LogCorruptionFound);
+        self.coverage.hit(process.machine, CoverageMark::LogCorruptionFound);
         process.core.replica_mut().handle_log_corruption(through);
     }
 
     /// Now and then makes a whole pass over a log or a state that may be rotten.
     pub fn scrub(&mut self, process: &mut Process) {
         let machine = process.machine;
-        let rotten = self.machines[machine].rotten;
+        let rotten = self.disks[machine].log_may_be_corrupt();
         if !(rotten || process.applier.is_corrupt()) || self.rng.u8(..24) != 0 {
             return;
         }
@@ -226,7 +232,7 @@ impl World {
                 Err(_) => return,
             };
         }
-        self.machines[machine].rotten = found;
+        self.disks[machine].note_scrubbed(found);
     }
 }
 

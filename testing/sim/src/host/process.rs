@@ -14,15 +14,16 @@ use tidemark_kv::{Cancellation, Draft, Prefetched, Refusal, View, read};
 use tidemark_log::{Entry, Index, Position, Step, SteppedLog};
 use tidemark_replica::{Action, Pledge, Stall};
 
-use crate::agenda::{Latency, TICK, Time};
-use crate::checks::calls::CallId;
+use crate::agenda::{TICK, Time};
 use crate::checks::replicas::ReplicaSummary;
 use crate::checks::watchers::Watcher;
+use crate::clients::CallId;
 use crate::coverage::CoverageMark;
 use crate::faults::Stop;
 use crate::host::log::LogThreads;
 use crate::host::state::{Applier, Chore};
-use crate::machine::{MachineSet, number_of};
+use crate::latency::Latency;
+use crate::machine::{Io, MachineSet, number_of};
 use crate::trace::detail;
 use crate::violation::{Checked, broken, require};
 use crate::world::{Event, World};
@@ -38,7 +39,7 @@ pub enum Work {
     /// The connection to that machine may have come up or gone down.
     Link(usize),
     Log(Step),
-    /// The relaxed tier's timer.
+    /// The relaxed mode's timer.
     FlushTimer,
     /// The oldest of the log's notices arrives.
     Notice,
@@ -128,8 +129,8 @@ impl Process {
 
 impl World {
     pub fn schedule(&mut self, machine: usize, delay: Time, work: Work) {
-        let run = self.machines[machine].incarnation;
-        self.agenda.after(delay, Event::Work { machine, run, work });
+        let incarnation = self.machines[machine].incarnation;
+        self.agenda.after(delay, Event::Work { machine, incarnation, work });
     }
 
     pub fn schedule_with(&mut self, machine: usize, latency: Latency, work: Work) {
@@ -138,17 +139,16 @@ impl World {
     }
 
     pub fn run(&mut self, machine: usize, mut work: Work) -> Checked {
-        let it = &self.machines[machine];
-        let hangs_until = match work {
-            Work::Log(Step::Sync) | Work::FlushTimer => it.flushes_from.max(it.writes_from),
-            Work::Log(_) => it.writes_from,
-            Work::State(Chore::Apply) => it.applies_from,
+        let io = match work {
+            Work::Log(Step::Sync) | Work::FlushTimer => Some(Io::LogSync),
+            Work::Log(_) => Some(Io::Log),
+            Work::State(Chore::Apply) => Some(Io::Apply),
             Work::State(Chore::Flushed(_)) | Work::Prefetch(_) | Work::Draft(_) | Work::Read(_) => {
-                it.state_io_from
+                Some(Io::State)
             }
-            _ => 0,
+            _ => None,
         };
-        let hangs = self.now() < hangs_until;
+        let hangs = io.is_some_and(|io| self.machines[machine].io.is_hung(io, self.now()));
         if let Some(process) = &mut self.machines[machine].process {
             process.lanes.note(&work, hangs);
             if hangs && process.core.replica().stall().is_some() {
@@ -166,7 +166,9 @@ impl World {
             return Ok(());
         }
         let Some(mut process) = self.machines[machine].process.take() else { return Ok(()) };
-        let worked = self.work(&mut process, work).and_then(|()| self.serve_watcher(&mut process));
+        let worked = self.work(&mut process, work).and_then(|()| {
+            process.watcher.run(machine, &process.log, &self.history, &mut self.coverage)
+        });
         self.plan_log_steps(&mut process);
         let ended = process.ended;
         self.machines[machine].process = Some(process);
@@ -194,7 +196,7 @@ impl World {
                     costly: self.plan.costly_every.is_some_and(|every| id.is_multiple_of(every)),
                     ..Allowance::default()
                 };
-                let operation = self.calls.all[id].operation.clone();
+                let operation = self.calls[id].operation.clone();
                 process.core.handle_call(id, operation, allowance, Cancellation::default());
             }
             Work::Link(peer) => self.follow_link(process, peer),
@@ -265,7 +267,7 @@ impl World {
         let jitter = self.rng.u64(..TICK / 10);
         self.schedule(machine, TICK - TICK / 20 + jitter, Work::Tick);
         process.ticks += 1;
-        if self.now() >= self.machines[machine].state_io_from {
+        if !self.machines[machine].io.is_hung(Io::State, self.now()) {
             process.lanes.reading.set_busy(false);
         }
         process.core.replica_mut().set_stall(process.lanes.watchdog.tick());
@@ -276,16 +278,16 @@ impl World {
             require!(in_time, Liveness, "n{machine} never answered call {id}");
         }
         // A partition is noticed late, or never.
-        let peer = self.any_machine();
+        let peer = self.rng.usize(..self.machines.len());
         self.follow_link(process, peer);
         self.scrub(process);
-        self.watch_tick(process);
+        self.replica_checker().after_tick(process);
         Ok(())
     }
 
     fn follow_link(&mut self, process: &mut Process, peer: usize) {
         let other = &self.machines[peer];
-        let up = other.process.is_some() && !self.is_cut(process.machine, peer);
+        let up = other.process.is_some() && !self.network.is_cut(process.machine, peer, self.now());
         if up == process.links.has(peer) {
             return;
         }
@@ -301,7 +303,8 @@ impl World {
     fn poll(&mut self, process: &mut Process) -> Checked {
         let mut outputs = Vec::new();
         process.core.poll(&mut outputs);
-        if !self.vet_rollback(process, &outputs)? {
+        if !self.replica_checker().may_proceed(process, &outputs)? {
+            process.ended = Some(Stop::Kill);
             return Ok(());
         }
         // The checks must know of an entry before they hear that it is committed.
@@ -310,7 +313,7 @@ impl World {
         for output in outputs.extract_if(.., is_for_log) {
             self.perform(process, output)?;
         }
-        self.watch(process)?;
+        self.replica_checker().after_poll(process)?;
         for output in outputs {
             self.perform(process, output)?;
         }
@@ -328,7 +331,7 @@ impl World {
                     let (disk, pledge) = (process.core.replica().identity().disk, message.pledge());
                     self.votes.note_pledge((machine, disk), pledge, &self.history)?;
                     if let Pledge::Vote(..) = pledge {
-                        self.see(machine, CoverageMark::Voted);
+                        self.coverage.hit(machine, CoverageMark::Voted);
                     }
                 }
                 self.send(machine, number_of(&to), message)?;

@@ -10,9 +10,10 @@ use tidemark_kv::{Keys, MemoryState, Meta, Progress, Refusal, Span, View, Visito
 use tidemark_log::{Entry, Error, Index, Position};
 use tidemark_replica::{DiskId, Kind};
 
-use crate::agenda::{Latency, TICK, Time};
+use crate::agenda::{TICK, Time};
 use crate::coverage::CoverageMark;
 use crate::host::process::{Process, Work};
+use crate::latency::Latency;
 use crate::trace::{At, detail, note};
 use crate::violation::{Checked, crash, require};
 use crate::world::World;
@@ -28,7 +29,7 @@ pub struct State {
     /// It once applied something other than the log's entry, so its running hash is wrong.
     pub has_diverged: bool,
     /// A file of it fails its checksum.
-    pub rotten: bool,
+    pub is_corrupt: bool,
 }
 
 impl State {
@@ -105,7 +106,7 @@ impl Applier {
     }
 
     pub fn is_corrupt(&self) -> bool {
-        self.state.rotten
+        self.state.is_corrupt
     }
 
     /// What a clean stop leaves on the disk, if the gate lets it.
@@ -138,7 +139,7 @@ impl World {
     /// Sets going whatever the state has to do.
     pub fn plan_chores(&mut self, process: &mut Process) {
         let (machine, applier) = (process.machine, &mut process.applier);
-        let (applied, stored) = (applier.applied().index, self.machines[machine].stored.position());
+        let (applied, stored) = (applier.applied().index, self.disks[machine].snapshot.position());
         if applier.halted {
             return;
         }
@@ -166,11 +167,11 @@ impl World {
             Chore::Flushed(state) => {
                 process.applier.flushing = false;
                 let (stored, index) =
-                    (&mut self.machines[process.machine].stored, state.position().index);
+                    (&mut self.disks[process.machine].snapshot, state.position().index);
                 // An install may have overtaken it.
                 if index > stored.position().index {
                     detail!("has flushed its state at {}", At(state.position()));
-                    *stored = State { rotten: process.applier.state.rotten, ..state };
+                    *stored = State { is_corrupt: process.applier.state.is_corrupt, ..state };
                     self.report(process, Report::Flushed(index));
                 }
             }
@@ -181,7 +182,7 @@ impl World {
                     self.schedule_with(process.machine, Latency::QUICK, install);
                 } else {
                     process.applier.fetching = false;
-                    self.see(process.machine, CoverageMark::FetchedTooOld);
+                    self.coverage.hit(process.machine, CoverageMark::FetchedTooOld);
                 }
                 return Ok(true);
             }
@@ -220,7 +221,7 @@ impl World {
             Report::FetchFailed => {
                 replica.handle_fetch_ended(false);
                 process.applier.fetching = false;
-                self.see(process.machine, CoverageMark::FetchFailed);
+                self.coverage.hit(process.machine, CoverageMark::FetchFailed);
             }
             Report::Damaged => replica.handle_state_damaged(),
         }
@@ -253,7 +254,7 @@ impl World {
                     return Ok(());
                 }
             }
-            self.see(machine, CoverageMark::Replayed);
+            self.coverage.hit(machine, CoverageMark::Replayed);
         }
         for entry in batch {
             self.apply_entry(process, entry)?;
@@ -303,9 +304,10 @@ impl World {
     }
 
     pub fn scrub_state(&mut self, process: &mut Process) {
-        if process.applier.state.rotten && !std::mem::replace(&mut process.applier.halted, true) {
+        if process.applier.state.is_corrupt && !std::mem::replace(&mut process.applier.halted, true)
+        {
             note!("finds rot in its state");
-            self.see(process.machine, CoverageMark::StateCorruptionFound);
+            self.coverage.hit(process.machine, CoverageMark::StateCorruptionFound);
             self.report(process, Report::Damaged);
         }
     }
@@ -333,7 +335,8 @@ impl World {
     fn ask_donor(&mut self, process: &mut Process, fetch: Fetch) {
         let Fetch { donor, mut at_least, mut flushing, until } = fetch;
         let machine = process.machine;
-        let reachable = !self.is_cut(machine, donor.0) && !self.is_cut(donor.0, machine);
+        let reachable = !self.network.is_cut(machine, donor.0, self.now())
+            && !self.network.is_cut(donor.0, machine, self.now());
         let in_time = self.now() < until;
         let giver = &mut self.machines[donor.0];
         let serving = giver
@@ -349,8 +352,8 @@ impl World {
             (at_least, flushing) = (applied, true);
             serving.applier.want_flush();
         }
-        if flushing && giver.stored.position().index >= at_least {
-            let fetched = Chore::Fetched(giver.stored.clone());
+        if flushing && self.disks[donor.0].snapshot.position().index >= at_least {
+            let fetched = Chore::Fetched(self.disks[donor.0].snapshot.clone());
             return self.schedule_with(machine, self.latency.fetch, Work::State(fetched));
         }
         let fetch = Fetch { donor, at_least, flushing, until };
@@ -365,10 +368,12 @@ impl World {
         }
         note!("installs a checkpoint at {}", At(offered));
         let (progress, membership) = (state.memory.progress(), state.memory.membership());
-        self.machines[machine].harmed |= state.has_diverged;
-        self.machines[machine].stored = state.clone();
+        if state.has_diverged {
+            self.disks[machine].mark_damaged();
+        }
+        self.disks[machine].snapshot = state.clone();
         (applier.state, applier.halted, applier.gated) = (state, false, None);
-        self.see(machine, CoverageMark::Installed);
+        self.coverage.hit(machine, CoverageMark::Installed);
         self.report(process, Report::Installed(offered, membership.map(|it| it.payload)));
         self.report(process, Report::Applied(progress));
     }

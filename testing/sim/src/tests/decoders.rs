@@ -9,7 +9,8 @@ use tidemark_core::PeerMessage;
 use tidemark_replica::Message;
 
 use crate::faults::nemesis::Nemesis;
-use crate::plan::{Plan, pick};
+use crate::plan::Plan;
+use crate::random::pick;
 use crate::world::World;
 
 /// Messages with the same first bytes are of the same kind. A few of each will do.
@@ -26,7 +27,7 @@ fn corpus() -> Vec<Vec<Bytes>> {
     for seed in 0..100 {
         let (mut world, mut nemesis) = (World::new(Plan::draw(seed, None)), Nemesis::new(seed));
         let kinds = kinds.clone();
-        world.censor(move |_, _, message| {
+        world.network.drop_if(move |_, _, message| {
             let bytes = encoded(message);
             let pledge = std::mem::discriminant(&super::scenario::pledge(message));
             let mut kinds = kinds.borrow_mut();

@@ -3,9 +3,10 @@
 use tidemark_core::{Failure, Operation};
 use tidemark_log::{Index, Mode};
 
-use crate::agenda::{Latency, TICK, Time};
-use crate::checks::calls::RequestKind;
+use crate::agenda::{TICK, Time};
+use crate::clients::RequestKind;
 use crate::faults::Fault;
+use crate::latency::Latency;
 use crate::plan::Plan;
 use crate::violation::Checked;
 use crate::world::World;
@@ -16,8 +17,8 @@ const PAUSE_MAX: Time = 24 * TICK;
 /// A cluster in fair weather, all caught up, with no clients but the test's.
 fn settled(initial_members: usize, seed: u64) -> Checked<World> {
     let mut world = World::new(Plan { seed, ..Plan::plain(Mode::Strict, initial_members) });
-    world.loaded = false;
-    world.until("the cluster is founded", |it| it.has_caught_up(Index(2)))?;
+    world.clients.stop();
+    world.until("the cluster is founded", |it| it.cluster().has_caught_up(Index(2)))?;
     world.run_for(20 * TICK)?;
     Ok(world)
 }
@@ -27,7 +28,7 @@ fn pause(initial_members: usize, seed: u64) -> Checked<Time> {
     let mut world = settled(initial_members, seed)?;
     let old = world.leader().expect("it has been founded");
     world.write(old, 1)?;
-    world.censor(move |from, to, _| from == old || to == old);
+    world.network.drop_if(move |from, to, _| from == old || to == old);
     let silent_since = world.now();
     let successor = |it: &World| it.leader().filter(|leader| *leader != old);
     world.until("another leads", |it| successor(it).is_some())?;
@@ -57,14 +58,15 @@ fn writes_passed_to_a_silent_leader_are_given_up_as_soon_as_it_has_a_successor()
     for seed in 0..100 {
         let mut world = settled(5, seed)?;
         let [old, followers @ ..] = world.leader_first::<5>();
-        world.censor(move |from, to, _| from == old || to == old);
-        let mut calls = Vec::from(followers.map(|follower| world.ask(follower, RequestKind::Put)));
+        world.network.drop_if(move |from, to, _| from == old || to == old);
+        let mut calls =
+            Vec::from(followers.map(|follower| world.request(follower, RequestKind::Put)));
         world.run_for(8 * TICK)?;
-        calls.extend(followers.map(|follower| world.ask(follower, RequestKind::Put)));
+        calls.extend(followers.map(|follower| world.request(follower, RequestKind::Put)));
         world.until("another leads", |it| it.leader().is_some_and(|leader| leader != old))?;
         world.run_for(2 * TICK)?;
         for call in calls {
-            let answer = &world.calls.all[call].answer;
+            let answer = &world.calls[call].answer;
             assert!(
                 matches!(answer, Some(Err(Failure::OutcomeUnknown(_)))),
                 "seed {seed}: {answer:?}"
@@ -81,7 +83,7 @@ fn a_write_passed_to_a_leader_that_hands_over_waits_for_its_word() -> Checked {
         let [old, successor, follower, ..] = world.leader_first::<5>();
         let quick = world.latency.read;
         world.latency.read = Latency { usual_max: 6 * TICK, ..quick };
-        let call = world.ask(follower, RequestKind::Put);
+        let call = world.request(follower, RequestKind::Put);
         world.run_for(TICK / 2)?;
         world.latency.read = quick;
         world.call(old, Operation::MoveLeader(world.node(successor).identity().disk));
@@ -97,9 +99,9 @@ fn a_write_passed_to_a_silent_leader_that_has_no_successor_yet_waits_for_its_wor
     for seed in 0..100 {
         let mut world = settled(5, seed)?;
         let [leader, follower, ..] = world.leader_first::<5>();
-        world.censor(move |from, to, _| from != leader && to != leader);
-        world.inflict(Fault::Pause { machine: leader, lasts: 20 * TICK })?;
-        let call = world.ask(follower, RequestKind::Put);
+        world.network.drop_if(move |from, to, _| from != leader && to != leader);
+        world.inject(Fault::Pause { machine: leader, lasts: 20 * TICK })?;
+        let call = world.request(follower, RequestKind::Put);
         let answer = world.answer_to(call)?;
         assert!(!matches!(answer, Err(Failure::OutcomeUnknown(_))), "seed {seed}: {answer:?}");
     }

@@ -8,18 +8,18 @@ use tidemark_replica::{Space, Waiting};
 
 use super::scenario::{A_WHILE, LONG, Scenario, breaks, heals};
 use crate::agenda::TICK;
-use crate::checks::calls::RequestKind;
+use crate::clients::RequestKind;
 use crate::faults::{Fault, Stop};
 use crate::plan::Plan;
 use crate::violation::{Checked, Promise, require};
 use crate::world::World;
 
 fn hang(world: &mut World, machine: usize) -> Checked {
-    world.inflict(Fault::HungStateDisk { machine, lasts: LONG })
+    world.inject(Fault::HungStateDisk { machine, lasts: LONG })
 }
 
 fn expect_read(world: &mut World, machine: usize) -> Checked {
-    let call = world.ask(machine, RequestKind::Read);
+    let call = world.request(machine, RequestKind::Read);
     let answer = world.answer_to(call)?;
     require!(answer.is_ok(), Liveness, "a read failed: {answer:?}");
     Ok(())
@@ -50,7 +50,7 @@ fn a_node_whose_state_hangs_is_not_elected_while_another_can_be() {
         [first, second, third].into_iter().try_for_each(|machine| hang(world, machine))?;
         world.write(leader, 3)?;
         world.run_for(A_WHILE)?;
-        world.inflict(Fault::Stop { machine: leader, how: Stop::Kill, down: 3 * A_WHILE })?;
+        world.inject(Fault::Stop { machine: leader, how: Stop::Kill, down: 3 * A_WHILE })?;
         world.until("another leads", |it| it.leader().is_some_and(|it| it != leader))?;
         require!(world.leader() == Some(well), Liveness, "a stalled node was elected");
         world.write(first, 3)
@@ -65,8 +65,8 @@ fn leadership_comes_to_rest_when_every_leader_stalls() {
         for _ in 0..20 {
             world.until("there is a leader", |it| it.leader().is_some())?;
             let leader = world.leader().expect("awaited");
-            world.inflict(Fault::HungStateDisk { machine: leader, lasts: 60 * TICK })?;
-            world.ask(leader, RequestKind::Put);
+            world.inject(Fault::HungStateDisk { machine: leader, lasts: 60 * TICK })?;
+            world.request(leader, RequestKind::Put);
             world.run_for(80 * TICK)?;
         }
         let changes = world.node(0).term().0 - first_term;
@@ -88,9 +88,9 @@ fn puts_are_refused_only_while_no_majority_has_room() {
         expect_read(world, first)?;
 
         world.machines[third].space = Space::Low;
-        world.calls.majority_lacks_room = true;
+        world.calls.set_majority_lacks_room(true);
         world.run_for(A_WHILE)?;
-        let call = world.ask(first, RequestKind::Put);
+        let call = world.request(first, RequestKind::Put);
         let answer = world.answer_to(call)?;
         let is_refused = matches!(answer, Err(Failure::Refused(Refusal::NoSpace)));
         require!(is_refused, Liveness, "a put was answered with {answer:?}");
@@ -98,7 +98,7 @@ fn puts_are_refused_only_while_no_majority_has_room() {
 
         world.machines[third].space = Space::Tight;
         world.run_for(10 * TICK)?;
-        world.calls.majority_lacks_room = false;
+        world.calls.set_majority_lacks_room(false);
         world.write(third, 3)
     });
 }

@@ -7,7 +7,7 @@ use tidemark_mutant::Mutant;
 use super::mutants::needs;
 use super::scenario::{A_WHILE, LONG, Scenario, heals, is_append};
 use crate::agenda::TICK;
-use crate::checks::calls::RequestKind;
+use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, Stop};
@@ -23,7 +23,7 @@ impl World {
     /// Cuts the power of these machines until the cluster is healed.
     fn switch_off(&mut self, machines: &[usize]) -> Checked {
         let stop = |&machine| Fault::Stop { machine, how: Stop::PowerLoss, down: LONG };
-        machines.iter().map(stop).try_for_each(|fault| self.inflict(fault))
+        machines.iter().map(stop).try_for_each(|fault| self.inject(fault))
     }
 
     fn damage_last_writes(&mut self, machines: &[usize]) -> Checked {
@@ -109,9 +109,11 @@ fn disks_that_are_not_mounted_may_still_hold_an_early_commit() {
 /// Only these machines sync a write, and none of them tells the leader. Returns before any marks it.
 fn sync_without_committing(world: &mut World, leader: usize, machines: &[usize]) -> Checked {
     let reached = machines.to_vec();
-    world.censor(move |from, to, _| to == leader || (from == leader && !reached.contains(&to)));
+    world
+        .network
+        .drop_if(move |from, to, _| to == leader || (from == leader && !reached.contains(&to)));
     let before = world.last(leader);
-    world.ask(leader, RequestKind::Put);
+    world.request(leader, RequestKind::Put);
     world.until("they have synced it", |it| {
         let entry = it.history.record(it.last(leader));
         let has_synced = |&machine: &usize| {
@@ -121,7 +123,7 @@ fn sync_without_committing(world: &mut World, leader: usize, machines: &[usize])
         };
         it.last(leader) > before && machines.iter().all(has_synced)
     })?;
-    world.censor = None;
+    world.network.remove_filter();
     Ok(())
 }
 
@@ -151,8 +153,8 @@ fn a_write_that_was_torn_on_every_node_needs_no_operator() {
 #[test]
 fn an_early_commit_is_lost_if_every_copy_is_damaged_before_it_is_marked() {
     let mut world = World::new(five());
-    world.loaded = false;
-    world.until("the cluster is founded", |it| it.has_caught_up(Index(2))).unwrap();
+    world.clients.stop();
+    world.until("the cluster is founded", |it| it.cluster().has_caught_up(Index(2))).unwrap();
     let [four @ .., behind] = world.come_to_rest().unwrap();
     world.isolate(&[behind]);
     world.write(four[0], 1).unwrap();
@@ -161,7 +163,7 @@ fn an_early_commit_is_lost_if_every_copy_is_damaged_before_it_is_marked() {
     assert_eq!(world.leader(), None, "the fifth node might hold the write");
     world.isolate_only(&[]);
     assert_eq!(world.run_for(A_WHILE).unwrap_err().promise, Promise::Durability);
-    assert_eq!(world.coverage.of(CoverageMark::EveryCopyDestroyed), 1);
+    assert_eq!(world.coverage.count(CoverageMark::EveryCopyDestroyed), 1);
 }
 
 /// The mark on disk is exact, so each damaged node can vote for a log that reaches it.
@@ -182,14 +184,14 @@ fn a_membership_commits_only_once_it_is_marked() {
     needs(Mutant::EarlyCommitPastMembership, Promise::Durability, &five(), |world| {
         let [leader, removed, damaged @ .., behind] = world.come_to_rest()?;
         // `behind` hears of the new membership without its entry, and the others the reverse.
-        world.censor(move |from, to, message| {
+        world.network.drop_if(move |from, to, message| {
             if to == behind {
                 is_append(message)
             } else {
                 to != leader && (from != leader || !is_append(message))
             }
         });
-        world.inflict(Fault::Remove { machine: removed })?;
+        world.inject(Fault::Remove { machine: removed })?;
         world.run_for(TICK / 10)?;
         let has_adopted = |it: &World| it.node(behind).identity().membership.members.len() == 4;
         while !has_adopted(world) && world.leader() == Some(leader) {
@@ -197,7 +199,7 @@ fn a_membership_commits_only_once_it_is_marked() {
         }
         world.switch_off(&[leader, removed])?;
         world.damage_last_writes(&damaged)?;
-        world.censor = None;
+        world.network.remove_filter();
         world.run_for(A_WHILE)
     });
 }
@@ -206,7 +208,7 @@ fn a_membership_commits_only_once_it_is_marked() {
 /// `in_unison` waits for a moment at which all five are in the middle of an fsync.
 fn bare_majority_waits(seed: u64, tears: bool, in_unison: bool) -> Checked<bool> {
     let mut world = World::new(Plan { seed, value_bytes_max: 3000, spares: 0, ..five() });
-    world.loaded = false;
+    world.clients.stop();
     world.until("the cluster is founded", |it| it.history.last_committed().index.0 >= 2)?;
     let is_syncing = |world: &World, machine: usize| {
         world.machines[machine].process.as_ref().is_some_and(|it| it.log.sync_is_due())
@@ -215,13 +217,13 @@ fn bare_majority_waits(seed: u64, tears: bool, in_unison: bool) -> Checked<bool>
     let mut next_write = world.now();
     while world.now() < loaded_until || (in_unison && !(0..5).all(|it| is_syncing(&world, it))) {
         while next_write <= world.now() {
-            world.ask(leader, RequestKind::Put);
+            world.request(leader, RequestKind::Put);
             next_write += 5;
         }
         world.step()?;
     }
-    for machine in &world.machines {
-        machine.disk.set_forgetting(!tears);
+    for disk in world.disks.iter() {
+        disk.files().set_forgetting(!tears);
     }
     let mut machines = [0, 1, 2, 3, 4];
     world.rng.shuffle(&mut machines);

@@ -8,7 +8,7 @@ use tidemark_replica::{Change, Pledge};
 
 use super::scenario::{A_WHILE, Scenario, breaks, ends_in, heals, is_append, pledge};
 use crate::agenda::TICK;
-use crate::checks::calls::RequestKind;
+use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
@@ -36,7 +36,7 @@ fn shrink_twice(world: &mut World, second_removal: SecondRemoval) -> Checked {
             && ![(leader, loyal), (loyal, leader)].contains(&(from, to))
     };
     let append_only_to = |world: &mut World, follower: usize| {
-        world.censor(move |from, to, message| {
+        world.network.drop_if(move |from, to, message| {
             is_lost_report(from, to, message) || (is_append(message) && to != follower)
         });
     };
@@ -53,8 +53,8 @@ fn shrink_twice(world: &mut World, second_removal: SecondRemoval) -> Checked {
     })?;
 
     // The leader gets the longest log, so that it is elected again.
-    world.censor(|_, _, message| is_append(message));
-    world.ask(leader, RequestKind::Put);
+    world.network.drop_if(|_, _, message| is_append(message));
+    world.request(leader, RequestKind::Put);
     world.run_for(2 * TICK)?;
     if second_removal == SecondRemoval::BeforeTheRestart {
         remove(world, second_out)?;
@@ -72,9 +72,9 @@ fn shrink_twice(world: &mut World, second_removal: SecondRemoval) -> Checked {
 
     world.isolate_only(&[leader, loyal]);
     append_only_to(world, loyal);
-    world.ask(leader, RequestKind::Put);
+    world.request(leader, RequestKind::Put);
     world.run_for(10 * TICK)?;
-    world.censor(is_lost_report);
+    world.network.drop_if(is_lost_report);
     world.run_for(A_WHILE)
 }
 
@@ -101,7 +101,7 @@ fn a_relaxed_cluster_that_has_just_shrunk_does_not_lose_a_synced_entry() {
     ends_in(CoverageMark::AwaitsOperator, &Plan::plain(Relaxed, 3), |world| {
         let [leader, removed, behind] = world.leader_first();
         let disk = world.node(removed).identity().disk;
-        world.censor(move |_, to, message| is_append(message) && to == behind);
+        world.network.drop_if(move |_, to, message| is_append(message) && to == behind);
         world.call(leader, Operation::Change(Change::Remove(disk)));
         world.until("the removal is known", |it| {
             it.node(behind).identity().membership.members.len() == 2
@@ -121,18 +121,18 @@ fn an_old_copy_believes_members_that_it_has_never_known() {
             let Some(node) = world.replica(machine) else { return false };
             node.identity().membership.is_voter(node.identity().disk)
         };
-        world.inflict(Fault::Add { machine: returning, learner: false })?;
+        world.inject(Fault::Add { machine: returning, learner: false })?;
         world.until("it joins", |it| is_voter(it, returning))?;
         world.run_for(10 * TICK)?;
-        world.inflict(Fault::Backup { machine: returning })?;
+        world.inject(Fault::Backup { machine: returning })?;
 
-        world.inflict(Fault::Add { machine: successor, learner: false })?;
+        world.inject(Fault::Add { machine: successor, learner: false })?;
         world.until("the successor joins", |it| is_voter(it, successor))?;
         world.run_for(10 * TICK)?;
-        world.inflict(Fault::Add { machine: other, learner: false })?;
+        world.inject(Fault::Add { machine: other, learner: false })?;
         world.until("another joins", |it| is_voter(it, other))?;
         world.run_for(10 * TICK)?;
-        world.inflict(Fault::Remove { machine: founder })?;
+        world.inject(Fault::Remove { machine: founder })?;
         world.until("the founder has left", |it| !is_voter(it, founder))?;
         world.run_for(A_WHILE)?;
 

@@ -7,11 +7,12 @@ use tidemark_mutant::Mutant;
 use super::scenario::{A_WHILE, Scenario, breaks, ends_in, heals};
 use super::seeds::threads;
 use crate::agenda::TICK;
-use crate::checks::calls::RequestKind;
+use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, Stop};
-use crate::plan::{LatencyProfile, Plan};
+use crate::latency::LatencyProfile;
+use crate::plan::Plan;
 use crate::soak::Soak;
 use crate::violation::{Checked, Promise};
 use crate::world::World;
@@ -107,7 +108,7 @@ fn voids_cover_every_lost_index_however_slow_the_flushes_were() {
         let [leader, ..] = world.leader_first::<3>();
         world.hang_syncs(&[0, 1, 2], 3 * world.plan.window * TICK + A_WHILE / 4)?;
         for _ in 0..3 * world.plan.window {
-            world.ask(leader, RequestKind::Put);
+            world.request(leader, RequestKind::Put);
             world.run_for(TICK)?;
         }
 
@@ -123,7 +124,7 @@ fn a_leader_from_before_a_lost_term_cannot_give_its_indexes_to_other_writes() {
         let [first, second, third] = world.leader_first();
         world.isolate(&[first]);
         for _ in 0..6 {
-            world.ask(first, RequestKind::Put);
+            world.request(first, RequestKind::Put);
         }
         world.until("another leads", |it| it.leader().is_some_and(|it| it != first))?;
         let leader = world.leader().expect("awaited");
@@ -162,7 +163,7 @@ fn two_empty_disks_of_three_found_no_second_cluster() {
 /// Grows a cluster of one to three, and restarts its founder on an empty disk.
 fn replace_the_disk_of_a_sole_founder(world: &mut World) -> Checked {
     for machine in [1, 2] {
-        world.inflict(Fault::Add { machine, learner: false })?;
+        world.inject(Fault::Add { machine, learner: false })?;
         world.until("it votes", |it| {
             it.history.membership().is_some_and(|it| it.voters().count() > machine)
         })?;

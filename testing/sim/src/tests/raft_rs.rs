@@ -10,10 +10,11 @@ use tidemark_log::Mode::Strict;
 
 use super::scenario::{A_WHILE, LONG, heals};
 use crate::agenda::TICK;
-use crate::checks::calls::RequestKind;
+use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
+use crate::network::Packet;
 use crate::plan::Plan;
 use crate::world::{Event, World};
 
@@ -24,33 +25,33 @@ fn old_confirmations_never_let_a_deposed_leader_answer_a_read() {
         let [old, follower, _] = world.leader_first();
         let tape = Rc::new(RefCell::new(Vec::new()));
         let recorder = tape.clone();
-        world.censor(move |from, to, message| {
+        world.network.drop_if(move |from, to, message| {
             if to == old && matches!(message, PeerMessage::Replica(_)) {
                 recorder.borrow_mut().push((from, message.clone()));
             }
             false
         });
         for _ in 0..4 {
-            let read = world.ask(old, RequestKind::Read);
+            let read = world.request(old, RequestKind::Read);
             assert!(world.answer_to(read)?.is_ok());
             world.run_for(TICK)?;
         }
-        world.censor = None;
+        world.network.remove_filter();
         world.isolate(&[old]);
 
         let mut read = None;
         for round in 0..40 {
             for (from, message) in tape.borrow().iter().cloned() {
-                world.agenda.after(0, Event::PeerMessage { from, to: old, sent: 0, message });
+                world.agenda.after(0, Event::Packet(Packet { from, to: old, sent_at: 0, message }));
             }
             world.run_for(2 * TICK)?;
             if round == 30 {
                 world.write(follower, 1)?;
-                read = Some(world.ask(old, RequestKind::Read));
+                read = Some(world.request(old, RequestKind::Read));
             }
         }
         assert!(world.node(old).is_leader(), "the old answers should have kept it in office");
-        assert!(world.calls.all[read.expect("asked")].answer.is_none());
+        assert!(world.calls[read.expect("asked")].answer.is_none());
         Ok(())
     });
 }
@@ -64,7 +65,7 @@ fn a_node_campaigns_without_reading_its_backlog() {
         world.hang_states(&[0, 1, 2], LONG)?;
         let reads = |world: &World| {
             [CoverageMark::OldEntriesRead, CoverageMark::Replayed]
-                .map(|sight| world.coverage.of(sight))
+                .map(|mark| world.coverage.count(mark))
         };
         let before = reads(world);
         world.restart(&[0, 1, 2], Stop::Kill, &[])?;
@@ -89,7 +90,7 @@ fn a_leader_whose_state_stalls_takes_no_more_than_a_bounded_backlog() {
         let [leader, ..] = world.leader_first::<3>();
         world.hang_states(&[0, 1, 2], LONG)?;
         for _ in 0..200 {
-            world.ask(leader, RequestKind::Put);
+            world.request(leader, RequestKind::Put);
             world.run_for(TICK / 2)?;
         }
         let (progress, limit) = (world.node(leader).progress(), world.plan.limits.unapplied_max);
@@ -121,13 +122,13 @@ fn followers_whose_disks_hang_still_answer_their_leader() {
     heals(&Plan::plain(Strict, 3), |world| {
         let [leader, second, third] = world.leader_first();
         for machine in [second, third] {
-            world.inflict(Fault::SlowDisk { machine, step: LONG, lasts: 2 * A_WHILE })?;
+            world.inject(Fault::SlowDisk { machine, step: LONG, lasts: 2 * A_WHILE })?;
         }
-        let (term, write) = (world.node(leader).term(), world.ask(leader, RequestKind::Put));
+        let (term, write) = (world.node(leader).term(), world.request(leader, RequestKind::Put));
         world.run_for(A_WHILE)?;
-        let read = world.ask(second, RequestKind::Read);
+        let read = world.request(second, RequestKind::Read);
         assert!(world.answer_to(read)?.is_ok());
-        assert!(world.calls.all[write].answer.is_none());
+        assert!(world.calls[write].answer.is_none());
         assert_eq!((world.leader(), world.node(leader).term()), (Some(leader), term));
         Ok(())
     });

@@ -9,11 +9,12 @@ use tidemark_replica::{Change, Pledge, Waiting};
 use super::mutants::lazy;
 use super::scenario::{A_WHILE, LONG, ends_in, heals, is_append, pledge};
 use crate::agenda::TICK;
-use crate::checks::calls::RequestKind;
+use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
-use crate::plan::{LatencyProfile, Plan};
+use crate::latency::LatencyProfile;
+use crate::plan::Plan;
 use crate::violation::Checked;
 use crate::world::World;
 
@@ -41,7 +42,7 @@ fn a_follower_that_lost_many_appends_is_sent_them_again_from_the_disk() {
     heals(&Plan { recent_bytes_max: 0, ..Plan::plain(Strict, 3) }, |world| {
         let [leader, unlucky, _] = world.leader_first();
         world.write(leader, 1)?;
-        world.censor(move |_, to, message| to == unlucky && is_append(message));
+        world.network.drop_if(move |_, to, message| to == unlucky && is_append(message));
         // More than the leader keeps in flight, so that the next one is old when its turn comes.
         world.write(leader, 100)
     });
@@ -53,9 +54,9 @@ fn a_leader_with_rot_in_entries_that_it_alone_holds_gives_them_up() {
         &Plan { recent_bytes_max: 0, value_bytes_max: 1500, ..Plan::plain(Strict, 3) },
         |world| {
             let [leader, ..] = world.leader_first::<3>();
-            world.censor(|_, _, message| is_append(message));
+            world.network.drop_if(|_, _, message| is_append(message));
             for _ in 0..30 {
-                world.ask(leader, RequestKind::Put);
+                world.request(leader, RequestKind::Put);
                 world.run_for(TICK)?;
             }
             world.rot(leader, world.history.last_committed().index + 1)
@@ -67,7 +68,7 @@ fn a_leader_with_rot_in_entries_that_it_alone_holds_gives_them_up() {
 fn a_relaxed_log_that_ends_below_its_exact_mark_is_not_taken_for_a_power_loss() {
     ends_in(CoverageMark::AwaitsOperator, &Plan::plain(Relaxed, 1), |world| {
         world.run_for(10 * TICK)?;
-        world.inflict(Fault::Backup { machine: 0 })?;
+        world.inject(Fault::Backup { machine: 0 })?;
         world.write(0, 20)?;
         world.restart(
             &[0],
@@ -111,7 +112,7 @@ fn a_disk_that_is_back_and_leads_dismisses_its_own_stand_in() {
             it.history.membership().is_some_and(|it| it.members.len() == 4)
         })?;
         // The leader brings the disk up to date without hearing that it is back.
-        world.censor(move |from, to, message| {
+        world.network.drop_if(move |from, to, message| {
             (from, to) == (seat, leader) && pledge(message) == Pledge::Nothing
         });
         world.restart(&[seat], Stop::Kill, &[DiskFault::Remounted])?;
@@ -126,7 +127,7 @@ fn a_disk_that_is_back_and_leads_dismisses_its_own_stand_in() {
 fn a_witness_remembers_an_old_copy_that_has_counted_its_way_back() {
     heals(&Plan::plain(Strict, 3), |world| {
         let [_, copy, _] = world.leader_first();
-        world.inflict(Fault::Backup { machine: copy })?;
+        world.inject(Fault::Backup { machine: copy })?;
         world.restart(&[copy], Stop::Kill, &[])?;
         world.run_for(2 * A_WHILE)?;
         // Its next open has the same number as the one that the others saw.
@@ -136,7 +137,7 @@ fn a_witness_remembers_an_old_copy_that_has_counted_its_way_back() {
             Stop::PowerLoss,
             &[DiskFault::OldCopy { log: Some(Restore::InPlace), state: false }],
         )?;
-        world.until("it is found out", |it| it.coverage.of(CoverageMark::CopyWitnessed) > 0)
+        world.until("it is found out", |it| it.coverage.count(CoverageMark::CopyWitnessed) > 0)
     });
 }
 
@@ -145,10 +146,10 @@ fn a_checkpoint_does_not_answer_for_the_hashes_of_the_state_that_it_replaced() {
     heals(&Plan { snapshot_entries: 1, ..Plan::plain(Strict, 3) }, |world| {
         let [leader, stray, away] = world.leader_first();
         world.isolate(&[away]);
-        world.inflict(Fault::MisapplyEntry { machine: stray })?;
+        world.inject(Fault::MisapplyEntry { machine: stray })?;
         world.write(leader, 10)?;
-        world.inflict(Fault::CorruptState { machine: stray })?;
-        world.until("it has a sound state", |it| !it.machines[stray].harmed)
+        world.inject(Fault::CorruptState { machine: stray })?;
+        world.until("it has a sound state", |it| !it.disks[stray].is_damaged())
     });
 }
 
@@ -157,13 +158,15 @@ fn hashes_of_lost_entries_outvote_nobody() {
     heals(&Plan { window: 32, ..lazy(3) }, |world| {
         let learner = world.add_learner()?;
         let [leader, ..] = world.leader_first::<3>();
-        world.censor(move |_, to, message| to == learner && is_append(message));
+        world.network.drop_if(move |_, to, message| to == learner && is_append(message));
         world.hang_syncs(&[0, 1, 2], 20 * TICK)?;
         world.write(leader, 9)?;
         world.run_for(10 * TICK)?;
         world.restart(&[0, 1, 2], Stop::PowerLoss, &[])?;
         // It applies the voids before it hears what the voters make of them.
-        world.censor(move |_, to, message| to == learner && pledge(message) == Pledge::Nothing);
+        world
+            .network
+            .drop_if(move |_, to, message| to == learner && pledge(message) == Pledge::Nothing);
         world.run_for(A_WHILE)
     });
 }
@@ -174,11 +177,11 @@ fn a_disk_that_has_yet_to_record_its_cluster_installs_no_checkpoint() {
         let [leader, slow, _] = world.leader_first();
         world.write_until_trimmed(leader, Index(2))?;
         world.restart(&[slow], Stop::Kill, &[DiskFault::Emptied])?;
-        world.inflict(Fault::SlowDisk { machine: slow, step: LONG, lasts: 2 * A_WHILE })?;
+        world.inject(Fault::SlowDisk { machine: slow, step: LONG, lasts: 2 * A_WHILE })?;
         world.run_for(20 * TICK)?;
         world.write_until_trimmed(leader, world.last(leader).index + 1)?;
         world.run_for(A_WHILE)?;
-        assert_eq!(world.coverage.of(CoverageMark::Installed), 0);
+        assert_eq!(world.coverage.count(CoverageMark::Installed), 0);
         world.restart(&[slow], Stop::Kill, &[])
     });
 }
@@ -199,7 +202,7 @@ fn strand_two_followers(world: &mut World, laggard_forgets_its_commit: bool) -> 
     if laggard_forgets_its_commit {
         world.restart(&[laggard], Stop::Kill, &[])?;
     }
-    world.inflict(Fault::CorruptState { machine: leader })?;
+    world.inject(Fault::CorruptState { machine: leader })?;
     world.until("the rot is found", |it| !it.node(leader).has_complete_state())?;
     world.isolate_only(&[]);
     world.run_for(A_WHILE)?;
@@ -227,7 +230,9 @@ fn a_follower_does_not_wait_for_a_state_that_only_a_lost_leader_had() {
         world.hang_states(&[second], LONG)?;
         world.write_until_trimmed(first, world.last(first).index)?;
         // Without reports from `second`, the leader cannot let `behind` skip.
-        world.censor(move |from, _, message| from == second && pledge(message) == Pledge::Nothing);
+        world
+            .network
+            .drop_if(move |from, _, message| from == second && pledge(message) == Pledge::Nothing);
         world.run_for(30 * TICK)?;
         world.latency.fetch.usual_max = LONG;
         world.isolate_only(&[]);
@@ -247,11 +252,11 @@ fn promote_behind_ones_back(world: &mut World) -> Checked<[usize; 3]> {
     let identity = world.node(new).identity();
     let id = identity.membership.member(identity.disk).expect("it has joined").public_id();
     let before = world.last(leader);
-    world.inflict(Fault::Pause { machine: other, lasts: 6 * TICK })?;
+    world.inject(Fault::Pause { machine: other, lasts: 6 * TICK })?;
     world.call(leader, Operation::Change(Change::Promote(id)));
     world.until("it is proposed", |it| it.last(leader) > before)?;
     world.run_for(TICK)?;
-    world.censor(move |_, to, _| to == other);
+    world.network.drop_if(move |_, to, _| to == other);
     Ok([leader, other, new])
 }
 
@@ -260,7 +265,7 @@ fn a_write_that_commits_with_a_promotion_survives_one_power_loss() {
     heals(&lazy(2), |world| {
         let [leader, _, new] = promote_behind_ones_back(world)?;
         world.write(leader, 1)?;
-        world.censor = None;
+        world.network.remove_filter();
         world.isolate(&[new]);
         world.restart(&[leader], Stop::PowerLoss, &[])?;
         world.run_for(A_WHILE)
@@ -276,7 +281,7 @@ fn a_candidate_that_missed_a_promotion_cannot_win_without_the_new_voter() {
         world.write(leader, 1)?;
         world.restart(&[leader], Stop::PowerLoss, &[])?;
         // `other` can only vote and be voted for, and `new` can only report.
-        world.censor(move |from, to, message| match pledge(message) {
+        world.network.drop_if(move |from, to, message| match pledge(message) {
             Pledge::Nothing => to == other,
             _ => from == new || to == new,
         });
@@ -292,7 +297,7 @@ fn a_node_whose_donor_has_lost_its_state_too_calls_for_the_operator() {
         world.latency.fetch.usual_max = LONG;
         world.restart(&[other], Stop::Kill, &[DiskFault::StateLost])?;
         world.until("it picks a donor", |it| it.node(other).identity().donor.is_some())?;
-        world.inflict(Fault::CorruptState { machine: leader })?;
+        world.inject(Fault::CorruptState { machine: leader })?;
         world.until("the rot is found", |it| !it.node(leader).has_complete_state())?;
         world.run_for(10 * TICK)?;
         let waiting = world.node(other).waiting();
@@ -343,18 +348,20 @@ fn a_leader_does_not_remove_itself_when_the_last_voter_will_need_its_state() {
         world.write_until_trimmed(leader, Index(10))?;
         world.latency.fetch.usual_max = LONG;
         // Reports get through first. Only an append shows the leader how far behind it is.
-        world.censor(move |_, to, message| to == late && is_append(message));
+        world.network.drop_if(move |_, to, message| to == late && is_append(message));
         world.isolate_only(&[]);
         world.run_for(6 * TICK)?;
-        world.censor = None;
+        world.network.remove_filter();
         world.until("it restarts its log", |it| !it.node(late).has_complete_state())?;
-        world.censor(move |from, _, message| from == late && pledge(message) == Pledge::Nothing);
+        world
+            .network
+            .drop_if(move |from, _, message| from == late && pledge(message) == Pledge::Nothing);
         for machine in [other, leader] {
             let remove = Change::Remove(world.node(machine).identity().disk);
             world.call(leader, Operation::Change(remove));
             world.run_for(TICK)?;
         }
-        world.censor = None;
+        world.network.remove_filter();
         world.run_for(A_WHILE)?;
         world.latency = LatencyProfile::HEALTHY;
         world.restart(&[late], Stop::Kill, &[])

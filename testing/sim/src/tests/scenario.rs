@@ -6,11 +6,13 @@ use tidemark_mutant::Mutant;
 use tidemark_replica::{Pledge, Replica};
 
 use crate::agenda::{TICK, Time};
-use crate::checks::calls::{CallId, RequestKind};
+use crate::checks::healing::heal;
+use crate::clients::{CallId, RequestKind};
 use crate::coverage::CoverageMark;
 use crate::disks::{Damage, DiskFault};
-use crate::faults::{Fault, Stop};
+use crate::faults::{Fault, Stop, corrupt_log};
 use crate::machine::MachineSet;
+use crate::operator::MISTAKEN_CLUSTER_ID;
 use crate::plan::Plan;
 use crate::run::{digest, guarded};
 use crate::trace;
@@ -30,11 +32,11 @@ pub type Scenario = fn(&mut World) -> Checked;
 fn tell(plan: Plan, scenario: Scenario) -> Checked<CoverageMark> {
     let _activation = tidemark_mutant::activate(plan.mutant);
     let mut world = World::new(plan);
-    world.loaded = false;
+    world.clients.stop();
     guarded(|| {
-        world.until("the cluster is founded", |it| it.has_caught_up(Index(2)))?;
+        world.until("the cluster is founded", |it| it.cluster().has_caught_up(Index(2)))?;
         scenario(&mut world)?;
-        world.heal()
+        heal(&mut world)
     })
 }
 
@@ -82,7 +84,7 @@ impl World {
                 self.now() < deadline,
                 Liveness,
                 "it never happens that {what}{}",
-                self.describe()
+                self.cluster().describe()
             );
             self.step()?;
         }
@@ -104,14 +106,14 @@ impl World {
     }
 
     pub fn answer_to(&mut self, id: CallId) -> Checked<Answer> {
-        self.until("the call is answered", |it| it.calls.all[id].answer.is_some())?;
-        Ok(self.calls.all[id].answer.clone().expect("awaited"))
+        self.until("the call is answered", |it| it.calls[id].answer.is_some())?;
+        Ok(self.calls[id].answer.clone().expect("awaited"))
     }
 
     /// Returns at the moment when the last of them is acknowledged.
     pub fn write(&mut self, machine: usize, count: usize) -> Checked {
         for _ in 0..count {
-            let id = self.ask(machine, RequestKind::Put);
+            let id = self.request(machine, RequestKind::Put);
             let answer = self.answer_to(id)?;
             require!(answer.is_ok(), Liveness, "a write failed: {answer:?}");
         }
@@ -119,38 +121,35 @@ impl World {
     }
 
     pub fn catch_up(&mut self) -> Checked {
-        self.until("everyone catches up", |it| it.has_caught_up(it.history.last_committed().index))
+        self.until("everyone catches up", |it| {
+            it.cluster().has_caught_up(it.history.last_committed().index)
+        })
     }
 
     pub fn isolate(&mut self, side: &[usize]) {
         let side = MachineSet::of(side.iter().copied());
-        self.cut(side, side.others(), LONG);
-        self.cut(side.others(), side, LONG);
+        self.network.isolate(side, LONG);
     }
 
     /// Ends every partition, except that these are cut off.
     pub fn isolate_only(&mut self, side: &[usize]) {
-        self.cut(MachineSet::ALL, MachineSet::ALL, 0);
+        self.network.end_partitions();
         self.isolate(side);
     }
 
     pub fn hang_syncs(&mut self, machines: &[usize], lasts: Time) -> Checked {
-        machines.iter().try_for_each(|&machine| self.inflict(Fault::HungSync { machine, lasts }))
+        machines.iter().try_for_each(|&machine| self.inject(Fault::HungSync { machine, lasts }))
     }
 
     pub fn hang_states(&mut self, machines: &[usize], lasts: Time) -> Checked {
-        machines.iter().try_for_each(|&machine| self.inflict(Fault::HungState { machine, lasts }))
-    }
-
-    pub fn censor(&mut self, censor: impl Fn(usize, usize, &PeerMessage) -> bool + 'static) {
-        self.censor = Some(Box::new(censor));
+        machines.iter().try_for_each(|&machine| self.inject(Fault::HungState { machine, lasts }))
     }
 
     /// Stops them all at once, harms their disks, and starts them again.
-    pub fn restart(&mut self, machines: &[usize], how: Stop, harms: &[DiskFault]) -> Checked {
+    pub fn restart(&mut self, machines: &[usize], how: Stop, faults: &[DiskFault]) -> Checked {
         for &machine in machines {
-            self.inflict(Fault::Stop { machine, how, down: 1 })?;
-            harms.iter().try_for_each(|&harm| self.inflict(Fault::Disk { machine, harm }))?;
+            self.inject(Fault::Stop { machine, how, down: 1 })?;
+            faults.iter().try_for_each(|&fault| self.inject(Fault::Disk { machine, fault }))?;
         }
         self.until("they start", |it| machines.iter().all(|at| it.replica(*at).is_some()))
     }
@@ -164,7 +163,7 @@ impl World {
     /// Repeats a request to init through this machine for a while, as the command does.
     pub fn init_through(&mut self, machine: usize) -> Checked {
         for _ in 0..A_WHILE / TICK {
-            self.call(machine, Operation::Init(3));
+            self.call(machine, Operation::Init(MISTAKEN_CLUSTER_ID));
             self.run_for(TICK)?;
         }
         Ok(())
@@ -173,7 +172,7 @@ impl World {
     /// Adds a spare, and returns once it has caught up.
     pub fn add_learner(&mut self) -> Checked<usize> {
         let machine = self.plan.initial_members;
-        self.inflict(Fault::Add { machine, learner: true })?;
+        self.inject(Fault::Add { machine, learner: true })?;
         self.until("it joins", |it| it.replica(machine).is_some_and(Replica::may_answer))?;
         self.catch_up()?;
         self.run_for(10 * TICK)?;
@@ -184,7 +183,7 @@ impl World {
     pub fn rot(&mut self, machine: usize, index: Index) -> Checked {
         let reader = self.machines[machine].process.as_ref().expect("it runs").log.reader();
         for _ in 0..1000 {
-            self.rot_log(machine, Some(index));
+            corrupt_log(self, machine, Some(index));
             if reader.entries(index, index, 0).is_err() {
                 return Ok(());
             }

@@ -13,10 +13,10 @@ fn random_runs_keep_every_promise_and_reach_every_rare_branch() {
     let soak = Soak::run(0..3000, None, threads(), 1, |_| {});
     assert!(soak.failures.is_empty(), "replay with `tidemark-sim --seed`: {:#?}", soak.failures);
     // That takes tens of thousands of seeds, so a story in `last_write` reaches it.
-    for (sight, words) in
+    for (mark, words) in
         CoverageMark::ALL.iter().filter(|(it, _)| *it != CoverageMark::EveryCopyDestroyed)
     {
-        assert!(soak.coverage.of(*sight) > 0, "no run had any {words}");
+        assert!(soak.coverage.count(*mark) > 0, "no run had any {words}");
     }
 }
 

@@ -10,8 +10,9 @@ use tidemark_replica::Replica;
 
 use super::scenario::{A_WHILE, heals};
 use crate::agenda::TICK;
-use crate::checks::calls::RequestKind;
+use crate::clients::RequestKind;
 use crate::faults::Fault;
+use crate::network::Packet;
 use crate::plan::Plan;
 use crate::world::{Event, World};
 
@@ -22,7 +23,7 @@ fn intercept(
 ) -> Rc<RefCell<Option<PeerMessage>>> {
     let intercepted = Rc::new(RefCell::new(None));
     let last = intercepted.clone();
-    world.censor(move |from, _, message| {
+    world.network.drop_if(move |from, _, message| {
         let is_wanted = wanted(from, message);
         if is_wanted {
             last.replace(Some(message.clone()));
@@ -43,7 +44,7 @@ fn only_the_node_that_was_asked_can_answer_a_write_or_release_a_read() {
                     PeerMessage::Forward { .. } | PeerMessage::ReadIndexRequest { .. }
                 )
             });
-            let call = world.ask(follower, ask);
+            let call = world.request(follower, ask);
             world.until("the leader is asked", |_| asked.borrow().is_some())?;
             let message = match asked.take() {
                 Some(PeerMessage::Forward { id, .. }) => {
@@ -54,13 +55,14 @@ fn only_the_node_that_was_asked_can_answer_a_write_or_release_a_read() {
                 }
                 _ => unreachable!("nothing else is intercepted"),
             };
-            world
-                .agenda
-                .after(0, Event::PeerMessage { from: bystander, to: follower, sent: 0, message });
+            world.agenda.after(
+                0,
+                Event::Packet(Packet { from: bystander, to: follower, sent_at: 0, message }),
+            );
             world.run_for(3 * TICK)?;
-            assert!(world.calls.all[call].answer.is_none());
+            assert!(world.calls[call].answer.is_none());
         }
-        world.censor = None;
+        world.network.remove_filter();
         Ok(())
     });
 }
@@ -70,13 +72,13 @@ fn only_the_node_that_was_asked_can_answer_a_write_or_release_a_read() {
 fn a_removed_member_that_calls_under_many_names_does_not_keep_a_new_member_out() {
     heals(&Plan::plain(Strict, 3), |world| {
         let [leader, _, removed] = world.leader_first();
-        world.inflict(Fault::Remove { machine: removed })?;
+        world.inject(Fault::Remove { machine: removed })?;
         world.run_for(A_WHILE)?;
         assert!(!world.node(leader).is_member(&world.machines[removed].name));
         let report = intercept(world, move |from, _| from == removed);
         world.until("it reports", |_| report.borrow().is_some())?;
         let report = report.take().expect("awaited");
-        world.censor = None;
+        world.network.remove_filter();
 
         let call_under_many_names = |world: &mut World| {
             let core = &mut world.machines[leader].process.as_mut().expect("it runs").core;
@@ -86,7 +88,7 @@ fn a_removed_member_that_calls_under_many_names_does_not_keep_a_new_member_out()
         };
         call_under_many_names(world);
         let newcomer = world.plan.initial_members;
-        world.inflict(Fault::Add { machine: newcomer, learner: true })?;
+        world.inject(Fault::Add { machine: newcomer, learner: true })?;
         for _ in 0..2 * A_WHILE / TICK {
             call_under_many_names(world);
             world.run_for(TICK)?;

@@ -6,11 +6,11 @@ use tidemark_replica::{WatchLimit, WatchRefusal};
 
 use super::scenario::{A_WHILE, LONG, Scenario, breaks, heals};
 use crate::agenda::TICK;
-use crate::checks::calls::RequestKind;
+use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
-use crate::machine::MachineSet;
+use crate::machine::{Io, MachineSet};
 use crate::plan::Plan;
 use crate::violation::Promise;
 
@@ -23,7 +23,7 @@ fn a_deposed_leader_that_installs_a_checkpoint_never_shows_its_uncommitted_write
         world.catch_up()?;
         world.isolate(&[old]);
         for _ in 0..3 {
-            world.ask(old, RequestKind::Put);
+            world.request(old, RequestKind::Put);
         }
         world.until("another leads", |it| it.leader().is_some_and(|it| it != old))?;
         let [leader, ..] = world.leader_first::<5>();
@@ -35,8 +35,8 @@ fn a_deposed_leader_that_installs_a_checkpoint_never_shows_its_uncommitted_write
         world.isolate(&away);
         world.run_for(A_WHILE / 2)?;
         world.isolate_only(&away);
-        let installed = world.coverage.of(CoverageMark::Installed);
-        world.until("it installs", |it| it.coverage.of(CoverageMark::Installed) > installed)?;
+        let installed = world.coverage.count(CoverageMark::Installed);
+        world.until("it installs", |it| it.coverage.count(CoverageMark::Installed) > installed)?;
         world.run_for(4 * TICK)
     };
     let plan = Plan { snapshot_entries: 1, retain_bytes: 0, ..Plan::plain(Strict, 5) };
@@ -51,7 +51,7 @@ fn a_removed_member_sends_its_watchers_away_whether_it_led_or_followed() {
         for machine in [follower, leader] {
             world.run_for(A_WHILE)?;
             assert!(world.node(machine).watch_limit().is_ok());
-            world.inflict(Fault::Remove { machine })?;
+            world.inject(Fault::Remove { machine })?;
             world.until("its watchers are refused", |it| {
                 it.node(machine).watch_limit() == Err(WatchRefusal::NotAMember)
             })?;
@@ -66,7 +66,7 @@ fn a_follower_that_hears_the_leader_but_is_not_heard_has_no_leader_for_its_watch
         let [_, mute, _] = world.leader_first();
         world.run_for(A_WHILE)?;
         assert!(world.node(mute).watch_limit().is_ok_and(WatchLimit::has_leader));
-        world.cut(MachineSet::of([mute]), MachineSet::ALL, LONG);
+        world.network.cut(MachineSet::of([mute]), MachineSet::ALL, LONG);
         world.run_for(A_WHILE)?;
         assert!(world.node(mute).leader().is_some(), "heartbeats should still arrive");
         assert!(world.node(mute).watch_limit().is_ok_and(|limit| !limit.has_leader()));
@@ -78,7 +78,7 @@ fn a_follower_that_hears_the_leader_but_is_not_heard_has_no_leader_for_its_watch
 fn followers_whose_log_or_state_hangs_send_their_watchers_away() {
     heals(&Plan::plain(Strict, 5), |world| {
         let [leader, hung_log, hung_state, ..] = world.leader_first::<5>();
-        world.machines[hung_log].writes_from = LONG;
+        world.machines[hung_log].io.hang(Io::Log, LONG);
         world.hang_states(&[hung_state], LONG)?;
         world.write(leader, 2)?;
         world.until("their watchers are refused", |it| {

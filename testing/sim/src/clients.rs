@@ -1,0 +1,190 @@
+//! The clients and their workload, which books and frees a few slots, one key for each slot.
+//!
+//! Every value begins with the number of the call that wrote it, so that the checks can tell which
+//! call a committed entry came from.
+
+use bytes::{Buf, BufMut, Bytes};
+use fastrand::Rng;
+use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
+use tidemark_etcd::pb::request_op::Request as Op;
+use tidemark_etcd::pb::{
+    Compare, DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest,
+};
+use tidemark_kv::Request;
+
+use crate::agenda::Time;
+use crate::plan::Plan;
+
+/// A call's number. A call is one request from a client or an operator to one node.
+pub type CallId = usize;
+
+/// A request that would otherwise write no value also writes this key, to leave its number.
+const RECEIPT: &str = "receipt";
+
+/// What a client can ask of a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestKind {
+    /// Overwrite it, and learn what it held.
+    Put,
+    /// Take it if it is free, or else learn who has it.
+    Claim,
+    /// Free it if it is taken.
+    Release,
+    /// Touch it without a new value, which is refused if it is free.
+    Renew,
+    /// Read every slot, linearizably.
+    Read,
+    /// Read every slot from whatever state the node has.
+    ReadLocally,
+}
+
+impl RequestKind {
+    fn draw(rng: &mut Rng) -> Self {
+        match rng.u8(..16) {
+            0..4 => Self::Put,
+            4..8 => Self::Claim,
+            8..11 => Self::Release,
+            11 => Self::Renew,
+            12..15 => Self::Read,
+            _ => Self::ReadLocally,
+        }
+    }
+}
+
+/// Decides when clients call, which machine they call, and what they send.
+pub struct Clients {
+    machines: usize,
+    keys: u8,
+    value_bytes_max: usize,
+    gap_max: Time,
+    is_stopped: bool,
+}
+
+impl Clients {
+    pub fn new(plan: &Plan) -> Self {
+        Self {
+            machines: plan.machines(),
+            keys: plan.keys,
+            value_bytes_max: plan.value_bytes_max,
+            gap_max: plan.call_gap_max,
+            is_stopped: false,
+        }
+    }
+
+    /// Ends the random load. From now on the only calls are those that a script makes.
+    pub fn stop(&mut self) {
+        self.is_stopped = true;
+    }
+
+    /// The time until the next burst of calls.
+    pub fn draw_gap(&self, rng: &mut Rng) -> Time {
+        rng.u64(1..=self.gap_max)
+    }
+
+    /// How many calls are made at once.
+    pub fn draw_burst(&self, rng: &mut Rng) -> usize {
+        if self.is_stopped {
+            0
+        } else if rng.u8(..16) == 0 {
+            rng.usize(2..10)
+        } else {
+            1
+        }
+    }
+
+    /// The machine and the kind of the next call. Clients favour a node that believes it leads.
+    pub fn draw_call(&self, rng: &mut Rng, leads: impl Fn(usize) -> bool) -> (usize, RequestKind) {
+        let first = rng.usize(..self.machines);
+        let second = rng.usize(..self.machines);
+        (if leads(second) { second } else { first }, RequestKind::draw(rng))
+    }
+
+    /// A request of that kind for a random slot.
+    pub fn draw_request(&self, kind: RequestKind, id: CallId, rng: &mut Rng) -> Request {
+        let key = Bytes::from(vec![b'a' + rng.u8(..self.keys)]);
+        let mut value = Vec::new();
+        value.put_u64(id as u64);
+        value.resize(rng.usize(8..=self.value_bytes_max), b'.');
+        let put = PutRequest { key: key.clone(), value: value.into(), ..PutRequest::default() };
+        let receipt = Op::RequestPut(PutRequest { key: RECEIPT.into(), ..put.clone() });
+        match kind {
+            RequestKind::Put => Request::Put(PutRequest { prev_kv: true, ..put }),
+            RequestKind::Claim => {
+                let owner = RangeRequest { key: key.clone(), ..RangeRequest::default() };
+                txn(vec![is_free(key)], vec![Op::RequestPut(put)], vec![Op::RequestRange(owner)])
+            }
+            RequestKind::Release => {
+                let delete =
+                    DeleteRangeRequest { key: key.clone(), prev_kv: true, range_end: Bytes::new() };
+                txn(vec![is_free(key)], vec![], vec![Op::RequestDeleteRange(delete), receipt])
+            }
+            RequestKind::Renew => {
+                let touch = PutRequest { key, ignore_value: true, ..PutRequest::default() };
+                txn(vec![], vec![Op::RequestPut(touch), receipt], vec![])
+            }
+            RequestKind::Read | RequestKind::ReadLocally => Request::Range(RangeRequest {
+                key: "a".into(),
+                range_end: "{".into(),
+                serializable: kind == RequestKind::ReadLocally,
+                ..RangeRequest::default()
+            }),
+        }
+    }
+}
+
+/// The call that wrote this value.
+pub fn writer_of(mut value: impl Buf) -> CallId {
+    value.get_u64() as CallId
+}
+
+fn is_free(key: Bytes) -> Compare {
+    Compare {
+        result: CompareResult::Equal.into(),
+        target: CompareTarget::Create.into(),
+        key,
+        target_union: Some(TargetUnion::CreateRevision(0)),
+        ..Compare::default()
+    }
+}
+
+fn txn(compare: Vec<Compare>, success: Vec<Op>, failure: Vec<Op>) -> Request {
+    let branch = |ops: Vec<Op>| ops.into_iter().map(|op| RequestOp { request: Some(op) }).collect();
+    Request::Txn(TxnRequest { compare, success: branch(success), failure: branch(failure) })
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::Mode;
+
+    use super::*;
+
+    fn clients() -> (Clients, Rng) {
+        (Clients::new(&Plan::plain(Mode::Strict, 3)), Rng::with_seed(0))
+    }
+
+    #[test]
+    fn a_value_names_the_call_that_wrote_it() {
+        let (clients, mut rng) = clients();
+        let Request::Put(put) = clients.draw_request(RequestKind::Put, 77, &mut rng) else {
+            panic!("it is not a put");
+        };
+        assert_eq!(writer_of(put.value), 77);
+    }
+
+    #[test]
+    fn every_machine_is_called_and_a_leader_most_often() {
+        let ((clients, mut rng), mut calls) = (clients(), [0; 5]);
+        for _ in 0..1000 {
+            calls[clients.draw_call(&mut rng, |machine| machine == 4).0] += 1;
+        }
+        assert!(calls[..4].iter().all(|count| (1..calls[4]).contains(count)), "{calls:?}");
+    }
+
+    #[test]
+    fn stopped_clients_make_no_calls() {
+        let (mut clients, mut rng) = clients();
+        assert!(clients.draw_burst(&mut rng) > 0);
+        clients.stop();
+        assert_eq!(clients.draw_burst(&mut rng), 0);
+    }
+}
