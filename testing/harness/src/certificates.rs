@@ -5,7 +5,6 @@ use std::path::Path;
 
 use anyhow::Result;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
-
 use tidemark_cluster::NodeSpec;
 
 /// Writes an authority, and one certificate for all these nodes, into `dir`. Returns the flags

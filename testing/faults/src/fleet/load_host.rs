@@ -6,6 +6,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use tidemark_cluster::{Init, Mode};
 
 use super::journal::{Event, Journal};
 use super::plan::Plan;
@@ -14,7 +15,6 @@ use crate::history::Blackout;
 use crate::load::CALL_TIMEOUT;
 use crate::run::{Report, Run};
 use crate::runner::NODES;
-use tidemark_cluster::{Init, Mode};
 
 const TICK: Duration = Duration::from_millis(50);
 /// After this long without an acknowledgement, every call from before the silence has ended.
@@ -78,11 +78,11 @@ fn drive(plan: &Plan<'_>, cluster: usize) -> Result<Report> {
 
     let (since, revision) = (run.clock.now(), run.load.progress().revision);
     let limit = plan.heal_time();
-    while let Some(unhealthy_reason) = run.unhealthy_reason(since, revision) {
+    while let Some(reason) = run.unhealthy_reason(since, revision) {
         if run.clock.since(since) > limit {
             run.report_violation(
                 Promise::Heals,
-                &format!("{limit:?} after the faults ended, {unhealthy_reason}"),
+                &format!("{limit:?} after the faults ended, {reason}"),
             );
             break;
         }

@@ -6,11 +6,11 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use tidemark_cluster::{Process, command_that_dies_with_parent};
 
 use super::Args;
 use crate::run::{Report, Summary};
 use crate::runner::{self, RunPlan};
-use tidemark_cluster::{Process, command_that_dies_with_parent};
 
 const CLUSTERS_PER_PROCESS: usize = 25;
 /// Starting a node costs as much as running it for many seconds, so faults are spaced out.

@@ -20,12 +20,12 @@ mod plan;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use tidemark_cluster::{Mode, System};
 
 use self::plan::Plan;
 use crate::load::Sizes;
 use crate::run::RunSettings;
 use crate::runner::{self, Disks};
-use tidemark_cluster::{Mode, System};
 
 /// Runs many clusters under load and faults, on this machine or on many, and merges their reports.
 #[derive(Clone, Debug, clap::Args)]

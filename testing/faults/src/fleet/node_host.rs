@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rustix::process::Signal;
+use tidemark_cluster::{NodeSpec, Process, System, remove_dir_if_present, runtime_root};
 
 use super::journal::{Event, Journal};
 use super::plan::{DesiredState, Plan};
 use crate::runner::{inspection, node_arguments};
-use tidemark_cluster::{NodeSpec, Process, System, remove_dir_if_present, runtime_root};
 
 const TICK: Duration = Duration::from_millis(20);
 /// A node that exits by itself is left down this long, so that it cannot flood the journal.

@@ -9,10 +9,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
+use tidemark_cluster::{NodeSpec, node_name};
 
 use super::Args;
 use crate::runner::NODES;
-use tidemark_cluster::{NodeSpec, node_name};
 
 /// Each cluster has one fault of its own in each such period, after a first that is left quiet.
 const PERIOD: Duration = Duration::from_secs(8);

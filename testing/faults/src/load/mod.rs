@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_etcd::{CallError, Client, NOT_APPLIED, OUTCOME_UNKNOWN};
+use tidemark_harness::runtime::runtime;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
@@ -23,7 +24,6 @@ pub use self::requests::REGISTERS;
 use self::requests::{LastRevisions, RequestStream};
 pub use self::value::Sizes;
 use crate::history::{Clock, Key, Operation, Outcome, Request, Time};
-use tidemark_harness::runtime::runtime;
 
 /// How long a client waits for an answer.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(2);

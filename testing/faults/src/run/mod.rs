@@ -12,15 +12,16 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
+use tidemark_cluster::{Mode, NodeSpec, System, node_name};
+use tidemark_harness::runtime::runtime;
+use tidemark_harness::status::status_page;
+
 pub use self::monitor::{Detail, Member, Monitor, NodeReports, PossibleLoss, View};
 pub use self::report::{Counts, Report, Summary};
 pub use self::timeline::Timeline;
 use crate::check::{Promise, Violation, Violations, check};
 use crate::history::{Clock, History, Operation, Time};
 use crate::load::{Load, REGISTERS, Sizes};
-use tidemark_cluster::{Mode, NodeSpec, System, node_name};
-use tidemark_harness::runtime::runtime;
-use tidemark_harness::status::status_page;
 
 /// How long a cluster with a healthy majority may take to acknowledge a write. This does not test
 /// speed. It only tells "slow" from "never", also on a busy machine.
@@ -146,7 +147,7 @@ impl Run {
                 members
             });
             let why = match detail.map_or("ready", Detail::condition) {
-                _ if view.at <= since => "does not say how it is",
+                _ if view.at <= since => "does not report its status",
                 "ready" if last_write_sent[node] <= since && !self.load.is_paused() => {
                     "acknowledges no write"
                 }

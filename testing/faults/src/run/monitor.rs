@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Deserialize;
+use tidemark_cluster::{NodeSpec, System, node_name};
 use tidemark_etcd::Client;
+use tidemark_harness::runtime::runtime;
 use tidemark_harness::status::status_page;
 use tokio::task::JoinSet;
 
 use super::Timeline;
 use crate::check::{Promise, Violations};
 use crate::history::{Clock, Time};
-use tidemark_cluster::{NodeSpec, System, node_name};
-use tidemark_harness::runtime::runtime;
 
 pub(super) const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
-
 use tidemark_cluster::Mode;
 
 const FILE_NAME: &str = "report.json";

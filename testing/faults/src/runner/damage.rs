@@ -11,12 +11,12 @@ use std::{fmt, io};
 
 use anyhow::Result;
 use prost::encoding::decode_varint;
+use tidemark_cluster::{node_name, remove_dir_if_present};
 
 use super::harness::Harness;
 use crate::check::Promise;
 use crate::history::DiskChange;
 use crate::run::{RECOVERY_LIMIT, RunSettings};
-use tidemark_cluster::{node_name, remove_dir_if_present};
 
 /// The most that is damaged of a tail, as a power of two.
 const TAIL_BYTES_LOG2_MAX: u32 = 20;

@@ -9,15 +9,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use fastrand::Rng;
-
-use super::damage::Corruption;
-use super::inspection::Inspections;
-use crate::check::Promise;
-use crate::history::Time;
-use crate::run::{RECOVERY_LIMIT, Run, RunSettings, SERVICE_LIMIT};
 use tidemark_cluster::{Cluster, ClusterSpec, Mode, System, node_name};
 use tidemark_harness::mount::Mount;
 use tidemark_harness::partitions::Partitions;
+
+use super::damage::Corruption;
+use super::inspection::Inspections;
+use super::isolation::OpenIsolations;
+use crate::check::Promise;
+use crate::run::{RECOVERY_LIMIT, Run, RunSettings, SERVICE_LIMIT};
 
 /// Every scenario is written for five nodes.
 pub const NODES: usize = 5;
@@ -76,8 +76,7 @@ pub(super) struct Harness {
     pub disk_is_bad: [bool; NODES],
     /// Whether the disks only pretend to sync.
     pub disks_lie: bool,
-    /// For each node, the time since which it has been unable to reach a majority.
-    pub isolated_since: [Option<Time>; NODES],
+    pub isolations: OpenIsolations,
     /// For each node, the bits that were flipped in its state, repaired since or not.
     pub state_corruption: [Vec<Corruption>; NODES],
     /// For each node, whether a bit was ever flipped in one of its segments.
@@ -103,7 +102,7 @@ impl Harness {
             process_states: [ProcessState::Stopped; NODES],
             disk_is_bad: [false; NODES],
             disks_lie: false,
-            isolated_since: [None; NODES],
+            isolations: OpenIsolations::default(),
             state_corruption: Default::default(),
             log_is_corrupt: [false; NODES],
             inspections: Inspections::default(),
@@ -213,10 +212,9 @@ impl Harness {
         // The limit is checked too, since a healthy cluster may lose its leader at any moment on a
         // busy machine.
         if self.run.clock.since(since) >= RECOVERY_LIMIT
-            && let Some(unhealthy_reason) = self.run.unhealthy_reason(since, revision)
+            && let Some(reason) = self.run.unhealthy_reason(since, revision)
         {
-            let description =
-                format!("{RECOVERY_LIMIT:?} after every fault was lifted, {unhealthy_reason}");
+            let description = format!("{RECOVERY_LIMIT:?} after every fault was lifted, {reason}");
             return Err(self.report_violation(Promise::Heals, &description));
         }
         let progress = self.run.load.progress();

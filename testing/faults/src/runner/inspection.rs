@@ -7,10 +7,10 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
+use tidemark_cluster::node_name;
 
 use super::harness::{ALL, Harness, MAJORITY, NODES};
 use crate::check::Promise;
-use tidemark_cluster::node_name;
 
 /// The part of `inspect --json` that the promises speak of.
 #[derive(Clone, Debug, Deserialize)]

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rustix::process::Signal;
+use tidemark_cluster::node_name;
 use tidemark_disk::Fault;
+use tidemark_harness::mount::Mount;
 
 use super::harness::{Harness, MAJORITY, ProcessState, SYNC_TIME, names};
 use crate::check::Promise;
 use crate::history::Blackout;
 use crate::run::SERVICE_LIMIT;
-use tidemark_cluster::node_name;
-use tidemark_harness::mount::Mount;
 
 const DISK_FAULTS: [Fault; 3] = [Fault::Read, Fault::Write, Fault::Sync];
 

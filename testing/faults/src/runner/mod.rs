@@ -12,6 +12,7 @@ mod batch;
 mod damage;
 mod harness;
 pub mod inspection;
+mod isolation;
 mod machines;
 mod network;
 mod plan;
@@ -22,6 +23,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::builder::PossibleValuesParser;
+use tidemark_cluster::{Mode, System};
+use tidemark_harness::mount::Mount;
 
 use self::batch::play_all;
 pub use self::batch::raise_open_files_limit;
@@ -29,8 +32,6 @@ pub use self::harness::NODES;
 pub use self::plan::{Disks, RunPlan};
 use crate::load::Sizes;
 use crate::run::RunSettings;
-use tidemark_cluster::{Mode, System};
-use tidemark_harness::mount::Mount;
 
 /// Runs five nodes under load and faults, and checks what clients saw against every promise.
 #[derive(Clone, Debug, clap::Args)]

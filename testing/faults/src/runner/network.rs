@@ -1,11 +1,6 @@
-//! Partitions the network, and records when each node could reach no majority.
-//!
-//! That record never blames the cluster wrongly. A node counts as isolated only if too few live
-//! nodes are joined to it by any chain of links, in any direction. It counts so only from after a
-//! fault is in force until before anything is lifted.
+//! The faults of the network: partitions, one-way links and reset connections.
 
-use super::harness::{ALL, Harness, MAJORITY, ProcessState, names};
-use crate::history::Isolation;
+use super::harness::{ALL, Harness, ProcessState, names};
 
 impl Harness {
     /// Holds everything between one side and the others, in both directions.
@@ -46,22 +41,18 @@ impl Harness {
 
     /// Records which nodes are isolated from now on. Call this after any fault has come into force.
     pub fn begin_isolations(&mut self) {
-        let now = self.run.clock.now();
-        for node in ALL {
-            if self.reach(node) < MAJORITY {
-                self.isolated_since[node].get_or_insert(now);
-            }
-        }
+        let links = &self.machines.partitions;
+        let is_live = |node: usize| {
+            matches!(self.process_states[node], ProcessState::Running | ProcessState::Pausing)
+        };
+        let are_joined =
+            |a, b| is_live(a) && is_live(b) && !(links.is_cut(a, b) && links.is_cut(b, a));
+        self.isolations.begin(self.run.clock.now(), are_joined);
     }
 
     /// Ends all recorded isolations. Call this before any fault is lifted.
     pub fn end_isolations(&mut self) {
-        let now = self.run.clock.now();
-        for node in ALL {
-            if let Some(since) = self.isolated_since[node].take() {
-                self.run.history.isolations.push(Isolation { node, during: since..now });
-            }
-        }
+        self.run.history.isolations.extend(self.isolations.end(self.run.clock.now()));
     }
 
     fn cut_links(&mut self, from: &[usize], to: &[usize]) {
@@ -71,21 +62,5 @@ impl Harness {
             }
         }
         self.begin_isolations();
-    }
-
-    /// How many live nodes are joined to this one, itself included.
-    fn reach(&self, node: usize) -> usize {
-        let links = &self.machines.partitions;
-        let is_live = |node: usize| {
-            matches!(self.process_states[node], ProcessState::Running | ProcessState::Pausing)
-        };
-        let joined = |a, b| is_live(a) && is_live(b) && !(links.is_cut(a, b) && links.is_cut(b, a));
-        let mut reached = vec![node];
-        while let Some(next) = ALL.into_iter().find(|other| {
-            !reached.contains(other) && reached.iter().any(|&known| joined(known, *other))
-        }) {
-            reached.push(next);
-        }
-        reached.len()
     }
 }

@@ -8,6 +8,8 @@ use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use clap::builder::PossibleValue;
 use fastrand::Rng;
+use tidemark_cluster::{ClusterSpec, System, node_name, remove_dir_if_present};
+use tidemark_harness::mount::{self, BlobEvent};
 
 use super::damage;
 use super::harness::{ALL, Harness, NODES, PromiseBroken};
@@ -16,8 +18,6 @@ use crate::check::Promise;
 use crate::history::Time;
 use crate::load::Sizes;
 use crate::run::{Report, RunSettings};
-use tidemark_cluster::{ClusterSpec, System, node_name, remove_dir_if_present};
-use tidemark_harness::mount::{self, BlobEvent};
 
 /// What the nodes keep their files on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

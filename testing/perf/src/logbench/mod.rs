@@ -17,7 +17,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::Subcommand;
-
 use contender::Contender;
 use traffic::Sizes;
 

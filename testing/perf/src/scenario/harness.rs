@@ -9,12 +9,12 @@ use tempfile::TempDir;
 use tidemark_bench::floor::Floor;
 use tidemark_bench::{Load, Plan, Report, Workload};
 use tidemark_cluster::network::Network;
+use tidemark_cluster::{Cluster, ClusterSpec, System, remove_dir_if_present};
 
 use super::nodes::Nodes;
 use super::results::{Comparison, Measurement, Results};
 use super::usage::LinkTraffic;
 use super::{Args, Clients};
-use tidemark_cluster::{Cluster, ClusterSpec, System, remove_dir_if_present};
 
 /// A load runs until its script is done. This only bounds the checker's tables.
 const LOAD_SECONDS_MAX: u64 = 4 * 3600;

@@ -8,10 +8,10 @@ use anyhow::Result;
 use tidemark_bench::attack;
 use tidemark_etcd::pb::TxnRequest;
 use tidemark_etcd::{CallError, Client, grpc, method};
+use tidemark_harness::runtime::runtime;
 use tokio::task::JoinSet;
 
 use super::harness::Harness;
-use tidemark_harness::runtime::runtime;
 
 const RETAIN_S: f64 = 5.0;
 const LONG_TIMEOUT: Duration = Duration::from_secs(30);

@@ -9,11 +9,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use tidemark_bench::{Load, Report};
+use tidemark_cluster::node_name;
+use tidemark_harness::cgroup::Cgroup;
 
 use super::harness::Harness;
 use super::nodes::{NODES, Nodes, SHORT_WAIT};
-use tidemark_cluster::node_name;
-use tidemark_harness::cgroup::Cgroup;
 
 /// The time between one event and the next.
 const EVENT_SPACING: Duration = Duration::from_secs(3);

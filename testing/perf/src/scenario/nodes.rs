@@ -9,13 +9,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{Advice, fadvise, statvfs};
 use tidemark_cluster::network::{Network, NetworkSettings};
+use tidemark_cluster::{Cluster, node_name};
 use tidemark_core::status::{Role, Status};
 use tidemark_etcd::{Client, pb};
+use tidemark_harness::runtime::runtime;
 use tidemark_harness::status::status_page;
 
 use super::usage::{Meter, each_file};
-use tidemark_cluster::{Cluster, node_name};
-use tidemark_harness::runtime::runtime;
 
 pub(super) const NODES: usize = 5;
 /// The limit on a wait that should take a second or two.

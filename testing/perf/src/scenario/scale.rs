@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidemark_bench::{Load, Workload};
+use tidemark_cluster::{node_name, remove_dir_if_present};
 use tidemark_core::status::TransferStatus;
+use tidemark_harness::cgroup::Cgroup;
 
 use super::harness::Harness;
 use super::loss::{avoiding, await_catch_up, kill, start};
 use super::nodes::{LONG_WAIT, NODES, Nodes};
 use super::usage::{Totals, dir_bytes};
-use tidemark_cluster::{node_name, remove_dir_if_present};
-use tidemark_harness::cgroup::Cgroup;
 
 const GB: u64 = 1_000_000_000;
 const EVENT_SPACING: Duration = Duration::from_secs(3);

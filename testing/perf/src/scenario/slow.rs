@@ -9,13 +9,13 @@ use anyhow::{Context, Result};
 use clap::ValueEnum;
 use tidemark_bench::{Load, Point, Report};
 use tidemark_cluster::network::{BitRate, LinkConditions};
+use tidemark_cluster::node_name;
+use tidemark_harness::cgroup::Cgroup;
 
 use super::harness::Harness;
 use super::loss::avoiding;
 use super::nodes::Nodes;
 use super::usage::Totals;
-use tidemark_cluster::node_name;
-use tidemark_harness::cgroup::Cgroup;
 
 const RETAIN_S: f64 = 20.0;
 /// The load runs this long before the handicap, to show what latency is normal.

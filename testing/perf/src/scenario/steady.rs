@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidemark_bench::{Report, Workload};
+use tidemark_harness::certificates;
 
 use super::harness::Harness;
 use super::nodes::NODES;
-use tidemark_harness::certificates;
 
 /// The seconds of log to retain. This is short enough that trimming goes on through most of a
 /// measurement.

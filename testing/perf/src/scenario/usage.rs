@@ -5,7 +5,6 @@ use std::path::Path;
 use std::{fmt, fs};
 
 use serde::Serialize;
-
 use tidemark_cluster::node_name;
 
 /// The unit of time in `/proc/<pid>/stat`, which is the same on every Linux kernel.

@@ -5,12 +5,12 @@ use std::io;
 use std::path::Path;
 
 use anyhow::Result;
+use tidemark_cluster::{node_name, remove_dir_if_present};
 
 use super::operator::expect_no_service;
 use crate::check::Promise;
 use crate::runner::damage::{Backup, Damage};
 use crate::runner::harness::{ALL, Harness};
-use tidemark_cluster::{node_name, remove_dir_if_present};
 
 /// Every node starts before its disk is mounted, and must not serve. Then the disks are back.
 pub(super) fn no_disk_mounted(harness: &mut Harness) -> Result<()> {

@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use tidemark_harness::mount::{Access, Breakpoint};
 
 use crate::runner::damage::{Backup, Damage};
 use crate::runner::harness::{ALL, Harness};
-use tidemark_harness::mount::{Access, Breakpoint};
 
 /// How long a scenario waits for its breakpoint before it crashes the node anyway.
 const BREAKPOINT_WAIT: Duration = Duration::from_secs(5);

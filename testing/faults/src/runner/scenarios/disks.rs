@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use tidemark_cluster::node_name;
 
 use crate::check::Promise;
 use crate::run::RECOVERY_LIMIT;
 use crate::runner::damage::{Backup, Damage};
 use crate::runner::harness::{ALL, Harness, MAJORITY};
-use tidemark_cluster::node_name;
 
 const VALUE_BYTES_MIN: u64 = 200;
 

@@ -3,15 +3,15 @@
 use std::fs;
 
 use anyhow::Result;
+use tidemark_cluster::node_name;
 use tidemark_etcd::{method, pb};
+use tidemark_harness::mount::Mount;
 
 use super::operator::call_node;
 use crate::check::Promise;
 use crate::run::RECOVERY_LIMIT;
 use crate::runner::damage::{Backup, Damage};
 use crate::runner::harness::Harness;
-use tidemark_cluster::node_name;
-use tidemark_harness::mount::Mount;
 
 /// The leader must say what is wrong and hand over, and its clients must still be served. Once the
 /// disk answers again, it must recover without a restart.

@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use anyhow::Result;
 use prost::Message;
+use tidemark_cluster::node_name;
 use tidemark_etcd::{Client, method, pb};
+use tidemark_harness::runtime::runtime;
 
 use crate::check::Promise;
 use crate::load::CALL_TIMEOUT;
 use crate::run::SERVICE_LIMIT;
 use crate::runner::damage::{Backup, Damage};
 use crate::runner::harness::{ALL, Harness, MAJORITY, NODES};
-use tidemark_cluster::node_name;
-use tidemark_harness::runtime::runtime;
 
 /// Leadership is passed round, and a successor may be killed as it takes over.
 pub(super) fn hand_over(harness: &mut Harness) -> Result<()> {
