@@ -1,6 +1,6 @@
 # Benchmarks of a whole cluster: see docs/benchmarks.md. They want 32 quiet cores and about 60 GB
 # of disk. ARGS is passed on, as in `make scenario-main ARGS='--rate 4000'`.
-.PHONY: floor sweep scenarios scenarios-large
+.PHONY: floor sweep scenarios scenarios-large scenarios-network link-accuracy
 
 SCENARIO := target/release/tidemark-perf scenario
 
@@ -17,7 +17,19 @@ scenario-%: build
 
 scenarios: build
 	$(SCENARIO) main harbor small quiet untuned overload hostile tls leader-kill leader-silent \
-	  follower-loss slow-disk rolling-restart restart-all catch-up memory $(ARGS)
+	  follower-loss slow-leader slow-follower slow-disk rolling-restart restart-all catch-up memory $(ARGS)
+
+# The usual load over emulated links, with the clients at the leader and at all nodes.
+ROUND_TRIPS ?= 250us 1ms 2ms
+scenarios-network: build
+	for round_trip in $(ROUND_TRIPS); do for clients in leader all; do \
+	  $(SCENARIO) harbor --round-trip $$round_trip --clients $$clients \
+	    --out out/scenario/$$round_trip-$$clients $(ARGS) || exit 1; \
+	done; done
+
+# How closely the emulated links keep to their settings on this machine.
+link-accuracy:
+	cargo run --release -p tidemark-cluster --example link_accuracy
 
 # These take about an hour, and `restart` needs its 50 GB of log on top of the five states.
 scenarios-large: build

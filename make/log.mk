@@ -2,7 +2,8 @@
 
 CRASH_POINTS ?= 20000000
 FUZZ_SECONDS ?= 600
-LOGBENCH = cargo run -q --release -p tidemark-perf -- logbench
+# Every measurement is also appended to out/logbench.jsonl.
+LOGBENCH = target/release/tidemark-perf logbench --json out/logbench.jsonl
 
 # Random histories with a crash at every file operation. CRASH_SEED sets the first seed.
 log-soak:
@@ -13,28 +14,27 @@ log-fuzz:
 	cd crates/log && cargo fuzz run --sanitizer none open -- -max_len=120 -max_total_time=$(FUZZ_SECONDS)
 
 # The figures of docs/log.md. Up to 12 GB of disk.
-log-bench:
+log-bench: build
 	$(LOGBENCH) latency
 	$(LOGBENCH) latency --sizes harbor --contenders tidemark-fresh,tidemark-relaxed
 	$(LOGBENCH) throughput --seconds 2
 	$(LOGBENCH) interference
 
 # The designs that the journal compares for the log.
-log-bench-alternatives:
+log-bench-alternatives: build
 	$(LOGBENCH) latency --sizes harbor --contenders bare,bare-growing,bare-fallocated,bare-direct
 	$(LOGBENCH) latency --sizes harbor --contenders bare-linger,bare-mark-within,bare-mark-apart
 	$(LOGBENCH) latency --sizes harbor --contenders tidemark,tidemark-fresh,tidemark-growing
 	$(LOGBENCH) latency --sizes harbor --contenders bare,tidemark-fresh,tidemark-growing --logs 5
 
 # Needs 52 GB of disk.
-log-bench-open:
-	mkdir -p out
+log-bench-open: build
 	$(LOGBENCH) open | tee out/log-open.txt
 	$(LOGBENCH) plot < out/log-open.txt > out/log-open.svg
 
 # Each adapter beside what its users would pick instead, under the same Raft library.
 ADAPTERS = raft-rs-tidemark,raft-rs-raft-engine,openraft-tidemark,openraft-rocksdb
-log-bench-adapters:
+log-bench-adapters: build
 	$(LOGBENCH) latency --contenders $(ADAPTERS)
 	$(LOGBENCH) throughput --seconds 2 --contenders $(ADAPTERS)
 

@@ -18,7 +18,7 @@ fn out_dir(name: &str) -> PathBuf {
     Path::new(env!("CARGO_TARGET_TMPDIR")).join(name)
 }
 
-fn lab(out: &Path, arguments: &str) -> Command {
+fn runner(out: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tidemark-faults"));
     command.args(arguments.split_whitespace()).arg("--out").arg(out);
     command.stdout(Stdio::piped()).stderr(Stdio::piped());
@@ -39,7 +39,7 @@ fn assert_passes(command: &mut Command) -> String {
 fn play_every_scenario(mode: &str) {
     can_mount("power cuts and bad disks on real processes");
     let arguments = format!("run --runs 1 --seed 1 --rate 1000 --tier {mode}");
-    assert_passes(&mut lab(&out_dir(mode), &arguments));
+    assert_passes(&mut runner(&out_dir(mode), &arguments));
 }
 
 #[test]
@@ -60,7 +60,7 @@ fn every_promise_is_kept_while_segments_are_shared_collected_and_used_again() {
                        kill-all,strike-transfer,rot,bad-disk";
         let arguments = format!("run --runs 2 --rate 1000 --sizes churn --scenario {scenarios}");
         let out = out_dir("churn");
-        assert_passes(&mut lab(&out, &arguments));
+        assert_passes(&mut runner(&out, &arguments));
         for seed in 0..2 {
             let reached = Report::load(&run_dir(&out, seed)).unwrap().unwrap().reached;
             assert!(BlobEvent::ALL.iter().all(|it| reached[it.name()] > 0), "{reached:?}");
@@ -72,7 +72,7 @@ fn every_promise_is_kept_while_segments_are_shared_collected_and_used_again() {
 fn a_server_that_acknowledges_before_it_syncs_is_caught_losing_writes() {
     if can_mount("catching an early acknowledgement") {
         let arguments = "run --runs 1 --rate 1000 --disks lying --scenario all-lose-power";
-        let output = lab(&out_dir("lying"), arguments).output().unwrap();
+        let output = runner(&out_dir("lying"), arguments).output().unwrap();
         assert!(!output.status.success(), "{}", text(&output));
         assert!(text(&output).contains("\"acknowledged writes stay\""), "{}", text(&output));
     }
@@ -83,13 +83,16 @@ fn a_server_that_acknowledges_before_it_syncs_is_caught_losing_writes() {
 fn etcd_passes_the_same_checks_when_no_disk_is_harmed() {
     let arguments = "run --system etcd --runs 1 --rate 200 --disks plain \
                      --scenario kill,pause,minority-cut-off,no-majority";
-    assert_passes(&mut lab(&out_dir("etcd"), arguments));
+    assert_passes(&mut runner(&out_dir("etcd"), arguments));
 }
 
 #[test]
 fn a_fleet_on_one_machine_ends_with_one_report() {
-    let said = assert_passes(&mut lab(&out_dir("small-fleet"), "fleet --clusters 2 --seconds 3"));
+    let out = out_dir("small-fleet");
+    let said = assert_passes(&mut runner(&out, "fleet --clusters 2 --seconds 3"));
     assert!(said.contains("2 clusters: "), "{said}");
+    let summary = fs::read(out.join("summary.json")).unwrap();
+    assert_eq!(serde_json::from_slice::<Vec<Report>>(&summary).unwrap().len(), 2);
 }
 
 #[test]
@@ -106,7 +109,7 @@ fn a_fleet_on_many_hosts_outlasts_a_reboot_and_its_merge_misses_nothing() {
              --start-at {}",
             now.as_secs() + 2
         );
-        let mut command = lab(&out.join(format!("host-{place}")), &arguments);
+        let mut command = runner(&out.join(format!("host-{place}")), &arguments);
         command.arg("--data").arg(out.join("data")).spawn().unwrap()
     };
     let mut machines: Vec<_> = (0..6).map(start).collect();
@@ -119,7 +122,7 @@ fn a_fleet_on_many_hosts_outlasts_a_reboot_and_its_merge_misses_nothing() {
         assert!(output.status.success(), "{}", text(&output));
     }
 
-    let mut merge = lab(&out, "fleet");
+    let mut merge = runner(&out, "fleet");
     merge.arg("--merge").arg(&out);
     let said = assert_passes(&mut merge);
     assert!(said.contains("6 of 6 machines finished, after 1 restarts"), "{said}");

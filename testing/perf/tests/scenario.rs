@@ -18,3 +18,19 @@ fn scenario_leaves_its_results_and_no_data() {
     assert!(out.join("load.svg").is_file());
     assert_eq!(dir.path().join("data").read_dir().unwrap().count(), 0);
 }
+
+#[test]
+fn members_talk_over_the_emulated_links_and_so_does_the_floor() {
+    let dir = tempfile::TempDir::new().unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_tidemark-perf"))
+        .args(["scenario", "harbor", "--rate", "200", "--seconds", "1", "--round-trip", "20ms"])
+        .current_dir(&dir)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let results = std::fs::read(dir.path().join("out/scenario/harbor/results.json")).unwrap();
+    let results: serde_json::Value = serde_json::from_slice(&results).unwrap();
+    // These are lower bounds, which hold on a busy machine too.
+    assert!(results["floors"][0]["quorum"]["p50_ms"].as_f64() > Some(19.0), "{results}");
+    assert!(results["measurements"][0]["writes"]["p50_ms"].as_f64() > Some(19.0), "{results}");
+}

@@ -64,6 +64,7 @@ pub(super) fn run(args: &Args) -> Result<()> {
         reports.extend(report);
     }
     println!("{}", Summary(&reports));
+    Summary(&reports).save(&args.out)?;
     ensure!(failed == 0, "{failed} of {} clusters failed", plans.len());
     Ok(())
 }

@@ -65,6 +65,7 @@ pub(super) fn run(dir: &Path) -> Result<()> {
         println!("{report}\n    to repeat it alone, give --clusters 1 --seed {}", report.seed);
     }
     println!("{}", Summary(&reports));
+    Summary(&reports).save(dir)?;
     // Count machines and not events, since one that was started again after the end has finished
     // twice.
     let is_end = |event: &Event| matches!(event, Event::Finished);

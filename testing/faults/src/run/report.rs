@@ -91,6 +91,11 @@ impl fmt::Display for Report {
 pub struct Summary<'a>(pub &'a [Report]);
 
 impl Summary<'_> {
+    /// Writes all the reports into `dir`, as the JSON array `summary.json`.
+    pub fn save(&self, dir: &Path) -> anyhow::Result<()> {
+        Ok(std::fs::write(dir.join("summary.json"), serde_json::to_vec_pretty(self.0)?)?)
+    }
+
     fn table(
         &self,
         f: &mut fmt::Formatter<'_>,

@@ -1,6 +1,7 @@
 //! Plays many runs, some at a time, and prints their progress and one summary.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -18,7 +19,7 @@ const STAGGER: Duration = Duration::from_millis(100);
 
 /// Plays the runs, `jobs` at a time. Fails if any broke a promise, after printing how to
 /// repeat each such run alone.
-pub(super) fn play_all(plans: &[RunPlan], jobs: usize) -> Result<()> {
+pub(super) fn play_all(plans: &[RunPlan], jobs: usize, out: &Path) -> Result<()> {
     raise_open_files_limit();
     let (next, start) = (AtomicUsize::new(0), Instant::now());
     // For each run, what it is doing, and how many writes it has had acknowledged.
@@ -68,8 +69,9 @@ pub(super) fn play_all(plans: &[RunPlan], jobs: usize) -> Result<()> {
     for plan in &failed {
         println!("To repeat: {}", plan.command());
     }
+    let saved = Summary(&reports).save(out);
     ensure!(failed.is_empty(), "{} of {} runs failed", failed.len(), plans.len());
-    Ok(())
+    saved
 }
 
 fn under_way(current: &BTreeMap<usize, (String, u64)>) -> String {

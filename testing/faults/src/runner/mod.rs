@@ -132,5 +132,5 @@ pub fn run(args: &Args) -> Result<()> {
             respite: Duration::from_secs(args.respite),
         }
     });
-    play_all(&runs.collect::<Vec<_>>(), args.jobs)
+    play_all(&runs.collect::<Vec<_>>(), args.jobs, &args.out)
 }

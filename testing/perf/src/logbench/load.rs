@@ -31,6 +31,16 @@ impl Timing {
     pub fn at(&self, quantile: f64) -> u32 {
         self.micros[((self.micros.len() - 1) as f64 * quantile) as usize]
     }
+
+    pub fn to_json(&self) -> serde_json::Value {
+        serde_json::json!({
+            "p50_us": self.at(0.5),
+            "p99_us": self.at(0.99),
+            "p999_us": self.at(0.999),
+            "max_us": self.at(1.0),
+            "fsyncs_per_entry": self.syncs as f64 / self.micros.len() as f64,
+        })
+    }
 }
 
 impl fmt::Display for Timing {

@@ -10,6 +10,7 @@ mod contender;
 mod load;
 mod open;
 mod peers;
+mod results;
 mod scenarios;
 mod traffic;
 
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use clap::Subcommand;
 use contender::Contender;
+use results::Results;
 use traffic::Sizes;
 
 /// Measures the log against a bare file, raft-engine and okaywal.
@@ -29,6 +31,9 @@ pub struct Args {
     /// The length of each measurement.
     #[arg(long, default_value_t = 5.0, global = true)]
     seconds: f64,
+    /// Also append each measurement to this file, as a line of JSON.
+    #[arg(long, global = true, value_name = "FILE")]
+    json: Option<PathBuf>,
     #[command(subcommand)]
     scenario: Scenario,
 }
@@ -73,15 +78,18 @@ enum Scenario {
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let (dir, length) = (&args.dir, Duration::from_secs_f64(args.seconds));
     std::fs::create_dir_all(dir)?;
+    let results = &Results::open(args.json.as_deref())?;
     match &args.scenario {
-        Scenario::Latency { sizes, contenders, rate, logs } => sizes
-            .iter()
-            .try_for_each(|&s| scenarios::latency(dir, length, s, contenders, *rate, *logs)),
+        Scenario::Latency { sizes, contenders, rate, logs } => sizes.iter().try_for_each(|&s| {
+            scenarios::latency(dir, length, s, contenders, *rate, *logs, results)
+        }),
         Scenario::Throughput { sizes, contenders } => {
-            scenarios::throughput(dir, length, sizes, contenders)
+            scenarios::throughput(dir, length, sizes, contenders, results)
         }
-        Scenario::Interference { entries } => scenarios::interference(dir, length, *entries),
-        Scenario::Open(args) => open::run(dir, args),
+        Scenario::Interference { entries } => {
+            scenarios::interference(dir, length, *entries, results)
+        }
+        Scenario::Open(args) => open::run(dir, args, results),
         Scenario::Plot => open::plot(),
         Scenario::Child(args) => open::child(dir, args),
     }

@@ -16,6 +16,7 @@ use tidemark_bench::chart::{Axis, Chart, Line, Panel};
 use tidemark_log::{Log, Meta, Op, RealDisk, Step, Verdict};
 
 use super::contender::{self, Contender, Running};
+use super::results::Results;
 use super::traffic::{Sizes, Traffic};
 use super::{load, name, peers, scenarios};
 
@@ -40,7 +41,7 @@ pub struct ChildArgs {
     fill_bytes: Option<u64>,
 }
 
-pub fn run(dir: &Path, args: &Args) -> Result<()> {
+pub fn run(dir: &Path, args: &Args, results: &Results) -> Result<()> {
     println!("log, GB, seconds to open, MB read, peak MB of memory");
     for &contender in &args.contenders {
         let scratch = scenarios::scratch(dir)?;
@@ -54,7 +55,13 @@ pub fn run(dir: &Path, args: &Args) -> Result<()> {
                     tear(dir)?;
                 }
                 evict(dir)?;
-                print!("{} {gigabytes} {}", name(&contender), in_child(dir, contender, &[])?);
+                let figures = in_child(dir, contender, &[])?;
+                print!("{} {gigabytes} {figures}", name(&contender));
+                let figure = |column| figures.split_whitespace().nth(column)?.parse::<f64>().ok();
+                results.record(&serde_json::json!({
+                    "benchmark": "open", "contender": name(&contender), "gigabytes": gigabytes,
+                    "seconds": figure(0), "read_mb": figure(1), "peak_memory_mb": figure(2),
+                }))?;
             }
         }
     }

@@ -6,11 +6,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use serde_json::json;
 use tempfile::TempDir;
 use tidemark_log::Reader;
 
 use super::contender::{Contender, Running};
 use super::load::{self, TIMING_COLUMNS, Timing};
+use super::results::Results;
 use super::traffic::{Sizes, Traffic};
 use super::{bare, name};
 
@@ -55,6 +57,7 @@ pub fn latency(
     contenders: &[Contender],
     rate: Option<u64>,
     logs: usize,
+    results: &Results,
 ) -> Result<()> {
     let rate = rate.unwrap_or(if sizes == Sizes::Large { RATE / 4 } else { RATE });
     println!("{} at {rate}/s x{logs}: {TIMING_COLUMNS}", name(&sizes));
@@ -77,6 +80,10 @@ pub fn latency(
         })?;
         all.into_iter().try_for_each(|running| finish(running, &traffic, 1))?;
         println!(" {} {timing}", name(contender));
+        results.record(&json!({
+            "benchmark": "latency", "contender": name(contender), "sizes": name(&sizes),
+            "rate": rate, "logs": logs, "timing": timing.to_json(),
+        }))?;
     }
     Ok(())
 }
@@ -86,6 +93,7 @@ pub fn throughput(
     length: Duration,
     sizes: &[Sizes],
     contenders: &[Contender],
+    results: &Results,
 ) -> Result<()> {
     let mut disk = 0.0_f64;
     for writers in [1, 3] {
@@ -106,12 +114,22 @@ pub fn throughput(
             finish(running, &traffic, 1)?;
             let share = 100.0 * bytes / disk;
             println!(" {} {entries:.0} {:.0} {share:.0}%", name(contender), bytes / 1e6);
+            results.record(&json!({
+                "benchmark": "throughput", "contender": name(contender), "sizes": name(&sizes),
+                "entries_per_second": entries, "bytes_per_second": bytes,
+                "disk_bytes_per_second": disk,
+            }))?;
         }
     }
     Ok(())
 }
 
-pub fn interference(dir: &Path, length: Duration, old_entries: u64) -> Result<()> {
+pub fn interference(
+    dir: &Path,
+    length: Duration,
+    old_entries: u64,
+    results: &Results,
+) -> Result<()> {
     let (dir, old, traffic) =
         (scratch(dir)?, Traffic::new(Sizes::Small), Traffic::new(Sizes::Harbor));
     let mut running = Contender::TidemarkFresh.start(dir.path())?;
@@ -121,6 +139,13 @@ pub fn interference(dir: &Path, length: Duration, old_entries: u64) -> Result<()
     println!("harbor at {RATE}/s behind {old_entries} entries: {TIMING_COLUMNS}");
     let steady = for_a_time(&mut running, &traffic, RATE, length)?;
     println!(" steady {steady}");
+    let record = |phase: &str, timing: &Timing| {
+        results.record(&json!({
+            "benchmark": "interference", "phase": phase, "old_entries": old_entries,
+            "timing": timing.to_json(),
+        }))
+    };
+    record("steady", &steady)?;
     let ratio = |timing: &Timing| f64::from(timing.at(0.99)) / f64::from(steady.at(0.99));
 
     let stop = AtomicBool::new(false);
@@ -132,6 +157,7 @@ pub fn interference(dir: &Path, length: Duration, old_entries: u64) -> Result<()
     });
     let (timing, streamed) = (timing?, streamed? / 1e6);
     println!(" reading {timing}: p99 x{:.2}, {streamed:.0} MB/s", ratio(&timing));
+    record("reading", &timing)?;
 
     let size = || -> std::io::Result<u64> {
         let files = std::fs::read_dir(dir.path().join("log"))?;
@@ -146,6 +172,7 @@ pub fn interference(dir: &Path, length: Duration, old_entries: u64) -> Result<()
     let timing = for_a_time(&mut running, &traffic, RATE, length)?;
     let base = reader.terms().base().index;
     println!(" trimming {timing}: p99 x{:.2}, call {call} µs, {base} gone", ratio(&timing));
+    record("trimming", &timing)?;
     let size_busy = size()?;
     thread::sleep(Duration::from_secs(1));
     println!(" MB on disk: {size_before}, then {size_busy}, and {} after a quiet second", size()?);
