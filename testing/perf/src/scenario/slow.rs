@@ -21,6 +21,8 @@ const RETAIN_S: f64 = 20.0;
 /// The load runs this long before the handicap, to show what latency is normal.
 const BASELINE: Duration = Duration::from_secs(3);
 const REPLACED_WITHIN_S: f64 = 4.0;
+/// A shorter run could end with the slow leader still in place, and yet within the target.
+const LENGTH_MIN: Duration = Duration::from_secs(5);
 const ADDED_DELAY: Duration = Duration::from_millis(20);
 const NARROW_RATE: BitRate = BitRate::megabits(300.0);
 const LOSS_PROBABILITY: f64 = 0.01;
@@ -113,7 +115,8 @@ fn run(harness: &mut Harness, handicap: Handicap, place: usize) -> Result<Run> {
     let mut nodes = harness.running_cluster(&harness.retaining(RETAIN_S))?;
     victim.node = nodes.leader_first()?[place];
     let flags = format!("{} {}", harness.bounded_keys(), avoiding(&nodes, victim.node));
-    let (args, end, mut led_for_s) = (harness.args.clone(), BASELINE + harness.length(), 0.0);
+    let (args, end, mut led_for_s) =
+        (harness.args.clone(), BASELINE + harness.length().max(LENGTH_MIN), 0.0);
     let report = harness.measure(&mut nodes, &handicap.name(), &flags, |nodes, load| {
         victim.impose(nodes, load, &args)?;
         led_for_s = nodes.wait_until("another leader", Duration::MAX, |nodes| {
