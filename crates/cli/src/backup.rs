@@ -1,7 +1,7 @@
 //! `tidemark backup`: a copy of one node's state, taken while it serves.
 //!
 //! A backup is a directory with a checkpoint's files and their listing. It gets its name only once
-//! all of it is flushed and has been read back, so one that has its name is whole.
+//! all of it is synced and has been read back, so a backup that has its name is complete.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -17,7 +17,8 @@ use tidemark_store::{Checkpoint, Listing};
 use crate::endpoints::{Endpoints, statuses};
 use crate::progress::Progress;
 
-/// The longest wait is the first, for the node to catch up and flush.
+/// How long the node may be silent. The longest wait is the first, while it catches up and takes a
+/// snapshot.
 const SILENCE_MAX: Duration = Duration::from_mins(2);
 
 #[derive(clap::Args)]
@@ -54,7 +55,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// A follower if one is ready, since the leader has the least to spare.
+/// Chooses the node to copy from. It prefers a follower, since the leader has the least capacity to
+/// spare.
 async fn choose(clients: &[Client], local: bool) -> anyhow::Result<&Client> {
     let answers = clients.iter().zip(statuses(clients).await);
     let usable = answers.filter_map(|(client, answer)| {
@@ -67,6 +69,7 @@ async fn choose(clients: &[Client], local: bool) -> anyhow::Result<&Client> {
     Ok(best.context("no node is ready: see `tidemark status`, or add --local")?.0)
 }
 
+/// Writes the pieces of a backup to files in `dir`, and syncs them.
 async fn receive(mut pieces: Answers, dir: &Path) -> anyhow::Result<()> {
     let mut next =
         async || anyhow::Ok(pieces.next::<BackupPiece>().await?.context("it ended early")?.bytes);

@@ -79,18 +79,19 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     outcome
 }
 
+/// Starts the nodes, creates the cluster if it is new, and then reports nodes that exit.
 async fn supervise(args: &Args, dir: &Path, nodes: &mut [Node]) -> anyhow::Result<()> {
     let program = std::env::current_exe()?;
     nodes.iter_mut().try_for_each(|node| node.start(&program))?;
     let clients: Vec<_> = nodes.iter().map(|node| Client::new(&node.spec.client)).collect();
     let mut init = Init::new(clients.clone());
     let mut explain_at = Instant::now() + Duration::from_secs(10);
-    let tier = loop {
+    let mode = loop {
         // First a pause: what answers on these ports now may be another cluster.
         tokio::time::sleep(2 * POLL).await;
         let answers = statuses(&clients).await;
-        if let Some(death) = nodes.iter_mut().find_map(Node::take_death) {
-            bail!("{death}");
+        if let Some(report) = nodes.iter_mut().find_map(Node::take_exit_report) {
+            bail!("{report}");
         }
         // A directory that has been used before needs no init.
         if answers.iter().all(|answer| answer.as_ref().is_ok_and(|status| status.cluster_id == 0)) {
@@ -111,12 +112,12 @@ async fn supervise(args: &Args, dir: &Path, nodes: &mut [Node]) -> anyhow::Resul
             }
         }
     };
-    announce(tier, dir, nodes);
+    announce(mode, dir, nodes);
     loop {
         tokio::time::sleep(POLL).await;
         for node in &mut *nodes {
-            let Some(death) = node.take_death() else { continue };
-            println!("{death}");
+            let Some(report) = node.take_exit_report() else { continue };
+            println!("{report}");
             if args.restart {
                 tokio::time::sleep(Duration::from_secs(1)).await;
                 node.start(&program)?;
@@ -127,8 +128,8 @@ async fn supervise(args: &Args, dir: &Path, nodes: &mut [Node]) -> anyhow::Resul
     }
 }
 
-fn announce(tier: tidemark_log::Mode, dir: &Path, nodes: &[Node]) {
-    println!("A {tier} cluster is ready, with its data and messages in {}", dir.display());
+fn announce(mode: tidemark_log::Mode, dir: &Path, nodes: &[Node]) {
+    println!("A {mode} cluster is ready, with its data and messages in {}", dir.display());
     for Node { spec: NodeSpec { name, client, .. }, process, .. } in nodes {
         println!("  {name}  {client}  pid {}", process.as_ref().map_or(0, Process::id));
     }
@@ -139,7 +140,8 @@ fn announce(tier: tidemark_log::Mode, dir: &Path, nodes: &[Node]) {
     println!("  tidemark status --endpoints {endpoints} --watch");
 }
 
-/// Beside its data directory `n1` are its messages, `n1.log`, and its process id, `n1.pid`.
+/// One node's process. Beside its data directory `n1` are its log messages, `n1.log`, and its
+/// process id, `n1.pid`.
 struct Node {
     spec: NodeSpec,
     flags: Vec<String>,
@@ -180,8 +182,8 @@ impl Node {
         status.is_some_and(|status| status.success())
     }
 
-    /// Says, once, how the node ended.
-    fn take_death(&mut self) -> Option<String> {
+    /// If the node has exited since the last call, returns a line that says how.
+    fn take_exit_report(&mut self) -> Option<String> {
         let status = self.process.as_mut()?.exit_status()?;
         self.process = None;
         let messages = fs::read_to_string(&self.spec.log_path).unwrap_or_default();

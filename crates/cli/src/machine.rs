@@ -17,11 +17,12 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const PURGE_DELAY_MS: i64 = 24 * 60 * 60 * 1000;
 const IDLE_PERIOD: Duration = Duration::from_secs(5);
 const IDLE_CORES_MAX: f64 = 0.05;
-/// Between two looks at the memory. Under overload it grows by hundreds of MB a second.
+/// The pause between two checks of the memory. Under overload it grows by hundreds of MB a second.
 const BUSY_PAUSE: Duration = Duration::from_millis(25);
 const IDLE_PAUSE: Duration = Duration::from_millis(250);
 
-/// Call it before the first thread is started.
+/// Configures the allocator and the CPU affinity. It must be called before the first thread is
+/// started.
 pub fn tune_process() {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     tidemark_task::keep_off_disk_interrupts();
@@ -38,11 +39,12 @@ pub fn watch_memory(limit_bytes: u64) -> io::Result<BackgroundTask> {
             if queue.recv_timeout(pause).is_err() {
                 return;
             }
-            purger.look(cpu_time().saturating_sub(before).div_duration_f64(pause));
+            purger.check(cpu_time().saturating_sub(before).div_duration_f64(pause));
         }
     })
 }
 
+/// Decides when the allocator returns freed memory to the system.
 struct Purger {
     limit_bytes: u64,
     idle_for: Duration,
@@ -53,8 +55,8 @@ impl Purger {
         if self.idle_for.is_zero() { BUSY_PAUSE } else { IDLE_PAUSE }
     }
 
-    /// The process has used this many `cores` during the last pause.
-    fn look(&mut self, cores: f64) {
+    /// Purges if that is due. The process has used this many `cores` during the last pause.
+    fn check(&mut self, cores: f64) {
         let is_due = if cores < IDLE_CORES_MAX {
             self.idle_for += self.pause();
             self.idle_for >= IDLE_PERIOD
@@ -90,7 +92,7 @@ mod tests {
             drop(black_box(vec![vec![1_u8; 64 << 10]; 2048]));
             let mut purger = Purger { limit_bytes, idle_for: Duration::ZERO };
             // As in a node, it is not the thread that used the memory that gives it back.
-            thread::spawn(move || (0..30).for_each(|_| purger.look(cores))).join().unwrap();
+            thread::spawn(move || (0..30).for_each(|_| purger.check(cores))).join().unwrap();
             resident_bytes().unwrap().saturating_sub(before) >> 20
         };
         let near = before + (128 << 20);

@@ -16,8 +16,9 @@ pub fn create_private_files() {
     rustix::process::umask(Mode::from_raw_mode(NOT_THE_OWNER));
 }
 
-/// Closes a directory that an earlier release, or a copy, left open. That also hides the files in it.
-pub fn close_directory(dir: &Path) {
+/// Takes away the access of other users to a directory that an earlier release, or a copy, left
+/// open. That also hides the files in it.
+pub fn restrict_directory(dir: &Path) {
     let closed = fs::metadata(dir).and_then(|metadata| match metadata.permissions().mode() {
         mode if mode & NOT_THE_OWNER == 0 => Ok(()),
         mode => fs::set_permissions(dir, Permissions::from_mode(mode & !NOT_THE_OWNER)),

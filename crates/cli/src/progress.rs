@@ -1,10 +1,11 @@
-//! How far a long copy or check has come, on standard error.
+//! Shows on standard error how far a long copy or check has come.
 
 use std::io::IsTerminal;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 
+/// Counts bytes, and prints the total when it is dropped.
 pub struct Progress {
     doing: &'static str,
     total_bytes: Option<u64>,

@@ -1,4 +1,5 @@
-//! `tidemark recover`: for a cluster that says it is waiting for the operator.
+//! `tidemark recover`: repairs a stopped node of a cluster that says it is waiting for the
+//! operator.
 
 use std::path::PathBuf;
 
@@ -23,7 +24,7 @@ pub struct Args {
     /// Go on from this node's data alone. Run it on one node: the one that `status` names
     #[arg(long, conflicts_with = "adopt")]
     accept_loss: bool,
-    /// Accept only the loss of what follows this revision. Needed where rot has added to the loss
+    /// Accept only the loss of what follows this revision. Needed if corruption adds to the loss
     #[arg(long, value_name = "REVISION", requires = "accept_loss")]
     after: Option<u64>,
     /// This directory was moved on purpose, and no later copy of it has run

@@ -1,4 +1,5 @@
-//! `tidemark serve`: what belongs to the process rather than to the node in it.
+//! `tidemark serve`: sets up the process, runs one node in it, and restarts it if the node asks for
+//! that.
 
 use std::io::IsTerminal;
 use std::os::unix::process::CommandExt;
@@ -28,7 +29,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let config = Config::new(args.settings)?;
     // The usual soft limit of 1,024 is too few for a large state or for many clients. Should
-    // raising it fail, the front admits fewer of them.
+    // raising it fail, the node admits fewer of them.
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     // Asked now, because once an upgrade has replaced the file, the answer names a deleted one.
@@ -40,8 +41,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // The node checks this too, but a directory that it will refuse must keep even its permissions.
     formats::check_data_dir(&config.data_dir, Entries::Newest)?;
     // Not the data directory itself, which may be a mount point that holds other things.
-    crate::private::close_directory(&config.log_dir());
-    crate::private::close_directory(&config.state_dir());
+    crate::private::restrict_directory(&config.log_dir());
+    crate::private::restrict_directory(&config.state_dir());
     let exit = tidemark_server::run(&config);
     drop(logging);
     match exit? {

@@ -1,4 +1,4 @@
-//! `tidemark status`: a cluster at a glance.
+//! `tidemark status`: asks every member for its status, and prints a table or JSON.
 
 use std::io::{IsTerminal, Write};
 use std::time::Duration;
@@ -159,7 +159,7 @@ fn table(rows: &[Row]) -> String {
     table.trim_fmt()
 }
 
-/// What the numbers do not say, in sentences.
+/// Returns the sentences that follow the table: who leads, and what any node is waiting for.
 fn remarks(rows: &[Row]) -> Vec<String> {
     let answers = || answers(rows);
     let leader = answers().filter(|status| status.role == Role::Leader).max_by_key(|it| it.term);

@@ -36,7 +36,7 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
         faults.extend(check_log(log)?);
     }
     match (check_state(dir), &log) {
-        (Ok(state), Some(log)) => faults.extend(check_seam(state, log)),
+        (Ok(state), Some(log)) => faults.extend(check_log_continues_state(state, log)),
         (Ok(_), None) => {}
         (Err(why), _) => faults.push(why.to_string()),
     }
@@ -58,7 +58,7 @@ fn check_log(log: &Inspection) -> Result<Vec<String>, FormatError> {
     match &log.verdict {
         // Any relaxed node that was killed looks like this. Its runtime directory knows better.
         Verdict::Clean | Verdict::PossiblyLost { reason: Loss::CacheLost, .. } => {}
-        // The mark on disk trails the last flush, so from here the two cannot be told apart.
+        // The mark on disk trails the last sync, so from here the two cannot be told apart.
         Verdict::Torn { path, offset } => faults.push(format!(
             "the last write, at {offset} in {}, was cut short by a crash or has been damaged",
             path.display()
@@ -84,7 +84,7 @@ fn check_state(dir: &Path) -> Result<Position, tidemark_store::StoreError> {
 }
 
 /// The log must go on from where the state ends. A state ahead of the log counts as a snapshot.
-fn check_seam(state: Position, log: &Inspection) -> Option<String> {
+fn check_log_continues_state(state: Position, log: &Inspection) -> Option<String> {
     let base = log.terms.base();
     if state.index < base.index {
         return Some(format!("the state ends at {state}, but the log begins after {base}"));

@@ -76,7 +76,7 @@ impl Code {
     }
 }
 
-/// A server's verdict on a call.
+/// The outcome of a call, as the server reports it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{code:?}: {message}")]
 pub struct Status {

@@ -12,13 +12,13 @@ use crate::net::tls::TlsError;
 /// Why a node ended without an error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
-    /// It was asked to.
+    /// A signal asked it to stop.
     Stopped,
     /// It must be started again, on the same command line.
     Restart,
 }
 
-/// Why a node cannot start, or cannot go on safely. Each says what to do.
+/// Why a node cannot start, or cannot continue safely. Each message tells the operator what to do.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each is the error of the part that it names")]
 pub enum NodeError {

@@ -1,4 +1,4 @@
-//! What the tests of applying, transfer and the scrub share: a history, a log and a state.
+//! Fixtures for the tests of applying, state transfer and scrubbing: entries, a log and a state.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -12,7 +12,7 @@ use tidemark_kv::{MemoryState, Outcome, Request, Sequencer, View, kind, prefetch
 use tidemark_log::{Config, Entry, Index, Log, RealDisk, Term};
 use tidemark_store::{Store, StoreConfig};
 
-/// Only turns a hang into a failure.
+/// A timeout that only turns a hang into a failure. No test depends on its length.
 pub const PATIENCE: Duration = Duration::from_mins(2);
 
 /// `count` puts of incompressible values, about 2 KB each, on `keys` keys.
@@ -84,7 +84,7 @@ impl Home {
         found
     }
 
-    /// Makes an entry's payload rot, in whichever file of the log holds it.
+    /// Corrupts an entry's payload, in whichever file of the log holds it.
     pub fn corrupt_entry(&self, entry: &Entry) {
         let offset = |path: &Path| {
             let bytes = fs::read(path).unwrap();

@@ -1,6 +1,6 @@
 //! Refuses a data directory that this build cannot read, before anything in it is changed.
 //!
-//! Opening a directory repairs it: a torn tail is cut, and a state that does not open is set aside.
+//! Opening a directory repairs it: a torn tail is dropped, and a state that does not open is set aside.
 //! None of that may happen to data that is merely in another version, because the release that
 //! wrote it must still be able to serve it. So every command checks all parts of the directory
 //! here first. Damage is no concern of this check, and is left to whoever opens the directory.

@@ -1,4 +1,18 @@
-//! A Tidemark node: the threads and sockets around the replica, the log and the ledger.
+//! The Tidemark server: the threads, sockets and files around the core.
+//!
+//! Every decision about consensus and about clients' requests is made in `tidemark-core`, which
+//! does no I/O. One thread, the *driver*, feeds events to the core and hands its outputs to the
+//! parts below. Those parts send their results back through a `Mailbox`, and none of them imports
+//! the driver. The *state* is the key-value data that results from applying the log.
+//!
+//! - [`config`] holds the flags, and `sizing` derives the bounds of every queue from them.
+//! - [`run()`], `node`, `storage` and `open` start a node and stop it.
+//! - [`api`] serves clients, within the limits of `admission`.
+//! - [`peer`] connects the members to each other, and transfers the state between them.
+//! - [`net`] has what those two share: listening sockets, TLS and limits on connections.
+//! - [`workers`] does whatever may wait for the disk: applying, reading and scrubbing.
+//! - [`observe`] produces the status and the metrics.
+//! - [`recover`] and [`formats`] work on the directory of a stopped node.
 
 mod admission;
 pub mod api;

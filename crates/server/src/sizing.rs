@@ -1,8 +1,12 @@
-//! How the memory limit and the other settings become each part's bounds.
+//! Derives the bounds of each part of a node from `--memory-limit` and the other settings.
 //!
-//! The shares of the limit: the state 1/2, the front's bodies 1/8, open calls 1/16, the leader's
-//! queue and each connection's 1/32, and 1/64 each for the log's recent entries, its backlog, the
-//! overlay and the applier's queue. Several of those hold the same bytes.
+//! The memory limit is shared as follows. Several of the queues hold the same bytes.
+//!
+//! - The state's caches and memtables get 1/2.
+//! - The requests and replies in the API server get 1/8.
+//! - Admitted calls get 1/16.
+//! - The leader's queue, and the queue of each peer connection, get 1/32 each.
+//! - The log's recent entries, its backlog, the overlay and the applier's queue get 1/64 each.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -19,13 +23,14 @@ use crate::workers::apply::ApplyConfig;
 use crate::workers::scrub::ScrubConfig;
 use crate::workers::throttle::{IoThrottle, ThrottleConfig};
 
-/// A cluster redials a silent member at least this often at the default election timeout, even if
-/// that member's machine was off and never refused a connection.
+/// How long a node listens for an existing cluster before it lets `tidemark init` create one. At
+/// the default election timeout a cluster redials a silent member at least this often, even if that
+/// member's machine was off and never refused a connection.
 const LISTEN_BEFORE_INIT: Duration = Duration::from_millis(1500);
 const MIB: usize = 1 << 20;
 
-/// The effects of the largest request, with room for their framing. It is the same on every node,
-/// and fits the smallest segment that one may have.
+/// The largest log entry, which holds the effects of the largest request and their framing. It is
+/// the same on every node, and fits in the smallest segment that a node may have.
 const ENTRY_BYTES_MAX: usize = 2 * MIB - (64 << 10);
 
 impl From<Durability> for Mode {
@@ -47,8 +52,9 @@ impl Config {
         self.election_timeout / ELECTION_TICKS as u32
     }
 
-    /// For single keys and short ranges, enough cold reads at once to keep a fast disk busy. For long
-    /// ranges, which can hold 40 MiB each, a few. They are started only when needed.
+    /// Returns the most threads for a pool of cheap reads, and for a pool of costly ones. The first
+    /// is enough to keep a fast disk busy. The second is small, because a long range can hold 40
+    /// MiB. Threads are started only when they are needed.
     pub(crate) fn reader_threads(&self) -> [usize; 2] {
         let one_for_each = |bytes: usize| (self.memory_limit_bytes as usize / bytes).max(1);
         [one_for_each(16 * MIB).min(32), one_for_each(512 * MIB).min(8)]
@@ -80,8 +86,9 @@ impl Config {
         config
     }
 
-    /// If it does not, the log has no use for the state's spent files. It must not even look for
-    /// them, or a hung disk under the state would hang the log as well.
+    /// Whether the state and the log are on one device. If not, the log cannot reuse the state's
+    /// spent files. It must not even look for them, or a hung disk under the state would hang the
+    /// log too.
     fn state_shares_the_log_disk(&self) -> bool {
         let device = |dir: PathBuf| dir.ancestors().find_map(|it| Some(it.metadata().ok()?.dev()));
         device(self.state_dir()) == device(self.log_dir())
@@ -89,7 +96,7 @@ impl Config {
 
     pub(crate) fn for_store(&self) -> StoreConfig {
         let config = StoreConfig::with_memory(self.memory_limit_bytes as usize / 2);
-        // Whoever keeps little log has little disk.
+        // A node that retains little log probably has a small disk, so it collects garbage sooner.
         let garbage_bytes_min = config.garbage_bytes_min.min(self.log_retain_bytes);
         StoreConfig { garbage_bytes_min, ..config }
     }
@@ -125,19 +132,21 @@ impl Config {
             overlay_bytes_max: self.queue_bytes_max(),
             entry_bytes_max: ENTRY_BYTES_MAX,
             drafts_max: self.reader_threads()[1],
-            // Both kinds together fill half of a link's queue, so replies never overflow one.
+            // Small and large replies together fill half of a connection's queue, so they never
+            // overflow it.
             reply_bytes_max: self.queue_bytes_max() / 2,
         }
     }
 
     pub(crate) fn for_applier(&self) -> ApplyConfig {
-        // Replicas apply the same entries. With one limit they would flush and compact at the same
-        // moments, and no majority would be undisturbed.
+        // Replicas apply the same entries. If they all had the same limit, they would take
+        // snapshots and compact at the same moments, and no majority would be undisturbed.
         let most = ApplyConfig::default().snapshot_after_bytes;
         let most = most - fastrand::usize(..most / 3);
         ApplyConfig {
             queue_bytes_max: self.queue_bytes_max(),
-            // Unflushed log cannot be trimmed, so a node that retains little flushes sooner.
+            // The log is truncated only up to the snapshot, so a node that retains little takes one
+            // sooner.
             snapshot_after_bytes: (self.log_retain_bytes as usize).clamp(4 * MIB, most),
         }
     }

@@ -1,4 +1,5 @@
-//! The sending side of `tidemark backup`: a checkpoint's listing, then its files in that order.
+//! The server's side of `tidemark backup`. It sends the list of a checkpoint's files, and then the
+//! files in that order.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,14 +21,15 @@ const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(30);
 /// A checkpoint pins files that compaction would free, so a client may not sit on one.
 const SILENCE_MAX: Duration = Duration::from_mins(1);
 
+/// Accepts a backup call, unless one is running, and hands it to the thread that reads files.
 pub(super) async fn start(service: &Arc<Service>, mut call: Call<'_>) {
     let admitted = async {
         let request: BackupRequest = decode::small(call.request().await?)?;
         let busy = |_| Failure::Unavailable("this node is sending another backup".to_owned());
-        let turn = Arc::clone(&service.backups).try_acquire_owned().map_err(busy)?;
-        Ok((turn, if request.local { 0 } else { service.latest_revision().await? }))
+        let backup_permit = Arc::clone(&service.backups).try_acquire_owned().map_err(busy)?;
+        Ok((backup_permit, if request.local { 0 } else { service.latest_revision().await? }))
     };
-    let (turn, at_least) = match admitted.await {
+    let (backup_permit, at_least) = match admitted.await {
         Ok(admitted) => admitted,
         Err(why) => return call.fail(&why),
     };
@@ -35,7 +37,7 @@ pub(super) async fn start(service: &Arc<Service>, mut call: Call<'_>) {
     let backend = Arc::clone(&service.backend);
     service.readers.spawn(async move {
         let outcome = send(&backend, at_least, &mut replies).await;
-        drop(turn);
+        drop(backup_permit);
         replies.end(&outcome);
     });
 }
@@ -78,8 +80,8 @@ async fn send_files(
 
 async fn send_piece(bytes: Bytes, replies: &mut Replies) -> Result<(), Failure> {
     let silent = |_| Failure::Unavailable("the client does not read".to_owned());
-    let room = timeout(SILENCE_MAX, replies.room()).await.map_err(silent)?;
-    replies.send_batch(grpc::encode(&BackupPiece { bytes }), room)
+    let batch_permit = timeout(SILENCE_MAX, replies.batch_permit()).await.map_err(silent)?;
+    replies.send_batch(grpc::encode(&BackupPiece { bytes }), batch_permit)
 }
 
 async fn on_disk<T: Send + 'static>(

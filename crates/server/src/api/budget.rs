@@ -1,8 +1,10 @@
-//! The bound on what clients can make the front hold: requests being received or served, replies
-//! that are not yet sent, and watchers.
+//! Bounds the memory that clients can make the API server hold: requests that are being received or
+//! served, replies that are not yet sent, and watchers.
 //!
-//! Any connection may draw on the first half of the budget. The second half is only for those that
-//! hold little, so a client that floods us, or never reads, cannot lock the others out.
+//! Each connection has an [`Account`] with the server's [`Budget`], and each allocation has a
+//! [`Charge`] to an account. Any connection may use the first half of the budget. The second half
+//! is only for connections that hold little, so a client that floods the server, or never reads,
+//! cannot lock the others out.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -30,11 +32,11 @@ impl Budget {
         Arc::new(Account {
             budget: Arc::clone(self),
             held_bytes: 0.into(),
-            overdue_bytes: 0.into(),
+            unreleased_bytes: 0.into(),
         })
     }
 
-    fn is_tight(&self) -> bool {
+    fn is_half_used(&self) -> bool {
         self.held_bytes.load(Relaxed) >= self.limit_bytes / 2
     }
 }
@@ -43,8 +45,8 @@ impl Budget {
 pub(super) struct Account {
     budget: Arc<Budget>,
     held_bytes: AtomicUsize,
-    /// What it held at the last audit, less what it has given back since.
-    overdue_bytes: AtomicUsize,
+    /// What it held at the last check for hoarding, less what it has released since.
+    unreleased_bytes: AtomicUsize,
 }
 
 impl Account {
@@ -53,7 +55,7 @@ impl Account {
         if self.affords(bytes) { Ok(self.overdraw(bytes)) } else { Err(Failure::Overloaded) }
     }
 
-    /// See [`Charge::overdraw`].
+    /// Takes `bytes` even if the budget is exhausted. See [`Charge::overdraw`].
     pub(super) fn overdraw(self: &Arc<Self>, bytes: usize) -> Charge {
         let mut charge = Charge { account: Arc::clone(self), bytes: 0 };
         charge.overdraw(bytes);
@@ -66,21 +68,22 @@ impl Account {
         (self.budget.limit_bytes >> 14).min(1 << 14)
     }
 
-    /// About how many charges are out. Every open call has one.
+    /// Returns roughly how many charges exist. Every open call has one.
     pub(super) fn charges(self: &Arc<Self>) -> usize {
         Arc::strong_count(self)
     }
 
-    /// Whether the connection should be closed: memory is short, and it has sat on some since the
-    /// last audit.
-    pub(super) fn fails_audit(&self) -> bool {
-        let overdue_bytes = self.overdue_bytes.swap(self.held_bytes.load(Relaxed), Relaxed);
-        overdue_bytes > HARMLESS_BYTES && self.budget.is_tight()
+    /// Whether the connection should be closed, because memory is short and it has held on to some
+    /// since the previous call of this method.
+    pub(super) fn is_hoarding(&self) -> bool {
+        let unreleased_bytes = self.unreleased_bytes.swap(self.held_bytes.load(Relaxed), Relaxed);
+        unreleased_bytes > HARMLESS_BYTES && self.budget.is_half_used()
     }
 
+    /// Whether a charge of `bytes` would be granted now.
     pub(super) fn affords(&self, bytes: usize) -> bool {
         let Budget { limit_bytes, held_bytes } = &*self.budget;
-        !self.budget.is_tight()
+        !self.budget.is_half_used()
             || (held_bytes.load(Relaxed) + bytes <= *limit_bytes
                 && self.held_bytes.load(Relaxed) + bytes <= limit_bytes / 64)
     }
@@ -93,12 +96,14 @@ pub(super) struct Charge {
 }
 
 impl Charge {
-    /// Whether the budget is so far overdrawn that whoever adds to the debt must go.
-    pub(super) fn is_ruinous(&self) -> bool {
+    /// Whether the budget is overdrawn by half, so that a connection which adds to it must be
+    /// closed.
+    pub(super) fn exceeds_hard_limit(&self) -> bool {
         let Budget { limit_bytes, held_bytes } = &*self.account.budget;
         self.bytes > HARMLESS_BYTES && held_bytes.load(Relaxed) > limit_bytes / 2 * 3
     }
 
+    /// Adds `bytes` to this charge, or fails if the account cannot afford them.
     pub(super) fn grow(&mut self, bytes: usize) -> Result<(), Failure> {
         if !self.account.affords(bytes) {
             return Err(Failure::Overloaded);
@@ -107,8 +112,9 @@ impl Charge {
         Ok(())
     }
 
-    /// For what cannot be refused, such as the reply to a write that has happened. New calls are
-    /// refused until the debt is paid.
+    /// Adds `bytes` even if the budget is exhausted. This is for memory that cannot be refused,
+    /// such as the reply to a write that has happened. New calls are refused until enough is
+    /// released.
     pub(super) fn overdraw(&mut self, bytes: usize) {
         self.bytes += bytes;
         self.account.held_bytes.fetch_add(bytes, Relaxed);
@@ -118,10 +124,10 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let Account { budget, held_bytes, overdue_bytes } = &*self.account;
+        let Account { budget, held_bytes, unreleased_bytes } = &*self.account;
         held_bytes.fetch_sub(self.bytes, Relaxed);
         budget.held_bytes.fetch_sub(self.bytes, Relaxed);
-        overdue_bytes.update(Relaxed, Relaxed, |overdue| overdue.saturating_sub(self.bytes));
+        unreleased_bytes.update(Relaxed, Relaxed, |overdue| overdue.saturating_sub(self.bytes));
     }
 }
 
@@ -148,15 +154,15 @@ mod tests {
     }
 
     #[test]
-    fn only_a_connection_that_sits_on_scarce_memory_fails_the_audit() {
+    fn only_a_connection_that_sits_on_scarce_memory_is_hoarding() {
         let budget = Budget::new(64 << 20);
         let (stalled, busy) = (budget.open_account(), budget.open_account());
         let _held = stalled.charge(1 << 20).unwrap();
-        assert!(!stalled.fails_audit() && !stalled.fails_audit(), "memory is not short");
+        assert!(!stalled.is_hoarding() && !stalled.is_hoarding(), "memory is not short");
         let before = busy.charge(40 << 20).unwrap();
-        assert!(!busy.fails_audit());
+        assert!(!busy.is_hoarding());
         drop(before);
         let _after = busy.charge(40 << 20).unwrap();
-        assert!(stalled.fails_audit() && !busy.fails_audit());
+        assert!(stalled.is_hoarding() && !busy.is_hoarding());
     }
 }

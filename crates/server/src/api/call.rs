@@ -32,7 +32,7 @@ const BATCHES_UNSENT_MAX: usize = 2;
 pub(super) struct Outgoing {
     frames: Bytes,
     _charge: Charge,
-    _room: Option<Room>,
+    _permit: Option<BatchPermit>,
 }
 
 impl Buf for Outgoing {
@@ -49,7 +49,7 @@ impl Buf for Outgoing {
     }
 }
 
-/// A call that has been let in, and not yet answered.
+/// A call that has been accepted and not yet answered.
 pub(super) struct Call<'a> {
     requests: Requests,
     respond: SendResponse<Outgoing>,
@@ -59,7 +59,7 @@ pub(super) struct Call<'a> {
 }
 
 impl<'a> Call<'a> {
-    /// Lets a call in, or refuses it if the account cannot pay for one.
+    /// Accepts a call, or refuses it if the connection's account cannot afford one.
     pub(super) fn admit(
         body: RecvStream,
         mut respond: SendResponse<Outgoing>,
@@ -68,13 +68,13 @@ impl<'a> Call<'a> {
     ) -> Option<Self> {
         let charge = account
             .charge(CALL_BYTES)
-            .inspect_err(|why| refuse(&mut respond, metrics, why))
+            .inspect_err(|why| send_failure(&mut respond, metrics, why))
             .ok()?;
         let requests = Requests { body, deframer: Deframer::new(super::REQUEST_BYTES_MAX) };
         Some(Self { requests, respond, charge, account, metrics })
     }
 
-    /// The call's only request. Nothing is done for a client that has not finished asking.
+    /// Receives the call's only request. No work is done until the client has finished sending it.
     pub(super) async fn request(&mut self) -> Result<Bytes, Failure> {
         let request = self.requests.next(&mut self.charge).await?;
         match (request, self.requests.next(&mut self.charge).await?) {
@@ -89,7 +89,7 @@ impl<'a> Call<'a> {
     }
 
     /// Answers a call of the `KV` service. A read is refused if there is no memory for its answer.
-    /// A write can no longer be, so room for a large answer was reserved before it was sent.
+    /// A write can no longer be, so memory for a large answer was reserved before it was sent.
     pub(super) fn answer_kv(
         mut self,
         header: &ResponseHeader,
@@ -104,15 +104,15 @@ impl<'a> Call<'a> {
         {
             return self.fail(&why);
         }
-        let Ok(mut stream) = self.respond.send_response(head(), false) else { return };
+        let Ok(mut stream) = self.respond.send_response(response_head(), false) else { return };
         let (mut frames, rest) = frame(header, reply);
         // The charge goes with the last piece, since one buffer may be behind them all.
         for next in rest {
             let frames = std::mem::replace(&mut frames, next);
             let charge = self.account.overdraw(0);
-            let _ = stream.send_data(Outgoing { frames, _charge: charge, _room: None }, false);
+            let _ = stream.send_data(Outgoing { frames, _charge: charge, _permit: None }, false);
         }
-        let _ = stream.send_data(Outgoing { frames, _charge: self.charge, _room: None }, false);
+        let _ = stream.send_data(Outgoing { frames, _charge: self.charge, _permit: None }, false);
         let _ = stream.send_trailers(trailers(&Status::OK));
     }
 
@@ -122,23 +122,24 @@ impl<'a> Call<'a> {
         self.send(reply);
     }
 
-    /// Errors here and below mean that the client has gone, which leaves nothing to do.
+    /// Sends the reply. An error means that the client has gone, which leaves nothing to do.
     fn send(mut self, reply: &impl Message) {
-        let Ok(mut stream) = self.respond.send_response(head(), false) else { return };
-        let outgoing = Outgoing { frames: grpc::encode(reply), _charge: self.charge, _room: None };
+        let Ok(mut stream) = self.respond.send_response(response_head(), false) else { return };
+        let outgoing =
+            Outgoing { frames: grpc::encode(reply), _charge: self.charge, _permit: None };
         let _ = stream.send_data(outgoing, false);
         let _ = stream.send_trailers(trailers(&Status::OK));
     }
 
     pub(super) fn fail(mut self, why: &Failure) {
-        refuse(&mut self.respond, self.metrics, why);
+        send_failure(&mut self.respond, self.metrics, why);
     }
 
     /// Begins an answer of many messages.
     pub(super) fn into_stream(mut self) -> Option<(Requests, Replies)> {
         let replies = Replies {
-            stream: self.respond.send_response(head(), false).ok()?,
-            rooms: Arc::new(Semaphore::new(BATCHES_UNSENT_MAX)),
+            stream: self.respond.send_response(response_head(), false).ok()?,
+            batch_permits: Arc::new(Semaphore::new(BATCHES_UNSENT_MAX)),
             account: Arc::clone(self.account),
             _call: self.charge,
         };
@@ -178,22 +179,22 @@ impl Requests {
     }
 }
 
-/// Leave to send one batch on a stream. It comes back when the batch has been written.
-pub(super) type Room = OwnedSemaphorePermit;
+/// Permission to send one batch on a stream. It is released when the batch has been written.
+pub(super) type BatchPermit = OwnedSemaphorePermit;
 
 /// The sending side of a call that is answered with many messages.
 pub(super) struct Replies {
     stream: SendStream<Outgoing>,
-    rooms: Arc<Semaphore>,
+    batch_permits: Arc<Semaphore>,
     pub(super) account: Arc<Account>,
     _call: Charge,
 }
 
 impl Replies {
     /// Waits until the client has read enough for another batch.
-    pub(super) fn room(&self) -> impl Future<Output = Room> + use<> {
-        let rooms = Arc::clone(&self.rooms);
-        async { rooms.acquire_owned().await.expect("it is never closed") }
+    pub(super) fn batch_permit(&self) -> impl Future<Output = BatchPermit> + use<> {
+        let batch_permits = Arc::clone(&self.batch_permits);
+        async { batch_permits.acquire_owned().await.expect("it is never closed") }
     }
 
     /// Waits until the client has gone.
@@ -204,14 +205,18 @@ impl Replies {
     /// Queues the reply to one request, if there is memory for it.
     pub(super) fn send(&mut self, reply: &impl Message) -> Result<(), Failure> {
         let charge = self.account.charge(reply.encoded_len() + SMALL_REPLY_BYTES)?;
-        self.queue(Outgoing { frames: grpc::encode(reply), _charge: charge, _room: None })
+        self.queue(Outgoing { frames: grpc::encode(reply), _charge: charge, _permit: None })
     }
 
     /// Queues framed messages. Ask whether the account [affords](Account::affords) a batch before
     /// making one.
-    pub(super) fn send_batch(&mut self, frames: Bytes, room: Room) -> Result<(), Failure> {
+    pub(super) fn send_batch(
+        &mut self,
+        frames: Bytes,
+        batch_permit: BatchPermit,
+    ) -> Result<(), Failure> {
         let charge = self.account.overdraw(frames.len());
-        self.queue(Outgoing { frames, _charge: charge, _room: Some(room) })
+        self.queue(Outgoing { frames, _charge: charge, _permit: Some(batch_permit) })
     }
 
     fn queue(&mut self, outgoing: Outgoing) -> Result<(), Failure> {
@@ -225,7 +230,8 @@ impl Replies {
     }
 }
 
-/// A reply as one gRPC message: its first piece, and the rest. Only a small body is copied.
+/// Frames a reply as one gRPC message, and returns its first piece and the rest. Only a small body
+/// is copied.
 fn frame(header: &ResponseHeader, mut reply: EncodedResponse) -> (Bytes, Vec<Bytes>) {
     const PREFIX_BYTES: usize = 5;
     const HEADER_BYTES_MAX: usize = 46;
@@ -245,21 +251,23 @@ fn frame(header: &ResponseHeader, mut reply: EncodedResponse) -> (Bytes, Vec<Byt
 }
 
 /// Sends a status with no headers before it, the only form that gRPC's retry policies act on.
-fn refuse(respond: &mut SendResponse<Outgoing>, metrics: &Metrics, why: &Failure) {
+fn send_failure(respond: &mut SendResponse<Outgoing>, metrics: &Metrics, why: &Failure) {
     metrics.failure(Cause::of(why));
-    let mut head = head();
-    status(why).write_to(head.headers_mut());
-    let _ = respond.send_response(head, true);
+    let mut response_head = response_head();
+    status(why).write_to(response_head.headers_mut());
+    let _ = respond.send_response(response_head, true);
 }
 
 fn status(failure: &Failure) -> Status {
     Status::new(failure.code(), failure.to_string())
 }
 
-fn head() -> http::Response<()> {
-    let mut head = http::Response::new(());
-    head.headers_mut().insert(CONTENT_TYPE, const { HeaderValue::from_static(grpc::CONTENT_TYPE) });
-    head
+fn response_head() -> http::Response<()> {
+    let mut response_head = http::Response::new(());
+    response_head
+        .headers_mut()
+        .insert(CONTENT_TYPE, const { HeaderValue::from_static(grpc::CONTENT_TYPE) });
+    response_head
 }
 
 fn trailers(status: &Status) -> HeaderMap {

@@ -25,18 +25,19 @@ use crate::net::tls::Stream;
 
 /// What a stream takes in h2's tables.
 const STREAM_BYTES: usize = 1536;
-/// Wide enough that a large request never waits for credit, nor a small one behind it. It is not
-/// memory: calls take their bytes as they arrive, or are refused.
+/// The HTTP/2 flow-control window. It is wide enough that a large request never waits for credit,
+/// nor a small one behind it. It does not bound memory: calls are charged for their bytes as those
+/// arrive.
 const WINDOW_BYTES: u32 = 4 << 20;
 const HEADER_BYTES_MAX: u32 = 16 << 10;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Longer than the backend takes over any call, with the default election timeout.
-const AUDIT_INTERVAL: Duration = Duration::from_secs(10);
+/// This is longer than any call takes at the default election timeout.
+const HOARDING_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// Time for a client that is alive to finish its calls and move to a new connection.
 const EVICTION_NOTICE: Duration = Duration::from_secs(2);
 
-/// Serves until the client leaves. An error is one that an operator may want to hear of.
-/// `on_calls` is run whenever calls have arrived.
+/// Serves a connection until the client leaves. An error is a reason for closing it that an
+/// operator may want to see. `on_calls` runs whenever calls have arrived.
 pub(super) async fn serve(
     stream: Stream,
     service: Arc<Service>,
@@ -61,24 +62,24 @@ pub(super) async fn serve(
 
     let session = Session::new(Arc::clone(&account));
     let mut calls = FuturesUnordered::new();
-    let mut audits = interval(AUDIT_INTERVAL);
-    audits.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut hoarding_checks = interval(HOARDING_CHECK_INTERVAL);
+    hoarding_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut stop = pin!(stopping.wait_for(|stopping| *stopping));
     let (mut draining, mut evicted) = (false, false);
-    let mut tables = Tables { charge: account.overdraw(0), streams: 0 };
+    let mut tables = StreamTables { charge: account.overdraw(0), streams: 0 };
     let closed = poll_fn(|cx| {
         if !draining && stop.as_mut().poll(cx).is_ready() {
             draining = true;
             connection.graceful_shutdown();
         }
-        while audits.poll_tick(cx).is_ready() {
+        while hoarding_checks.poll_tick(cx).is_ready() {
             if evicted {
                 return Poll::Ready(());
             }
-            if account.fails_audit() {
+            if account.is_hoarding() {
                 evicted = true;
                 connection.graceful_shutdown();
-                audits.reset_after(EVICTION_NOTICE);
+                hoarding_checks.reset_after(EVICTION_NOTICE);
             }
         }
         loop {
@@ -93,8 +94,8 @@ pub(super) async fn serve(
                     continue;
                 };
                 admitted += 1;
-                // Or a batch of replies would use up the turn that tokio gives this task, and
-                // leave none for writing them.
+                // Without `unconstrained`, a batch of replies would use up the budget that Tokio
+                // gives this task for one turn, and leave none for writing them.
                 calls.push(unconstrained(route(&service, &session, Method::of(&head), call)));
             }
             if !tables.grow_to(account.charges() + refused) {
@@ -112,19 +113,20 @@ pub(super) async fn serve(
 }
 
 /// h2's tables, which keep the size that they had when the most streams were open.
-struct Tables {
+struct StreamTables {
     charge: Charge,
     streams: usize,
 }
 
-impl Tables {
-    /// Says whether the connection may stay. They have grown already, so it cannot be refused.
+impl StreamTables {
+    /// Charges for the tables' growth, and returns whether the connection may stay open. They have
+    /// grown already, so the charge cannot be refused.
     fn grow_to(&mut self, streams: usize) -> bool {
         if streams <= self.streams {
             return true;
         }
         self.charge.overdraw((streams - self.streams) * STREAM_BYTES);
         self.streams = streams;
-        !self.charge.is_ruinous()
+        !self.charge.exceeds_hard_limit()
     }
 }

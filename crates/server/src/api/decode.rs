@@ -1,7 +1,7 @@
-//! Requests from a stranger's bytes.
+//! Decodes requests from untrusted bytes.
 //!
-//! Two bytes on the wire can stand for a hundred in memory, so the size of a request does not bound
-//! the size of what it decodes to. These functions do.
+//! Two bytes on the wire can decode to a hundred in memory, so a limit on the size of a request
+//! does not bound the memory that it takes. These functions bound it.
 
 use bytes::Bytes;
 use prost::Message;
@@ -16,16 +16,17 @@ const TXN_PARTS_MAX: usize = 4096;
 const TXN_DEPTH_MAX: usize = 48;
 pub(super) const SMALL_BYTES_MAX: usize = 64 << 10;
 
-/// For a message without lists, which is no larger decoded.
+/// Decodes a message without repeated fields, which is no larger once decoded.
 pub(super) fn flat<M: Message + Default>(bytes: Bytes) -> Result<M, Failure> {
     M::decode(bytes).map_err(|why| Failure::Invalid(why.to_string()))
 }
 
-/// For a message that has lists, and no reason to be large.
+/// Decodes a message that has repeated fields, but no reason to be large.
 pub(super) fn small<M: Message + Default>(bytes: Bytes) -> Result<M, Failure> {
     if bytes.len() > SMALL_BYTES_MAX { Err(Failure::TooLarge) } else { flat(bytes) }
 }
 
+/// Decodes a transaction, after checking that it does not have too many parts.
 pub(super) fn txn(bytes: Bytes) -> Result<TxnRequest, Failure> {
     // A part takes two bytes at least, so the usual transaction need not be counted.
     if bytes.len() > 2 * TXN_PARTS_MAX && parts(&bytes, 0) > TXN_PARTS_MAX {
@@ -34,6 +35,7 @@ pub(super) fn txn(bytes: Bytes) -> Result<TxnRequest, Failure> {
     flat(bytes)
 }
 
+/// Counts the compares and operations of an encoded transaction, at all depths.
 fn parts(txn: &[u8], depth: usize) -> usize {
     const COMPARE: u32 = 1;
     const REQUEST_TXN: u32 = 4;

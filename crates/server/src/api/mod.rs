@@ -1,11 +1,12 @@
-//! The front: everything that a client or an operator can connect to.
+//! The API server: everything that a client or an operator can connect to.
 //!
-//! It runs on threads of its own and reaches the node only through [`Backend`], so nothing that a
-//! client sends, or fails to read, can hold up consensus.
+//! It runs on threads of its own and reaches the rest of the node only through `Backend`. So
+//! nothing that a client sends, or fails to read, can hold up consensus.
 //!
-//! A request goes through `socket`, `connection`, `call`, `route`, `decode`, `service` and `session`, and its
-//! memory is counted in `budget`. `watch` serves the change feed, `backup` a checkpoint and
-//! `probes` the HTTP port. [`own`] names the methods that etcd does not have.
+//! A request passes through these modules in order: `socket`, `connection`, `call`, `route`,
+//! `decode`, `service`, `session` and `backend`. Its memory is counted in `budget`. The change feed
+//! is served by `watch`, backups by `backup`, and the HTTP port by `probes`. [`own`] defines the
+//! methods that etcd does not have.
 
 pub(crate) mod backend;
 mod backup;
@@ -23,11 +24,11 @@ pub mod watch;
 mod watch_relay;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use budget::Budget;
+use budget::{Account, Budget};
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use service::Service;
@@ -36,7 +37,7 @@ use tokio::runtime::Handle;
 
 use crate::api::backend::Backend;
 use crate::config::Config;
-use crate::net::connection_pool::ConnectionPool;
+use crate::net::connection_pool::{ConnectionPool, Slot};
 use crate::net::listen::{ListenError, accept, listen};
 use crate::net::tls::{ClientTls, warn_if_exposed};
 use crate::observe::metrics::Metrics;
@@ -49,12 +50,12 @@ pub const REQUEST_BYTES_MAX: usize = 3 << 19;
 const THREADS_MAX: usize = 2;
 /// How much of the memory limit it takes to allow one more connection, which idles at about 22 KiB.
 const MEMORY_BYTES_PER_CONNECTION: u64 = 128 << 10;
-/// How long calls under way may take to finish when the front stops.
+/// How long open calls may take to finish when the server stops.
 const DRAIN_TIME_MAX: Duration = Duration::from_millis(500);
 /// TCP looks for a client that vanished once its connection has been idle for this long.
 const KEEPALIVE_IDLE: Duration = Duration::from_mins(1);
 
-/// The front's sockets.
+/// The API server's sockets, which are bound before it starts.
 pub(crate) struct Listeners {
     client: std::net::TcpListener,
     http: std::net::TcpListener,
@@ -76,9 +77,9 @@ impl Listeners {
     }
 }
 
-/// The running front. Dropping it closes every connection at once.
+/// The running API server. Dropping it closes every connection at once.
 pub(crate) struct ApiServer {
-    /// The service's: whatever must end before we do holds a receiver.
+    /// Tells connections and streams to end. Each holds a receiver until it has ended.
     stopping: tokio::sync::watch::Sender<bool>,
     _threads: Vec<RuntimeThread>,
 }
@@ -130,8 +131,9 @@ fn connections_max(config: &Config) -> usize {
     (config.memory_limit_bytes / MEMORY_BYTES_PER_CONNECTION).min(descriptors / 4 * 3) as usize
 }
 
-/// Accepts clients and deals them out to the workers. A connection and all its calls stay on one,
-/// so they share no lock with another core, and the replies of one commit leave in one write.
+/// Accepts clients and assigns them to the threads in turn. A connection and all its calls stay on
+/// one thread, so they share no lock with another core, and the replies of one commit leave in one
+/// write.
 struct Acceptor {
     service: Arc<Service>,
     tls: ClientTls,
@@ -151,35 +153,59 @@ impl Acceptor {
                 _ = stopping.wait_for(|stopping| *stopping) => return,
             };
             let Some(slot) = pool.admit(from.ip()) else {
-                warn_of(from, "too many connections: raise --memory-limit and the open-file limit");
+                log_refusal(
+                    from,
+                    "too many connections: raise --memory-limit and the open-file limit",
+                );
                 continue;
             };
-            // A socket belongs to the runtime that registered it, so it travels unregistered.
+            // A socket belongs to the runtime that registered it, so it is moved unregistered.
             let Ok(socket) = socket.into_std() else { continue };
-            let (service, tls) = (Arc::clone(&self.service), self.tls.clone());
-            let (account, stopping) = (self.budget.open_account(), service.stopping.subscribe());
-            thread.spawn(async move {
-                let serve = Box::pin(async {
-                    match async { tls.accept(tuned(socket)?).await }.await {
-                        Ok(stream) => {
-                            connection::serve(stream, service, account, stopping, || slot.pin())
-                                .await
-                                .unwrap_or_else(|why| warn_of(from, why));
-                        }
-                        // Load balancers connect and hang up all day.
-                        Err(why) if why.kind() == io::ErrorKind::UnexpectedEof => {}
-                        Err(why) => warn_of(from, why),
-                    }
-                });
-                if slot.hold(serve).await.is_none() {
-                    warn_of(from, "there are too many connections, and this one has made no call");
-                }
-            });
+            let client = AcceptedClient {
+                socket,
+                from,
+                slot,
+                account: self.budget.open_account(),
+                stopping: self.service.stopping.subscribe(),
+            };
+            thread.spawn(client.serve(Arc::clone(&self.service), self.tls.clone()));
         }
     }
 }
 
-fn tuned(socket: std::net::TcpStream) -> io::Result<TcpStream> {
+/// A client's connection on its way to the thread that will serve it.
+struct AcceptedClient {
+    socket: std::net::TcpStream,
+    from: SocketAddr,
+    slot: Slot<IpAddr>,
+    account: Arc<Account>,
+    stopping: tokio::sync::watch::Receiver<bool>,
+}
+
+impl AcceptedClient {
+    /// Serves the connection until it ends, or is displaced before its first call.
+    async fn serve(self, service: Arc<Service>, tls: ClientTls) {
+        let Self { socket, from, slot, account, stopping } = self;
+        let handshake = async { tls.accept(configure_socket(socket)?).await };
+        let serve = Box::pin(async {
+            match handshake.await {
+                Ok(stream) => {
+                    let served =
+                        connection::serve(stream, service, account, stopping, || slot.pin());
+                    served.await.unwrap_or_else(|why| log_refusal(from, why));
+                }
+                // Load balancers connect and hang up all day.
+                Err(why) if why.kind() == io::ErrorKind::UnexpectedEof => {}
+                Err(why) => log_refusal(from, why),
+            }
+        });
+        if slot.hold(serve).await.is_none() {
+            log_refusal(from, "there are too many connections, and this one has made no call");
+        }
+    }
+}
+
+fn configure_socket(socket: std::net::TcpStream) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     sockopt::set_socket_keepalive(&socket, true)?;
     sockopt::set_tcp_keepidle(&socket, KEEPALIVE_IDLE)?;
@@ -187,7 +213,7 @@ fn tuned(socket: std::net::TcpStream) -> io::Result<TcpStream> {
 }
 
 /// Logs a refused connection, but not so often that a stranger could fill the disk.
-fn warn_of(from: SocketAddr, why: impl std::fmt::Display) {
+fn log_refusal(from: SocketAddr, why: impl std::fmt::Display) {
     const WARNINGS_PER_MINUTE_MAX: u32 = 30;
     static MINUTE: parking_lot::Mutex<Option<(Instant, u32)>> = parking_lot::Mutex::new(None);
     let mut minute = MINUTE.lock();

@@ -9,7 +9,7 @@ pub const BACKUP: &str = "/tidemark.Node/Backup";
 /// Takes an [`InitRequest`] and returns an [`InitReply`]. `FAILED_PRECONDITION` is a refusal.
 pub const INIT: &str = "/tidemark.Node/Init";
 
-/// A request with nothing to say.
+/// A request without fields.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub struct Empty {}
 
@@ -32,7 +32,8 @@ pub struct InitRequest {
 /// Whether the request has to be repeated.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct InitReply {
-    /// Why it has to. Absent once this node durably belongs to the cluster with that id.
+    /// Why the request has to be repeated. This is absent once the node durably belongs to the
+    /// cluster with that id.
     #[prost(string, optional, tag = "1")]
     pub waiting: Option<String>,
 }
@@ -46,7 +47,8 @@ pub struct BackupRequest {
     pub local: bool,
 }
 
-/// The first is a checkpoint's listing. The others are its files in order, and none spans two.
+/// One piece of a backup. The first piece is the list of a checkpoint's files. The others are the
+/// contents of those files in order, and no piece spans two files.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct BackupPiece {
     /// The next bytes.

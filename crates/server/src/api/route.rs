@@ -1,4 +1,4 @@
-//! From a call's path to the method that answers it.
+//! Maps the path of a gRPC call to the method that answers it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,17 +11,18 @@ use tidemark_kv::Request;
 
 use super::call::Call;
 use super::service::{Service, not_served};
-use super::session::{Progress, Session, parse_timeout};
+use super::session::{CallState, Session, parse_timeout};
 use super::{decode, own};
 
 type Decode = fn(bytes::Bytes) -> Result<Request, Failure>;
 
-/// All that we keep of a request's headers.
+/// The method that a call names, with the few request headers that it needs.
 pub(super) enum Method {
     Kv { decode: Decode, timeout: Option<Duration> },
     Other(Other),
 }
 
+/// The methods outside the `KV` service, which are rare enough that their speed does not matter.
 pub(super) enum Other {
     Watch { needs_leader: bool },
     Backup,
@@ -68,6 +69,7 @@ impl Method {
     }
 }
 
+/// Receives a call's request, runs its method, and sends the reply.
 pub(super) async fn route(
     service: &Arc<Service>,
     session: &Session,
@@ -84,12 +86,12 @@ pub(super) async fn route(
         Err(why) => return call.fail(&why),
     };
     let is_write = !request.is_read_only();
-    let progress = Progress::default();
+    let state = CallState::default();
     let outcome = tokio::select! {
         biased;
         () = call.cancelled() => Err(Failure::Abandoned),
-        outcome = service.kv(session, request, &progress) => outcome,
-        () = tokio::time::sleep(timeout) => Err(progress.timed_out(is_write)),
+        outcome = service.kv(session, request, &state) => outcome,
+        () = tokio::time::sleep(timeout) => Err(state.timed_out(is_write)),
     };
     match outcome {
         Ok(reply) => {
@@ -116,6 +118,7 @@ async fn route_other(service: &Arc<Service>, method: Other, call: Call<'_>) {
     }
 }
 
+/// Serves a method that has one small request and one reply.
 async fn unary<Q: Message + Default, A: Message, F: Future<Output = Result<A, Failure>>>(
     mut call: Call<'_>,
     answer: impl FnOnce(Q) -> F,

@@ -1,4 +1,4 @@
-//! What each unary method means, apart from how it travels.
+//! Implements the methods that have one request and one reply, independently of HTTP/2.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
 use super::own;
-use super::session::{Progress, Session};
+use super::session::{CallState, Session};
 use super::watch_relay::Relay;
 use crate::admission::Attempt;
 use crate::api::backend::{Backend, mismatched_reply};
@@ -25,9 +25,11 @@ use crate::observe::metrics::{Metrics, Stage};
 /// Clients choose what to send by the server's version, so we give that of the API that we follow.
 const API_VERSION: &str = "3.5.0";
 
+/// The state that all connections share.
 pub(super) struct Service {
     pub(super) backend: Arc<Backend>,
     pub(super) metrics: Arc<Metrics>,
+    /// The recent changes, decoded once for all watchers.
     pub(super) feed: Feed,
     pub(super) relay: Relay,
     /// One backup is sent at a time.
@@ -66,27 +68,29 @@ impl Service {
         }
     }
 
+    /// Serves a range, a put, a delete or a transaction.
     pub(super) async fn kv(
         &self,
         session: &Session,
         request: Request,
-        progress: &Progress,
+        state: &CallState,
     ) -> Result<EncodedResponse, Failure> {
         request.validate()?;
         let stage = if request.is_read_only() { Stage::Read } else { Stage::Write };
         let started = Instant::now();
         let (request, reply_bytes) = (Arc::new(request), self.unreserved_reply_bytes);
-        let done = session.serve(&self.backend, request, reply_bytes, progress).await?;
+        let reply = session.serve(&self.backend, request, reply_bytes, state).await?;
         self.metrics.stage(stage, started.elapsed());
-        encoded(done)
+        encoded(reply)
     }
 
-    /// A revision that covers every write acknowledged so far. Any linearizable read gives one.
+    /// Returns a revision that covers every write acknowledged so far, by making a linearizable
+    /// read.
     pub(super) async fn latest_revision(&self) -> Result<u64, Failure> {
         let key = Bytes::from_static(b"\0");
         let read = pb::RangeRequest { key, count_only: true, ..Default::default() };
-        let done = self.backend.kv(Arc::new(Request::Range(read)), Attempt::default()).await?;
-        Ok(encoded(done)?.revision.cast_unsigned())
+        let reply = self.backend.kv(Arc::new(Request::Range(read)), Attempt::default()).await?;
+        Ok(encoded(reply)?.revision.cast_unsigned())
     }
 
     pub(super) fn status(&self) -> pb::StatusResponse {
@@ -233,8 +237,8 @@ fn alarmed(status: &Status) -> impl Iterator<Item = u64> {
     status.members.iter().filter(|member| member.nospace_alarm).map(|member| member.id)
 }
 
-fn encoded(done: Reply) -> Result<EncodedResponse, Failure> {
-    match done {
+fn encoded(reply: Reply) -> Result<EncodedResponse, Failure> {
+    match reply {
         Reply::Kv(response) => Ok(EncodedResponse::new(&response)),
         Reply::Encoded(reply, _) => Ok(reply),
         Reply::Drafted(..) | Reply::Members(_) => Err(mismatched_reply()),

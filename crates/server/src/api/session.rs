@@ -1,9 +1,9 @@
-//! One connection's share of the node's work, so that a greedy client slows only itself.
+//! Limits each connection's share of the node's work, so that a greedy client slows only itself.
 //!
-//! A call needs a attempt from its connection before it goes to the backend, and waits for one if
-//! the connection has used its share. Every call is first tried with a small allowance. One that
+//! A call takes some *units* of its connection's share before it goes to the backend, and waits if
+//! the connection has used them all. Every call is first attempted with a small allowance. One that
 //! turns out to need a long scan or a large reply comes back unapplied, and is sent again as a
-//! costly call. A connection has only two of those under way, and the backend serves them in the
+//! *costly* call. A connection has only two of those under way, and the backend serves them in the
 //! order of arrival, so connections take turns whichever node they came to.
 
 use std::sync::Arc;
@@ -21,8 +21,8 @@ use super::budget::Account;
 use crate::admission::Attempt;
 use crate::api::backend::Backend;
 
-/// A connection's share of reads, and apart from those of writes. At 2 ms a call, one connection
-/// can still make 250,000 small writes a second.
+/// The units that a connection has for reads. It has as many again for writes. At 2 ms a call, one
+/// connection can still make 250,000 small writes a second.
 const SHARE_UNITS: usize = 512;
 /// A call takes one unit, and one more for each of these in its request.
 const UNIT_BYTES: usize = 4 << 10;
@@ -34,6 +34,7 @@ const SHARE_WAIT_MAX: Duration = Duration::from_secs(5);
 /// How often a costly call is sent before its client is told of contention.
 const COSTLY_ATTEMPTS_MAX: usize = 6;
 
+/// One connection's shares of reads, of writes and of costly calls.
 pub(super) struct Session {
     account: Arc<Account>,
     reads: Arc<Semaphore>,
@@ -41,15 +42,15 @@ pub(super) struct Session {
     costly: Arc<Semaphore>,
 }
 
-/// What is known of a call from outside, for when it has to be ended early. Dropping it cancels
-/// the work that is still being done for the call.
+/// Tracks how far a call has come, in case it has to be ended early. Dropping it cancels the work
+/// that is still being done for the call.
 #[derive(Default)]
-pub(super) struct Progress {
+pub(super) struct CallState {
     cancellation: Cancellation,
     in_backend: AtomicBool,
 }
 
-impl Progress {
+impl CallState {
     /// The failure of a call whose deadline has passed.
     pub(super) fn timed_out(&self, is_write: bool) -> Failure {
         if is_write && self.in_backend.load(Relaxed) {
@@ -60,7 +61,7 @@ impl Progress {
     }
 }
 
-impl Drop for Progress {
+impl Drop for CallState {
     fn drop(&mut self) {
         self.cancellation.cancel();
     }
@@ -79,7 +80,7 @@ impl Session {
         backend: &Backend,
         request: Arc<Request>,
         reply_bytes: usize,
-        progress: &Progress,
+        state: &CallState,
     ) -> Result<Reply, Failure> {
         let share = if request.is_read_only() { &self.reads } else { &self.writes };
         let units = units(&request);
@@ -89,34 +90,35 @@ impl Session {
         };
         let allowance = Allowance { costly: false, reply_bytes };
         let others = SHARE_UNITS - share.available_permits() - units as usize;
-        match attempt(backend, &request, allowance, (Arc::new(turn), others), progress).await {
-            Err(why) if raised(allowance, &request, &why).is_some() => {
-                Box::pin(self.serve_costly(backend, &request, allowance, why, progress)).await
+        match attempt(backend, &request, allowance, (Arc::new(turn), others), state).await {
+            Err(why) if raised_allowance(allowance, &request, &why).is_some() => {
+                Box::pin(self.serve_costly(backend, &request, allowance, why, state)).await
             }
             answer => answer,
         }
     }
 
-    /// A write is never sent with room for a reply that this node has not reserved.
+    /// Repeats a call with a larger allowance. The memory for the reply is reserved before each
+    /// attempt.
     ///
-    /// Once it is committed it cannot be refused. So 400 small transactions that each return 15 MB
-    /// would make the node hold 6 GB.
+    /// A write cannot be refused once it is committed. Without the reservation, 400 small
+    /// transactions that each return 15 MB would make the node hold 6 GB.
     async fn serve_costly(
         &self,
         backend: &Backend,
         request: &Arc<Request>,
         mut allowance: Allowance,
         mut why: Failure,
-        progress: &Progress,
+        state: &CallState,
     ) -> Result<Reply, Failure> {
         let turn = Arc::clone(&self.costly).acquire_owned().await.expect("it is never closed");
         let turn = Arc::new(turn);
         for _ in 0..COSTLY_ATTEMPTS_MAX {
-            let Some(more) = raised(allowance, request, &why) else { break };
+            let Some(more) = raised_allowance(allowance, request, &why) else { break };
             allowance = more;
             let _reserved = self.account.charge(allowance.reply_bytes)?;
-            match attempt(backend, request, allowance, (Arc::clone(&turn), 0), progress).await {
-                Ok(done) => return Ok(done),
+            match attempt(backend, request, allowance, (Arc::clone(&turn), 0), state).await {
+                Ok(reply) => return Ok(reply),
                 Err(failure) => why = failure,
             }
         }
@@ -134,13 +136,13 @@ async fn attempt(
     request: &Arc<Request>,
     allowance: Allowance,
     (turn, other_units): (Arc<OwnedSemaphorePermit>, usize),
-    progress: &Progress,
+    state: &CallState,
 ) -> Result<Reply, Failure> {
-    let cancellation = progress.cancellation.clone();
+    let cancellation = state.cancellation.clone();
     let attempt = Attempt { allowance, cancellation, _share: Some(turn), other_units };
-    progress.in_backend.store(true, Relaxed);
+    state.in_backend.store(true, Relaxed);
     let answer = backend.kv(Arc::clone(request), attempt).await;
-    progress.in_backend.store(false, Relaxed);
+    state.in_backend.store(false, Relaxed);
     answer
 }
 
@@ -151,12 +153,12 @@ fn units(request: &Request) -> u32 {
 
 /// The allowance with which to try again after this failure, if any would help. Each of these
 /// failures means that nothing was written.
-fn raised(allowance: Allowance, request: &Request, why: &Failure) -> Option<Allowance> {
+fn raised_allowance(allowance: Allowance, request: &Request, why: &Failure) -> Option<Allowance> {
     match *why {
         Failure::Refused(Refusal::TooCostly | Refusal::Contended) => {
             Some(Allowance { costly: true, ..allowance })
         }
-        // Only a draft has its reply encoded away from the consensus thread. The eighth is for
+        // Only a draft has its reply encoded away from the driver's thread. The eighth is for
         // keys that are put before the next attempt.
         Failure::ReplyTooLarge(bytes) => Some(Allowance {
             costly: allowance.costly || !request.is_read_only(),
@@ -201,8 +203,11 @@ mod tests {
     fn a_write_that_may_have_happened_is_never_sent_again() {
         let put = Request::Put(PutRequest::default());
         let allowance = Allowance { costly: false, reply_bytes: 100 };
-        assert_eq!(raised(allowance, &put, &Failure::OutcomeUnknown(String::new())), None);
-        let more = raised(allowance, &put, &Failure::ReplyTooLarge(800));
+        assert_eq!(
+            raised_allowance(allowance, &put, &Failure::OutcomeUnknown(String::new())),
+            None
+        );
+        let more = raised_allowance(allowance, &put, &Failure::ReplyTooLarge(800));
         assert_eq!(more, Some(Allowance { costly: true, reply_bytes: 900 }));
     }
 }

@@ -13,12 +13,12 @@ use crate::net::tls::Stream;
 
 pub(super) struct Socket {
     stream: Stream,
-    clogged: bool,
+    is_write_blocked: bool,
 }
 
 impl Socket {
     pub(super) fn new(stream: Stream) -> Self {
-        Self { stream, clogged: false }
+        Self { stream, is_write_blocked: false }
     }
 
     fn write<T>(
@@ -27,11 +27,11 @@ impl Socket {
         attempt: impl FnOnce(Pin<&mut Stream>, &mut Context<'_>) -> Poll<T>,
     ) -> Poll<T> {
         let outcome = attempt(Pin::new(&mut self.stream), cx);
-        if self.clogged && outcome.is_ready() {
+        if self.is_write_blocked && outcome.is_ready() {
             // The read that we put off left no waker. Both halves belong to one task.
             cx.waker().wake_by_ref();
         }
-        self.clogged = outcome.is_pending();
+        self.is_write_blocked = outcome.is_pending();
         outcome
     }
 }
@@ -42,7 +42,11 @@ impl AsyncRead for Socket {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.clogged { Poll::Pending } else { Pin::new(&mut self.stream).poll_read(cx, buffer) }
+        if self.is_write_blocked {
+            Poll::Pending
+        } else {
+            Pin::new(&mut self.stream).poll_read(cx, buffer)
+        }
     }
 }
 

@@ -16,6 +16,7 @@ const PAUSE: Duration = Duration::from_millis(1);
 /// How far streams may read the log, or the error with which they must end.
 pub(super) type Access = Result<WatchLimit, Failure>;
 
+/// The channel on which streams receive their [`Access`], while any stream is open.
 #[derive(Default)]
 pub(super) struct Relay(Mutex<Option<watch::Sender<Access>>>);
 

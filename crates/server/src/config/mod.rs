@@ -43,11 +43,11 @@ pub struct Config {
     pub listen_http: Address,
     /// The client address shown in the member list.
     pub advertise_client: Address,
-    /// The members to found a cluster with, or to find one through. Sorted by name.
+    /// The members to bootstrap a cluster with, or to find one through. They are sorted by name.
     pub initial_cluster: Vec<InitialMember>,
-    /// This member was added to a running cluster, and must never found one.
+    /// This member was added to a running cluster, and must never bootstrap one.
     pub join: bool,
-    /// The cluster's tier.
+    /// The cluster's durability mode.
     pub durability: Durability,
     /// The size of one log segment.
     pub segment_bytes: u64,
@@ -59,9 +59,9 @@ pub struct Config {
     pub memory_limit_bytes: u64,
     /// How long a leader may be silent.
     pub election_timeout: Duration,
-    /// The budget of background I/O; 0 is unpaced.
+    /// The rate to which background I/O is throttled. With 0 it is not throttled.
     pub background_bytes_per_second: u64,
-    /// The throttle of the scrub; 0 is off.
+    /// The rate at which the scrubber reads. With 0 it does not run.
     pub scrub_bytes_per_second: u64,
     /// TLS towards clients.
     pub client_tls: Option<TlsFiles>,
@@ -97,7 +97,7 @@ pub struct TlsFiles {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Durability {
-    /// Once a majority has flushed it: it survives any crash or power loss
+    /// Once a majority has synced it: it survives any crash or power loss
     #[default]
     Strict,
     /// Once a majority has written it: it survives crashes, and a minority's power loss
@@ -128,6 +128,7 @@ pub enum LogFormat {
 #[error("{0}")]
 pub struct ConfigError(pub(crate) String);
 
+/// Returns a [`ConfigError`] with this message unless the condition holds.
 macro_rules! require {
     ($condition:expr, $($message:tt)*) => {
         if !$condition {
@@ -251,8 +252,9 @@ impl Config {
         self.data_dir.join("state")
     }
 
-    /// How many threads a pool gets that could use `wanted`: no more than there are cores, and one
-    /// for every 128 MiB of the memory limit, because each has its own stack and allocator cache.
+    /// Returns the number of threads for a pool that could use `wanted`. It gets no more than there
+    /// are cores, and at most one for every 128 MiB of the memory limit, because each thread has
+    /// its own stack and allocator cache.
     pub fn threads(&self, wanted: usize) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         wanted.min(cores).min((self.memory_limit_bytes / (128 * MIB)) as usize).max(1)

@@ -44,7 +44,7 @@ pub struct Settings {
     #[arg(long, env = "TIDEMARK_JOIN", num_args = 0..=1, default_missing_value = "true")]
     #[arg(require_equals = true, value_name = "BOOL")]
     pub join: Option<bool>,
-    /// When a write is acknowledged; the same on every member, for good [default: strict]
+    /// When a write is acknowledged; the same on every member, and permanent [default: strict]
     #[arg(long, env = "TIDEMARK_DURABILITY")]
     pub durability: Option<Durability>,
     /// The size of one log file [default: 64MiB, or 1/32 of --memory-limit if that is less]
@@ -63,10 +63,10 @@ pub struct Settings {
     /// How long a leader may be silent before it is replaced [default: 300ms]
     #[arg(long, env = "TIDEMARK_ELECTION_TIMEOUT", value_name = "TIME")]
     pub election_timeout: Option<humantime::Duration>,
-    /// Bytes a second for catch-up, transfer and compaction; 0 is unpaced [default: 200MiB]
+    /// Bytes a second for catch-up, transfer and compaction; 0 is no limit [default: 200MiB]
     #[arg(long, env = "TIDEMARK_BACKGROUND_RATE", value_name = "SIZE", value_parser = rate)]
     pub background_rate: Option<ByteSize>,
-    /// Bytes a second that are reread to find rot; 0 turns the scrub off [default: 8MiB]
+    /// Bytes a second that are reread to find corruption; 0 turns that off [default: 8MiB]
     #[arg(long, env = "TIDEMARK_SCRUB_RATE", value_name = "SIZE", value_parser = rate)]
     pub scrub_rate: Option<ByteSize>,
     /// The PEM certificate chain shown to clients; turns on TLS for them

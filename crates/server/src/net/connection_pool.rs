@@ -20,7 +20,7 @@ pub(crate) struct ConnectionPool<S>(Arc<Mutex<Table<S>>>);
 
 struct Table<S> {
     capacity: usize,
-    /// Counts the pinned slots too.
+    /// The number of slots in use, including the pinned ones.
     used: usize,
     next_id: u64,
     /// The slots that may be evicted. Ids rise, so each source's first is its oldest.
@@ -49,6 +49,7 @@ impl<S: Ord + Clone> ConnectionPool<S> {
         Self::new(capacity.min((descriptors / 32).max(16) as usize))
     }
 
+    /// Takes a slot for a new connection, and evicts another connection if the pool is full.
     /// Returns `None` only if the pool is full and every slot is pinned.
     pub fn admit(&self, source: S) -> Option<Slot<S>> {
         let mut table = self.0.lock();
@@ -76,7 +77,7 @@ impl<S: Ord + Clone> Table<S> {
 }
 
 impl<S: Ord> Table<S> {
-    /// Takes a slot off the evictable ones, if it is there.
+    /// Removes a slot from the evictable ones, and returns its eviction signal if it was there.
     fn take(&mut self, source: &S, id: u64) -> Option<Arc<Notify>> {
         let slots = self.evictable.get_mut(source)?;
         let eviction = slots.remove(&id);

@@ -1,4 +1,4 @@
-//! The sockets that a node listens on, bound before anything else so that a mistake costs nothing.
+//! Binds listening sockets and accepts connections on them.
 
 use std::io;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
@@ -14,7 +14,7 @@ use crate::net::tls::TlsError;
 /// backlog of 128 would make most of them wait a second for TCP to try again.
 const BACKLOG: i32 = 4096;
 
-/// Why a node cannot listen. One line that says what to change.
+/// Why a node cannot listen. The message is one line that says what to change.
 #[derive(Debug, thiserror::Error)]
 pub enum ListenError {
     /// The address cannot be resolved or bound.
@@ -58,7 +58,8 @@ fn bind(address: &Address) -> io::Result<TcpListener> {
     Ok(socket.into())
 }
 
-/// Waits out errors, which mean that descriptors or memory are short for now.
+/// Accepts the next connection. An error means that file descriptors or memory are short for now,
+/// so it is logged and the attempt is repeated.
 pub(crate) async fn accept(listener: &tokio::net::TcpListener) -> (TcpStream, SocketAddr) {
     // Give the connection before this one its turn. Otherwise a full backlog would be accepted in
     // one go, and displace connections whose requests had arrived but were never read.

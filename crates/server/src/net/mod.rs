@@ -1,4 +1,5 @@
-//! What the client, peer and metrics ports have in common: TLS and a bound on open connections.
+//! What the client, peer and HTTP ports have in common: listening, TLS and a bound on open
+//! connections.
 
 pub(crate) mod connection_pool;
 pub mod listen;

@@ -34,15 +34,15 @@ macro_rules! label {
 }
 
 label! {
-    /// A stretch of a request's way through the node.
+    /// One stage on a request's way through the node.
     Stage {
         /// A put, delete or transaction, from decoded to answered, on the node that it came to.
         Write = "write",
-        /// The same for a range.
+        /// A range request, from decoded to answered.
         Read = "read",
         /// From passing a request on to the leader until its reply.
         Forward = "forward",
-        /// From admission on the leader until it has been judged against the state.
+        /// From its arrival on the leader until the rows that it depends on have been read.
         Evaluate = "evaluate",
         /// From handing entries to this node's log until they may be acknowledged.
         Append = "append",
@@ -60,7 +60,7 @@ label! {
     Cause {
         /// Malformed, too large or not served.
         Invalid = "invalid",
-        /// Turned away at the door.
+        /// Refused by admission control.
         Overloaded = "overloaded",
         /// No leader, or this node is not ready.
         Unavailable = "unavailable",
@@ -75,12 +75,13 @@ label! {
 
 const BUCKETS: usize = 36;
 
-/// Times, in buckets that grow by about √2 from 20 µs to 3.9 s: 20, 30, 40, 60, 80, 120...
+/// A histogram of durations, in buckets that grow by about √2 from 20 µs to 3.9 s: 20, 30, 40, 60,
+/// 80, 120 and so on. It is aligned so that no two histograms share a cache line.
 #[derive(Debug)]
 #[repr(align(128))]
 struct Histogram {
     sum_nanos: AtomicU64,
-    /// The last is for everything beyond the bounds.
+    /// The last count is for everything above the highest bound.
     counts: [AtomicU64; BUCKETS + 1],
 }
 
@@ -105,7 +106,8 @@ impl Histogram {
     }
 }
 
-/// The last of `counts` has no bound. Bounds and sum are divided by `per_unit`.
+/// Writes one histogram. The last of `counts` has no upper bound. The bounds and the sum are
+/// divided by `per_unit`.
 fn encode_buckets(
     mut encoder: MetricEncoder<'_>,
     bound: fn(usize) -> u64,
@@ -134,11 +136,11 @@ impl Cause {
     }
 }
 
-/// What a node counts. Shared by all its threads.
+/// The counters and histograms of one node, which all its threads share.
 #[derive(Debug)]
 pub struct Metrics {
     stages: [Histogram; Stage::LABELS.len()],
-    /// It keeps the figures of its flushes itself.
+    /// The log keeps the statistics of its syncs itself.
     log: Weak<Log>,
     failures: [AtomicU64; Cause::LABELS.len()],
     /// Elections that this node has started.
@@ -151,7 +153,7 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    /// The metrics of the node that has this log.
+    /// Creates the metrics of the node that owns `log`.
     pub fn new(log: Weak<Log>) -> Self {
         Self {
             stages: std::array::from_fn(|_| Histogram::new()),
@@ -169,12 +171,12 @@ impl Metrics {
         self.stages[stage as usize].observe(took.as_nanos() as u64);
     }
 
-    /// Records an error sent to a client. The front does this, so a backend need not.
+    /// Records an error that the API server has sent to a client.
     pub fn failure(&self, cause: Cause) {
         self.failures[cause as usize].fetch_add(1, Relaxed);
     }
 
-    /// Everything, in Prometheus's text format.
+    /// Returns all metrics in Prometheus's text format.
     pub fn render(self: &Arc<Self>, status: Status) -> String {
         let mut registry = Registry::with_prefix("tidemark");
         registry.register("elections", "Elections that this node started", self.elections.clone());
@@ -210,9 +212,9 @@ impl Collector for Metrics {
         }
         let log = self.log.upgrade().map(|log| log.stats()).unwrap_or_default();
         for (name, help, histogram, per_unit) in [
-            ("flush_seconds", "Time taken by one flush of the log.", &log.sync_micros, 1e6),
-            ("flush_entries", "Entries in one flush of the log.", &log.sync_entries, 1.0),
-            ("flush_bytes", "Bytes in one flush of the log.", &log.sync_bytes, 1.0),
+            ("flush_seconds", "Time taken by one sync of the log.", &log.sync_micros, 1e6),
+            ("flush_entries", "Entries in one sync of the log.", &log.sync_entries, 1.0),
+            ("flush_bytes", "Bytes in one sync of the log.", &log.sync_bytes, 1.0),
         ] {
             let metric = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
             encode_buckets(
@@ -274,10 +276,10 @@ impl Collector for StatusGauges {
             ),
             ("puts_refused", "1 while no majority has room for puts.", status.puts_refused.into()),
             ("state_stalled", "1 while work on the state hangs.", status.state_stalled.into()),
-            ("term", "The highest flushed term.", status.term),
+            ("term", "The highest durable term.", status.term),
             ("first_index", "The oldest entry in the log.", status.first_index),
             ("written_index", "The last entry in the page cache.", status.written_index),
-            ("durable_index", "The last entry flushed on this node.", status.durable_index),
+            ("durable_index", "The last entry synced on this node.", status.durable_index),
             ("committed_index", "The last entry known to be committed.", status.committed_index),
             ("applied_index", "The last entry in the state.", status.applied_index),
             ("tidemark_index", "The last entry durable on a majority.", status.tidemark_index),

@@ -1,4 +1,5 @@
-//! What a node tells its operator: its status and its metrics.
+//! What a node tells its operator: its status and its metrics. Nothing here affects what the node
+//! does.
 
 pub mod metrics;
 pub(crate) mod reporter;

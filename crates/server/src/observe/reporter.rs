@@ -1,10 +1,10 @@
-//! Turns the replica's view into the [`Status`] that others read, and says in the log what the
-//! node is waiting for.
+//! Builds the node's [`Status`] from the replica's view and publishes it. It also logs changes of
+//! leader, and what the node is waiting for.
 
 use std::sync::Arc;
 
 use tidemark_core::status::{MemberStatus, PossibleLoss, Role, Status, TransferStatus};
-use tidemark_replica::{DiskId, ELECTION_TICKS, Member, Replica, Role as Seat};
+use tidemark_replica::{DiskId, ELECTION_TICKS, Member, Replica, Role as MemberRole};
 use tidemark_store::Store;
 
 use crate::config::{Config, Durability};
@@ -14,9 +14,9 @@ use crate::observe::shared_status::SharedStatus;
 use crate::peer::transfer::Transfer;
 use crate::workers::space::SpaceMonitor;
 
-/// A wait is worth a line once it has outlasted an election, and again every 30 seconds or so.
-const FIRST_MENTION_TICKS: u64 = 4 * ELECTION_TICKS;
-const MENTION_TICKS: u64 = 100 * ELECTION_TICKS;
+/// A wait is logged once it has outlasted an election, and then about every 30 seconds.
+const FIRST_WARNING_TICKS: u64 = 4 * ELECTION_TICKS;
+const WARNING_INTERVAL_TICKS: u64 = 100 * ELECTION_TICKS;
 
 /// Runs on the driver's thread. It never waits for the disk.
 pub(crate) struct StatusReporter {
@@ -62,7 +62,8 @@ impl StatusReporter {
         }
     }
 
-    /// Publishes at once if the leader has changed: a client may ask right after an election.
+    /// Counts elections. If the leader has changed it publishes the status at once, because a
+    /// client may ask right after an election.
     pub fn watch_elections(&mut self, replica: &Replica) {
         let term = replica.term().0;
         if replica.is_candidate() && self.campaign_term != term {
@@ -79,6 +80,7 @@ impl StatusReporter {
         }
     }
 
+    /// Publishes the status, and logs a wait that has gone on for long.
     pub fn tick(&mut self, replica: &Replica) {
         let waiting = self.publish(replica);
         if waiting != self.waiting {
@@ -87,13 +89,13 @@ impl StatusReporter {
         }
         self.waiting_ticks += 1;
         if let Some(why) = &self.waiting
-            && self.waiting_ticks % MENTION_TICKS == FIRST_MENTION_TICKS
+            && self.waiting_ticks % WARNING_INTERVAL_TICKS == FIRST_WARNING_TICKS
         {
             tracing::warn!("waiting: {why}");
         }
     }
 
-    /// Returns what the node is waiting for.
+    /// Publishes the status, and returns what the node is waiting for, if anything.
     pub fn publish(&self, replica: &Replica) -> Option<String> {
         let (identity, progress) = (replica.identity(), replica.progress());
         let (membership, state) = (&identity.membership, self.sources.store.stats());
@@ -101,7 +103,7 @@ impl StatusReporter {
         let role = match me {
             _ if replica.is_leader() => Role::Leader,
             _ if replica.is_candidate() => Role::Candidate,
-            Some(me) if replica.may_answer() && me.role == Seat::Voter => Role::Follower,
+            Some(me) if replica.may_answer() && me.role == MemberRole::Voter => Role::Follower,
             Some(_) if replica.may_answer() => Role::Learner,
             _ => Role::Joining,
         };

@@ -1,4 +1,5 @@
-//! Reports the logs and states that this node has set aside.
+//! Reports the logs and states that this node has *set aside*: moved into a directory called
+//! `aside`, so that it could start again from an empty one.
 //!
 //! They may hold the only copy of acknowledged writes, so the node never deletes them. They can be
 //! as large as the ledger, so it names them in its log, its status and a metric until an operator
@@ -35,7 +36,7 @@ impl SetAside {
     /// while it starts, so nothing is added later.
     pub fn watch(config: &Config, background: &Handle) -> Self {
         let parents = [config.log_dir(), config.state_dir()];
-        let inventory = Inventory::take(&parents);
+        let inventory = Inventory::count(&parents);
         if let Some(warning) = inventory.warning() {
             tracing::warn!("{warning}");
         }
@@ -44,7 +45,7 @@ impl SetAside {
             while !sender.borrow().directories.is_empty() {
                 tokio::time::sleep(RECOUNT_PERIOD).await;
                 let parents = parents.clone();
-                let count = tokio::task::spawn_blocking(move || Inventory::take(&parents));
+                let count = tokio::task::spawn_blocking(move || Inventory::count(&parents));
                 let Ok(inventory) = count.await else { return };
                 sender.send_replace(Arc::new(inventory));
             }
@@ -58,7 +59,7 @@ impl SetAside {
 }
 
 impl Inventory {
-    fn take(parents: &[PathBuf]) -> Self {
+    fn count(parents: &[PathBuf]) -> Self {
         let is_aside =
             |path: &PathBuf| path.file_stem().is_some_and(|stem| stem == "aside") && path.is_dir();
         let mut directories: Vec<PathBuf> =
@@ -108,7 +109,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let at = |path: &str| dir.path().join(path);
         let parents = [at("log"), at("state")];
-        assert_eq!(Inventory::take(&parents).warning(), None);
+        assert_eq!(Inventory::count(&parents).warning(), None);
 
         for directory in ["log/aside", "log/aside.2", "state/aside/db", "state/db"] {
             fs::create_dir_all(at(directory)).unwrap();
@@ -117,7 +118,7 @@ mod tests {
             fs::write(at(file), vec![0; bytes]).unwrap();
         }
         fs::hard_link(at("log/aside/1"), at("state/aside/db/1")).unwrap();
-        let inventory = Inventory::take(&parents);
+        let inventory = Inventory::count(&parents);
         assert_eq!(inventory.bytes(), 120);
         assert_eq!(inventory.directories, ["log/aside", "log/aside.2", "state/aside"].map(at));
     }

@@ -1,5 +1,6 @@
-//! The slow work of catching up, on both sides: old entries for a follower, and the state's
-//! transfer. It runs on the background runtime, under the throttle, and never on the driver's thread.
+//! The slow work of bringing a member up to date: reading old entries for a follower, and sending
+//! or fetching the state. It runs on the background runtime under the I/O throttle, and never on
+//! the driver's thread.
 
 use std::io;
 use std::sync::Arc;
@@ -15,7 +16,8 @@ use crate::peer::transfer::{Transfer, TransferError};
 use crate::peer::{Handshake, Peer, Purpose};
 use crate::workers::throttle::IoThrottle;
 
-/// One append's worth. Live entries wait behind it, on the sender's thread and on the disk.
+/// The most that is read for one append. New entries wait behind it, on the sender thread and on
+/// the disk.
 const READ_BYTES_MAX: usize = 128 << 10;
 
 /// The results of [`CatchUp`]'s work.
@@ -30,6 +32,7 @@ pub(crate) enum CatchUpEvent {
     FetchFailed,
 }
 
+/// Starts catch-up work, whose results arrive as [`CatchUpEvent`]s.
 #[derive(Clone)]
 pub(crate) struct CatchUp {
     pub runtime: Handle,
@@ -41,6 +44,8 @@ pub(crate) struct CatchUp {
 }
 
 impl CatchUp {
+    /// Reads entries from index `from` for a follower, as many up to `through` as fit in one
+    /// append.
     pub fn read_log(&self, from: Index, through: Index) {
         let (log, throttle, events) = (self.log.bulk(), self.throttle.clone(), self.events.clone());
         self.runtime.spawn_blocking(move || {
@@ -58,7 +63,8 @@ impl CatchUp {
         });
     }
 
-    /// Pulls a checkpoint, and tells the driver how that went.
+    /// Fetches a checkpoint that has applied `at_least` from the donor, which is given by its name,
+    /// its address and its disk.
     pub fn fetch(&self, donor: (Name, String, DiskId), at_least: Index) {
         let this = self.clone();
         self.runtime.spawn(async move {
@@ -87,7 +93,7 @@ impl CatchUp {
         });
     }
 
-    /// Serves a peer's fetch, for as long as that peer is a member.
+    /// Sends the state to a peer that has asked for it, for as long as that peer is a member.
     pub async fn donate(&self, stream: Stream, peer: &Peer) -> io::Result<()> {
         let serve = async {
             tracing::info!("sending the state to {}", peer.name);

@@ -1,6 +1,8 @@
-//! A frame: a length, its complement, a CRC-32C of the body, and the body.
+//! The framing of messages between members. A frame has the length of its body, the complement of
+//! that length, a CRC-32C of the body, and then the body.
 //!
-//! TCP's own checksum is 16 bits, and what arrives here is given a fresh checksum by the log.
+//! TCP's own checksum has only 16 bits. An entry that was corrupted on the network would be given a
+//! fresh checksum by the receiver's log, and the corruption would never be found.
 
 use std::io;
 
@@ -8,7 +10,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 const HEADER_BYTES: usize = 12;
-/// Above the largest entry and the largest response.
+/// The largest frame body, which is more than the largest entry and the largest response.
 pub(super) const MESSAGE_BYTES_MAX: usize = tidemark_kv::RESPONSE_BYTES_MAX + (4 << 20);
 const READ_BYTES_MIN: usize = 4 << 10;
 const READ_BYTES_MAX: usize = 256 << 10;
@@ -28,7 +30,8 @@ pub(super) fn put(out: &mut BytesMut, encode: impl FnOnce(&mut BytesMut)) {
 pub(super) struct Frames {
     buffer: BytesMut,
     body_bytes_max: usize,
-    /// It grows with the traffic, so that a quiet connection holds little memory.
+    /// The size of the next read. It grows with the traffic, so that a quiet connection holds
+    /// little memory.
     read_bytes: usize,
 }
 
@@ -49,7 +52,7 @@ impl Frames {
         Ok(())
     }
 
-    /// The next body, if all of it has arrived.
+    /// Returns the body of the next frame, if all of it has arrived.
     pub fn take(&mut self) -> io::Result<Option<Bytes>> {
         let Some(mut header) = self.buffer.get(..HEADER_BYTES) else { return Ok(None) };
         let (length, complement, checksum) =
@@ -71,6 +74,7 @@ impl Frames {
     }
 }
 
+/// Returns the error for a peer that breaks the protocol or is refused.
 pub(super) fn invalid(why: impl std::fmt::Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why.to_string())
 }

@@ -31,8 +31,11 @@ const HELLO_BYTES_MAX: usize = 16 << 10;
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Purpose {
+    /// Heartbeats, votes and other small messages.
     Control,
+    /// Entries and forwarded calls.
     Bulk,
+    /// One state transfer.
     Transfer,
 }
 
@@ -55,8 +58,8 @@ pub(crate) struct Handshake {
     pub occupants: Occupants,
     pub tls: PeerTls,
     pub roster: SharedRoster,
-    /// How long a peer may be silent when it owes a reply or a TCP acknowledgement.
-    pub patience: Duration,
+    /// How long to wait for a peer's reply or for its TCP acknowledgement.
+    pub timeout: Duration,
 }
 
 impl Handshake {
@@ -67,7 +70,7 @@ impl Handshake {
             occupants: Occupants::new(),
             tls,
             roster,
-            patience: (4 * config.election_timeout).max(Duration::from_secs(1)),
+            timeout: (4 * config.election_timeout).max(Duration::from_secs(1)),
         }
     }
 
@@ -79,13 +82,13 @@ impl Handshake {
         purpose: Purpose,
     ) -> io::Result<(Stream, Hello)> {
         let address: Address = address.parse().map_err(invalid)?;
-        self.in_time(async {
+        self.with_timeout(async {
             let mut socket = TcpStream::connect((address.host.as_str(), address.port)).await?;
-            self.tune(&socket, purpose)?;
+            self.configure_socket(&socket, purpose)?;
             socket.write_all(&[&MAGIC[..], &[purpose as u8]].concat()).await?;
             let mut stream = self.tls.connect(&address.host, socket).await?;
-            self.say_hello(&mut stream).await?;
-            let hello = hear_hello(&mut stream).await?;
+            self.send_hello(&mut stream).await?;
+            let hello = receive_hello(&mut stream).await?;
             hello.formats.check_compatible().map_err(invalid)?;
             if hello.name != *name {
                 let found = hello.name;
@@ -99,9 +102,9 @@ impl Handshake {
 
     /// Reads what an accepted connection is for. It is still a plain socket, so it can be moved
     /// to the runtime that will serve it.
-    pub async fn purpose_of(&self, socket: &mut TcpStream) -> io::Result<Purpose> {
+    pub async fn read_purpose(&self, socket: &mut TcpStream) -> io::Result<Purpose> {
         let mut preface = [0; MAGIC.len() + 1];
-        self.in_time(socket.read_exact(&mut preface)).await?;
+        self.with_timeout(socket.read_exact(&mut preface)).await?;
         if preface.starts_with(&MAGIC_OF_VERSION_1) {
             return Err(invalid(
                 "it has version 1 of the peer protocol, which is too old for this build: \
@@ -113,19 +116,20 @@ impl Handshake {
         let purpose = purpose.filter(|_| preface.starts_with(&MAGIC)).ok_or_else(|| {
             invalid("it does not speak Tidemark's peer protocol; is it a client?")
         })?;
-        self.tune(socket, purpose)?;
+        self.configure_socket(socket, purpose)?;
         Ok(purpose)
     }
 
     /// Finishes the handshake of an accepted connection.
-    pub async fn greet(&self, socket: TcpStream) -> io::Result<(Stream, Peer)> {
-        self.in_time(async {
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<(Stream, Peer)> {
+        self.with_timeout(async {
             let mut stream = self.tls.accept(socket).await?;
-            let hello = hear_hello(&mut stream).await?;
-            // Before our hello, or a copy would take itself for connected and dial again at once.
+            let hello = receive_hello(&mut stream).await?;
+            // This comes before our hello, or a copy would take itself for connected and dial again
+            // at once.
             self.occupants.admit(&hello.name, hello.process)?;
             // Even a peer whose formats we refuse gets our hello, so that it too can say what is wrong.
-            self.say_hello(&mut stream).await?;
+            self.send_hello(&mut stream).await?;
             hello.formats.check_compatible().map_err(invalid)?;
             let peer = self.identify(&stream, &hello)?;
             Ok((stream, peer))
@@ -167,7 +171,7 @@ impl Handshake {
         io::Error::new(io::ErrorKind::PermissionDenied, format!("{name} is not a member"))
     }
 
-    async fn say_hello(&self, stream: &mut Stream) -> io::Result<()> {
+    async fn send_hello(&self, stream: &mut Stream) -> io::Result<()> {
         let hello = Hello {
             name: self.name.clone(),
             disk: self.disk,
@@ -182,25 +186,25 @@ impl Handshake {
         stream.flush().await
     }
 
-    async fn in_time<T>(&self, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-        timeout(self.patience, step).await?
+    async fn with_timeout<T>(&self, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        timeout(self.timeout, step).await?
     }
 
-    fn tune(&self, socket: &TcpStream, purpose: Purpose) -> io::Result<()> {
+    fn configure_socket(&self, socket: &TcpStream, purpose: Purpose) -> io::Result<()> {
         socket.set_nodelay(true)?;
         if purpose == Purpose::Transfer {
             return Ok(());
         }
         // Across a partition TCP backs off for minutes. A new connection heals at once.
-        let probe = self.patience.max(Duration::from_secs(5));
-        SockRef::from(socket).set_tcp_user_timeout(Some(self.patience))?;
+        let probe = self.timeout.max(Duration::from_secs(5));
+        SockRef::from(socket).set_tcp_user_timeout(Some(self.timeout))?;
         SockRef::from(socket)
             .set_tcp_keepalive(&TcpKeepalive::new().with_time(probe).with_interval(probe))
     }
 }
 
 /// Each side sends nothing more until it has the other's hello, so no later byte is swallowed.
-async fn hear_hello(stream: &mut Stream) -> io::Result<Hello> {
+async fn receive_hello(stream: &mut Stream) -> io::Result<Hello> {
     let mut frames = Frames::new(HELLO_BYTES_MAX);
     loop {
         if let Some(body) = frames.take()? {

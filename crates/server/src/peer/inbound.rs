@@ -26,7 +26,7 @@ use crate::peer::catch_up::CatchUp;
 
 /// The size of each pool. The largest cluster needs 30 connections, and a few for transfers.
 const CONNECTIONS_MAX: usize = 256;
-const COMPLAINT_GAP: Duration = Duration::from_secs(5);
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Accepts the connections of peers, and serves them for as long as they are trusted.
 pub(crate) struct PeerListener {
@@ -42,7 +42,7 @@ pub(crate) struct PeerListener {
     listed: ConnectionPool<Name>,
     /// Connections from other names, such as that of a member that is being added.
     unlisted: ConnectionPool<Name>,
-    complained: Mutex<Option<Instant>>,
+    last_warning: Mutex<Option<Instant>>,
 }
 
 impl PeerListener {
@@ -57,7 +57,7 @@ impl PeerListener {
             handshaking: ConnectionPool::small(CONNECTIONS_MAX),
             listed: ConnectionPool::new(CONNECTIONS_MAX / 4),
             unlisted: ConnectionPool::small(CONNECTIONS_MAX / 4),
-            complained: Mutex::new(None),
+            last_warning: Mutex::new(None),
         }
     }
 
@@ -69,14 +69,16 @@ impl PeerListener {
             let this = this.clone();
             tokio::spawn(async move {
                 if let Err(error) = this.admit(socket, from).await {
-                    this.complain(from, &error);
+                    this.log_refusal(from, &error);
                 }
             });
         }
     }
 
+    /// Completes the handshake of a new connection, and moves it to the runtime that will serve it.
     async fn admit(self: &Arc<Self>, mut socket: TcpStream, from: SocketAddr) -> io::Result<()> {
-        let purpose = hold(&self.silent, from.ip(), self.handshake.purpose_of(&mut socket)).await?;
+        let purpose =
+            hold(&self.silent, from.ip(), self.handshake.read_purpose(&mut socket)).await?;
         let runtime = match purpose {
             Purpose::Control | Purpose::Bulk => &self.driver,
             Purpose::Transfer => &self.catch_up.runtime,
@@ -86,12 +88,12 @@ impl PeerListener {
             let _entered = runtime.enter();
             TcpStream::from_std(socket.into_std()?)?
         };
-        let handshake = Box::pin(self.handshake.greet(socket));
+        let handshake = Box::pin(self.handshake.accept(socket));
         let (stream, peer) = hold(&self.handshaking, from.ip(), handshake).await?;
         let this = self.clone();
         runtime.spawn(async move {
             if let Err(error) = this.serve(stream, Arc::new(peer), purpose).await {
-                this.complain(from, &error);
+                this.log_refusal(from, &error);
             }
         });
         Ok(())
@@ -128,7 +130,7 @@ impl PeerListener {
         let mut frames = Frames::new(MESSAGE_BYTES_MAX);
         loop {
             frames.fill(&mut stream).await?;
-            caller.admit(self.handshake.patience).await?;
+            caller.admit(self.handshake.timeout).await?;
             let mut messages = Vec::new();
             while let Some(body) = frames.take()? {
                 let message = PeerMessage::decode(body).map_err(invalid)?;
@@ -145,14 +147,15 @@ impl PeerListener {
         }
     }
 
-    /// A peer that stops is no news here; one that is refused is, but not many times a second.
-    fn complain(&self, from: SocketAddr, error: &io::Error) {
+    /// Logs why a connection was refused, at most once in a while. A peer that merely stops is not
+    /// logged.
+    fn log_refusal(&self, from: SocketAddr, error: &io::Error) {
         use io::ErrorKind::{BrokenPipe, ConnectionReset, TimedOut, UnexpectedEof};
-        let mut complained = self.complained.lock();
+        let mut last_warning = self.last_warning.lock();
         if !matches!(error.kind(), BrokenPipe | ConnectionReset | TimedOut | UnexpectedEof)
-            && complained.is_none_or(|at| at.elapsed() > COMPLAINT_GAP)
+            && last_warning.is_none_or(|at| at.elapsed() > WARNING_INTERVAL)
         {
-            *complained = Some(Instant::now());
+            *last_warning = Some(Instant::now());
             tracing::warn!("refused a peer connection from {from}: {error}");
         }
     }

@@ -1,10 +1,15 @@
-//! Connections between members.
+//! The connections between members.
 //!
-//! Each node dials each other twice, and sends only on what it dialled. One connection carries
-//! entries and forwarded calls, the other everything small, so a heartbeat never queues behind
-//! bulk data. A state transfer has a third, for as long as it lasts.
+//! Each node dials every other node twice, and sends only on the connections that it dialled. The
+//! *bulk* connection carries entries and forwarded calls. The *control* connection carries
+//! everything small, so that a heartbeat never queues behind bulk data. A state transfer has a
+//! third connection for as long as it lasts.
 //!
-//! Nothing is ever resent. When messages may have been lost, the core is told.
+//! No message is ever resent here. When messages may have been lost, the core is told.
+//!
+//! `outbound` dials and `inbound` accepts. Both begin with a `handshake`, in which `roster` checks
+//! the peer's certificate and `occupants` checks that the peer is not a copy of a member.
+//! `catch_up` and [`transfer`] help a member that has fallen behind.
 
 pub(crate) mod catch_up;
 mod frame;
@@ -25,16 +30,17 @@ pub(crate) use self::inbound::PeerListener;
 pub(crate) use self::outbound::Links;
 pub(crate) use self::roster::{Peer, RosterPublisher};
 
-/// What the connections tell the core.
+/// What the connections report to the driver.
 #[derive(Debug)]
 pub(crate) enum PeerEvent {
+    /// Messages have arrived from this peer, in the order in which it sent them.
     Messages(Arc<Peer>, Vec<PeerMessage>),
     /// Both of our connections to that name are up.
     Up(Name),
-    /// They are not any more.
+    /// One of our connections to that name has ended, so messages to it may have been lost.
     Down(Name),
-    /// It has dialled us, so it is worth dialling.
+    /// That name has dialled us, so it is running and worth dialling at once.
     InboundOpened(Name),
-    /// One of its connections to us has ended.
+    /// A connection from that name has ended, so messages from it may have been lost.
     InboundClosed(Name),
 }

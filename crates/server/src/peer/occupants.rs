@@ -91,12 +91,12 @@ impl Occupants {
 
 impl CallerCheck {
     /// Succeeds if the caller's next messages may be delivered. While nobody answers at its name's
-    /// address, it waits for up to `patience`. A caller whose name has no address yet is let through
+    /// address, it waits for up to `wait_max`. A caller whose name has no address yet is let through
     /// to the replica, which knows that it has no seat.
     ///
     /// Clones of A, B and C run as a cluster of their own and remove E, while the real A is down. If
     /// D heard the clone of A, it would take that membership for a committed one and spread it.
-    pub async fn admit(&mut self, patience: Duration) -> io::Result<()> {
+    pub async fn admit(&mut self, wait_max: Duration) -> io::Result<()> {
         // Once confirmed, a caller is still heard when only our own connection to it has broken.
         if !self.was_occupant {
             let name = &self.name;
@@ -104,7 +104,7 @@ impl CallerCheck {
             let is_known = |it: &BTreeMap<Name, Dialled>| {
                 it.get(name).is_none_or(|dialled| dialled.occupant.is_some())
             };
-            let Ok(Ok(known)) = timeout(patience, by_name.wait_for(is_known)).await else {
+            let Ok(Ok(known)) = timeout(wait_max, by_name.wait_for(is_known)).await else {
                 return Err(invalid(format!(
                     "it calls itself {name}, but nobody answers at {name}'s address. It is a copy, \
                      or this node cannot reach it: check the network and --initial-cluster"

@@ -1,8 +1,8 @@
-//! Connections that this node dials, and the bounded queue in front of each.
+//! The connections that this node dials, and the bounded queue in front of each.
 //!
-//! They are written from the driver's thread, which saves a quiet cluster a hand-off. One that
-//! carries much moves to the sender's thread for as long as that lasts: copying every entry four
-//! times would otherwise be half of a leader's driver.
+//! A connection is normally written from the driver's thread, which saves a hand-off between
+//! threads. While a bulk connection carries much data it moves to the sender thread. Copying every
+//! entry to four followers would otherwise take half of the time of a leader's driver.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -30,15 +30,17 @@ const REDIAL_MIN: Duration = Duration::from_millis(10);
 const REDIAL_MAX: Duration = Duration::from_millis(200);
 /// A buffer that a burst made larger than this is given back.
 const KEPT_BYTES_MAX: usize = 2 << 20;
-const WEIGHING: Weighing =
-    Weighing { period: Duration::from_millis(10), light: 0.0..24e6, heavy: 12e6..f64::INFINITY };
+const PLACEMENT: Placement =
+    Placement { period: Duration::from_millis(10), light: 0.0..24e6, heavy: 12e6..f64::INFINITY };
 
-/// When a connection moves. The rates are in bytes a second, and overlap so that it does not flap.
-struct Weighing {
+/// Decides which thread writes a connection. The rates are in bytes a second. The two ranges
+/// overlap, so that a connection does not keep moving back and forth.
+struct Placement {
+    /// The time over which the rate is measured.
     period: Duration,
-    /// At these it stays on the driver's thread.
+    /// At these rates a connection stays on the driver's thread.
     light: Range<f64>,
-    /// At these it stays on the sender's.
+    /// At these rates a connection stays on the sender thread.
     heavy: Range<f64>,
 }
 
@@ -47,29 +49,37 @@ pub(crate) struct Links {
     handshake: Handshake,
     events: Mailbox<PeerEvent>,
     queue_bytes_max: usize,
-    /// A node with little memory has none.
+    /// The sender thread. A node with little memory or one core has none.
     sender: Option<RuntimeThread>,
-    weighing: &'static Weighing,
+    placement: &'static Placement,
     by_name: BTreeMap<Name, Link>,
 }
 
+/// The two connections to one peer, and the task that keeps them up.
 struct Link {
     address: String,
-    /// Control, then bulk.
-    lanes: [Arc<Lane>; 2],
+    lanes: Lanes,
     task: AbortHandle,
 }
 
+#[derive(Clone, Default)]
+struct Lanes {
+    control: Arc<Lane>,
+    bulk: Arc<Lane>,
+}
+
+/// The queue of messages for one connection. It outlives the connection.
 #[derive(Default)]
 struct Lane {
-    /// `None` while there is no connection, or once it has overflowed.
+    /// This is `None` while there is no connection, and after the queue has overflowed.
     queue: Mutex<Option<Queue>>,
     wake: Notify,
 }
 
 #[derive(Default)]
 struct Queue {
-    /// Counts the lane's connections, so that the pump of an old one takes nothing from the next.
+    /// Numbers the lane's connections, so that the writer of an old one takes nothing meant for the
+    /// next.
     connection: u64,
     messages: Vec<PeerMessage>,
     bytes: usize,
@@ -87,7 +97,7 @@ impl Links {
             events,
             queue_bytes_max,
             sender,
-            weighing: &WEIGHING,
+            placement: &PLACEMENT,
             by_name: BTreeMap::new(),
         }
     }
@@ -101,20 +111,17 @@ impl Links {
         }
         for (name, address) in addresses {
             self.by_name.entry(name.clone()).or_insert_with(|| {
-                let lanes = <[Arc<Lane>; 2]>::default();
-                let (handshake, events) = (self.handshake.clone(), self.events.clone());
-                let sender = self.sender.as_ref().map(|it| (it.handle().clone(), self.weighing));
-                let occupancy = handshake.occupants.start_dialling(&name);
-                let keep = keep_up(
-                    handshake,
-                    events,
+                let lanes = Lanes::default();
+                let dialler = Dialler {
+                    handshake: self.handshake.clone(),
+                    events: self.events.clone(),
+                    occupancy: self.handshake.occupants.start_dialling(&name),
                     name,
-                    address.clone(),
-                    occupancy,
-                    lanes.clone(),
-                    sender,
-                );
-                Link { address, lanes, task: tokio::spawn(keep).abort_handle() }
+                    address: address.clone(),
+                    lanes: lanes.clone(),
+                    sender: self.sender.as_ref().map(|it| (it.handle().clone(), self.placement)),
+                };
+                Link { address, lanes, task: tokio::spawn(dialler.run()).abort_handle() }
             });
         }
     }
@@ -122,15 +129,15 @@ impl Links {
     /// Cuts short the pause before the next attempt to connect to this name.
     pub fn hurry(&self, name: &Name) {
         if let Some(link) = self.by_name.get(name) {
-            link.lanes[0].wake.notify_one();
+            link.lanes.control.wake.notify_one();
         }
     }
 
-    /// Queues a message. A peer that lets its queue fill loses the connection, since no later
-    /// message may arrive without the core hearing that an earlier one did not.
+    /// Queues a message. If the queue is full, the connection is closed. Dropping just this message
+    /// would let a later one arrive without the core learning that an earlier one was lost.
     pub fn send(&self, to: &Name, message: PeerMessage) {
         let Some(link) = self.by_name.get(to) else { return };
-        let lane = &link.lanes[usize::from(message.is_bulk())];
+        let lane = if message.is_bulk() { &link.lanes.bulk } else { &link.lanes.control };
         let mut queue = lane.queue.lock();
         let Some(Queue { messages, bytes, .. }) = queue.as_mut() else { return };
         let was_empty = messages.is_empty();
@@ -140,93 +147,118 @@ impl Links {
             *bytes += message.weight();
             messages.push(message);
         }
-        let is_news = was_empty || queue.is_none();
+        let should_wake = was_empty || queue.is_none();
         drop(queue);
-        if is_news {
+        if should_wake {
             lane.wake.notify_one();
         }
     }
 }
 
-async fn keep_up(
+/// Keeps the two connections to one peer open, and dials again whenever either fails.
+struct Dialler {
     handshake: Handshake,
     events: Mailbox<PeerEvent>,
     name: Name,
     address: String,
     occupancy: Occupancy,
-    lanes: [Arc<Lane>; 2],
-    sender: Option<(Handle, &'static Weighing)>,
-) {
-    let (mut pause, mut told) = (REDIAL_MIN, String::new());
-    for connection in 0.. {
-        let dialled = async {
-            let (control, hello) = handshake.dial(&name, &address, Purpose::Control).await?;
-            occupancy.set(Some(hello.process));
-            let (bulk, _) = handshake.dial(&name, &address, Purpose::Bulk).await?;
-            io::Result::Ok((control, bulk))
-        };
-        let error = match dialled.await {
-            Err(error) => error,
-            Ok((control, bulk)) => {
-                tracing::info!("connected to {name} at {address}");
-                (pause, told) = (REDIAL_MIN, String::new());
-                for lane in &lanes {
-                    *lane.queue.lock() = Some(Queue { connection, ..Queue::default() });
+    lanes: Lanes,
+    /// The sender thread, if there is one, and the rule for moving the bulk connection to it.
+    sender: Option<(Handle, &'static Placement)>,
+}
+
+impl Dialler {
+    async fn run(self) {
+        let Self { name, address, .. } = &self;
+        let mut pause = REDIAL_MIN;
+        let mut last_error = String::new();
+        for connection in 0.. {
+            let error = match self.dial().await {
+                Err(error) => error,
+                Ok((control, bulk)) => {
+                    tracing::info!("connected to {name} at {address}");
+                    pause = REDIAL_MIN;
+                    last_error.clear();
+                    self.write_until_broken(connection, control, bulk).await
                 }
-                events.post(PeerEvent::Up(name.clone()));
-                let pump =
-                    |lane: &Arc<Lane>, stream| Pump { lane: lane.clone(), connection, stream };
-                let Err(error) = tokio::try_join!(
-                    pump(&lanes[0], control).run(None),
-                    pump(&lanes[1], bulk).run(sender.as_ref())
-                );
-                for lane in &lanes {
-                    *lane.queue.lock() = None;
-                }
-                events.post(PeerEvent::Down(name.clone()));
-                error
+            };
+            self.occupancy.set(None);
+            if last_error != error.to_string() {
+                last_error = error.to_string();
+                tracing::info!("no connection to {name} at {address}: {last_error}");
             }
-        };
-        occupancy.set(None);
-        if told != error.to_string() {
-            told = error.to_string();
-            tracing::info!("no connection to {name} at {address}: {told}");
+            drop(tokio::time::timeout(pause, self.lanes.control.wake.notified()).await);
+            pause = REDIAL_MAX.min(2 * pause);
         }
-        drop(tokio::time::timeout(pause, lanes[0].wake.notified()).await);
-        pause = REDIAL_MAX.min(2 * pause);
+    }
+
+    /// Opens the control connection, and then the bulk connection.
+    async fn dial(&self) -> io::Result<(Stream, Stream)> {
+        let dial = |purpose| self.handshake.dial(&self.name, &self.address, purpose);
+        let (control, hello) = dial(Purpose::Control).await?;
+        self.occupancy.set(Some(hello.process));
+        let (bulk, _) = dial(Purpose::Bulk).await?;
+        Ok((control, bulk))
+    }
+
+    /// Writes both queues to their connections until either fails, and returns that failure.
+    async fn write_until_broken(
+        &self,
+        connection: u64,
+        control: Stream,
+        bulk: Stream,
+    ) -> io::Error {
+        let lanes = [&self.lanes.control, &self.lanes.bulk];
+        for lane in lanes {
+            *lane.queue.lock() = Some(Queue { connection, ..Queue::default() });
+        }
+        self.events.post(PeerEvent::Up(self.name.clone()));
+        let writer =
+            |lane: &Arc<Lane>, stream| ConnectionWriter { lane: lane.clone(), connection, stream };
+        let Err(error) = tokio::try_join!(
+            writer(&self.lanes.control, control).run(None),
+            writer(&self.lanes.bulk, bulk).run(self.sender.as_ref())
+        );
+        for lane in lanes {
+            *lane.queue.lock() = None;
+        }
+        self.events.post(PeerEvent::Down(self.name.clone()));
+        error
     }
 }
 
 /// Writes one lane's queue to one connection.
-struct Pump {
+struct ConnectionWriter {
     lane: Arc<Lane>,
     connection: u64,
     stream: Stream,
 }
 
-impl Pump {
+impl ConnectionWriter {
     /// Ends only when the connection fails.
-    async fn run(mut self, sender: Option<&(Handle, &Weighing)>) -> io::Result<Infallible> {
+    async fn run(mut self, sender: Option<&(Handle, &Placement)>) -> io::Result<Infallible> {
         loop {
-            let Some((sender, Weighing { period, light, heavy })) = sender else {
+            let Some((sender, Placement { period, light, heavy })) = sender else {
                 self = self.run_while(0.0..f64::INFINITY, Duration::MAX).await?;
                 continue;
             };
             self = self.run_while(light.clone(), *period).await?;
-            // A set, because dropping one ends its task.
+            // The task is put in a set, because dropping a set cancels its tasks.
             let mut away = JoinSet::new();
             away.spawn_on(self.run_while(heavy.clone(), *period), sender);
             self = away.join_next().await.expect("there is one")??;
         }
     }
 
+    /// Writes until the rate over one `period` leaves the range `bytes_per_sec`.
     async fn run_while(mut self, bytes_per_sec: Range<f64>, period: Duration) -> io::Result<Self> {
         let (mut messages, mut sending) = (Vec::new(), BytesMut::new());
         let (mut since, mut sent_bytes) = (Instant::now(), 0);
         loop {
             match self.lane.queue.lock().as_mut() {
                 Some(queue) if queue.connection != self.connection => {
-                    // It outlived its connection on the other thread, and took the next one's call.
+                    // This writer outlived its connection on the sender thread, and has consumed a
+                    // wake-up that was meant for its successor.
                     self.lane.wake.notify_one();
                     return Err(io::Error::other("there is a newer connection"));
                 }
@@ -252,7 +284,8 @@ impl Pump {
                     if !bytes_per_sec.contains(&(sent_bytes as f64 / elapsed.as_secs_f64())) {
                         return Ok(self);
                     }
-                    (since, sent_bytes) = (since + elapsed, 0);
+                    since += elapsed;
+                    sent_bytes = 0;
                 }
             }
             tokio::select! {

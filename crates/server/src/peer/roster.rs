@@ -26,7 +26,8 @@ pub(crate) struct Peer {
     pub process: ProcessId,
     /// `None` in plain text, where a name has to be taken on trust.
     pub certificate: Option<PeerCertificate>,
-    /// The version of the last roster that it passed, so that it is checked once for each.
+    /// The version of the last roster that accepted this peer, so that it is checked once for each
+    /// version.
     passed_version: AtomicU64,
 }
 
@@ -44,7 +45,7 @@ impl Peer {
 /// The names that a node knows.
 #[derive(Debug, Default)]
 pub(crate) struct Roster {
-    /// Rises with each change.
+    /// This rises with each change of the membership.
     version: u64,
     /// The peer addresses of the members, and of the names in `--initial-cluster`.
     addresses: BTreeMap<Name, String>,

@@ -13,16 +13,18 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidemark_log::Index;
+use tidemark_replica::{ClusterConfig, DiskId, Identity, WINDOW_DEFAULT};
 use tidemark_store::{Checkpoint, Store, StoreConfig, StoreError};
 
+use super::epoch::{Seats, begin_epoch};
+use super::{examine, open_store, refused};
 use crate::config::Config;
 use crate::error::NodeError;
 use crate::formats::{self, Entries};
-use crate::recover::reseed;
 
 const MARKER: &str = "RESTORING";
 
-/// Restores `backup`, or carries on with a restore that was interrupted. `on_bytes` hears of each
+/// Restores `backup`, or carries on with a restore that was interrupted. `on_bytes` is told of each
 /// piece that is copied or was there already. Returns the new cluster's first revision.
 pub fn restore(
     backup: &Checkpoint,
@@ -90,6 +92,30 @@ fn install(
         to.finish()?;
     }
     store.install(store.stage(incoming)?).map(drop)
+}
+
+/// Makes a directory that holds only a state, such as a backup's, the seed of a new cluster with
+/// the configured members. The others start empty. Returns the cluster's first revision.
+fn reseed(config: &Config) -> Result<Index, NodeError> {
+    let found = examine(&config.for_log())?;
+    let seeding = Identity::decode(&found.meta.host).is_ok_and(|it| it.tier().is_none());
+    if !found.fresh && !seeding {
+        return Err(refused("this directory holds a log: restore into an empty one"));
+    }
+    let replica = config.for_replica(0);
+    let identity = Identity::blank(replica.name, DiskId(1), true);
+    let cluster = ClusterConfig {
+        cluster_id: fastrand::u64(1..),
+        tier: replica.tier,
+        window: WINDOW_DEFAULT,
+    };
+    let seats = Seats::around(&identity.name, replica.initial_cluster)?;
+    let store = open_store(&config.state_dir())?;
+    let held = store.progress().position;
+    if held.index < found.terms.base().index {
+        return Err(refused("this directory's state does not reach its log: restore it again"));
+    }
+    begin_epoch(found, &store, identity, cluster, seats, held, None)
 }
 
 /// The file that marks a restore as unfinished. It is locked, so that only one restore runs.

@@ -1,4 +1,11 @@
 //! The work that may wait for the disk, and so must stay off the driver's thread.
+//!
+//! - [`apply`] writes committed entries to the state and takes snapshots, which `snapshot_barrier`
+//!   holds back until the log is durable.
+//! - `readers` reads the state for clients' requests, on the threads of several `pool`s.
+//! - [`scrub`] rereads the log and the state to find corruption.
+//! - `space` watches the free disk space.
+//! - [`throttle`] slows background I/O down when commits become slow.
 
 pub mod apply;
 mod pool;

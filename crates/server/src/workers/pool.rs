@@ -1,8 +1,8 @@
-//! Threads for reads of the state, which may have to wait for the disk.
+//! A pool of threads for reads of the state, which may have to wait for the disk.
 //!
-//! While reads hit the cache, one warm thread does them all: waking another costs more than a
-//! read. More are woken, and started, only when a read is slow or jobs have had to wait, so cold
-//! reads run in parallel.
+//! While reads hit the cache, one thread does them all, because waking another costs more than a
+//! read. More threads are woken or started only when a read is slow or jobs have had to wait, so
+//! that reads from the disk run in parallel.
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -17,20 +17,23 @@ use tidemark_task::BackgroundTask;
 
 /// A job that took longer than this went to the disk, and the next ones probably will.
 const SLOW: Duration = Duration::from_micros(100);
-/// Results are passed on at least this often.
+/// The most results that a thread collects before it delivers them.
 const BATCH_MAX: usize = 32;
 
-/// What a pool's threads do.
+/// The work that the threads of one pool do.
 pub(crate) trait Work: Send + Sync + 'static {
     type Job: Send;
     type Output;
 
+    /// Does one job, and returns its result unless it has delivered that itself. A long job reports
+    /// its progress to the watchdog on `lane`.
     fn run(&self, job: Self::Job, lane: &Lane) -> Option<Self::Output>;
 
-    /// Passes on the results of a few jobs, the first of which was submitted at `since`.
+    /// Delivers the results of several jobs, the first of which was submitted at `since`.
     fn deliver(&self, since: Instant, outputs: Vec<Self::Output>);
 }
 
+/// The driver's handle on a pool. Dropping it discards the waiting jobs and ends the threads.
 pub(crate) struct Pool<W: Work> {
     shared: Arc<Shared<W>>,
     unsubmitted: Vec<W::Job>,
@@ -46,8 +49,9 @@ struct Shared<W: Work> {
 }
 
 struct State<J> {
+    /// The waiting jobs, each with the time at which it was submitted.
     jobs: VecDeque<(Instant, J)>,
-    /// The last to fall idle is the first to be woken: its caches are warm.
+    /// The parked threads. The last to park is the first to be woken, because its caches are warm.
     idle: Vec<Thread>,
     threads: usize,
     /// When a job was last taken, or a thread woken to take one.
@@ -56,7 +60,8 @@ struct State<J> {
 }
 
 impl<W: Work> Pool<W> {
-    /// A job that runs for `job_ticks_max` is a stall to the `watchdog`.
+    /// Creates a pool that has no threads yet. The `watchdog` reports a stall if a job makes no
+    /// progress for `job_ticks_max` ticks.
     pub fn new(
         name: &'static str,
         threads_max: usize,
@@ -94,7 +99,7 @@ impl<W: Work> Pool<W> {
         state.jobs.drain(..count).map(|(_, job)| job).collect()
     }
 
-    /// Hands the unsubmitted jobs to the threads, with one lock and at most one wake-up.
+    /// Hands the pushed jobs to the threads, with one lock and at most one wake-up.
     pub fn submit(&mut self, now: Instant) {
         if self.unsubmitted.is_empty() {
             return;
@@ -119,6 +124,7 @@ impl<W: Work> Drop for Pool<W> {
 }
 
 impl<W: Work> Shared<W> {
+    /// If a job is waiting, wakes an idle thread for it, or starts one if the limit allows.
     fn wake_one(self: &Arc<Self>) {
         let mut state = self.state.lock();
         if state.jobs.is_empty() {
@@ -140,7 +146,8 @@ impl<W: Work> Shared<W> {
         }
     }
 
-    /// A job that is lost keeps its place in the core's window, and its client waits, for good.
+    /// Aborts the process if a job panics. The lost job would keep its place in the core's window
+    /// for ever, and its client would never be answered.
     fn serve_or_abort(self: Arc<Self>) {
         if catch_unwind(AssertUnwindSafe(|| self.serve())).is_err() {
             eprintln!("tidemark: a thread that reads the state panicked: start the node again");
@@ -179,9 +186,11 @@ impl<W: Work> Shared<W> {
                     outputs.push(output);
                     oldest.get_or_insert(since);
                 }
-                let began = std::mem::replace(&mut now, Instant::now());
+                let began = now;
+                now = Instant::now();
                 let slow = now - began > SLOW;
                 if slow {
+                    // Each slow job wakes two more threads, so their number grows quickly.
                     self.wake_one();
                     self.wake_one();
                 }
@@ -216,7 +225,7 @@ mod tests {
         fn deliver(&self, _: Instant, _: Vec<()>) {}
     }
 
-    /// It runs itself again, as the process that is to end.
+    /// The test runs itself again as a child process, which is the one that must abort.
     #[test]
     fn a_job_that_panics_ends_the_process() {
         const DOOMED: &str = "TIDEMARK_TEST_DOOMED";

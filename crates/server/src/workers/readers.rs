@@ -1,9 +1,12 @@
-//! Reads of the state: for a write to be judged against, and for a client.
+//! Reads the state for clients' requests, on several pools of threads.
 //!
-//! Single keys get many threads, since they may all be waiting for the disk. So do short ranges,
-//! on threads of their own. All of those stop when they have used a small allowance. Costly reads
-//! and writes get few threads, so that they can neither hold up the rest nor fill the memory, and
-//! stop when their caller has gone.
+//! A *prefetch* reads the rows that a write depends on, so that the core can evaluate the write
+//! without I/O. A write that needs too many rows for that is *costly*. It is evaluated here as a
+//! whole, into a *draft* that the core then accepts or rejects.
+//!
+//! Single keys and short ranges each get many threads, since all of those may be waiting for the
+//! disk, and they stop when they have used a small allowance. Costly reads and writes get few
+//! threads, so that they can neither hold up the rest nor fill the memory.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -38,6 +41,7 @@ pub(crate) enum ReaderEvent {
     Drafted(Drafting<Caller>, Box<Draft>),
 }
 
+/// The driver's handle on all the pools. Jobs are collected, and start at [`Self::submit`].
 pub(crate) struct Readers {
     /// Read the rows of writes that name a few keys.
     narrow_prefetchers: Pool<Prefetcher>,
@@ -51,6 +55,7 @@ pub(crate) struct Readers {
 }
 
 impl Readers {
+    /// Creates the pools. `threads_max` has the size of each cheap pool, and of each costly one.
     pub fn new(
         threads_max: [usize; 2],
         store: &Arc<Store>,
@@ -98,8 +103,8 @@ impl Readers {
         }
     }
 
-    /// Even a row that is in memory is read on another thread. Any read may take RocksDB's mutex,
-    /// which RocksDB sometimes holds across I/O, and the driver must never wait for the disk.
+    /// Reads the rows that a write depends on. Even a row in memory is read on another thread,
+    /// because any read may take RocksDB's mutex, which RocksDB sometimes holds across I/O.
     pub fn prefetch(&mut self, evaluation: Evaluation<Caller>) {
         if evaluation.request().is_wide() {
             self.wide_prefetchers.push(evaluation);
@@ -108,6 +113,7 @@ impl Readers {
         }
     }
 
+    /// Serves a read, on the pool that suits its cost.
     pub fn serve(&mut self, read: Read<Caller>) {
         let pool = match (read.allowance.costly, read.request.is_wide()) {
             (true, _) => &mut self.long_ranges,
@@ -117,10 +123,12 @@ impl Readers {
         pool.push(read);
     }
 
+    /// Evaluates a costly write.
     pub fn draft(&mut self, drafting: Drafting<Caller>) {
         self.drafters.push(drafting);
     }
 
+    /// Encodes the reply to a costly write, and sends it on.
     pub fn encode(
         &mut self,
         origin: Origin<Caller>,
@@ -130,6 +138,7 @@ impl Readers {
         self.finishers.push(FinishJob::Reply(origin, reply, reserved));
     }
 
+    /// Frees a draft, which may be too large to free on the driver's thread.
     pub fn discard(&mut self, draft: Box<Draft>) {
         self.finishers.push(FinishJob::Draft(draft));
     }
@@ -148,7 +157,7 @@ impl Readers {
         }
     }
 
-    /// Starts everything that has been given since the last call.
+    /// Starts all jobs that have been added since the last call.
     pub fn submit(&mut self, now: Instant) {
         self.narrow_prefetchers.submit(now);
         self.wide_prefetchers.submit(now);
@@ -160,7 +169,7 @@ impl Readers {
     }
 }
 
-/// Reads what a write will be judged against.
+/// Reads the rows that a write depends on.
 struct Prefetcher {
     store: Arc<Store>,
     mailbox: Mailbox<ReaderEvent>,
@@ -199,7 +208,7 @@ impl ReadServer {
         let meter = Meter::new(self.cost_max).until(&read.cancellation).reporting(&on_progress);
         let response = read_within(&view, &read.request, &meter)?;
         match read.origin {
-            // The front reserves the memory, and refuses the read if it has none.
+            // The API server reserves the memory, and refuses the read if it has none.
             Origin::Client(_) if read.allowance.costly => {
                 Ok(Reply::Encoded(EncodedResponse::new(&response), Reservation::default()))
             }
@@ -247,7 +256,7 @@ impl Work for Drafter {
     fn deliver(&self, _since: Instant, _outputs: Vec<()>) {}
 }
 
-/// What remains to be done for a draft after the sequencer has judged it.
+/// What remains to be done for a draft once the core has accepted or rejected it.
 enum FinishJob {
     Reply(Origin<Caller>, Box<DraftReply>, Reservation),
     Draft(Box<Draft>),

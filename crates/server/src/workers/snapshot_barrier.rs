@@ -1,4 +1,8 @@
-//! Holds a flush of the state back until the log under it is durable (rule 5).
+//! Holds a snapshot of the state back until the log entries that it contains are durable.
+//!
+//! In relaxed mode an entry is applied before it is synced. A power cut may then erase it from
+//! every log, and the cluster may commit another entry at that index. A snapshot that contained the
+//! first entry would make this node differ from the others for ever.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -7,9 +11,12 @@ use tidemark_log::Index;
 
 use crate::mailbox::Mailbox;
 
+/// The driver opens the barrier as the log becomes durable, and snapshots wait at it.
 pub(crate) struct SnapshotBarrier {
+    /// Asks the driver to sync the log now, because a snapshot is waiting.
     sync_wanted: Mailbox<()>,
-    /// What may be flushed. The driver raises it after every round, so it takes no lock.
+    /// The last index that a snapshot may contain. The driver raises it after every round, so it is
+    /// not behind a lock.
     open_through: AtomicU64,
     waiters: AtomicU64,
     /// Whether the log has stopped, so that the barrier will never open further.
@@ -41,6 +48,7 @@ impl SnapshotBarrier {
         is_open()
     }
 
+    /// Lets snapshots up to `index` pass. This takes no lock unless a snapshot is waiting.
     pub fn open_through(&self, index: Index) {
         if self.open_through.fetch_max(index.0, Ordering::SeqCst) < index.0
             && self.waiters.load(Ordering::SeqCst) > 0
@@ -50,6 +58,7 @@ impl SnapshotBarrier {
         }
     }
 
+    /// Makes every snapshot that still waits fail, now and from now on.
     pub fn shut(&self) {
         *self.shut.lock() = true;
         self.changed.notify_all();

@@ -1,12 +1,13 @@
-//! The one budget that all background I/O shares, so that appends come first.
+//! Throttles background I/O, so that appends to the log come first.
 //!
-//! Catch-up reads, state transfer and the scrub call [`IoThrottle::take`] (or [`IoThrottle::take_async`])
-//! for each piece. Whoever sees a commit or a log flush finish calls `LatencyFeedback`. When more
-//! than one in a hundred is slow, the budget is cut by a third; while they are not, it climbs
-//! back. It never falls below a floor, because a catch-up slower than the writes never ends.
+//! Catch-up reads, state transfers, backups and the scrubber share one budget of bytes a second,
+//! and ask [`IoThrottle`] before each piece. `LatencyFeedback` tells it how long appends and
+//! commits take. While more than one in a hundred is slow, the budget is cut by a third every 100
+//! ms. Otherwise it climbs back. It never falls below a floor, because a catch-up that is slower
+//! than the writes never ends.
 //!
-//! Compaction cannot be made to wait here without slowing clients in turn. It has a fixed limit
-//! of its own, and what it writes is [charged](IoThrottle::charge): the others get what is left.
+//! Compaction cannot be made to wait here without slowing clients in turn. It has a fixed limit of
+//! its own, and what it writes is [charged](IoThrottle::charge) to the budget afterwards.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -33,7 +34,7 @@ pub struct ThrottleConfig {
     pub floor_bytes_per_sec: u64,
     /// What it gets while nothing is slow.
     pub ceiling_bytes_per_sec: u64,
-    /// A commit or a flush that takes longer than this is slow.
+    /// A commit or an append that takes longer than this is slow.
     pub latency_target: Duration,
 }
 
@@ -51,22 +52,23 @@ impl Default for ThrottleConfig {
 #[derive(Debug)]
 pub struct IoThrottle {
     latency_target: Duration,
+    /// The latencies observed, the slow ones among them, and the bytes charged in this window.
     observed: AtomicU64,
     slow: AtomicU64,
     charged: AtomicU64,
     suspended: AtomicBool,
-    /// `None` if pacing is off.
+    /// This is `None` if throttling is off.
     budget: Option<Mutex<Budget>>,
 }
 
 impl IoThrottle {
-    /// Starts at the ceiling.
+    /// Creates a throttle whose budget starts at the ceiling.
     pub fn new(config: ThrottleConfig) -> Self {
         let budget = Some(Mutex::new(Budget::new(config, Instant::now())));
         Self { latency_target: config.latency_target, budget, ..Self::off() }
     }
 
-    /// Never makes anyone wait: `--background-rate 0`.
+    /// Creates a throttle that never makes anyone wait, for `--background-rate 0`.
     pub fn off() -> Self {
         let zero = || AtomicU64::new(0);
         Self {
@@ -79,13 +81,14 @@ impl IoThrottle {
         }
     }
 
-    /// While a recovered cluster takes no writes, there is nobody to yield to, and every wait
-    /// lengthens the outage: all the other nodes are copying the state from one.
+    /// Turns throttling off for a while. A recovered cluster takes no writes until a majority has
+    /// copied the state from one node. Until then there is nobody to yield to, and every wait
+    /// lengthens the outage.
     pub fn set_suspended(&self, suspended: bool) {
         self.suspended.store(suspended, Ordering::Relaxed);
     }
 
-    /// Reports how long a commit or a log flush took. It takes no lock.
+    /// Notes how long a commit or an append took. It takes no lock.
     fn observe(&self, latency: Duration) {
         self.observed.fetch_add(1, Ordering::Relaxed);
         if latency > self.latency_target {
@@ -98,12 +101,12 @@ impl IoThrottle {
         self.charged.fetch_add(bytes, Ordering::Relaxed);
     }
 
-    /// Blocks until it is the turn of `bytes`. Keep pieces to a megabyte or less.
+    /// Blocks until `bytes` may be read or written. Pieces should be a megabyte or less.
     pub fn take(&self, bytes: usize) {
         std::thread::sleep(self.reserve(bytes));
     }
 
-    /// Like [`Self::take`], on a runtime.
+    /// Waits as [`Self::take`] does, without blocking the thread.
     pub async fn take_async(&self, bytes: usize) {
         let wait = self.reserve(bytes);
         if !wait.is_zero() {
@@ -111,7 +114,7 @@ impl IoThrottle {
         }
     }
 
-    /// Books `bytes`, and says how long to wait before using them.
+    /// Reserves `bytes` of the budget, and returns how long to wait before using them.
     pub fn reserve(&self, bytes: usize) -> Duration {
         let budget = self.budget.as_ref().filter(|_| !self.suspended.load(Ordering::Relaxed));
         let Some(budget) = budget else { return Duration::ZERO };
@@ -155,7 +158,8 @@ impl LatencyFeedback {
     }
 }
 
-/// The arithmetic, with time as an argument. Rates are in bytes a second.
+/// The throttle's arithmetic. It takes the time as an argument, so that tests need no clock. Rates
+/// are in bytes a second.
 #[derive(Debug)]
 struct Budget {
     floor: f64,
@@ -163,7 +167,7 @@ struct Budget {
     rate: f64,
     charged_rate: f64,
     adjusted: Instant,
-    /// When everything booked so far has had its time.
+    /// The time at which all reservations so far will have been used up.
     free_at: Instant,
 }
 
@@ -175,7 +179,8 @@ impl Budget {
     }
 
     fn adjust(&mut self, now: Instant, observed: u64, slow: u64, charged: u64) {
-        let elapsed = now - std::mem::replace(&mut self.adjusted, now);
+        let elapsed = now - self.adjusted;
+        self.adjusted = now;
         self.rate = if slow * 100 > observed {
             self.rate * 2.0 / 3.0
         } else {
@@ -243,7 +248,7 @@ mod tests {
     }
 
     #[test]
-    fn what_is_sent_while_it_is_suspended_neither_waits_nor_is_owed_later() {
+    fn what_is_sent_while_it_is_suspended_neither_waits_nor_is_charged_later() {
         let throttle = IoThrottle::new(ThrottleConfig::default());
         throttle.set_suspended(true);
         assert_eq!([throttle.reserve(1 << 40), throttle.reserve(1 << 40)], [Duration::ZERO; 2]);

@@ -25,7 +25,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use self::progress::{Confirmations, Due};
 use super::budget::Charge;
-use super::call::{Call, Replies, Requests, Room};
+use super::call::{BatchPermit, Call, Replies, Requests};
 use super::service::{Service, header};
 use super::{decode, watch_relay};
 
@@ -37,7 +37,7 @@ const TICK: Duration = Duration::from_secs(1);
 /// The pause when memory is short.
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
-/// Hands a call to the thread that reads files.
+/// Accepts a `Watch` call, and hands it to the thread that reads files.
 pub(super) fn start(service: &Arc<Service>, call: Call<'_>, needs_leader: bool) {
     let access = watch_relay::access(*service.backend.watch_limit.borrow());
     if let Err(refusal) = access {
@@ -78,15 +78,17 @@ impl Stream {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut leader_seen, mut progress_due) = (Instant::now(), Instant::now());
-        // `None` once the client has no more to ask. It still listens.
+        // The charge for the request that is arriving. It is `None` once the client has closed its
+        // side of the stream, after which it still receives events.
         let mut arriving = Some(self.replies.account.overdraw(0));
         loop {
             self.confirmations.start_if_due(&self.service);
-            let (room, wanted) = (self.replies.room(), self.watchers.wanted_index());
+            let (batch_permit, wanted) =
+                (self.replies.batch_permit(), self.watchers.wanted_index());
             let work = async {
                 let has_work = |limit: &WatchLimit| limit.position().index.0 >= wanted;
                 access.wait_for(|access| access.as_ref().ok().is_none_or(has_work)).await.ok()?;
-                Some(room.await)
+                Some(batch_permit.await)
             };
             tokio::select! {
                 Some(request) = async { Some(requests.next(arriving.as_mut()?).await) } => {
@@ -96,9 +98,9 @@ impl Stream {
                         self.handle(decode::small(request)?).await?;
                     }
                 }
-                Some(room) = work => {
+                Some(batch_permit) = work => {
                     let limit = access.borrow().clone()?;
-                    self.deliver(limit, room).await?;
+                    self.deliver(limit, batch_permit).await?;
                 }
                 (due, revision) = self.confirmations.next() => {
                     if due.requested {
@@ -147,8 +149,11 @@ impl Stream {
         reply.map_or(Ok(()), |reply| self.replies.send(&reply))
     }
 
-    /// A write is acknowledged before it is applied here, and a watch that starts "now" should not
-    /// show it. Without a majority we settle for what is applied, which shows more and skips nothing.
+    /// Returns the revision after which a watch that starts "now" begins.
+    ///
+    /// A write is acknowledged before it is applied here, and such a watch should not show it. So
+    /// if `exact` is set, a majority is asked. Without a majority the applied revision is used,
+    /// which shows more events and skips none.
     async fn now(service: &Service, exact: bool) -> u64 {
         let applied = *service.backend.applied.borrow();
         if !exact {
@@ -160,7 +165,12 @@ impl Stream {
         }
     }
 
-    async fn deliver(&mut self, limit: WatchLimit, room: Room) -> Result<(), Failure> {
+    /// Reads on from the watchers' cursors up to `limit`, and sends one batch of events.
+    async fn deliver(
+        &mut self,
+        limit: WatchLimit,
+        batch_permit: BatchPermit,
+    ) -> Result<(), Failure> {
         if !self.replies.account.affords(BATCH_BYTES) {
             sleep(RETRY_PAUSE).await;
             return Ok(());
@@ -170,7 +180,7 @@ impl Stream {
         let read = |from| feed.read(&backend.log, from, limit, &mut old_bytes);
         self.watchers.advance(limit.position().index.0, self.header, read, &mut frames)?;
         if !frames.is_empty() {
-            self.replies.send_batch(Bytes::from(frames), room)?;
+            self.replies.send_batch(Bytes::from(frames), batch_permit)?;
         }
         if old_bytes > 0 {
             backend.throttle.take_async(old_bytes).await;

@@ -4,7 +4,7 @@
 //! because operators do reuse one authority for both, a member's certificate must also be fit for
 //! a *server*: it must name a host and must not be marked for client use only.
 //!
-//! Which member a certificate may speak for is decided in `net::roster`, from what `certificate`
+//! Which member a certificate may speak for is decided in `peer::roster`, from what `certificate`
 //! reads out of it. `reload` replaces the credentials while the node runs.
 
 mod certificate;
@@ -48,7 +48,8 @@ pub struct TlsError {
     reason: String,
 }
 
-fn blame<E: ToString>(path: &Path) -> impl FnOnce(E) -> TlsError {
+/// Returns a function that turns any failure into an error about the file at `path`.
+fn error_in<E: ToString>(path: &Path) -> impl FnOnce(E) -> TlsError {
     move |reason| TlsError { path: path.to_owned(), reason: reason.to_string() }
 }
 
@@ -61,10 +62,11 @@ struct Credentials {
     authorities_validity: Option<Validity>,
     acceptor: TlsAcceptor,
     /// Only the credentials for members have this.
-    mutual: Option<Mutual>,
+    mutual: Option<PeerCredentials>,
 }
 
-struct Mutual {
+/// What a member needs in order to dial other members and to check their certificates.
+struct PeerCredentials {
     dialer: tidemark_etcd::Tls,
     roots: Arc<RootCertStore>,
     /// The host at which the other members dial this one.
@@ -72,7 +74,7 @@ struct Mutual {
 }
 
 /// The credentials that new connections use.
-type Shared = watch::Sender<Arc<Credentials>>;
+type SharedCredentials = watch::Sender<Arc<Credentials>>;
 
 impl Credentials {
     /// `own_host` is given for the credentials that are used between members.
@@ -92,11 +94,11 @@ impl Credentials {
             authorities_validity: Validity::of(&authorities),
             chain,
             acceptor: Arc::new(server).into(),
-            mutual: own_host.map(|host| Mutual::load(files, host)).transpose()?,
+            mutual: own_host.map(|host| PeerCredentials::load(files, host)).transpose()?,
         })
     }
 
-    fn into_shared(self) -> Shared {
+    fn into_shared(self) -> SharedCredentials {
         watch::Sender::new(Arc::new(self))
     }
 
@@ -109,35 +111,35 @@ impl Credentials {
         let (now, path) = (SystemTime::now(), &self.files.cert);
         if let Some(Validity { from, until }) = new.validity {
             if until < now {
-                return Err(blame(path)(format!("it {}", describe_expiry(until))));
+                return Err(error_in(path)(format!("it {}", describe_expiry(until))));
             }
             if now < from {
                 let from = humantime::format_rfc3339_seconds(from);
-                return Err(blame(path)(format!("it is not valid before {from}")));
+                return Err(error_in(path)(format!("it is not valid before {from}")));
             }
         }
         if let Some(mutual) = &new.mutual {
-            mutual.check_own(&new.chain).map_err(blame(path))?;
+            mutual.check_own(&new.chain).map_err(error_in(path))?;
         }
         Ok(new)
     }
 
-    fn mutual(&self) -> &Mutual {
+    fn mutual(&self) -> &PeerCredentials {
         self.mutual.as_ref().expect("these are the credentials for members")
     }
 }
 
-impl Mutual {
+impl PeerCredentials {
     fn load(files: &TlsFiles, own_host: String) -> Result<Self, TlsError> {
         let ca = files.ca.as_ref().expect("checked when the configuration was made");
         let dialer = tidemark_etcd::Tls::from_pem_files(ca, Some((&files.cert, &files.key)));
-        Ok(Self { dialer: dialer.map_err(blame(&files.cert))?, roots: roots(ca)?, own_host })
+        Ok(Self { dialer: dialer.map_err(error_in(&files.cert))?, roots: roots(ca)?, own_host })
     }
 
     /// Checks this node's own certificate as a peer with the same authorities would.
     fn check_own(&self, chain: &[CertificateDer<'_>]) -> Result<(), String> {
         let now = SystemTime::now();
-        fit_for_a_server(chain, &self.roots, now)?;
+        check_server_certificate(chain, &self.roots, now)?;
         client_verifier(self.roots.clone())?
             .verify_client_cert(&chain[0], &chain[1..], unix_time(now))
             .map_err(|why| why.to_string())?;
@@ -150,7 +152,7 @@ impl Mutual {
 
 /// The server's side of client connections. The default is plain text.
 #[derive(Clone, Default)]
-pub struct ClientTls(Option<Shared>);
+pub struct ClientTls(Option<SharedCredentials>);
 
 impl ClientTls {
     /// Reads the files that `config` names, if any.
@@ -174,7 +176,7 @@ impl ClientTls {
 
 /// Both sides of connections between members. The default is plain text.
 #[derive(Clone, Default)]
-pub struct PeerTls(Option<Shared>);
+pub struct PeerTls(Option<SharedCredentials>);
 
 impl PeerTls {
     /// Reads the files that `config` names, if any.
@@ -204,10 +206,12 @@ impl PeerTls {
         let credentials = shared.borrow().clone();
         let stream = handshake(credentials.acceptor.accept(socket)).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-        fit_for_a_server(chain, &credentials.mutual().roots, SystemTime::now()).map_err(|why| {
-            let message = format!("its certificate is a client's, not a member's: {why}");
-            io::Error::new(io::ErrorKind::PermissionDenied, message)
-        })?;
+        check_server_certificate(chain, &credentials.mutual().roots, SystemTime::now()).map_err(
+            |why| {
+                let message = format!("its certificate is a client's, not a member's: {why}");
+                io::Error::new(io::ErrorKind::PermissionDenied, message)
+            },
+        )?;
         Ok(Either::Right(Box::new(stream.into())))
     }
 
@@ -223,7 +227,8 @@ impl PeerTls {
         let mut credentials = shared.subscribe();
         loop {
             let roots = credentials.borrow_and_update().mutual().roots.clone();
-            if let Err(why) = fit_for_a_server(certificate.chain(), &roots, certificate.shown_at())
+            if let Err(why) =
+                check_server_certificate(certificate.chain(), &roots, certificate.shown_at())
             {
                 let message = format!("its certificate is no longer trusted: {why}");
                 return io::Error::new(io::ErrorKind::PermissionDenied, message);
@@ -237,7 +242,12 @@ fn unix_time(time: SystemTime) -> UnixTime {
     UnixTime::since_unix_epoch(time.duration_since(UNIX_EPOCH).unwrap_or_default())
 }
 
-fn fit_for_a_server(
+/// Checks that a trusted authority signed the certificate for use by a server, and that it names a
+/// host.
+///
+/// Operators often use one authority for clients and for members. Without this check, any client
+/// could connect to the peer port and act as a member.
+fn check_server_certificate(
     chain: &[CertificateDer<'_>],
     roots: &RootCertStore,
     at: SystemTime,
@@ -294,34 +304,34 @@ fn server_config(
     chain: Vec<CertificateDer<'static>>,
 ) -> Result<ServerConfig, TlsError> {
     let verifier = match &files.ca {
-        Some(ca) => client_verifier(roots(ca)?).map_err(blame(ca))?,
+        Some(ca) => client_verifier(roots(ca)?).map_err(error_in(ca))?,
         None => WebPkiClientVerifier::no_client_auth(),
     };
     ServerConfig::builder_with_provider(provider())
         .with_safe_default_protocol_versions()
-        .map_err(blame(&files.cert))?
+        .map_err(error_in(&files.cert))?
         .with_client_cert_verifier(verifier)
         .with_single_cert(chain, private_key(&files.key)?)
-        .map_err(blame(&files.key))
+        .map_err(error_in(&files.key))
 }
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
     let chain: Vec<_> =
-        CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(blame(path))?;
+        CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(error_in(path))?;
     if chain.is_empty() {
-        return Err(blame(path)("it holds no PEM certificate"));
+        return Err(error_in(path)("it holds no PEM certificate"));
     }
     Ok(chain)
 }
 
 fn private_key(path: &Path) -> Result<PrivateKeyDer<'static>, TlsError> {
-    PrivateKeyDer::from_pem_file(path).map_err(blame(path))
+    PrivateKeyDer::from_pem_file(path).map_err(error_in(path))
 }
 
 fn roots(path: &Path) -> Result<Arc<RootCertStore>, TlsError> {
     let mut roots = RootCertStore::empty();
     for certificate in certificates(path)? {
-        roots.add(certificate).map_err(blame(path))?;
+        roots.add(certificate).map_err(error_in(path))?;
     }
     Ok(Arc::new(roots))
 }

@@ -11,11 +11,12 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::signal::unix::Signal;
 
-use super::{ClientTls, Credentials, PeerTls, Shared, TlsError};
+use super::{ClientTls, Credentials, PeerTls, SharedCredentials, TlsError};
 use crate::config::TlsFiles;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// `deploy/alerts.yml` opens a ticket equally early.
+/// How long before a certificate expires the warnings begin. `deploy/alerts.yml` uses the same
+/// time.
 const EXPIRY_NOTICE: Duration = Duration::from_hours(14 * 24);
 const EXPIRY_WARNING_GAP: Duration = Duration::from_hours(1);
 
@@ -30,7 +31,7 @@ pub(crate) struct CertificateMetrics {
 
 /// Keeps all of a node's credentials in step with their files.
 pub(crate) struct Reloader {
-    watched: Vec<Watched>,
+    watched: Vec<WatchedCredentials>,
     metrics: CertificateMetrics,
 }
 
@@ -43,7 +44,7 @@ impl Reloader {
         let watched = sides.into_iter().filter_map(|(shared, flags)| {
             let shared = shared.clone()?;
             let last_read = shared.borrow().contents.clone();
-            Some(Watched { shared, flags, last_read, failure: None, warned_at: None })
+            Some(WatchedCredentials { shared, flags, last_read, failure: None, warned_at: None })
         });
         let mut reloader = Self { watched: watched.collect(), metrics };
         reloader.report();
@@ -53,8 +54,8 @@ impl Reloader {
     /// Looks at the files every second, and reloads them at once on each `hangup`.
     pub async fn run(mut self, mut hangup: Signal) {
         loop {
-            let is_asked = tokio::time::timeout(POLL_INTERVAL, hangup.recv()).await.is_ok();
-            if is_asked {
+            let is_forced = tokio::time::timeout(POLL_INTERVAL, hangup.recv()).await.is_ok();
+            if is_forced {
                 tracing::info!("SIGHUP: reading the certificates again, if there are any");
             }
             if self.watched.is_empty() {
@@ -62,7 +63,7 @@ impl Reloader {
             }
             // The files may be on a disk that hangs.
             let polled = tokio::task::spawn_blocking(move || {
-                self.watched.iter_mut().for_each(|watched| watched.poll(is_asked));
+                self.watched.iter_mut().for_each(|watched| watched.poll(is_forced));
                 self.report();
                 self
             });
@@ -81,8 +82,8 @@ impl Reloader {
 }
 
 /// The credentials for clients, or those for members.
-struct Watched {
-    shared: Shared,
+struct WatchedCredentials {
+    shared: SharedCredentials,
     /// The flags that name the certificate and the authorities, as labels for the metric.
     flags: [&'static str; 2],
     last_read: FileContents,
@@ -91,22 +92,23 @@ struct Watched {
     warned_at: Option<Instant>,
 }
 
-impl Watched {
-    /// Unless the operator asked, it waits until the files read the same twice. So it does not load
-    /// a list of authorities that is half written, or a new certificate before its key.
-    fn poll(&mut self, is_asked: bool) {
+impl WatchedCredentials {
+    /// Reloads the credentials if their files have changed. Unless SIGHUP forces it, this waits
+    /// until the files read the same twice in a row. So it does not load a list of authorities that
+    /// is half written, or a new certificate before its key.
+    fn poll(&mut self, is_forced: bool) {
         let current = self.shared.borrow().clone();
         let contents = FileContents::read(&current.files);
         let is_stable = contents == self.last_read;
         self.last_read = contents;
         if self.last_read == current.contents {
             self.failure = None;
-        } else if is_stable || is_asked {
-            self.adopt(current.reload(), is_asked);
+        } else if is_stable || is_forced {
+            self.adopt(current.reload(), is_forced);
         }
     }
 
-    fn adopt(&mut self, reloaded: Result<Credentials, TlsError>, is_asked: bool) {
+    fn adopt(&mut self, reloaded: Result<Credentials, TlsError>, is_forced: bool) {
         match reloaded {
             Ok(credentials) => {
                 let path = credentials.files.cert.display().to_string();
@@ -117,7 +119,7 @@ impl Watched {
             }
             Err(error) => {
                 let failure = Some(error.to_string());
-                if is_asked || failure != self.failure {
+                if is_forced || failure != self.failure {
                     tracing::error!("{error}; keeping the certificates that are in use");
                 }
                 self.failure = failure;

@@ -16,9 +16,9 @@ use crate::peer::frame::{Frames, MESSAGE_BYTES_MAX};
 use crate::peer::occupants::Occupants;
 
 /// No rate suits either thread, so a connection moves after every write.
-const RESTLESS: Weighing = Weighing { period: Duration::ZERO, light: 0.0..0.0, heavy: 0.0..0.0 };
+const RESTLESS: Placement = Placement { period: Duration::ZERO, light: 0.0..0.0, heavy: 0.0..0.0 };
 /// A connection moves after its first write, and stays.
-const ONE_WAY: Weighing = Weighing { heavy: 0.0..f64::INFINITY, ..RESTLESS };
+const ONE_WAY: Placement = Placement { heavy: 0.0..f64::INFINITY, ..RESTLESS };
 const LARGE_BYTES: usize = 256 << 10;
 /// So many large messages are more than the sockets hold, and so are written in parts.
 const FLOOD: usize = 64;
@@ -31,7 +31,7 @@ fn handshake(name: &str) -> Handshake {
         tls: PeerTls::default(),
         roster,
         occupants: Occupants::new(),
-        patience: 2 * PATIENCE,
+        timeout: 2 * PATIENCE,
     }
 }
 
@@ -65,7 +65,7 @@ struct Peer {
 }
 
 impl Pair {
-    fn new(weighing: &'static Weighing, queue_bytes_max: usize) -> Self {
+    fn new(placement: &'static Placement, queue_bytes_max: usize) -> Self {
         let socket = TcpSocket::new_v4().unwrap();
         socket.set_recv_buffer_size(128 << 10).unwrap();
         socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
@@ -74,7 +74,7 @@ impl Pair {
         let mailbox = Mailbox::new(move |event| drop(post.send(event)));
         let sender = RuntimeThread::start("sender").unwrap();
         let mut links = Links::new(handshake("us"), mailbox, queue_bytes_max, Some(sender));
-        links.weighing = weighing;
+        links.placement = placement;
         links.connect_to([("peer".into(), listener.local_addr().unwrap().to_string())].into());
         Self { links, events, listener, sent: Vec::new() }
     }
@@ -83,8 +83,8 @@ impl Pair {
         let accept = async |purpose| {
             let (peer, (mut socket, _)) =
                 (handshake("peer"), self.listener.accept().await.unwrap());
-            assert_eq!(peer.purpose_of(&mut socket).await.unwrap(), purpose);
-            peer.greet(socket).await.unwrap().0
+            assert_eq!(peer.read_purpose(&mut socket).await.unwrap(), purpose);
+            peer.accept(socket).await.unwrap().0
         };
         let control = soon(accept(Purpose::Control)).await;
         let bulk = soon(accept(Purpose::Bulk)).await;
@@ -118,7 +118,7 @@ impl Pair {
     }
 
     fn queued(&self) -> usize {
-        let queue = self.links.by_name["peer"].lanes[1].queue.lock();
+        let queue = self.links.by_name["peer"].lanes.bulk.queue.lock();
         queue.as_ref().map_or(0, |queue| queue.messages.len())
     }
 
@@ -131,7 +131,7 @@ impl Pair {
         .await;
     }
 
-    /// Leaves the pump on the sender's thread, in the middle of a write.
+    /// Leaves the writer on the sender's thread, in the middle of a write.
     async fn flood_from_afar(&mut self) {
         self.send(1, 1);
         self.until(Self::is_away).await;
@@ -173,7 +173,7 @@ impl Peer {
 #[tokio::test]
 async fn a_connection_moves_away_while_it_is_heavy_and_back_when_it_is_light() {
     // Rates so low that large messages exceed them on any machine.
-    const LOW: Weighing = Weighing { light: 0.0..2e4, heavy: 1e4..f64::INFINITY, ..WEIGHING };
+    const LOW: Placement = Placement { light: 0.0..2e4, heavy: 1e4..f64::INFINITY, ..PLACEMENT };
     let mut pair = Pair::new(&LOW, usize::MAX);
     let mut peer = pair.accept().await;
     for (bytes, away) in [(LARGE_BYTES, true), (1, false)].repeat(3) {
@@ -265,14 +265,14 @@ async fn a_removed_member_leaves_nothing_on_the_senders_thread() {
     peer.read_to_end(&pair).await;
 }
 
-/// Only the first message in a queue calls the pump, so a lost call would silence the lane.
+/// Only the first message in a queue calls the writer, so a lost call would silence the lane.
 #[tokio::test]
-async fn the_pump_of_an_old_connection_passes_on_a_call_for_the_new_one() {
+async fn the_writer_of_an_old_connection_passes_on_a_call_for_the_new_one() {
     let peer = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let stream = TcpStream::connect(peer.local_addr().unwrap()).await.unwrap();
     let lane = Arc::<Lane>::default();
     *lane.queue.lock() = Some(Queue::default());
-    let old = Pump { lane: lane.clone(), connection: 0, stream: Stream::Left(stream) };
+    let old = ConnectionWriter { lane: lane.clone(), connection: 0, stream: Stream::Left(stream) };
     let (mut old, mut context) = (pin!(old.run(None)), Context::from_waker(Waker::noop()));
     assert!(old.as_mut().poll(&mut context).is_pending());
 

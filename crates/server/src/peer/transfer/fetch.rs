@@ -88,7 +88,8 @@ impl Transfer {
             let written = self.on_disk(move |_| file.write(&bytes).map(|()| file));
             let next = self.receive_piece(wire, &mut left_bytes).await;
             // The write is awaited even after an error: an abandoned one would still hold the file.
-            (file, piece) = (wire.busy(written).await?, next?);
+            file = wire.busy(written).await?;
+            piece = next?;
 
             let mut progress = self.progress.lock();
             progress.received_bytes += len;
@@ -99,7 +100,7 @@ impl Transfer {
         wire.busy(self.on_disk(move |_| file.finish())).await
     }
 
-    /// `None` once the file is complete.
+    /// Returns the next piece of a file, or `None` once the file is complete.
     async fn receive_piece(
         &self,
         wire: &mut Wire<impl AsyncRead + AsyncWrite + Unpin>,

@@ -1,18 +1,19 @@
-//! Copies a peer's state to a node that the log can no longer help.
+//! State transfer: copies the state of one member, the *donor*, to a member that needs entries
+//! which are no longer in any log.
 //!
-//! The node in need pulls, from any peer, over a connection of its own. It spools the live log
-//! meanwhile, so one checkpoint is enough however long the copy takes.
+//! The receiver pulls a checkpoint from any peer, over a connection of its own. It stores the new
+//! log entries meanwhile, so one checkpoint is enough however long the copy takes.
 //!
-//! - On the receiver, [`Transfer::fetch`] gives a [`StagedCheckpoint`](tidemark_store::StagedCheckpoint) checkpoint
-//!   for [`Applier::install`](crate::workers::apply::Applier::install). After an error, try again: what
-//!   arrived is kept, also across a restart, as long as the donor is the same. So turn to
+//! - On the receiver, [`Transfer::fetch`] returns a checkpoint for
+//!   [`Applier::install`](crate::workers::apply::Applier::install). Only one fetch may run at a
+//!   time, and its future may be dropped. After an error, the files that have arrived are kept,
+//!   even across a restart, as long as the donor stays the same. So the receiver should turn to
 //!   another peer only if that one declines or stays away.
-//!   Run one fetch at a time. Dropping the future is safe.
-//! - On the donor, hand the connection to [`Transfer::serve`]. If one of its own files is rotten,
-//!   its applier reports `Damaged`.
-//! - On every node, spawn [`Transfer::expire`].
+//! - On the donor, [`Transfer::serve`] takes the connection. If one of the donor's own files is
+//!   corrupted, its applier reports that.
+//! - Every node runs [`Transfer::expire`].
 //!
-//! Both ends are paced, hold two pieces in memory, and keep their disk work off the runtime.
+//! Both ends are throttled, hold two pieces in memory, and do their disk work on blocking threads.
 
 mod fetch;
 mod serve;
@@ -34,7 +35,7 @@ use crate::workers::throttle::IoThrottle;
 /// How many peers a donor serves at once, and how many checkpoints it keeps for them.
 const RECEIVERS_MAX: usize = 4;
 
-/// The patience of both ends.
+/// The timeouts of both ends.
 #[derive(Clone, Copy, Debug)]
 pub struct TransferConfig {
     /// How long a donor waits to have applied the index asked for, before it declines.
@@ -116,13 +117,13 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    /// Starts nothing.
+    /// Creates both ends. No work starts until one of the methods is called.
     pub fn new(store: Arc<Store>, throttle: Arc<IoThrottle>, config: TransferConfig) -> Self {
         let (receivers, last_fetch) = (Semaphore::new(RECEIVERS_MAX), Mutex::new(Instant::now()));
         Self { store, throttle, config, receivers, progress: Mutex::default(), last_fetch }
     }
 
-    /// The counters.
+    /// Returns the progress of the current fetch, and the totals so far.
     pub fn progress(&self) -> TransferProgress {
         *self.progress.lock()
     }
@@ -131,8 +132,8 @@ impl Transfer {
     pub async fn expire(&self) {
         let expiry = self.config.expiry;
         loop {
-            let patience = if self.store.is_short_of_space() { expiry / 10 } else { expiry };
-            let fetch_is_stale = self.last_fetch.lock().elapsed() > patience;
+            let max_age = if self.store.is_short_of_space() { expiry / 10 } else { expiry };
+            let fetch_is_stale = self.last_fetch.lock().elapsed() > max_age;
             let expired = self.on_disk(move |store| {
                 store.expire_checkpoints(expiry, RECEIVERS_MAX)?;
                 if fetch_is_stale && store.unfinished_transfer().is_some() {

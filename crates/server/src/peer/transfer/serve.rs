@@ -38,7 +38,7 @@ impl Transfer {
             return Err(TransferError::Protocol("a short request"));
         };
         let (at_least, resume) = (Index(u64::from_le_bytes(at_least)), u64::from_le_bytes(resume));
-        let Ok(_seat) = self.receivers.try_acquire() else {
+        let Ok(_slot) = self.receivers.try_acquire() else {
             return Err(TransferError::Declined("it is serving others".into()));
         };
 

@@ -10,7 +10,7 @@
 //! ```
 //!
 //! The donor may send `Decline(reason)` in place of any frame. An end that is busy with its disk
-//! sends `Wait`, so that a long flush is not taken for death. The other end hears that while it
+//! sends `Wait`, so that a long sync is not taken for a crash. The other end hears that while it
 //! sends too, since a busy peer does not read. Frames need no checksum: the listing has its own,
 //! and holds one for each file.
 
@@ -56,6 +56,7 @@ impl Kind {
     }
 }
 
+/// One end of a transfer's connection. Every operation fails if the peer stays silent for too long.
 pub(super) struct Wire<S> {
     reader: Reader<S>,
     writer: WriteHalf<S>,
@@ -80,7 +81,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
         for _ in 0..WAITS_MAX {
             tokio::select! {
                 biased;
-                // First, or those of a long transfer would pile up and look like one long stall.
+                // This comes first, or the `Wait`s of a long transfer would pile up and look like
+                // one long stall.
                 () = self.reader.skip_wait() => {}
                 sent = &mut sent => {
                     self.last_sent = Instant::now();
@@ -109,7 +111,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
     }
 
     /// Runs `work` to its end, telling the peer now and then that this end is alive. The time
-    /// counts from the last frame, since many short flushes are as silent as a long one.
+    /// counts from the last frame, since many short syncs are as silent as a long one.
     pub async fn busy<T>(&mut self, work: impl Future<Output = T>) -> T {
         let (mut work, gap) = (pin!(work), self.silence_max / 4);
         // A broken connection is for its next use to report. The work may need it no more.
@@ -130,7 +132,7 @@ struct Reader<S> {
 }
 
 impl<S: AsyncRead> Reader<S> {
-    /// Cancelling it loses nothing.
+    /// Waits for the next frame's header, without consuming it. Cancelling this loses nothing.
     async fn peek(&mut self) -> io::Result<Header> {
         while self.header_bytes < self.header.len() {
             match self.stream.read(&mut self.header[self.header_bytes..]).await? {

@@ -1,13 +1,18 @@
-//! The thread that applies committed entries to the state.
+//! The thread that applies committed entries to the state, and takes its snapshots.
 //!
-//! No method of [`Applier`] but [`stop`](Applier::stop) blocks, and its queue is bounded: when
-//! applying lags, queued entries are dropped, and read back from the log when their turn comes.
-//! Replay after a restart is that same path.
+//! A *snapshot* makes the state durable up to the applied index, so that the log before it can be
+//! truncated. A *checkpoint* is a snapshot whose files are being copied to another node.
 //!
-//! The caller's duties:
-//! - Name an index in [`Applier::apply`] only when it is committed, and the log has carried out
-//!   any cut at or below it. Until then a read could return the entry that was replaced.
-//! - Let the barrier open or shut before stopping the applier: the last flush passes through it.
+//! No method of [`Applier`] but [`stop`](Applier::stop) blocks, and its queue is bounded. When
+//! applying lags, queued entries are dropped, and are read back from the log when their turn comes.
+//! Replay after a restart takes that same path.
+//!
+//! The caller has two duties:
+//! - It may pass an index to [`Applier::apply`] only when that is committed, and the log has
+//!   carried out any truncation at or below it. Until then a read could return the entry that was
+//!   replaced.
+//! - It must open or shut the snapshot barrier before it stops the applier, which takes a last
+//!   snapshot.
 
 #[cfg(test)]
 mod tests;
@@ -30,10 +35,10 @@ use crate::workers::throttle::IoThrottle;
 /// The applier's bounds.
 #[derive(Clone, Copy, Debug)]
 pub struct ApplyConfig {
-    /// Entries that wait in memory.
+    /// The most memory that entries may take while they wait to be applied.
     pub queue_bytes_max: usize,
-    /// A flush starts once this much log has been applied since the last, unless RocksDB has
-    /// started one by then. The log can be trimmed only as far as the state is flushed.
+    /// A snapshot starts once this much log has been applied since the last one, unless RocksDB has
+    /// flushed a memtable by then.
     pub snapshot_after_bytes: usize,
 }
 
@@ -43,31 +48,32 @@ impl Default for ApplyConfig {
     }
 }
 
-/// News from the applier, on its thread, in the order in which things happened.
+/// What the applier reports. Reports are made on its thread, in the order in which things happened.
 #[derive(Clone, Debug)]
 pub enum Report {
-    /// Every view taken from now on shows this.
+    /// The state has reached this point, and every view taken from now on shows it.
     Applied(Progress),
     /// The hash at a milestone, for replicas to compare. It comes before the `Applied` that
     /// covers it.
     Hash(Progress),
     /// The state is durable up to here.
     SnapshotSaved(Position),
-    /// The store's pressure has changed by a step, or has returned to 0.
+    /// The store's write pressure, which rises as compaction falls behind, has changed noticeably
+    /// or has returned to 0.
     Pressure(f32),
     /// The log cannot give the next entry. Applying goes on after an install, and until then
     /// this is repeated every second.
     Blocked {
         /// The index that a checkpoint must reach to get past the gap.
         need: Index,
-        /// Whether the entries up to there are unreadable, rather than trimmed.
+        /// Whether the entries up to there are corrupted. If not, they have been truncated.
         is_corrupted: bool,
     },
-    /// A checkpoint is the state, and is durable. `Applied` follows.
+    /// A peer's checkpoint has replaced the state, and is durable. `Applied` follows.
     Installed {
-        /// What it has applied.
+        /// The last entry that the checkpoint contains.
         position: Position,
-        /// The latest membership entry among that.
+        /// The latest membership entry that it contains.
         membership: Option<Membership>,
     },
     /// A checkpoint was dropped, because the state is already further on, or for the
@@ -87,8 +93,9 @@ enum Command {
 
 #[derive(Default)]
 struct Queue {
+    /// The highest index that is known to be committed.
     through: Index,
-    /// In ascending order, perhaps with gaps.
+    /// Committed entries in ascending order, perhaps with gaps.
     entries: VecDeque<Entry>,
     bytes: usize,
     commands: VecDeque<Command>,
@@ -110,7 +117,7 @@ struct SharedQueue {
     changed: Condvar,
 }
 
-/// The handle on the apply thread. Dropping it is [`stop`](Self::stop).
+/// The handle on the apply thread. Dropping it has the same effect as [`stop`](Self::stop).
 pub struct Applier {
     shared: Arc<SharedQueue>,
     queue_bytes_max: usize,
@@ -141,14 +148,15 @@ impl Applier {
             queue.through = queue.through.max(through);
             queue.bytes += entries.iter().map(memory_bytes).sum::<usize>();
             queue.entries.extend(entries);
-            // The oldest go, since they are the surest to be written.
+            // The oldest are dropped, since they are the most likely to be readable from the log.
             while queue.bytes > self.queue_bytes_max {
                 queue.pop_if(|_| true);
             }
         });
     }
 
-    /// Starts a flush of what is applied. [`Report::SnapshotSaved`] follows if that is anything new.
+    /// Starts a snapshot. [`Report::SnapshotSaved`] follows if anything was applied since the last
+    /// one.
     pub fn snapshot(&self) {
         self.post(|queue| {
             if !matches!(queue.commands.back(), Some(Command::Snapshot)) {
@@ -163,7 +171,8 @@ impl Applier {
         self.post(|queue| queue.commands.push_back(Command::Install(staged)));
     }
 
-    /// Flushes what is applied, leaves the rest to the next start, and waits for the thread.
+    /// Takes a snapshot of what is applied, leaves the rest to the next start, and waits for the
+    /// thread.
     pub fn stop(self) {}
 
     fn post(&self, change: impl FnOnce(&mut Queue)) {

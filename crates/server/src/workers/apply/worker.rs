@@ -1,4 +1,5 @@
-//! The apply thread's loop.
+//! The loop of the apply thread. Each step does the most urgent of four kinds of work: a command, a
+//! poll of the store, entries from the queue, or entries that must be read from the log.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
@@ -13,9 +14,9 @@ use tidemark_store::{StagedCheckpoint, Store, StoreError, StoreStats};
 use super::{ApplyConfig, Command, Report, SharedQueue, memory_bytes};
 use crate::workers::throttle::IoThrottle;
 
-/// One write to RocksDB. Larger ones are no faster, and keep reads waiting for longer.
+/// The size of one write to RocksDB. Larger ones are no faster, and keep reads waiting for longer.
 const BATCH_BYTES_MAX: usize = 1 << 20;
-/// Entries without a payload weigh nothing in a read of the log.
+/// A read of the log is bounded by count too, because entries without a payload add no bytes.
 const BATCH_ENTRIES_MAX: u64 = 8192;
 /// How often the store is polled while it has work, and while it has none.
 const POLL_BUSY: Duration = Duration::from_millis(10);
@@ -23,8 +24,10 @@ const POLL_IDLE: Duration = Duration::from_millis(250);
 /// When to look again for an entry that is not written yet, and for one that is gone.
 const RETRY_UNWRITTEN: Duration = Duration::from_millis(1);
 const RETRY_BLOCKED: Duration = Duration::from_secs(1);
-/// On a disk that is short of room, flushes come this often: only a flush lets space be freed.
+/// While disk space is short, snapshots are taken this often, because space is freed only after
+/// one.
 const LOW_SPACE_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(1);
+/// The smallest change of the store's write pressure that is reported.
 const PRESSURE_STEP: f32 = 0.02;
 
 enum Work {
@@ -41,13 +44,14 @@ pub(super) struct Worker<R> {
     throttle: Arc<IoThrottle>,
     config: ApplyConfig,
     report: R,
+    /// These two let the watchdog notice a step, or a snapshot, that hangs.
     step_lane: Lane,
     snapshot_lane: Lane,
     applied: Index,
-    /// What was last reported.
+    /// The store's statistics as of the last poll, with the pressure that was last reported.
     stats: StoreStats,
     bytes_since_snapshot: usize,
-    /// The index that the last flush which we started will reach.
+    /// The index that the last snapshot started by this thread will reach.
     snapshot_target: Index,
     snapshot_began: Instant,
     poll_at: Instant,
@@ -96,7 +100,7 @@ impl<R: FnMut(Report)> Worker<R> {
         }
     }
 
-    /// Returns whether to go on.
+    /// Does one piece of work, and returns whether the thread should continue.
     fn step(&mut self) -> bool {
         let work = self.next_work();
         let stop = matches!(work, Work::Command(Command::Stop));
@@ -123,6 +127,7 @@ impl<R: FnMut(Report)> Worker<R> {
         !stop
     }
 
+    /// Waits until there is work, and returns the most urgent.
     fn next_work(&mut self) -> Work {
         let mut queue = self.shared.queue.lock();
         loop {
@@ -163,6 +168,7 @@ impl<R: FnMut(Report)> Worker<R> {
         }
     }
 
+    /// Applies entries that are not in the queue, by reading them from the log.
     fn read(&mut self, through: Index) -> Result<(), StoreError> {
         let through = through.min(self.applied + BATCH_ENTRIES_MAX);
         let wait = match self.log.entries(self.applied + 1, through, BATCH_BYTES_MAX) {
@@ -173,8 +179,8 @@ impl<R: FnMut(Report)> Worker<R> {
                 return self.apply(&entries);
             }
             Err(Error::NotThere { .. }) => RETRY_UNWRITTEN,
-            Err(Error::PrefixTruncated { base, .. }) => self.block(base.index, false),
-            Err(Error::Damaged { through, .. }) => self.block(through, true),
+            Err(Error::PrefixTruncated { base, .. }) => self.report_blocked(base.index, false),
+            Err(Error::Damaged { through, .. }) => self.report_blocked(through, true),
             Err(error) => {
                 tracing::warn!(%error, "cannot read the log to apply it; trying again");
                 RETRY_BLOCKED
@@ -184,7 +190,7 @@ impl<R: FnMut(Report)> Worker<R> {
         Ok(())
     }
 
-    fn block(&mut self, need: Index, is_corrupted: bool) -> Duration {
+    fn report_blocked(&mut self, need: Index, is_corrupted: bool) -> Duration {
         (self.report)(Report::Blocked { need, is_corrupted });
         RETRY_BLOCKED
     }
@@ -210,8 +216,8 @@ impl<R: FnMut(Report)> Worker<R> {
         self.snapshot_target > self.stats.snapshot.index
     }
 
-    /// A flush copies the values that are in no sealed segment yet, so it waits a little for a
-    /// moment when those are few.
+    /// A snapshot has to copy the values that are in no sealed segment yet, so it waits a little
+    /// for a moment when those are few.
     fn is_snapshot_due(&self) -> bool {
         if self.store.is_short_of_space() {
             if !self.store.has_space_for(self.stats.snapshot_space_bytes) {
@@ -257,7 +263,7 @@ impl<R: FnMut(Report)> Worker<R> {
         self.throttle.charge(stats.compacted_bytes.saturating_sub(before.compacted_bytes));
         self.stats = stats;
 
-        // One at a time: a slow disk is not helped by a queue of small flushes.
+        // Only one snapshot runs at a time. A slow disk is not helped by a queue of small ones.
         if self.is_snapshot_due() && !self.is_snapshot_running() {
             self.start_snapshot()?;
         }
@@ -269,7 +275,8 @@ impl<R: FnMut(Report)> Worker<R> {
     fn install(&mut self, staged: StagedCheckpoint) -> Result<(), StoreError> {
         let installed = self.store.install(staged);
         if !matches!(installed, Ok(true)) {
-            // Also after a failure: no other fetch begins until this one is known to be over.
+            // This is reported after a failure too, because no other fetch begins until this one
+            // has ended.
             (self.report)(Report::NotInstalled);
             return installed.map(drop);
         }

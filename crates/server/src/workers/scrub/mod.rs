@@ -1,9 +1,9 @@
-//! Reads the sealed log and the state, slowly and for ever, to find rot while peers still have
-//! good copies.
+//! Rereads the sealed log and the state, slowly and for ever, to find corruption while other
+//! members still have good copies.
 //!
-//! Each has a rate of its own, so that neither a pass over terabytes of state nor one over a log that
-//! keeps growing puts off the other. Rot in the log goes to the callback. Rot in the state is recorded by the store, and comes
-//! out of the applier as `Damaged`, just as if a read had found it.
+//! The log and the state each have a rate of their own, so that a long pass over one never delays
+//! the other. Corruption in the log is reported to a callback. Corruption in the state is recorded
+//! by the store, and the applier reports it just as if a client's read had found it.
 
 #[cfg(test)]
 mod tests;
@@ -18,18 +18,18 @@ use tidemark_task::{BackgroundTask, TaskQueue};
 
 use crate::workers::throttle::IoThrottle;
 
-/// What opening a file counts as.
+/// Every step counts as at least this many bytes, which covers the cost of opening a file.
 const STEP_BYTES_MIN: usize = 4 << 10;
-/// A step that had to wait, for the other's or for the disk, makes up for this much.
+/// If a step ran late, the following steps may make up for this much of the delay.
 const CREDIT_MAX: Duration = Duration::from_millis(100);
 
 /// How hard the scrub works.
 #[derive(Clone, Copy, Debug)]
 pub struct ScrubConfig {
-    /// The state's rate, if the shared budget allows it. A server's is `--scrub-rate`. The log, which
-    /// is small and soon trimmed, is read beside it at half of that.
+    /// The rate at which the state is read, if the throttle allows it. This is `--scrub-rate`. The
+    /// log, which is small and soon truncated, is read at half of that rate.
     pub bytes_per_sec: u64,
-    /// The rest before the first pass, and after each.
+    /// The pause before the first pass, and after each.
     pub rest: Duration,
 }
 
@@ -45,7 +45,7 @@ enum Part {
     State,
 }
 
-/// When each part's next step is due. Time is an argument.
+/// Decides when the next step over each part is due. It takes the time as an argument.
 struct Schedule {
     config: ScrubConfig,
     due: [Instant; 2],
@@ -61,7 +61,7 @@ impl Schedule {
         if log <= state { (Part::Log, log) } else { (Part::State, state) }
     }
 
-    /// A step has `read` so much, or has ended its pass.
+    /// Schedules a part's next step, after one that has `read` so many bytes or has ended its pass.
     fn advance(&mut self, part: Part, read: Option<usize>, now: Instant) {
         let rate = self.config.bytes_per_sec.max(1) as f64;
         let rate = if part == Part::Log { rate / 2.0 } else { rate };
@@ -79,8 +79,8 @@ pub struct Scrubber {
 }
 
 impl Scrubber {
-    /// Starts the thread. It calls `on_log_corruption` with the last index of each unreadable stretch of
-    /// the log, in every pass until that stretch is trimmed.
+    /// Starts the thread. It calls `on_log_corruption` with the last index of each unreadable range
+    /// of the log, in every pass until that range is truncated.
     pub fn start(
         store: Arc<Store>,
         log: Reader,
@@ -95,6 +95,7 @@ impl Scrubber {
     }
 }
 
+/// The positions of the current passes over the log and over the state.
 struct Passes<F> {
     store: Arc<Store>,
     log: Reader,

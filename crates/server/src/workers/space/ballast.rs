@@ -27,7 +27,7 @@ impl Ballast {
         fs::metadata(&self.path).map_or(0, |file| file.len().min(file.blocks() * 512))
     }
 
-    /// How much it lacks of `wanted_bytes`.
+    /// Returns how many bytes it is short of `wanted_bytes`.
     pub fn missing_bytes(&self, wanted_bytes: u64) -> u64 {
         if self.is_supported { wanted_bytes.saturating_sub(self.bytes()) } else { 0 }
     }

@@ -1,4 +1,4 @@
-//! How much of a disk is kept free, and which [`Space`] an amount of free space is.
+//! Decides how much of a disk is kept free, and classifies an amount of free space as a [`Space`].
 
 use tidemark_replica::Space;
 
@@ -37,11 +37,11 @@ impl Budget {
         self.ballast_bytes
     }
 
-    /// Judges `free_bytes`, which must not count space that was released from the ballast.
+    /// Classifies `free_bytes`, which must not count space that was released from the ballast.
     ///
-    /// It takes a margin to get better than `before`, so that the alarm does not flicker as segments
-    /// are written and freed.
-    pub fn judge(self, free_bytes: u64, before: Space) -> Space {
+    /// The level improves on `before` only once it is passed by a margin, so that the alarm does
+    /// not flicker as segments are written and freed.
+    pub fn classify(self, free_bytes: u64, before: Space) -> Space {
         let margin_bytes = self.base_bytes / if before == Space::Low { 2 } else { 8 };
         let with_margin = self.level(free_bytes.saturating_sub(margin_bytes));
         self.level(free_bytes).max(with_margin.min(before))
@@ -87,7 +87,7 @@ mod tests {
             (110, Space::Tight),
             (190, Space::Ample),
         ] {
-            space = budget.judge(free_bytes, space);
+            space = budget.classify(free_bytes, space);
             assert_eq!(space, expected, "with {free_bytes} bytes free");
         }
     }

@@ -132,16 +132,17 @@ struct Worker {
     room_found: Mailbox<()>,
     started: Instant,
     reclaim_at: Instant,
+    /// The store is told that space is short until this time.
     short_until: Instant,
 }
 
 impl Worker {
-    /// Returns how long to pause.
+    /// Measures the disk, acts on the result, and returns how long to pause before the next step.
     fn step(&mut self, monitor: &SpaceMonitor) -> Duration {
         self.measure(monitor);
         let reading = monitor.latest();
         if monitor.is_exhausted() {
-            self.seek_room_to_restart(reading);
+            self.check_room_to_restart(reading);
         }
         if Instant::now() >= self.reclaim_at {
             self.reclaim_at = Instant::now() + RECLAIM_INTERVAL;
@@ -165,7 +166,7 @@ impl Worker {
 
         let missing_bytes = self.ballast.missing_bytes(budget.ballast_bytes());
         let before = monitor.latest().space;
-        let space = budget.judge(free_bytes.saturating_sub(missing_bytes), before);
+        let space = budget.classify(free_bytes.saturating_sub(missing_bytes), before);
         if space < Space::Critical && missing_bytes > 0 {
             self.ballast.fill(budget.ballast_bytes());
         }
@@ -187,7 +188,7 @@ impl Worker {
         *monitor.latest.lock() = reading;
         if space != before {
             self.log.upgrade().inspect(|log| log.set_short_of_space(space != Space::Ample));
-            announce(reading, before, was_short);
+            log_change(reading, before, was_short);
         }
     }
 
@@ -200,8 +201,9 @@ impl Worker {
         [self.config.log_dir(), self.config.state_dir()].into_iter().filter_map(measure).min()
     }
 
-    /// `statvfs` knows nothing of quotas or of file descriptors, so this also tries a write.
-    fn seek_room_to_restart(&self, reading: Reading) {
+    /// Tells the driver if an exhausted node could restart now. `statvfs` knows nothing of quotas
+    /// or of file descriptors, so this also tries a write.
+    fn check_room_to_restart(&self, reading: Reading) {
         let tried = if reading.free_bytes < WORKING_BYTES {
             Err(io::ErrorKind::StorageFull.into())
         } else {
@@ -230,7 +232,11 @@ fn try_write(dir: &Path) -> io::Result<()> {
     written
 }
 
-fn announce(Reading { space, free_bytes, reserve_bytes }: Reading, before: Space, was_short: bool) {
+fn log_change(
+    Reading { space, free_bytes, reserve_bytes }: Reading,
+    before: Space,
+    was_short: bool,
+) {
     match (before.has_room_for_puts(), space.has_room_for_puts()) {
         (true, false) => tracing::error!(
             free_bytes,
