@@ -1,56 +1,104 @@
-//! The operator's requests: creating the cluster, and changes of membership and of leader.
+//! The operator's requests: creating the cluster, and changing its members or its leader.
 
-use tidemark_replica::{Change, ChangeError, DiskId};
+use tidemark_log::Position;
+use tidemark_replica::{Change, ChangeError, DiskId, Membership, Replica};
 
-use super::{Call, Core, Origin, Reply};
+use crate::call::{Answer, Call, Origin, Reply};
 use crate::failure::Failure;
 
-impl<T> Core<T> {
-    pub(super) fn init(&mut self, cluster_id: u64, client: T) {
-        let answer = match self.replica.request_init(cluster_id) {
-            Ok(()) => Ok(Reply::Members(self.replica.identity().membership.clone())),
-            Err(error) if error.is_final() => Err(Failure::Rejected(error.to_string())),
-            Err(error) => Err(Failure::Unavailable(error.to_string())),
+/// Asks the replica to create a cluster. The client repeats the call while it is unavailable.
+pub(crate) fn init(replica: &mut Replica, cluster_id: u64) -> Answer {
+    match replica.request_init(cluster_id) {
+        Ok(()) => Ok(Reply::Members(replica.identity().membership.clone())),
+        Err(error) if error.is_final() => Err(Failure::Rejected(error.to_string())),
+        Err(error) => Err(Failure::Unavailable(error.to_string())),
+    }
+}
+
+/// What became of a request to change the membership.
+pub(crate) enum ChangeOutcome {
+    /// The reply holds once the entry at this position commits.
+    Proposed(Position, Reply),
+    /// The leader cannot take a change yet, so the call should wait.
+    Busy,
+    Failed(Failure),
+}
+
+pub(crate) fn change_membership(leader: &mut Replica, change: Change) -> ChangeOutcome {
+    match leader.change_membership(change) {
+        Ok(next) => ChangeOutcome::Proposed(next.position, Reply::Members(next)),
+        Err(ChangeError::Busy) => ChangeOutcome::Busy,
+        Err(ChangeError::NotFound) => ChangeOutcome::Failed(Failure::NoSuchMember),
+        Err(error) => ChangeOutcome::Failed(Failure::Rejected(error.to_string())),
+    }
+}
+
+/// Begins a transfer of leadership to the member with this public id.
+pub(crate) fn move_leader(leader: &mut Replica, successor: DiskId) -> Result<(), Failure> {
+    let members = &leader.identity().membership.members;
+    if !members.iter().any(|member| member.public_id() == successor) {
+        return Err(Failure::NoSuchMember);
+    }
+    if is_led_by(leader, successor) || leader.hand_over(Some(successor)) {
+        return Ok(());
+    }
+    Err(Failure::Rejected("that member is a learner, is silent, or has not caught up".to_owned()))
+}
+
+/// Whether the member with this public id is the leader.
+pub(crate) fn is_led_by(replica: &Replica, member: DiskId) -> bool {
+    replica.leader().is_some_and(|leader| leader.public_id() == member)
+}
+
+/// The calls that wait for leadership to reach the member that each of them named.
+pub(crate) struct LeaderTransfers<T> {
+    waiting: Vec<(DiskId, Call<T>)>,
+}
+
+impl<T> LeaderTransfers<T> {
+    pub fn new() -> Self {
+        Self { waiting: Vec::new() }
+    }
+
+    pub fn push(&mut self, successor: DiskId, call: Call<T>) {
+        self.waiting.push((successor, call));
+    }
+
+    /// Removes the calls whose member now leads or whose time is up, and returns their answers.
+    pub fn take_ended(
+        &mut self,
+        is_leader: impl Fn(DiskId) -> bool,
+        membership: &Membership,
+        now: u64,
+    ) -> Vec<(Origin<T>, Answer)> {
+        let has_ended = |(successor, call): &mut (DiskId, Call<T>)| {
+            is_leader(*successor) || call.is_expired(now)
         };
-        self.answer(Origin::Client(client), answer);
-    }
-
-    pub(super) fn change_membership(&mut self, change: Change, call: Call<T>) {
-        match self.replica.change_membership(change) {
-            Ok(next) => self.await_commit(next.position, call, Reply::Members(next)),
-            Err(ChangeError::Busy) => self.put_off(call),
-            Err(ChangeError::NotFound) => self.answer(call.origin, Err(Failure::NoSuchMember)),
-            Err(error) => self.answer(call.origin, Err(Failure::Rejected(error.to_string()))),
-        }
-    }
-
-    pub(super) fn move_leader(&mut self, successor: DiskId, call: Call<T>) {
-        let members = &self.replica.identity().membership.members;
-        if !members.iter().any(|member| member.public_id() == successor) {
-            self.answer(call.origin, Err(Failure::NoSuchMember));
-        } else if self.is_led_by(successor) || self.replica.hand_over(Some(successor)) {
-            self.moves.push((successor, call));
-        } else {
-            let why = "that member is a learner, is silent, or has not caught up".to_owned();
-            self.answer(call.origin, Err(Failure::Rejected(why)));
-        }
-    }
-
-    pub(super) fn poll_moves(&mut self) {
-        for (successor, call) in std::mem::take(&mut self.moves) {
-            if self.is_led_by(successor) {
-                let members = Reply::Members(self.replica.identity().membership.clone());
-                self.answer(call.origin, Ok(members));
-            } else if self.now >= call.deadline {
-                let why = "that member did not become the leader in time".to_owned();
-                self.answer(call.origin, Err(Failure::OutcomeUnknown(why)));
-            } else {
-                self.moves.push((successor, call));
+        let answer = |(successor, call): (DiskId, Call<T>)| {
+            if is_leader(successor) {
+                return (call.origin, Ok(Reply::Members(membership.clone())));
             }
-        }
+            let why = "that member did not become the leader in time".to_owned();
+            (call.origin, Err(Failure::OutcomeUnknown(why)))
+        };
+        self.waiting.extract_if(.., has_ended).map(answer).collect()
     }
+}
 
-    fn is_led_by(&self, member: DiskId) -> bool {
-        self.replica.leader().is_some_and(|leader| leader.public_id() == member)
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{DEADLINE, write};
+
+    #[test]
+    fn a_transfer_succeeds_when_its_member_leads_and_is_unknown_after_its_deadline() {
+        let (mut transfers, membership) = (LeaderTransfers::new(), Membership::default());
+        transfers.push(DiskId(1), write(1));
+        transfers.push(DiskId(2), write(2));
+        assert!(transfers.take_ended(|_| false, &membership, DEADLINE - 1).is_empty());
+        let ended = transfers.take_ended(|member| member == DiskId(2), &membership, 0);
+        assert!(matches!(ended[..], [(Origin::Client(2), Ok(Reply::Members(_)))]));
+        let ended = transfers.take_ended(|_| false, &membership, DEADLINE);
+        assert!(matches!(ended[..], [(Origin::Client(1), Err(Failure::OutcomeUnknown(_)))]));
     }
 }

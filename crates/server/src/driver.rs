@@ -1,16 +1,18 @@
-//! The one thread that runs the core and the replica, with the sockets to the other members.
+//! The server's host for the core: one thread, which also serves the sockets to the other members.
 //!
-//! It never waits for the disk. It takes every event that is waiting, polls once, and hands each
-//! output to the thread that does it, so batches grow with the load and no timer is involved.
+//! In each round the driver passes every waiting event to the core, polls the core once, and hands
+//! each output to the thread that carries it out. It never waits for the disk. What to do about an
+//! event is the core's decision; the driver adds only timing, metrics and the check of certificates.
 
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidemark_core::watchdog::Watchdog;
-use tidemark_core::{Core, Output};
-use tidemark_log::{Log, Mode, Notice, Op};
-use tidemark_replica::{Action, Stall, WatchLimit, WatchRefusal};
+use tidemark_core::{Core, Input, Output};
+use tidemark_log::{Log, Mode, Notice, Op, Ticket};
+use tidemark_replica::{Stall, WatchLimit, WatchRefusal};
+use tidemark_store::StagedCheckpoint;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
@@ -46,15 +48,18 @@ pub(crate) struct Driver {
     pub watchdog: Watchdog,
     pub space: Arc<SpaceMonitor>,
     pub metrics: Arc<Metrics>,
+    /// The applied index, for the API server.
     pub applied: watch::Sender<u64>,
     pub watch_limit: watch::Sender<Result<WatchLimit, WatchRefusal>>,
     /// Empty between rounds, and kept for its memory.
     pub outputs: Vec<Output<Caller>>,
-    /// Who waits for this node to stop leading.
-    pub retiring: Option<oneshot::Sender<()>>,
+    /// A checkpoint that has arrived, until the core says whether to install it.
+    pub fetched: Option<StagedCheckpoint>,
+    /// Dropped when the core has stepped down, which wakes whoever asked it to.
+    pub stepped_down: Option<oneshot::Sender<()>>,
 }
 
-/// Breaks with why the driver ends.
+/// Continues, or breaks with the reason why the driver ends.
 type Flow = ControlFlow<Result<Exit, NodeError>>;
 
 impl Driver {
@@ -72,7 +77,7 @@ impl Driver {
                 _ = ticks.tick() => true,
                 _ = inbox.recv_many(&mut events, EVENTS_PER_ROUND_MAX) => false,
             };
-            if let Break(ended) = self.turn(ticked, &mut events) {
+            if let Break(ended) = self.run_round(ticked, &mut events) {
                 return ended;
             }
             // Let the sockets write what this round queued, and read what has arrived.
@@ -82,18 +87,13 @@ impl Driver {
         }
     }
 
-    fn turn(&mut self, ticked: bool, events: &mut Vec<Event>) -> Flow {
+    fn run_round(&mut self, ticked: bool, events: &mut Vec<Event>) -> Flow {
         let now = Instant::now();
         for event in events.drain(..) {
             self.handle(event, now)?;
         }
         if ticked {
-            self.check_health(now);
-            self.core.tick();
-            self.links.connect_to(self.core.replica().addresses());
-            self.reporter.tick(self.core.replica());
-            let is_regrowing = self.core.replica().identity().membership.voters_min > 0;
-            self.catch_up.throttle.set_suspended(is_regrowing);
+            self.tick(now);
         }
 
         let mut outputs = std::mem::take(&mut self.outputs);
@@ -104,25 +104,130 @@ impl Driver {
         }
         self.outputs = outputs;
         self.readers.submit(now);
-
-        let replica = self.core.replica();
-        self.barrier.open_through(replica.durable_commit());
-        let limit = replica.watch_limit();
-        self.watch_limit.send_if_modified(|known| std::mem::replace(known, limit) != limit);
-        self.reporter.watch_elections(replica);
-        let succeeded = !replica.is_leader() && replica.leader().is_some();
-        drop(self.retiring.take_if(|_| succeeded));
+        self.reporter.watch_elections(self.core.replica());
         Continue(())
     }
 
-    /// Tells the replica whether the disk is doing its work, without touching the disk.
-    fn check_health(&mut self, now: Instant) {
+    fn tick(&mut self, now: Instant) {
         let stall = self.space.is_exhausted().then_some(Stall::Exhausted).or(self.watchdog.tick());
-        self.core.replica_mut().set_space(self.space.latest().space);
-        self.core.replica_mut().set_stall(stall);
+        self.core.handle(Input::Health { space: self.space.latest().space, stall });
         if stall.is_some() {
             self.readers.return_waiting(&mut self.core, now);
         }
+        self.core.handle(Input::Tick);
+        self.links.connect_to(self.core.replica().addresses());
+        self.reporter.tick(self.core.replica());
+        self.catch_up.throttle.set_suspended(self.core.is_regrowing());
+    }
+
+    fn handle(&mut self, event: Event, now: Instant) -> Flow {
+        match event {
+            Event::Call(client, operation) => {
+                let Attempt { allowance, cancellation, .. } = &client.attempt;
+                let (allowance, cancellation) = (*allowance, cancellation.clone());
+                self.core.handle(Input::Call { client, operation, allowance, cancellation });
+            }
+            Event::Peer(event) => self.handle_peer_event(event, now),
+            Event::Log(notice) => self.handle_notice(notice, now)?,
+            Event::State(report) => self.handle_report(report, now)?,
+            Event::Reader(ReaderEvent::Prefetched(since, results)) => {
+                self.metrics.stage(Stage::Evaluate, now.saturating_duration_since(since));
+                for (write, rows) in results {
+                    self.core.handle(Input::Prefetched(write, rows));
+                }
+            }
+            Event::Reader(ReaderEvent::Served(origin, answer)) => {
+                self.core.handle(Input::Served(origin, answer));
+            }
+            Event::Reader(ReaderEvent::Drafted(write, draft)) => {
+                self.core.handle(Input::Drafted(write, draft));
+            }
+            Event::CatchUp(CatchUpEvent::LogRead(from, entries)) => {
+                self.core.handle(Input::LogRead { from, entries });
+            }
+            Event::LogCorrupted(through) | Event::CatchUp(CatchUpEvent::LogCorrupted(through)) => {
+                self.metrics.corruptions.inc();
+                self.core.handle(Input::LogCorrupt(through));
+            }
+            Event::CatchUp(CatchUpEvent::Fetched(checkpoint)) => {
+                self.core.handle(Input::CheckpointFetched(checkpoint.progress().position.index));
+                self.fetched = Some(checkpoint);
+            }
+            Event::CatchUp(CatchUpEvent::FetchFailed) => self.core.handle(Input::CheckpointFailed),
+            Event::SyncWanted => self.core.handle(Input::SnapshotBlocked),
+            Event::StepDown(done) => {
+                self.stepped_down = Some(done);
+                self.core.handle(Input::StepDown);
+            }
+            Event::RoomFound => {
+                tracing::warn!("there is room again; reopening the log and the state");
+                return Break(Ok(Exit::Restart));
+            }
+            Event::Stop => return Break(Ok(Exit::Stopped)),
+        }
+        Continue(())
+    }
+
+    fn handle_peer_event(&mut self, event: PeerEvent, now: Instant) {
+        match event {
+            PeerEvent::Messages(from, messages) => {
+                for message in messages {
+                    // The membership may have changed since the message was read. The connection
+                    // sees that too, and closes.
+                    if self.roster.update(self.core.replica()).check_name(&from).is_err() {
+                        break;
+                    }
+                    self.stage_timer.received(&message, now);
+                    self.core.handle(Input::Message(&from.name, message));
+                }
+            }
+            PeerEvent::Up(name) => self.core.handle(Input::Connected(&name)),
+            PeerEvent::Down(name) => self.core.handle(Input::Disconnected(&name)),
+            PeerEvent::InboundOpened(name) => self.links.hurry(&name),
+            PeerEvent::InboundClosed(name) => self.core.handle(Input::MessagesLost(&name)),
+        }
+    }
+
+    fn handle_notice(&mut self, notice: Notice, now: Instant) -> Flow {
+        if let Notice::Failed(error) = notice {
+            return self.handle_failure(error.into());
+        }
+        if let (Notice::Synced { ticket } | Notice::Durable { ticket }, Mode::Strict)
+        | (Notice::Written { ticket }, Mode::Relaxed) = (&notice, self.log.config().mode)
+        {
+            self.stage_timer.appended(*ticket, now);
+            self.throttle_feedback.appended(*ticket, now);
+        }
+        self.core.handle(Input::Log(notice));
+        Continue(())
+    }
+
+    fn handle_report(&mut self, report: Report, now: Instant) -> Flow {
+        let input = match report {
+            Report::Applied(progress) => {
+                self.stage_timer.applied(progress.position.index, now);
+                self.applied.send_replace(progress.position.index.0);
+                Input::Applied(progress)
+            }
+            Report::Hash(progress) => Input::Hash(progress),
+            Report::SnapshotSaved(position) => Input::SnapshotSaved(position.index),
+            Report::Pressure(pressure) => Input::CompactionPressure(pressure),
+            Report::Blocked { need, is_corrupted } => {
+                Input::ApplyBlocked { need, is_corrupt: is_corrupted }
+            }
+            Report::Installed { position, membership } => {
+                Input::CheckpointInstalled { position, membership: membership.map(|it| it.payload) }
+            }
+            Report::NotInstalled => Input::CheckpointFailed,
+            Report::Damaged(error) => {
+                tracing::error!("{error}");
+                self.metrics.corruptions.inc();
+                Input::StateCorrupt
+            }
+            Report::Failed(error) => return self.handle_failure(error.into()),
+        };
+        self.core.handle(input);
+        Continue(())
     }
 
     /// Ends the node, unless the log or the state only lacks disk space or file descriptors. Then
@@ -138,159 +243,63 @@ impl Driver {
         Continue(())
     }
 
-    fn handle(&mut self, event: Event, now: Instant) -> Flow {
-        match event {
-            Event::Call(caller, job) => {
-                let Attempt { allowance, cancellation, .. } = &caller.attempt;
-                let (allowance, cancellation) = (*allowance, cancellation.clone());
-                self.core.handle_call(caller, job, allowance, cancellation);
-            }
-            Event::Peer(PeerEvent::Messages(from, messages)) => {
-                for message in messages {
-                    // The membership may have changed since the message was read. The connection
-                    // sees that too, and closes.
-                    if self.roster.update(self.core.replica()).check_name(&from).is_err() {
-                        break;
-                    }
-                    self.stage_timer.received(&message, now);
-                    self.core.handle_message(&from.name, message);
-                }
-            }
-            Event::Peer(PeerEvent::Up(name)) => self.core.handle_link_up(&name),
-            Event::Peer(PeerEvent::Down(name)) => self.core.handle_link_down(&name),
-            Event::Peer(PeerEvent::InboundOpened(name)) => self.links.hurry(&name),
-            Event::Peer(PeerEvent::InboundClosed(name)) => self.core.handle_messages_lost(&name),
-            Event::Log(Notice::Failed(error)) => self.handle_failure(error.into())?,
-            Event::Log(notice) => {
-                if let (Notice::Synced { ticket } | Notice::Durable { ticket }, Mode::Strict)
-                | (Notice::Written { ticket }, Mode::Relaxed) = (&notice, self.log.config().mode)
-                {
-                    self.stage_timer.appended(*ticket, now);
-                    self.throttle_feedback.appended(*ticket, now);
-                }
-                self.core.replica_mut().handle_notice(&notice);
-            }
-            Event::State(report) => self.handle_report(report, now)?,
-            Event::Reader(ReaderEvent::Prefetched(since, results)) => {
-                self.metrics.stage(Stage::Evaluate, now.saturating_duration_since(since));
-                for (evaluation, prefetched) in results {
-                    self.core.handle_prefetched(evaluation, prefetched);
-                }
-            }
-            Event::Reader(ReaderEvent::Served(origin, answer)) => self.core.answer(origin, answer),
-            Event::Reader(ReaderEvent::Drafted(drafting, draft)) => {
-                self.core.handle_drafted(drafting, draft);
-            }
-            Event::CatchUp(CatchUpEvent::LogRead(from, entries)) => {
-                self.core.replica_mut().handle_log_read(from, entries);
-            }
-            Event::LogCorrupted(through) | Event::CatchUp(CatchUpEvent::LogCorrupted(through)) => {
-                self.metrics.corruptions.inc();
-                self.core.replica_mut().handle_log_corruption(through);
-            }
-            Event::CatchUp(CatchUpEvent::Fetched(staged)) => {
-                if self.core.replica_mut().handle_fetched(staged.progress().position.index) {
-                    self.applier.install(staged);
-                }
-            }
-            Event::CatchUp(CatchUpEvent::FetchFailed) => {
-                self.core.replica_mut().handle_fetch_ended(false);
-            }
-            Event::SyncWanted => self.core.replica_mut().sync_log(),
-            Event::HandOver(done) => {
-                self.retiring = self.core.replica_mut().hand_over(None).then_some(done);
-            }
-            Event::RoomFound => {
-                tracing::warn!("there is room again; reopening the log and the state");
-                return Break(Ok(Exit::Restart));
-            }
-            Event::Stop => return Break(Ok(Exit::Stopped)),
-        }
-        Continue(())
-    }
-
-    fn handle_report(&mut self, report: Report, now: Instant) -> Flow {
-        let replica = self.core.replica_mut();
-        match report {
-            Report::Applied(progress) => {
-                replica.handle_applied(progress.position.index, progress.hash);
-                self.stage_timer.applied(progress.position.index, now);
-                self.applied.send_replace(progress.position.index.0);
-            }
-            Report::Hash(progress) => replica.handle_hash(progress.position.index, progress.hash),
-            Report::SnapshotSaved(position) => replica.handle_snapshot_saved(position.index),
-            Report::Pressure(pressure) => self.core.set_pressure(pressure),
-            Report::Blocked { need, is_corrupted } => {
-                if is_corrupted {
-                    replica.handle_log_corruption(need);
-                }
-                replica.handle_apply_blocked(need);
-            }
-            Report::Installed { position, membership } => {
-                replica.handle_installed(position, membership.as_ref().map(|it| &it.payload[..]));
-                replica.handle_fetch_ended(true);
-            }
-            Report::NotInstalled => replica.handle_fetch_ended(false),
-            Report::Damaged(error) => {
-                tracing::error!("{error}");
-                self.metrics.corruptions.inc();
-                replica.handle_state_damaged();
-            }
-            Report::Failed(error) => self.handle_failure(error.into())?,
-        }
-        Continue(())
-    }
-
     fn perform(&mut self, output: Output<Caller>, now: Instant) -> Flow {
         match output {
+            Output::Answer(caller, answer) => caller.answer(answer),
             Output::Send(to, message) => {
                 self.stage_timer.sent(&message, now);
                 self.links.send(&to, message);
             }
-            Output::Answer(caller, answer) => caller.answer(answer),
-            Output::Prefetch(evaluation) => self.readers.prefetch(evaluation),
-            Output::Read(read) => self.readers.serve(read),
-            Output::Draft(drafting) => self.readers.draft(drafting),
-            Output::Encode(origin, reply, reserved) => self.readers.encode(origin, reply, reserved),
-            Output::Discard(draft) => self.readers.discard(draft),
-            Output::Replica(action) => self.act(action, now)?,
-        }
-        Continue(())
-    }
 
-    fn act(&mut self, action: Action, now: Instant) -> Flow {
-        match action {
-            Action::Log { op, ticket: expected } => {
-                let last = if let Op::Append(entries) = &op {
-                    entries.last().map(|it| it.index)
-                } else {
-                    None
-                };
-                let ticket = match self.log.submit(op) {
-                    Ok(ticket) => ticket,
-                    Err(error) => return self.handle_failure(error.into()),
-                };
-                assert_eq!(ticket, expected, "only the replica may submit to the log");
-                if last.is_some() {
-                    let proposed = last.filter(|_| self.core.replica().is_leader());
-                    self.stage_timer.appending(ticket, proposed, now);
-                    self.throttle_feedback.appending(ticket, proposed, now);
-                }
-            }
-            Action::Apply { through, entries } => {
+            Output::Log { op, ticket } => self.submit(op, ticket, now)?,
+            Output::ReadLog { from, through } => self.catch_up.read_log(from, through),
+
+            Output::Apply { through, entries } => {
                 self.stage_timer.committed(through, now);
                 self.throttle_feedback.committed(through, now);
                 self.applier.apply(through, entries);
             }
-            Action::ReadLog { from, through } => self.catch_up.read_log(from, through),
-            Action::SnapshotState => self.applier.snapshot(),
-            Action::FetchState { from, disk, at_least } => {
-                let address = self.core.replica().addresses().remove(&from).unwrap_or_default();
+            Output::Snapshot => self.applier.snapshot(),
+            Output::SnapshotLimit(index) => self.barrier.open_through(index),
+            Output::WatchLimit(limit) => {
+                _ = self.watch_limit.send_replace(limit);
+            }
+
+            Output::FetchCheckpoint { from, address, disk, at_least } => {
                 self.catch_up.fetch((from, address, disk), at_least);
             }
-            Action::Restart => return Break(Ok(Exit::Restart)),
-            Action::Quit(why) => return Break(Err(NodeError::Refused(why))),
-            Action::Send(..) => unreachable!("the core turns these into messages"),
+            Output::InstallCheckpoint => {
+                self.applier.install(self.fetched.take().expect("a checkpoint has been fetched"));
+            }
+            Output::DiscardCheckpoint => self.fetched = None,
+
+            Output::Prefetch(write) => self.readers.prefetch(write),
+            Output::Draft(write) => self.readers.draft(write),
+            Output::Read(read) => self.readers.serve(read),
+            Output::Encode(encoding) => self.readers.encode(encoding),
+            Output::Discard(draft) => self.readers.discard(draft),
+
+            Output::SteppedDown => self.stepped_down = None,
+            Output::Restart => return Break(Ok(Exit::Restart)),
+            Output::Quit(why) => return Break(Err(NodeError::Refused(why))),
+        }
+        Continue(())
+    }
+
+    fn submit(&mut self, op: Op, expected: Ticket, now: Instant) -> Flow {
+        let last_appended = match &op {
+            Op::Append(entries) => entries.last().map(|entry| entry.index),
+            _ => None,
+        };
+        let ticket = match self.log.submit(op) {
+            Ok(ticket) => ticket,
+            Err(error) => return self.handle_failure(error.into()),
+        };
+        assert_eq!(ticket, expected, "only the core may submit to the log");
+        if last_appended.is_some() {
+            let proposed = last_appended.filter(|_| self.core.replica().is_leader());
+            self.stage_timer.appending(ticket, proposed, now);
+            self.throttle_feedback.appending(ticket, proposed, now);
         }
         Continue(())
     }

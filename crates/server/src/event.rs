@@ -1,7 +1,8 @@
-//! Everything that the driver's thread is told.
+//! Everything that other threads tell the driver, which turns most of it into the core's inputs.
 //!
-//! The channel has no bound of its own, because each sender has one: the door for calls, the
-//! core's window for prefetches, one read at a time for sockets and for old entries.
+//! The channel has no bound of its own, because each sender has one. Admission bounds the calls,
+//! the core's window bounds the prefetches, and a socket or a read of old entries has one event in
+//! the channel at a time.
 
 use tidemark_core::Operation;
 use tidemark_log::{Index, Notice};
@@ -15,20 +16,27 @@ use crate::workers::apply::Report;
 use crate::workers::readers::ReaderEvent;
 
 pub(crate) enum Event {
+    /// A client has made a call.
     Call(Caller, Operation),
+    /// From the connections to other nodes.
     Peer(PeerEvent),
+    /// From the log's threads.
     Log(Notice),
+    /// From the thread that applies entries.
     State(Report),
+    /// From the threads that read the state.
     Reader(ReaderEvent),
+    /// From a read of old entries, or the transfer of a checkpoint.
     CatchUp(CatchUpEvent),
     /// The log is unreadable up to that index.
     LogCorrupted(Index),
-    /// The state is waiting for the log to be durable.
+    /// A snapshot of the state is waiting for the log to be durable.
     SyncWanted,
     /// The node was exhausted, and now has the space and the file descriptors to start again.
     RoomFound,
-    /// Stop leading, and say when another does.
-    HandOver(oneshot::Sender<()>),
+    /// The node is about to stop. The sender is dropped once its leadership has been passed on.
+    StepDown(oneshot::Sender<()>),
+    /// The driver must end.
     Stop,
 }
 

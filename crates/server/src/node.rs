@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use tidemark_core::CALL_TICKS_MAX;
 use tidemark_core::watchdog::Watchdog;
-use tidemark_core::{CALL_TICKS_MAX, Core};
 use tidemark_task::BackgroundTask;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::Signal;
@@ -60,7 +60,8 @@ impl Node {
         let (inbox, events) = Inbox::new();
         let throttle = Arc::new(config.throttle());
         let watchdog = Watchdog::default();
-        let (storage, store, replica) = Storage::open(config, &inbox, &throttle, &watchdog)?;
+        let (storage, store, core) = Storage::open(config, &inbox, &throttle, &watchdog)?;
+        let replica = core.replica();
         let Storage { log, applier, barrier, .. } = &storage;
         let space = SpaceMonitor::start(config, log, &store, inbox.mailbox(|()| Event::RoomFound))?;
         let metrics = Arc::new(Metrics::new(Arc::downgrade(log)));
@@ -83,7 +84,7 @@ impl Node {
             store: store.clone(),
             throttle: throttle.clone(),
         };
-        let roster = RosterPublisher::new(&replica);
+        let roster = RosterPublisher::new(replica);
         let handshake = Handshake::new(config, replica.identity(), tls.clone(), roster.subscribe());
         let catch_up = CatchUp {
             runtime: background.clone(),
@@ -100,10 +101,9 @@ impl Node {
             space: space.clone(),
         };
         let reporter = StatusReporter::new(config, sources, status.clone(), metrics.clone());
-        reporter.publish(&replica);
+        reporter.publish(replica);
 
         let sender = (config.threads(2) > 1).then(|| RuntimeThread::start("sender")).transpose()?;
-        let core = Core::new(replica, config.for_core(), fastrand::u64(..), None);
         let readers = Readers::new(
             config.reader_threads(),
             &store,
@@ -134,7 +134,8 @@ impl Node {
             applied,
             watch_limit,
             outputs: Vec::new(),
-            retiring: None,
+            fetched: None,
+            stepped_down: None,
         };
 
         let (driver_runtime, driver_outcome) = spawn_driver(driver.run(events, config.tick()))?;
@@ -176,7 +177,7 @@ impl Node {
             }
             tracing::info!("stopping");
             let (done, handed_over) = oneshot::channel();
-            self.inbox.post(Event::HandOver(done));
+            self.inbox.post(Event::StepDown(done));
             drop(tokio::time::timeout(2 * self.election_timeout, handed_over).await);
             self.api_server.stop();
             self.inbox.post(Event::Stop);

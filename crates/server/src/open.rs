@@ -1,85 +1,100 @@
-//! From a data directory, in whatever condition, to an open log, an open state and a replica.
+//! The data directory as the core sees it while it boots.
 
 use std::sync::Arc;
 
-use tidemark_log::{Log, RealDisk};
-use tidemark_replica::{Boot, Replica, StateFound, boot};
+use bytes::Bytes;
+use tidemark_core::{Core, LogDirectory, Storage};
+use tidemark_kv::Progress;
+use tidemark_log::{Found, Log};
+use tidemark_replica::Start;
 use tidemark_store::{SnapshotGuard, Store};
 
+use crate::admission::Caller;
 use crate::config::Config;
 use crate::error::NodeError;
 use crate::event::{Event, Inbox};
-use crate::recover::examine;
+use crate::recover::LogFiles;
 
 pub(crate) struct Opened {
+    pub core: Core<Caller>,
     pub log: Log,
     pub store: Arc<Store>,
-    pub replica: Replica,
 }
 
-/// Every step leaves the disk so that a crash, and then this again, gets to the same place.
+/// Boots the core on the data directory. The log's notices go to `inbox`.
 pub(crate) fn open(
     config: &Config,
-    barrier: &SnapshotGuard,
-    inbox: Inbox,
+    snapshot_guard: &SnapshotGuard,
+    inbox: &Inbox,
 ) -> Result<Opened, NodeError> {
     crate::recover::restore::refuse_if_unfinished(&config.data_dir)?;
-    let mut found = examine(&config.for_log())?;
-    let mut store = open_state(config, barrier)?;
+    let log = LogFiles(config.for_log());
+    let mut directory = DataDirectory { config, snapshot_guard, inbox, log, store: None };
     let replica_config = config.for_replica(fastrand::u64(..));
-    let start = loop {
-        match boot(&replica_config, &found, state_found(&store)?)? {
-            Boot::Start(start) => break *start,
-            Boot::DiscardState => store = set_state_aside(store, config, barrier)?,
-            Boot::Wipe => {
-                store = set_state_aside(store, config, barrier)?;
-                drop(found);
-                Log::set_aside(Arc::new(RealDisk), config.for_log())?;
-                found = examine(&config.for_log())?;
-            }
+    let (core, log) = Core::boot(&mut directory, replica_config, config.for_core())?;
+    let store = directory.store.expect("the core has examined the state");
+    Ok(Opened { core, log, store: Arc::new(store) })
+}
+
+struct DataDirectory<'a> {
+    config: &'a Config,
+    snapshot_guard: &'a SnapshotGuard,
+    inbox: &'a Inbox,
+    log: LogFiles,
+    /// The state, once it is open.
+    store: Option<Store>,
+}
+
+impl DataDirectory<'_> {
+    /// Opens the state unless it is open. A corrupt one is replaced by an empty one.
+    fn store(&mut self) -> Result<&Store, NodeError> {
+        if let Some(ref store) = self.store {
+            return Ok(store);
         }
-    };
-
-    let terms = found.terms.clone();
-    let log = found.accept(start.meta(), move |notice| inbox.post(Event::Log(notice)))?;
-    store.share_segments_of(log.reader());
-    let progress = store.progress();
-    tracing::info!(
-        id = %start.identity.disk,
-        first = terms.base().index.0 + 1,
-        last = terms.last().index.0,
-        applied = progress.position.index.0,
-        "opened {}",
-        config.data_dir.display()
-    );
-    let mut replica = Replica::new(replica_config, start, terms);
-    replica.handle_applied(progress.position.index, progress.hash);
-    Ok(Opened { log, store: Arc::new(store), replica })
-}
-
-fn open_state(config: &Config, barrier: &SnapshotGuard) -> Result<Store, NodeError> {
-    let (store, damage) =
-        Store::open_or_discard(&config.state_dir(), config.for_store(), barrier.clone())?;
-    if let Some(damage) = damage {
-        tracing::error!("{damage}");
+        let (dir, guard) = (self.config.state_dir(), self.snapshot_guard.clone());
+        let (store, damage) = Store::open_or_discard(&dir, self.config.for_store(), guard)?;
+        if let Some(damage) = damage {
+            tracing::error!("{damage}");
+        }
+        Ok(self.store.insert(store))
     }
-    Ok(store)
 }
 
-/// Returns an empty state. The old one may be the only copy of some writes, so it is kept.
-fn set_state_aside(
-    store: Store,
-    config: &Config,
-    barrier: &SnapshotGuard,
-) -> Result<Store, NodeError> {
-    if store.progress().position.index.0 == 0 {
-        return Ok(store);
+impl LogDirectory for DataDirectory<'_> {
+    fn examine(&mut self) -> Result<Found, tidemark_log::Error> {
+        self.log.examine()
     }
-    store.set_aside()?;
-    open_state(config, barrier)
+
+    fn set_aside(&mut self) -> Result<(), tidemark_log::Error> {
+        self.log.set_aside()
+    }
 }
 
-pub(crate) fn state_found(store: &Store) -> Result<StateFound, NodeError> {
-    let membership = store.membership()?.map(|membership| membership.payload);
-    Ok(StateFound { applied: store.progress().position, membership })
+impl Storage for DataDirectory<'_> {
+    type Log = Log;
+    type Error = NodeError;
+
+    fn state(&mut self) -> Result<(Progress, Option<Bytes>), NodeError> {
+        let store = self.store()?;
+        Ok((store.progress(), store.membership()?.map(|membership| membership.payload)))
+    }
+
+    /// The old state may be the only copy of some writes, so its files are kept.
+    fn set_state_aside(&mut self) -> Result<(), NodeError> {
+        if let Some(store) = self.store.take_if(|store| store.progress().position.index.0 > 0) {
+            store.set_aside()?;
+        }
+        self.store().map(drop)
+    }
+
+    fn accept(&mut self, found: Found, start: &Start) -> Result<Log, NodeError> {
+        let (first, last) = (found.terms.base().index.0 + 1, found.terms.last().index.0);
+        let inbox = self.inbox.clone();
+        let log = found.accept(start.meta(), move |notice| inbox.post(Event::Log(notice)))?;
+        let store = self.store()?;
+        store.share_segments_of(log.reader());
+        let (id, applied) = (start.identity.disk, store.progress().position.index.0);
+        tracing::info!(%id, first, last, applied, "opened {}", self.config.data_dir.display());
+        Ok(log)
+    }
 }

@@ -3,12 +3,13 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use tidemark_core::Core;
 use tidemark_core::watchdog::Watchdog;
 use tidemark_log::Log;
-use tidemark_replica::Replica;
 use tidemark_store::{SnapshotGuard, Store};
 use tidemark_task::BackgroundTask;
 
+use crate::admission::Caller;
 use crate::config::Config;
 use crate::error::{Exit, NodeError};
 use crate::event::{Event, Inbox};
@@ -37,13 +38,13 @@ impl Storage {
         inbox: &Inbox,
         throttle: &Arc<IoThrottle>,
         watchdog: &Watchdog,
-    ) -> Result<(Self, Arc<Store>, Replica), NodeError> {
+    ) -> Result<(Self, Arc<Store>, Core<Caller>), NodeError> {
         let barrier = Arc::new(SnapshotBarrier::new(inbox.mailbox(|()| Event::SyncWanted)));
         let guard: SnapshotGuard = {
             let barrier = barrier.clone();
             Arc::new(move |index| barrier.wait_until_durable(index))
         };
-        let Opened { log, store, replica } = open(config, &guard, inbox.clone())?;
+        let Opened { log, store, core } = open(config, &guard, inbox)?;
 
         let reports = inbox.mailbox(Event::State);
         let applier = Applier::start(
@@ -61,7 +62,7 @@ impl Storage {
         };
         let scrubber = config.for_scrub().map(start_scrubber).transpose()?;
         let storage = Self { log: Arc::new(log), applier: Arc::new(applier), barrier, scrubber };
-        Ok((storage, store, replica))
+        Ok((storage, store, core))
     }
 
     /// Closes everything once the driver has ended with `outcome`, and returns the node's outcome.

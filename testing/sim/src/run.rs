@@ -32,8 +32,9 @@ pub struct Run {
 
 /// Runs one seed.
 pub fn simulate(seed: u64, mutant: Option<Mutant>) -> Run {
-    let _activation = tidemark_mutant::activate(mutant);
-    let mut world = World::new(Plan::draw(seed, mutant));
+    let plan = Plan::draw(seed, mutant);
+    let _activation = tidemark_mutant::activate(plan.mutant);
+    let mut world = World::new(plan);
     note!("{:?}", world.plan);
     let violation = guarded(|| {
         let mut nemesis = Nemesis::new(seed);

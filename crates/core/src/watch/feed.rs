@@ -10,9 +10,11 @@ use tidemark_kv::Effects;
 use tidemark_log::{Error, Index, Reader};
 use tidemark_replica::WatchLimit;
 
-use super::watchers::BATCH_BYTES;
 use crate::failure::Failure;
 
+/// The size of one read of the log. A stream's turn also ends once it has produced this much, so
+/// that other streams get theirs.
+pub const BATCH_BYTES: usize = 256 << 10;
 /// Void entries have no bytes, so a read is bounded in entries too.
 const READ_ENTRIES_MAX: u64 = 4096;
 const KEPT_READS_MAX: usize = 256;

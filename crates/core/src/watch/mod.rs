@@ -9,5 +9,5 @@ mod feed;
 mod tests;
 mod watchers;
 
-pub use self::feed::{Changes, Feed, Read};
-pub use self::watchers::{BATCH_BYTES, Watchers};
+pub use self::feed::{BATCH_BYTES, Changes, Feed, Read};
+pub use self::watchers::Watchers;

@@ -103,7 +103,7 @@ fn no_event_is_skipped_or_repeated_and_no_report_of_progress_lies() {
                     };
                     watchers.advance(applied, header, read, &mut frames).unwrap();
                     assert!(has_read || !frames.is_empty(), "a turn did nothing");
-                    assert!(frames.len() < 2 * watchers::BATCH_BYTES);
+                    assert!(frames.len() < 2 * BATCH_BYTES);
                     receive(frames, &mut seen);
                 }
                 _ => {}

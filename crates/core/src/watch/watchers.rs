@@ -12,12 +12,10 @@ use tidemark_etcd::pb::watch_create_request::FilterType;
 use tidemark_etcd::pb::{Event, ResponseHeader, WatchCreateRequest, WatchResponse};
 use tidemark_kv::Span;
 
-use super::feed::{Changes, Read};
+use super::feed::{BATCH_BYTES, Changes, Read};
 use crate::failure::Failure;
 
-/// One turn ends once it has made this much, so that other streams get theirs.
-pub const BATCH_BYTES: usize = 256 << 10;
-/// The same for a turn whose watchers match next to nothing.
+/// A turn also ends after this many events, in case its watchers match almost none of them.
 const TURN_EVENTS_MAX: usize = 20_000;
 const WATCHER_BYTES: usize = 256;
 /// Stands for no watcher in a refusal, and for all of them in a report of progress.

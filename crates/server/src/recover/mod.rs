@@ -20,6 +20,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use tidemark_core::LogDirectory;
 use tidemark_log::{Found, Index, Log, Meta, Position, RealDisk};
 use tidemark_replica::{DiskId, Doubt, Identity, Membership, Rejoin, Role};
 use tidemark_store::{Store, StoreConfig, StoreError, verify_state};
@@ -216,17 +217,16 @@ impl Preview {
     }
 }
 
-/// Examines the log. If its term and vote are unreadable, the log is set aside and the node rejoins
-/// as an empty disk does. Otherwise it could vote a second time in the same term.
-pub(crate) fn examine(config: &tidemark_log::Config) -> Result<Found, tidemark_log::Error> {
-    let examine = || Log::examine(Arc::new(RealDisk), config.clone());
-    match examine() {
-        Err(error @ tidemark_log::Error::MetaLost { .. }) => {
-            tracing::error!("{error}; doing that now");
-            Log::set_aside(Arc::new(RealDisk), config.clone())?;
-            examine()
-        }
-        found => found,
+/// The log that this configuration names, on the real disk.
+pub(crate) struct LogFiles(pub tidemark_log::Config);
+
+impl LogDirectory for LogFiles {
+    fn examine(&mut self) -> Result<Found, tidemark_log::Error> {
+        Log::examine(Arc::new(RealDisk), self.0.clone())
+    }
+
+    fn set_aside(&mut self) -> Result<(), tidemark_log::Error> {
+        Log::set_aside(Arc::new(RealDisk), self.0.clone())
     }
 }
 

@@ -12,12 +12,13 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use tidemark_core::examine_log;
 use tidemark_log::Index;
 use tidemark_replica::{ClusterConfig, DiskId, Identity, WINDOW_DEFAULT};
 use tidemark_store::{Checkpoint, Store, StoreConfig, StoreError};
 
 use super::epoch::{Seats, begin_epoch};
-use super::{examine, open_store, refused};
+use super::{LogFiles, open_store, refused};
 use crate::config::Config;
 use crate::error::NodeError;
 use crate::formats::{self, Entries};
@@ -97,7 +98,7 @@ fn install(
 /// Makes a directory that holds only a state, such as a backup's, the seed of a new cluster with
 /// the configured members. The others start empty. Returns the cluster's first revision.
 fn reseed(config: &Config) -> Result<Index, NodeError> {
-    let found = examine(&config.for_log())?;
+    let found = examine_log(&mut LogFiles(config.for_log()))?;
     let seeding = Identity::decode(&found.meta.host).is_ok_and(|it| it.tier().is_none());
     if !found.fresh && !seeding {
         return Err(refused("this directory holds a log: restore into an empty one"));

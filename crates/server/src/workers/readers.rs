@@ -13,11 +13,9 @@ use std::time::{Duration, Instant};
 
 use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 use tidemark_core::{
-    Answer, Core, Drafting, Evaluation, Failure, Origin, Read, Reply, ReplyMemory, Reservation,
+    Answer, Core, Drafting, Encoding, Evaluation, Input, Origin, Read, ReplyMemory,
 };
-use tidemark_kv::{
-    Cost, Draft, DraftReply, EncodedResponse, Meter, Prefetched, Refusal, View, read_within,
-};
+use tidemark_kv::{Cost, Draft, Prefetched};
 use tidemark_store::Store;
 
 use crate::admission::Caller;
@@ -129,13 +127,8 @@ impl Readers {
     }
 
     /// Encodes the reply to a costly write, and sends it on.
-    pub fn encode(
-        &mut self,
-        origin: Origin<Caller>,
-        reply: Box<DraftReply>,
-        reserved: Reservation,
-    ) {
-        self.finishers.push(FinishJob::Reply(origin, reply, reserved));
+    pub fn encode(&mut self, encoding: Encoding<Caller>) {
+        self.finishers.push(FinishJob::Reply(encoding));
     }
 
     /// Frees a draft, which may be too large to free on the driver's thread.
@@ -147,13 +140,17 @@ impl Readers {
     pub fn return_waiting(&mut self, core: &mut Core<Caller>, now: Instant) {
         let Some(time) = now.checked_sub(STALLED_WAIT_MAX) else { return };
         for pool in [&mut self.narrow_prefetchers, &mut self.wide_prefetchers] {
-            pool.take_waiting_since(time).into_iter().for_each(|it| core.handle_not_prefetched(it));
+            pool.take_waiting_since(time)
+                .into_iter()
+                .for_each(|it| core.handle(Input::NotPrefetched(it)));
         }
         for drafting in self.drafters.take_waiting_since(time) {
-            core.handle_not_drafted(drafting);
+            core.handle(Input::NotDrafted(drafting));
         }
         for pool in [&mut self.keys, &mut self.short_ranges, &mut self.long_ranges] {
-            pool.take_waiting_since(time).into_iter().for_each(|it| core.handle_not_read(it));
+            pool.take_waiting_since(time)
+                .into_iter()
+                .for_each(|it| core.handle(Input::NotRead(it)));
         }
     }
 
@@ -198,36 +195,13 @@ struct ReadServer {
     cost_max: Cost,
 }
 
-impl ReadServer {
-    fn answer(&self, read: &Read<Caller>, lane: &Lane) -> Answer {
-        let view = self.store.view();
-        if view.applied().index < read.at_least {
-            return Err(Refusal::StateUnreadable.into());
-        }
-        let on_progress = |rows| lane.note_progress(rows);
-        let meter = Meter::new(self.cost_max).until(&read.cancellation).reporting(&on_progress);
-        let response = read_within(&view, &read.request, &meter)?;
-        match read.origin {
-            // The API server reserves the memory, and refuses the read if it has none.
-            Origin::Client(_) if read.allowance.costly => {
-                Ok(Reply::Encoded(EncodedResponse::new(&response), Reservation::default()))
-            }
-            Origin::Client(_) => Ok(Reply::Kv(response)),
-            Origin::Peer(..) => match response.encoded_len() {
-                bytes if bytes > read.allowance.reply_bytes => Err(Failure::ReplyTooLarge(bytes)),
-                bytes if !self.replies.has_room_for(bytes) => Err(Failure::Overloaded),
-                _ => Ok(self.replies.encode(&response)),
-            },
-        }
-    }
-}
-
 impl Work for ReadServer {
     type Job = Read<Caller>;
     type Output = ReaderEvent;
 
     fn run(&self, read: Self::Job, lane: &Lane) -> Option<ReaderEvent> {
-        let answer = self.answer(&read, lane);
+        let on_progress = |rows| lane.note_progress(rows);
+        let answer = read.run(&self.store.view(), self.cost_max, &self.replies, &on_progress);
         answer_or_relay(read.origin, answer)
     }
 
@@ -258,7 +232,7 @@ impl Work for Drafter {
 
 /// What remains to be done for a draft once the core has accepted or rejected it.
 enum FinishJob {
-    Reply(Origin<Caller>, Box<DraftReply>, Reservation),
+    Reply(Encoding<Caller>),
     Draft(Box<Draft>),
 }
 
@@ -273,10 +247,10 @@ impl Work for Finisher {
 
     fn run(&self, job: FinishJob, _: &Lane) -> Option<ReaderEvent> {
         match job {
-            FinishJob::Reply(origin, reply, reserved) => answer_or_relay(
-                origin,
-                Ok(Reply::Encoded(EncodedResponse::new(&reply.finish()), reserved)),
-            ),
+            FinishJob::Reply(encoding) => {
+                let (origin, answer) = encoding.run();
+                answer_or_relay(origin, answer)
+            }
             FinishJob::Draft(draft) => {
                 drop(draft);
                 None

@@ -1,11 +1,12 @@
-//! Starting and stopping a process, as the server does it.
+//! Starts and stops a simulated process. The core boots itself, on a machine's simulated storage.
 
 use std::sync::Arc;
 
-use tidemark_core::Core;
-use tidemark_log::{Error, Found, Log, Loss, Step, Verdict};
-use tidemark_mutant::Mutant;
-use tidemark_replica::{Boot, Config, Replica, Start, StateFound, boot};
+use bytes::Bytes;
+use tidemark_core::{Core, LogDirectory, Storage};
+use tidemark_kv::Progress;
+use tidemark_log::{Error, Found, Log, Loss, Step, SteppedLog, Verdict};
+use tidemark_replica::{BootError, Config, Start};
 
 use crate::agenda::{TICK, Time};
 use crate::coverage::CoverageMark;
@@ -17,11 +18,76 @@ use crate::latency::Latency;
 use crate::machine::{address_of, name_of};
 use crate::operator::CommandLine;
 use crate::trace::{At, note};
-use crate::violation::{Checked, broken};
+use crate::violation::{Checked, Violation, broken};
 use crate::world::{Event, World};
 
 /// Several rounds of reports, as in the server.
 const LISTEN_TICKS: u64 = 12;
+
+/// Why a boot did not succeed.
+enum BootFailure {
+    /// The disk failed, which a fault may explain.
+    Disk(Error),
+    /// The core found that the command line contradicts the disk.
+    Refused(BootError),
+    /// What the node starts from breaks a promise.
+    Violation(Violation),
+}
+
+impl From<Error> for BootFailure {
+    fn from(error: Error) -> Self {
+        Self::Disk(error)
+    }
+}
+
+impl From<BootError> for BootFailure {
+    fn from(error: BootError) -> Self {
+        Self::Refused(error)
+    }
+}
+
+/// One machine's disk and state, as the core sees them while it boots.
+struct MachineStorage<'a> {
+    world: &'a mut World,
+    machine: usize,
+    /// Whether the last examination found no readable term and vote.
+    has_lost_vote: bool,
+}
+
+impl LogDirectory for MachineStorage<'_> {
+    fn examine(&mut self) -> Result<Found, Error> {
+        let disk = Arc::new(self.world.disks[self.machine].files().clone());
+        let found = Log::examine(disk, log_config(&self.world.plan));
+        self.has_lost_vote = matches!(found, Err(Error::MetaLost { .. }));
+        found
+    }
+
+    fn set_aside(&mut self) -> Result<(), Error> {
+        let mark = if self.has_lost_vote { CoverageMark::MetaLost } else { CoverageMark::Wiped };
+        self.world.coverage.hit(self.machine, mark);
+        let disk = Arc::new(self.world.disks[self.machine].files().clone());
+        Log::set_aside(disk, log_config(&self.world.plan))
+    }
+}
+
+impl Storage for MachineStorage<'_> {
+    type Log = SteppedLog;
+    type Error = BootFailure;
+
+    fn state(&mut self) -> Result<(Progress, Option<Bytes>), BootFailure> {
+        let state = &self.world.disks[self.machine].snapshot.memory;
+        Ok((state.progress(), state.membership().map(|membership| membership.payload)))
+    }
+
+    fn set_state_aside(&mut self) -> Result<(), BootFailure> {
+        self.world.disks[self.machine].snapshot = State::default();
+        Ok(())
+    }
+
+    fn accept(&mut self, found: Found, start: &Start) -> Result<SteppedLog, BootFailure> {
+        self.world.accept_log(self.machine, found, start)
+    }
+}
 
 impl World {
     pub fn boot_after(&mut self, machine: usize, delay: Time) {
@@ -59,72 +125,40 @@ impl World {
     /// The outer result is a broken promise, and the inner one a disk that failed.
     fn open(&mut self, machine: usize) -> Checked<Result<Process, Error>> {
         let config = self.replica_config(machine);
-        let (found, start) = loop {
-            let found = match self.examine(machine) {
-                Ok(found) => found,
-                Err(error) => return Ok(Err(error)),
-            };
-            let stored = &self.disks[machine].snapshot;
-            let membership = stored.memory.membership().map(|it| it.payload);
-            match boot(&config, &found, StateFound { applied: stored.position(), membership }) {
-                Ok(Boot::Start(start)) => break (found, *start),
-                Ok(Boot::DiscardState) => self.disks[machine].snapshot = State::default(),
-                Ok(Boot::Wipe) => {
-                    drop(found);
-                    self.coverage.hit(machine, CoverageMark::Wiped);
-                    self.disks[machine].snapshot = State::default();
-                    if let Err(error) = self.set_aside(machine) {
-                        return Ok(Err(error));
-                    }
-                }
-                Err(error) => return broken!(NoCrash, "n{machine} refused to start: {error}"),
+        let limits = self.plan.limits;
+        let mut storage = MachineStorage { world: self, machine, has_lost_vote: false };
+        match Core::boot(&mut storage, config, limits) {
+            Ok((core, log)) => {
+                let applier = Applier::new(self.disks[machine].snapshot.clone());
+                Ok(Ok(Process::new(machine, core, log, applier)))
             }
-        };
-        self.note_found(machine, &found, &start);
+            Err(BootFailure::Disk(error)) => Ok(Err(error)),
+            Err(BootFailure::Refused(why)) => {
+                broken!(NoCrash, "n{machine} refused to start: {why}")
+            }
+            Err(BootFailure::Violation(violation)) => Err(violation),
+        }
+    }
+
+    /// Opens the log, and tells the checks what the node starts from.
+    fn accept_log(
+        &mut self,
+        machine: usize,
+        found: Found,
+        start: &Start,
+    ) -> Result<SteppedLog, BootFailure> {
+        self.note_found(machine, &found, start);
         let (meta, terms, disk) = (start.meta(), found.terms.clone(), start.identity.disk);
-        let log = match found.accept_stepped(meta.clone()) {
-            Ok(log) => log,
-            Err(error) => return Ok(Err(error)),
-        };
+        let log = found.accept_stepped(meta.clone())?;
         self.history.note_durable(disk, terms.last());
         self.disks[machine].finish_boot(&start.identity, &meta, terms.last());
         if !self.disks[machine].is_rolled_back() {
-            self.votes.check_boot((machine, disk), &meta)?;
+            self.votes.check_boot((machine, disk), &meta).map_err(BootFailure::Violation)?;
             for term in self.votes.annul_terms(disk, meta.term) {
                 self.history.annul(term);
             }
         }
-
-        let (seed, stored) = (config.seed, self.disks[machine].snapshot.clone());
-        let mut replica = Replica::new(config, start, terms);
-        replica.handle_applied(stored.position().index, stored.memory.progress().hash);
-        let mutant = match self.plan.mutant {
-            Some(Mutant::EvaluateBeforeFirstEntry) => Some(tidemark_core::Rule::ApplyFirstEntry),
-            Some(Mutant::KeepOverlayAcrossTerms) => Some(tidemark_core::Rule::OverlayDiesWithTerm),
-            Some(Mutant::IgnoreEntryTerm) => Some(tidemark_core::Rule::MatchTerm),
-            Some(Mutant::AnswerFromUncommitted) => Some(tidemark_core::Rule::SawCommitted),
-            Some(Mutant::SkipLeadershipCheck) => Some(tidemark_core::Rule::ConfirmLeadership),
-            _ => None,
-        };
-        let core = Core::new(replica, self.plan.limits, seed, mutant);
-        Ok(Ok(Process::new(machine, core, log, Applier::new(stored))))
-    }
-
-    fn examine(&mut self, machine: usize) -> Result<Found, Error> {
-        let (disk, config) = (self.disks[machine].files().clone(), log_config(&self.plan));
-        let examine = || Log::examine(Arc::new(disk.clone()), config.clone());
-        match examine() {
-            Err(Error::MetaLost { .. }) => {
-                self.coverage.hit(machine, CoverageMark::MetaLost);
-                self.set_aside(machine)?;
-                examine()
-            }
-            found => found,
-        }
-    }
-
-    fn set_aside(&self, machine: usize) -> Result<(), Error> {
-        Log::set_aside(Arc::new(self.disks[machine].files().clone()), log_config(&self.plan))
+        Ok(log)
     }
 
     fn note_found(&mut self, machine: usize, found: &Found, start: &Start) {

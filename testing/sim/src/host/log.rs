@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use tidemark_core::Input;
 use tidemark_log::{Error, Index, Mode, Notice, Op, Position, Step, Ticket};
 use tidemark_replica::Kind;
 
@@ -203,13 +204,13 @@ impl World {
             self.report_rot(process, through);
         }
         self.coverage.hit(process.machine, CoverageMark::OldEntriesRead);
-        let work = Work::LogRead(from, read.unwrap_or_default());
+        let work = Work::Input(Input::LogRead { from, entries: read.unwrap_or_default() });
         self.schedule_with(process.machine, self.latency.read, work);
     }
 
     pub fn report_rot(&mut self, process: &mut Process, through: Index) {
         self.coverage.hit(process.machine, CoverageMark::LogCorruptionFound);
-        process.core.replica_mut().handle_log_corruption(through);
+        process.core.handle(Input::LogCorrupt(through));
     }
 
     /// Now and then makes a whole pass over a log or a state that may be rotten.

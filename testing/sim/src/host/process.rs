@@ -7,12 +7,11 @@ use std::collections::BTreeMap;
 
 use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 use tidemark_core::{
-    Allowance, Answer, CALL_TICKS_MAX, Core, Drafting, Evaluation, Origin, Output, PeerMessage,
-    Read, Reply,
+    Allowance, CALL_TICKS_MAX, Core, Drafting, Evaluation, Input, Output, PeerMessage, Read,
 };
-use tidemark_kv::{Cancellation, Draft, Prefetched, Refusal, View, read};
-use tidemark_log::{Entry, Index, Position, Step, SteppedLog};
-use tidemark_replica::{Action, Pledge, Stall};
+use tidemark_kv::{Cancellation, Cost};
+use tidemark_log::{Index, Position, Step, SteppedLog};
+use tidemark_replica::{Pledge, Stall};
 
 use crate::agenda::{TICK, Time};
 use crate::checks::replicas::ReplicaSummary;
@@ -45,16 +44,11 @@ pub enum Work {
     Notice,
     State(Chore),
     Prefetch(Evaluation<CallId>),
-    Prefetched(Evaluation<CallId>, Prefetched),
-    NotPrefetched(Evaluation<CallId>),
     Draft(Drafting<CallId>),
-    Drafted(Drafting<CallId>, Box<Draft>),
     Read(Read<CallId>),
-    NotRead(Read<CallId>),
-    NotDrafted(Drafting<CallId>),
-    Served(Origin<CallId>, Answer),
     ReadLog(Index, Index),
-    LogRead(Index, Vec<Entry>),
+    /// The result of another thread's work reaches the core.
+    Input(Input<'static, CallId>),
 }
 
 /// The server's watchdog, on the threads that the simulator plays.
@@ -154,9 +148,9 @@ impl World {
             if hangs && process.core.replica().stall().is_some() {
                 // The server takes back the jobs that wait for a thread.
                 work = match work {
-                    Work::Prefetch(evaluation) => Work::NotPrefetched(evaluation),
-                    Work::Read(read) => Work::NotRead(read),
-                    Work::Draft(drafting) => Work::NotDrafted(drafting),
+                    Work::Prefetch(evaluation) => Work::Input(Input::NotPrefetched(evaluation)),
+                    Work::Read(read) => Work::Input(Input::NotRead(read)),
+                    Work::Draft(drafting) => Work::Input(Input::NotDrafted(drafting)),
                     other => other,
                 };
             }
@@ -188,7 +182,7 @@ impl World {
                 if let PeerMessage::Replica(message) = &message {
                     detail!("from n{from}: {message}");
                 }
-                process.core.handle_message(&self.machines[from].name, message);
+                process.core.handle(Input::Message(&self.machines[from].name, message));
             }
             Work::Call(id) => {
                 process.open_calls.insert(id, process.ticks);
@@ -197,7 +191,8 @@ impl World {
                     ..Allowance::default()
                 };
                 let operation = self.calls[id].operation.clone();
-                process.core.handle_call(id, operation, allowance, Cancellation::default());
+                let cancellation = Cancellation::default();
+                process.core.handle(Input::Call { client: id, operation, allowance, cancellation });
             }
             Work::Link(peer) => self.follow_link(process, peer),
 
@@ -212,7 +207,7 @@ impl World {
             Work::Notice => {
                 let notice =
                     process.log_threads.notices.pop_front().expect("one event for each notice");
-                process.core.replica_mut().handle_notice(&notice);
+                process.core.handle(Input::Log(notice));
             }
             Work::State(chore) => {
                 if !self.do_chore(process, chore)? {
@@ -221,34 +216,28 @@ impl World {
             }
             Work::Prefetch(evaluation) => {
                 let prefetched = evaluation.prefetch(&process.applier);
-                let work = Work::Prefetched(evaluation, prefetched);
+                let work = Work::Input(Input::Prefetched(evaluation, prefetched));
                 self.schedule_with(machine, self.latency.read, work);
                 return Ok(());
             }
-            Work::Prefetched(evaluation, rows) => process.core.handle_prefetched(evaluation, rows),
             Work::Draft(drafting) => {
                 let draft = Box::new(drafting.run(&process.applier, &|_| ()));
-                self.schedule_with(machine, self.latency.read, Work::Drafted(drafting, draft));
+                self.schedule_with(
+                    machine,
+                    self.latency.read,
+                    Work::Input(Input::Drafted(drafting, draft)),
+                );
                 return Ok(());
             }
-            Work::Drafted(drafting, draft) => process.core.handle_drafted(drafting, draft),
-            Work::Read(Read { origin, request, at_least, .. }) => {
-                let view = &process.applier;
-                let current = view.applied().index >= at_least;
-                let response =
-                    if current { read(view, &request) } else { Err(Refusal::StateUnreadable) };
-                let served = Work::Served(origin, response.map(Reply::Kv).map_err(Into::into));
+            Work::Read(read) => {
+                let memory = process.core.reply_memory();
+                let answer = read.run(&process.applier, Cost::UNLIMITED, &memory, &|_| ());
+                let served = Work::Input(Input::Served(read.origin, answer));
                 self.schedule_with(machine, Latency::QUICK, served);
                 return Ok(());
             }
-            Work::NotPrefetched(evaluation) => process.core.handle_not_prefetched(evaluation),
-            Work::NotDrafted(drafting) => process.core.handle_not_drafted(drafting),
-            Work::NotRead(read) => process.core.handle_not_read(read),
-            Work::Served(origin, answer) => process.core.answer(origin, answer),
             Work::ReadLog(from, through) => self.read_log(process, from, through),
-            Work::LogRead(from, entries) => {
-                process.core.replica_mut().handle_log_read(from, entries);
-            }
+            Work::Input(input) => process.core.handle(input),
         }
         // The driver takes all the events that are waiting before it polls.
         if process.polling {
@@ -270,9 +259,9 @@ impl World {
         if !self.machines[machine].io.is_hung(Io::State, self.now()) {
             process.lanes.reading.set_busy(false);
         }
-        process.core.replica_mut().set_stall(process.lanes.watchdog.tick());
-        process.core.replica_mut().set_space(self.machines[machine].space);
-        process.core.tick();
+        let (space, stall) = (self.machines[machine].space, process.lanes.watchdog.tick());
+        process.core.handle(Input::Health { space, stall });
+        process.core.handle(Input::Tick);
         if let Some((id, since)) = process.open_calls.first_key_value() {
             let in_time = process.ticks <= since + ANSWER_TICKS_MAX;
             require!(in_time, Liveness, "n{machine} never answered call {id}");
@@ -293,10 +282,10 @@ impl World {
         }
         if !up {
             process.links.remove(peer);
-            process.core.handle_link_down(&other.name);
+            process.core.handle(Input::Disconnected(&other.name));
         } else if process.core.replica().addresses().contains_key(&other.name) {
             process.links.add(peer);
-            process.core.handle_link_up(&other.name);
+            process.core.handle(Input::Connected(&other.name));
         }
     }
 
@@ -308,8 +297,7 @@ impl World {
             return Ok(());
         }
         // The checks must know of an entry before they hear that it is committed.
-        let is_for_log =
-            |output: &mut Output<CallId>| matches!(output, Output::Replica(Action::Log { .. }));
+        let is_for_log = |output: &mut Output<CallId>| matches!(output, Output::Log { .. });
         for output in outputs.extract_if(.., is_for_log) {
             self.perform(process, output)?;
         }
@@ -317,8 +305,6 @@ impl World {
         for output in outputs {
             self.perform(process, output)?;
         }
-        process.applier.open_gate(process.core.replica().durable_commit());
-        process.watcher.publish(process.core.replica().watch_limit());
         self.plan_chores(process);
         Ok(())
     }
@@ -343,28 +329,33 @@ impl World {
             Output::Prefetch(it) => self.schedule_with(machine, latency.read, Work::Prefetch(it)),
             Output::Read(it) => self.schedule_with(machine, latency.read, Work::Read(it)),
             Output::Draft(it) => self.schedule_with(machine, latency.read, Work::Draft(it)),
-            Output::Encode(origin, reply, _) => {
-                let served = Work::Served(origin, Ok(Reply::Kv(reply.finish())));
+            Output::Encode(encoding) => {
+                let (origin, answer) = encoding.run();
+                let served = Work::Input(Input::Served(origin, answer));
                 self.schedule_with(machine, Latency::QUICK, served);
             }
             Output::Discard(_) => {}
-            Output::Replica(Action::Log { op, ticket }) => self.submit(process, op, ticket)?,
-            Output::Replica(Action::Apply { through, entries }) => {
+            Output::Log { op, ticket } => self.submit(process, op, ticket)?,
+            Output::Apply { through, entries } => {
                 // The server drops the entries when its queue is full, and reads them back.
                 let dropped = self.rng.u8(..8) == 0;
                 process.applier.enqueue(through, if dropped { Vec::new() } else { entries });
             }
-            Output::Replica(Action::ReadLog { from, through }) => {
+            Output::ReadLog { from, through } => {
                 self.schedule_with(machine, latency.read, Work::ReadLog(from, through));
             }
-            Output::Replica(Action::SnapshotState) => process.applier.want_flush(),
-            Output::Replica(Action::FetchState { from, disk, at_least }) => {
+            Output::Snapshot => process.applier.want_flush(),
+            Output::SnapshotLimit(index) => process.applier.open_gate(index),
+            Output::WatchLimit(limit) => process.watcher.publish(limit),
+            Output::InstallCheckpoint | Output::DiscardCheckpoint => {
+                unreachable!("the host still judges checkpoints itself")
+            }
+            Output::FetchCheckpoint { from, disk, at_least, .. } => {
                 self.begin_fetch(process, (number_of(&from), disk), at_least)?;
             }
-            Output::Replica(Action::Restart) => process.ended = Some(Stop::Clean),
-            Output::Replica(action @ (Action::Quit(_) | Action::Send(..))) => {
-                return broken!(NoCrash, "n{machine} asked for {action:?}");
-            }
+            Output::Restart => process.ended = Some(Stop::Clean),
+            Output::Quit(why) => return broken!(NoCrash, "n{machine} asked to quit: {why}"),
+            Output::SteppedDown => unreachable!("the simulator never asks a core to step down"),
         }
         Ok(())
     }

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use tidemark_core::Input;
 use tidemark_kv::{Keys, MemoryState, Meta, Progress, Refusal, Span, View, Visitor};
 use tidemark_log::{Entry, Error, Index, Position};
 use tidemark_replica::{DiskId, Kind};
@@ -150,7 +151,7 @@ impl World {
         if due && applied > stored.index && applier.gated.is_none() && !applier.flushing {
             (applier.gated, applier.flush_wanted) = (Some(applier.state.clone()), false);
             if applied > applier.gate {
-                process.core.replica_mut().sync_log();
+                process.core.handle(Input::SnapshotBlocked);
             }
         }
         let gate = applier.gate;
@@ -202,28 +203,27 @@ impl World {
 
     fn take_report(&mut self, process: &mut Process) {
         let report = process.applier.reports.pop_front().expect("one event for each report");
-        let replica = process.core.replica_mut();
+        let core = &mut process.core;
         match report {
-            Report::Applied(it) => replica.handle_applied(it.position.index, it.hash),
-            Report::Hash(it) => replica.handle_hash(it.position.index, it.hash),
-            Report::Flushed(index) => replica.handle_snapshot_saved(index),
+            Report::Applied(it) => core.handle(Input::Applied(it)),
+            Report::Hash(it) => core.handle(Input::Hash(it)),
+            Report::Flushed(index) => core.handle(Input::SnapshotSaved(index)),
             Report::Blocked { need, rot } => {
-                replica.handle_apply_blocked(need);
+                core.handle(Input::ApplyBlocked { need, is_corrupt: false });
                 if rot {
                     self.report_rot(process, need);
                 }
             }
             Report::Installed(position, membership) => {
-                replica.handle_installed(position, membership.as_deref());
-                replica.handle_fetch_ended(true);
+                core.handle(Input::CheckpointInstalled { position, membership });
                 process.applier.fetching = false;
             }
             Report::FetchFailed => {
-                replica.handle_fetch_ended(false);
+                core.handle(Input::CheckpointFailed);
                 process.applier.fetching = false;
                 self.coverage.hit(process.machine, CoverageMark::FetchFailed);
             }
-            Report::Damaged => replica.handle_state_damaged(),
+            Report::Damaged => core.handle(Input::StateCorrupt),
         }
     }
 

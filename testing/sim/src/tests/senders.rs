@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use tidemark_core::{Failure, PeerMessage};
+use tidemark_core::{Failure, Input, PeerMessage};
 use tidemark_log::Mode::Strict;
 use tidemark_log::Position;
 use tidemark_replica::Replica;
@@ -83,7 +83,10 @@ fn a_removed_member_that_calls_under_many_names_does_not_keep_a_new_member_out()
         let call_under_many_names = |world: &mut World| {
             let core = &mut world.machines[leader].process.as_mut().expect("it runs").core;
             for number in 0..32 {
-                core.handle_message(&format!("n{removed}-alias{number}").into(), report.clone());
+                core.handle(Input::Message(
+                    &format!("n{removed}-alias{number}").into(),
+                    report.clone(),
+                ));
             }
         };
         call_under_many_names(world);

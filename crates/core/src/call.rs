@@ -1,0 +1,110 @@
+//! A call is one request of a client, from its arrival at the core to its answer.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_kv::{Cancellation, DraftReply, EncodedResponse, Request, Response};
+use tidemark_replica::{Change, DiskId, ELECTION_TICKS, Membership, Name};
+
+use crate::failure::Failure;
+use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation};
+
+/// How long a call may wait: five seconds at the default election timeout.
+pub const CALL_TICKS_MAX: u64 = 17 * ELECTION_TICKS;
+
+/// What a client asks for.
+#[derive(Clone, Debug)]
+pub enum Operation {
+    /// A validated request of etcd's `KV` service.
+    Kv(Arc<Request>),
+    /// A change of membership.
+    Change(Change),
+    /// A transfer of leadership to this member.
+    MoveLeader(DiskId),
+    /// The creation of a cluster with this id. It is answered at once, and never forwarded.
+    Init(u64),
+}
+
+impl Operation {
+    /// Whether it cannot change anything, so that it is safe to repeat.
+    pub fn is_read(&self) -> bool {
+        matches!(self, Self::Kv(request) if request.is_read_only())
+    }
+}
+
+/// The resources that one attempt at a call may use. An attempt that needs more fails without
+/// having written anything, and the client's node may try again with a larger allowance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allowance {
+    /// A *costly* attempt may work for as long as its caller waits, on the few threads that are
+    /// kept for that. An ordinary attempt may read only a bounded number of rows and bytes.
+    pub costly: bool,
+    /// The size of the reply that the client's node has room for.
+    pub reply_bytes: usize,
+}
+
+impl Default for Allowance {
+    fn default() -> Self {
+        Self { costly: false, reply_bytes: PART_BYTES_MAX }
+    }
+}
+
+/// The result of an operation that succeeded.
+#[derive(Clone, Debug)]
+pub enum Reply {
+    /// The response to an [`Operation::Kv`].
+    Kv(Response),
+    /// Such a response in its wire form, because it is large or has come from another node.
+    Encoded(EncodedResponse, Reservation),
+    /// The unfinished response to a costly write. It leaves the core only as `Output::Encode`.
+    Drafted(Box<DraftReply>, Reservation),
+    /// The membership after any other operation.
+    Members(Membership),
+}
+
+impl Reply {
+    /// Encodes a response, and counts it against `memory` until it is dropped.
+    pub(crate) fn encode(response: &Response, memory: &ReplyMemory) -> Self {
+        let encoded = EncodedResponse::new(response);
+        let reservation = memory.reserve(encoded.body_len());
+        Self::Encoded(encoded, reservation)
+    }
+}
+
+/// The one answer to a call.
+pub type Answer = Result<Reply, Failure>;
+
+/// Who waits for an answer. `T` is whatever the host needs to reach a client.
+#[derive(Debug)]
+pub enum Origin<T> {
+    /// A client of this node.
+    Client(T),
+    /// The node of this name, which forwarded the call under this id.
+    Peer(Name, u64),
+}
+
+/// A call that has not been answered. It cannot be cloned, so it is in one place at a time, and
+/// answering it consumes its origin.
+#[derive(Debug)]
+pub(crate) struct Call<T> {
+    pub origin: Origin<T>,
+    pub operation: Operation,
+    /// The tick at which it fails.
+    pub deadline: u64,
+    pub allowance: Allowance,
+    pub cancellation: Cancellation,
+}
+
+impl<T> Call<T> {
+    /// The request of a call that is known to be an [`Operation::Kv`].
+    pub fn request(&self) -> &Request {
+        let Operation::Kv(request) = &self.operation else {
+            unreachable!("only KV calls are evaluated")
+        };
+        request
+    }
+
+    pub fn is_expired(&self, now: u64) -> bool {
+        self.deadline <= now
+    }
+}

@@ -1,0 +1,176 @@
+//! The bytes of a [`PeerMessage`].
+//!
+//! A message is a [`Header`] in postcard's encoding, followed by a body if it has one. A call or an
+//! answer that cannot be understood fails that call alone. If it closed the connection instead, any
+//! client could depose the leader.
+
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
+use tidemark_kv::{EncodedResponse, Refusal, Request};
+use tidemark_log::Position;
+use tidemark_replica::{Change, DiskId, Membership, Message, WireError};
+
+use crate::call::{Allowance, Operation, Reply};
+use crate::failure::Failure;
+use crate::message::PeerMessage;
+use crate::reply_memory::Reservation;
+
+/// The start of every message. A variant is sent as its position in this list, so new ones go last.
+#[derive(Serialize, Deserialize)]
+enum Header {
+    Replica,
+    Request { id: u64, to: DiskId, allowance: Allowance },
+    Change { id: u64, to: DiskId, change: Change },
+    MoveLeader { id: u64, to: DiskId, successor: DiskId },
+    Response { id: u64, revision: i64 },
+    Members { id: u64, members: Membership },
+    Failed { id: u64, failure: WireFailure },
+    NotLeader { id: u64 },
+    ReadIndexRequest { id: u64, to: DiskId },
+    ReadIndexResponse { id: u64, position: Option<Position> },
+    Cancel { id: u64 },
+    Part { id: u64 },
+    NextPart { id: u64 },
+}
+
+/// The failures that a leader can give. As in [`Header`], new variants go last.
+#[derive(Serialize, Deserialize)]
+enum WireFailure {
+    Refused(u8),
+    Overloaded,
+    Unavailable(String),
+    OutcomeUnknown(String),
+    Rejected(String),
+    NoSuchMember,
+    ReplyTooLarge(u32),
+}
+
+impl PeerMessage {
+    /// Appends this message's bytes to `out`.
+    pub fn encode(&self, out: &mut BytesMut) {
+        postcard::to_io(&self.header(), out.writer()).expect("writing to memory cannot fail");
+        match self {
+            Self::Replica(message) => message.encode(out),
+            Self::Forward { operation: Operation::Kv(request), .. } => request.encode(out),
+            Self::Answer { answer: Ok(Reply::Kv(response)), .. } => {
+                out.extend_from_slice(&EncodedResponse::new(response).body[0]);
+            }
+            Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. } => {
+                reply.body.iter().for_each(|piece| out.extend_from_slice(piece));
+            }
+            Self::Part { bytes, .. } => out.extend_from_slice(bytes),
+            _ => {}
+        }
+    }
+
+    fn header(&self) -> Header {
+        match *self {
+            Self::Replica(_) => Header::Replica,
+            Self::Forward { id, to, ref operation, allowance } => match operation {
+                Operation::Kv(_) => Header::Request { id, to, allowance },
+                Operation::Change(change) => Header::Change { id, to, change: change.clone() },
+                Operation::MoveLeader(successor) => {
+                    Header::MoveLeader { id, to, successor: *successor }
+                }
+                Operation::Init(_) => unreachable!("a request to init is never forwarded"),
+            },
+            Self::Answer { id, ref answer } => match answer {
+                Ok(Reply::Kv(response)) => Header::Response { id, revision: response.revision() },
+                Ok(Reply::Encoded(reply, _)) => Header::Response { id, revision: reply.revision },
+                Ok(Reply::Drafted(..)) => {
+                    unreachable!("the core has a draft's reply encoded first")
+                }
+                Ok(Reply::Members(members)) => Header::Members { id, members: members.clone() },
+                Err(failure) => Header::Failed { id, failure: WireFailure::of(failure) },
+            },
+            Self::Unreadable { id } => {
+                Header::Request { id, to: DiskId(0), allowance: Allowance::default() }
+            }
+            Self::Cancel { id } => Header::Cancel { id },
+            Self::Part { id, .. } => Header::Part { id },
+            Self::NextPart { id } => Header::NextPart { id },
+            Self::NotLeader { id } => Header::NotLeader { id },
+            Self::ReadIndexRequest { id, to } => Header::ReadIndexRequest { id, to },
+            Self::ReadIndexResponse { id, position } => Header::ReadIndexResponse { id, position },
+        }
+    }
+
+    /// Reads one message, which must fill `bytes`.
+    pub fn decode(mut bytes: Bytes) -> Result<Self, WireError> {
+        let (header, rest) =
+            postcard::take_from_bytes(&bytes).map_err(|_| WireError("bad header"))?;
+        bytes.advance(bytes.len() - rest.len());
+        Ok(match header {
+            Header::Replica => Self::Replica(Message::decode(bytes)?),
+            Header::Request { id, to, allowance } => match Request::decode(bytes) {
+                Ok(request) if request.validate_parts().is_ok() => {
+                    Self::Forward { id, to, operation: Operation::Kv(Arc::new(request)), allowance }
+                }
+                _ => Self::Unreadable { id },
+            },
+            Header::Change { id, to, change } => Self::Forward {
+                id,
+                to,
+                operation: Operation::Change(change),
+                allowance: Allowance::default(),
+            },
+            Header::MoveLeader { id, to, successor } => {
+                let operation = Operation::MoveLeader(successor);
+                Self::Forward { id, to, operation, allowance: Allowance::default() }
+            }
+            Header::Response { id, revision } => {
+                let reply = EncodedResponse { revision, body: vec![bytes] };
+                Self::Answer { id, answer: Ok(Reply::Encoded(reply, Reservation::default())) }
+            }
+            Header::Cancel { id } => Self::Cancel { id },
+            // A copy, or the part would keep the link's whole receive buffer alive.
+            Header::Part { id } => Self::Part { id, bytes: Bytes::copy_from_slice(&bytes) },
+            Header::NextPart { id } => Self::NextPart { id },
+            Header::Members { id, members } => {
+                Self::Answer { id, answer: Ok(Reply::Members(members)) }
+            }
+            Header::Failed { id, failure } => {
+                Self::Answer { id, answer: Err(failure.into_failure()) }
+            }
+            Header::NotLeader { id } => Self::NotLeader { id },
+            Header::ReadIndexRequest { id, to } => Self::ReadIndexRequest { id, to },
+            Header::ReadIndexResponse { id, position } => Self::ReadIndexResponse { id, position },
+        })
+    }
+}
+
+impl WireFailure {
+    fn of(failure: &Failure) -> Self {
+        match failure {
+            Failure::Refused(refusal) => Self::Refused(refusal.to_byte()),
+            Failure::Overloaded => Self::Overloaded,
+            Failure::Unavailable(why) => Self::Unavailable(why.clone()),
+            Failure::OutcomeUnknown(why) => Self::OutcomeUnknown(why.clone()),
+            Failure::Rejected(why) => Self::Rejected(why.clone()),
+            Failure::NoSuchMember => Self::NoSuchMember,
+            Failure::ReplyTooLarge(bytes) => Self::ReplyTooLarge(*bytes as u32),
+            other => Self::Rejected(other.to_string()),
+        }
+    }
+
+    fn into_failure(self) -> Failure {
+        match self {
+            Self::Refused(byte) => Refusal::from_byte(byte).map_or_else(
+                || {
+                    Failure::Rejected(format!(
+                        "the leader refused it for reason {byte}, which this version does not know"
+                    ))
+                },
+                Failure::Refused,
+            ),
+            Self::ReplyTooLarge(bytes) => Failure::ReplyTooLarge(bytes as usize),
+            Self::Overloaded => Failure::Overloaded,
+            Self::Unavailable(why) => Failure::Unavailable(why),
+            Self::OutcomeUnknown(why) => Failure::OutcomeUnknown(why),
+            Self::Rejected(why) => Failure::Rejected(why),
+            Self::NoSuchMember => Failure::NoSuchMember,
+        }
+    }
+}

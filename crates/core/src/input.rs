@@ -1,0 +1,110 @@
+//! Everything that a host can tell the core.
+
+use bytes::Bytes;
+use tidemark_kv::{Cancellation, Draft, Prefetched, Progress};
+use tidemark_log::{Entry, Index, Notice, Position};
+use tidemark_replica::{Name, Space, Stall};
+
+use crate::call::{Allowance, Answer, Operation, Origin};
+use crate::message::PeerMessage;
+use crate::reads::Read;
+use crate::writes::{Drafting, Evaluation};
+
+/// One thing that has happened. `T` is whatever the host needs to reach a client.
+#[derive(Debug)]
+pub enum Input<'a, T> {
+    /// A client has made a call. The host bounds how many calls are open at once.
+    Call {
+        /// Comes back with the answer.
+        client: T,
+        /// What the client asks for.
+        operation: Operation,
+        /// The resources that this attempt may use.
+        allowance: Allowance,
+        /// The host sets this once nobody waits for the answer.
+        cancellation: Cancellation,
+    },
+
+    /// A message has arrived from the node that calls itself by this name.
+    Message(&'a Name, PeerMessage),
+    /// Messages to this node will now be delivered.
+    Connected(&'a Name),
+    /// Messages to this node may have been lost, and later ones would be.
+    Disconnected(&'a Name),
+    /// Messages from this node may have been lost.
+    MessagesLost(&'a Name),
+
+    /// The condition of the disk. The host must find it out without touching the disk.
+    Health {
+        /// How much room is left.
+        space: Space,
+        /// The work on the state that has stopped making progress, if any has. While there is a
+        /// stall, the host should hand back the work that is queued behind it, as
+        /// [`Self::NotPrefetched`], [`Self::NotDrafted`] and [`Self::NotRead`].
+        stall: Option<Stall>,
+    },
+    /// A tick interval has passed. After a pause the host gives one tick, not one for each that
+    /// was missed, so that the node hears what has arrived before it takes the leader for dead.
+    Tick,
+    /// The node is about to stop, and should pass its leadership on. `Output::SteppedDown` follows.
+    StepDown,
+
+    /// The log has made progress. A failure of the log is the host's to deal with.
+    Log(Notice),
+    /// The result of `Output::ReadLog`.
+    LogRead {
+        /// The first index that was asked for.
+        from: Index,
+        /// The entries from there on, or none if they could not be read.
+        entries: Vec<Entry>,
+    },
+    /// The log is unreadable up to this index.
+    LogCorrupt(Index),
+
+    /// Every view of the state that is taken from now on shows this.
+    Applied(Progress),
+    /// The state's running hash at one of the indexes at which replicas compare it.
+    Hash(Progress),
+    /// The log cannot supply the next entry to apply.
+    ApplyBlocked {
+        /// The index that a checkpoint must reach to get past the gap.
+        need: Index,
+        /// Whether the missing entries are corrupt. Otherwise they have been truncated.
+        is_corrupt: bool,
+    },
+    /// A snapshot of the state is waiting for a higher `Output::SnapshotLimit`.
+    SnapshotBlocked,
+    /// The state is durable up to this index.
+    SnapshotSaved(Index),
+    /// How far the state's compaction has fallen behind, from 0 to 1.
+    CompactionPressure(f32),
+    /// The state has failed a checksum, and nothing is applied until it is replaced.
+    StateCorrupt,
+
+    /// The checkpoint of `Output::FetchCheckpoint` has arrived, and has applied this index. The
+    /// host keeps it until `Output::InstallCheckpoint` or `Output::DiscardCheckpoint`.
+    CheckpointFetched(Index),
+    /// The checkpoint is now the state, and is durable.
+    CheckpointInstalled {
+        /// The last entry that it has applied.
+        position: Position,
+        /// The payload of the last membership entry that it has applied.
+        membership: Option<Bytes>,
+    },
+    /// The checkpoint could not be fetched, or was not installed after all.
+    CheckpointFailed,
+
+    /// The result of `Output::Prefetch`.
+    Prefetched(Evaluation<T>, Prefetched),
+    /// The result of `Output::Draft`.
+    Drafted(Drafting<T>, Box<Draft>),
+    /// The result of `Output::Read` or `Output::Encode`. If the origin is a client, the host
+    /// may answer it directly instead.
+    Served(Origin<T>, Answer),
+    /// An `Output::Prefetch` was not started, because the state has stalled.
+    NotPrefetched(Evaluation<T>),
+    /// An `Output::Draft` was not started, because the state has stalled.
+    NotDrafted(Drafting<T>),
+    /// An `Output::Read` was not started, because the state has stalled.
+    NotRead(Read<T>),
+}

@@ -1,0 +1,192 @@
+//! The core itself: it gives each input to the replica or to the router, and merges their outputs.
+
+#[cfg(test)]
+mod tests;
+
+use tidemark_log::Index;
+use tidemark_replica::{Action, Config, Replica, WatchLimit, WatchRefusal};
+
+use crate::boot::{self, Storage};
+use crate::input::Input;
+use crate::message::PeerMessage;
+use crate::output::Output;
+use crate::reply_memory::ReplyMemory;
+use crate::router::Router;
+use crate::writes::Limits;
+
+/// One node's replica, and the calls that are on their way through it. The [crate's
+/// documentation](crate) gives the order of calls. `T` is whatever the host needs to reach a client.
+pub struct Core<T> {
+    replica: Replica,
+    router: Router<T>,
+    /// Empty between polls, and kept for its memory.
+    actions: Vec<Action>,
+    /// The last [`Output::SnapshotLimit`].
+    snapshot_limit: Option<Index>,
+    /// The last [`Output::WatchLimit`].
+    watch_limit: Option<Result<WatchLimit, WatchRefusal>>,
+    /// Whether the host waits for [`Output::SteppedDown`].
+    is_stepping_down: bool,
+}
+
+impl<T> Core<T> {
+    /// Recovers a node from its storage, and returns its core and its open log. The seed in
+    /// `config` must differ from boot to boot.
+    pub fn boot<S: Storage>(
+        storage: &mut S,
+        config: Config,
+        limits: Limits,
+    ) -> Result<(Self, S::Log), S::Error> {
+        let router = Router::new(limits, config.seed);
+        let (replica, log) = boot::recover(storage, config)?;
+        let core = Self {
+            replica,
+            router,
+            actions: Vec::new(),
+            snapshot_limit: None,
+            watch_limit: None,
+            is_stepping_down: false,
+        };
+        Ok((core, log))
+    }
+
+    /// Takes one input. What the host must do about it comes from the next [`Self::poll`].
+    // Inlined, so that the host's match and this one fold into one and the input is never built.
+    #[inline]
+    pub fn handle(&mut self, input: Input<'_, T>) {
+        let Self { replica, router, .. } = self;
+        match input {
+            Input::Call { client, operation, allowance, cancellation } => {
+                router.handle_call(replica, client, operation, allowance, cancellation);
+            }
+
+            Input::Message(from, message) => router.handle_message(replica, from, message),
+            Input::Connected(peer) => {
+                replica.handle_link_up(peer);
+                router.handle_connected(replica, peer);
+            }
+            Input::Disconnected(peer) => {
+                replica.handle_link_lost(peer);
+                router.handle_disconnected(replica, peer);
+            }
+            Input::MessagesLost(peer) => {
+                replica.handle_link_lost(peer);
+                router.handle_messages_lost(replica, peer);
+            }
+
+            Input::Health { space, stall } => {
+                replica.set_space(space);
+                replica.set_stall(stall);
+            }
+            Input::Tick => {
+                replica.tick();
+                router.tick(replica);
+            }
+            Input::StepDown => {
+                self.is_stepping_down = replica.hand_over(None);
+                if !self.is_stepping_down {
+                    router.outbox().push(Output::SteppedDown);
+                }
+            }
+
+            Input::Log(notice) => replica.handle_notice(&notice),
+            Input::LogRead { from, entries } => replica.handle_log_read(from, entries),
+            Input::LogCorrupt(through) => replica.handle_log_corruption(through),
+
+            Input::Applied(state) => replica.handle_applied(state.position.index, state.hash),
+            Input::Hash(state) => replica.handle_hash(state.position.index, state.hash),
+            Input::ApplyBlocked { need, is_corrupt } => {
+                if is_corrupt {
+                    replica.handle_log_corruption(need);
+                }
+                replica.handle_apply_blocked(need);
+            }
+            Input::SnapshotBlocked => replica.sync_log(),
+            Input::SnapshotSaved(index) => replica.handle_snapshot_saved(index),
+            Input::CompactionPressure(pressure) => router.set_compaction_pressure(pressure),
+            Input::StateCorrupt => replica.handle_state_damaged(),
+
+            Input::CheckpointFetched(index) => {
+                let is_wanted = replica.handle_fetched(index);
+                let output =
+                    if is_wanted { Output::InstallCheckpoint } else { Output::DiscardCheckpoint };
+                router.outbox().push(output);
+            }
+            Input::CheckpointInstalled { position, membership } => {
+                replica.handle_installed(position, membership.as_deref());
+                replica.handle_fetch_ended(true);
+            }
+            Input::CheckpointFailed => replica.handle_fetch_ended(false),
+
+            Input::Prefetched(write, rows) => router.handle_prefetched(replica, write, rows),
+            Input::Drafted(write, draft) => router.handle_drafted(replica, write, draft),
+            Input::Served(origin, answer) => router.answer(origin, answer),
+            Input::NotPrefetched(write) => router.handle_not_prefetched(write),
+            Input::NotDrafted(write) => router.handle_not_drafted(write),
+            Input::NotRead(read) => router.handle_not_read(replica, read),
+        }
+    }
+
+    /// Appends everything that the host must now do to `outputs`.
+    pub fn poll(&mut self, outputs: &mut Vec<Output<T>>) {
+        self.poll_replica();
+        self.router.poll(&mut self.replica);
+        // A sole voter confirms its leadership in the poll that asks, so its reads can go at once.
+        self.poll_replica();
+        self.router.poll_reads(&mut self.replica);
+        self.router.outbox().drain_into(outputs);
+
+        let snapshot_limit = self.replica.durable_commit();
+        if self.snapshot_limit.replace(snapshot_limit) != Some(snapshot_limit) {
+            outputs.push(Output::SnapshotLimit(snapshot_limit));
+        }
+        let watch_limit = self.replica.watch_limit();
+        if self.watch_limit.replace(watch_limit) != Some(watch_limit) {
+            outputs.push(Output::WatchLimit(watch_limit));
+        }
+        if self.is_stepping_down && !self.replica.is_leader() && self.replica.leader().is_some() {
+            self.is_stepping_down = false;
+            outputs.push(Output::SteppedDown);
+        }
+    }
+
+    /// The replica, for status reports, for the addresses of peers, and for the simulator's checks.
+    pub fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    /// The replica, for the simulator's own handling of checkpoints and blocked applies.
+    pub fn replica_mut(&mut self) -> &mut Replica {
+        &mut self.replica
+    }
+
+    /// Whether a recovered cluster still has fewer voters than it is meant to have. It serves
+    /// nothing until then, so the host should not throttle the copying of state.
+    pub fn is_regrowing(&self) -> bool {
+        self.replica.identity().membership.voters_min > 0
+    }
+
+    /// The memory for large replies, which [`Read::run`](crate::Read::run) needs.
+    pub fn reply_memory(&self) -> ReplyMemory {
+        self.router.reply_memory().clone()
+    }
+
+    fn poll_replica(&mut self) {
+        self.replica.poll(&mut self.actions);
+        for action in self.actions.drain(..) {
+            self.router.outbox().push(match action {
+                Action::Log { op, ticket } => Output::Log { op, ticket },
+                Action::Send(to, message) => Output::Send(to, PeerMessage::Replica(message)),
+                Action::Apply { through, entries } => Output::Apply { through, entries },
+                Action::ReadLog { from, through } => Output::ReadLog { from, through },
+                Action::SnapshotState => Output::Snapshot,
+                Action::FetchState { from, disk, at_least } => {
+                    let address = self.replica.addresses().remove(&from).unwrap_or_default();
+                    Output::FetchCheckpoint { from, address, disk, at_least }
+                }
+                Action::Restart => Output::Restart,
+                Action::Quit(why) => Output::Quit(why),
+            });
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! The smallest possible host: a cluster of one node, in memory, on one thread.
+
+use std::collections::VecDeque;
+
+use tidemark_kv::{Cancellation, Cost, Response};
+use tidemark_log::{Step, SteppedLog};
+
+use super::*;
+use crate::testing::{LIMITS, MemoryStorage, read, replica_config, write};
+use crate::{Allowance, Answer, CALL_TICKS_MAX, Failure, Operation, Reply};
+
+struct Host {
+    core: Core<u32>,
+    log: SteppedLog,
+    storage: MemoryStorage,
+    /// While this is set, the log writes entries but never syncs them.
+    is_disk_hung: bool,
+    answers: Vec<Answer>,
+    has_stepped_down: bool,
+}
+
+impl Host {
+    fn leader() -> Self {
+        let mut storage = MemoryStorage::new();
+        let (core, log) = Core::boot(&mut storage, replica_config(1), LIMITS).unwrap();
+        let answers = Vec::new();
+        let mut host =
+            Self { core, log, storage, is_disk_hung: false, answers, has_stepped_down: false };
+        for _ in 0..100 {
+            host.call(Operation::Init(7));
+            host.run(Input::Tick);
+        }
+        assert!(host.core.replica().is_leader());
+        host.answers.clear();
+        host
+    }
+
+    fn call(&mut self, operation: Operation) {
+        let (allowance, cancellation) = (Allowance::default(), Cancellation::default());
+        self.run(Input::Call { client: 1, operation, allowance, cancellation });
+    }
+
+    /// Handles an input, and everything that follows from it.
+    fn run(&mut self, input: Input<'static, u32>) {
+        let (mut inputs, mut outputs) = (VecDeque::from([input]), Vec::new());
+        while let Some(input) = inputs.pop_front() {
+            self.core.handle(input);
+            self.core.poll(&mut outputs);
+            inputs.extend(outputs.drain(..).filter_map(|output| self.perform(output)));
+            for step in [Step::Write, Step::Sync, Step::Mark] {
+                if self.log.wants(step) && (step == Step::Write || !self.is_disk_hung) {
+                    inputs.extend(self.log.step(step).into_iter().map(Input::Log));
+                }
+            }
+        }
+    }
+
+    fn perform(&mut self, output: Output<u32>) -> Option<Input<'static, u32>> {
+        let state = &mut self.storage.state;
+        match output {
+            Output::Log { op, ticket } => assert_eq!(self.log.submit(op).unwrap(), ticket),
+            Output::Apply { entries, .. } => {
+                state.apply(&entries).unwrap();
+                return Some(Input::Applied(state.progress()));
+            }
+            Output::Prefetch(write) => {
+                let rows = write.prefetch(state);
+                return Some(Input::Prefetched(write, rows));
+            }
+            Output::Read(read) => {
+                let answer = read.run(state, Cost::UNLIMITED, &self.core.reply_memory(), &|_| ());
+                return Some(Input::Served(read.origin, answer));
+            }
+            Output::Answer(_, answer) => self.answers.push(answer),
+            Output::SteppedDown => self.has_stepped_down = true,
+            Output::SnapshotLimit(_) | Output::WatchLimit(_) => {}
+            other => panic!("a sole voter asked for {other:?}"),
+        }
+        None
+    }
+}
+
+#[test]
+fn a_write_is_answered_once_it_is_durable_and_a_later_read_sees_it() {
+    let mut host = Host::leader();
+    host.is_disk_hung = true;
+    host.call(write(1).operation);
+    assert!(host.answers.is_empty());
+    host.is_disk_hung = false;
+    host.run(Input::Tick);
+    host.call(read(1).operation);
+    let [Ok(Reply::Kv(Response::Put(_))), Ok(Reply::Kv(Response::Range(range)))] =
+        &host.answers[..]
+    else {
+        panic!("{:?}", host.answers)
+    };
+    assert_eq!(range.kvs[0].value, "sold");
+}
+
+#[test]
+fn a_write_that_never_becomes_durable_ends_with_an_unknown_outcome() {
+    let mut host = Host::leader();
+    host.is_disk_hung = true;
+    host.call(write(1).operation);
+    for _ in 0..CALL_TICKS_MAX {
+        host.run(Input::Tick);
+    }
+    assert!(matches!(host.answers[..], [Err(Failure::OutcomeUnknown(_))]), "{:?}", host.answers);
+}
+
+#[test]
+fn a_leader_without_a_successor_does_not_keep_its_host_from_stopping() {
+    let mut host = Host::leader();
+    host.run(Input::StepDown);
+    assert!(host.has_stepped_down);
+}

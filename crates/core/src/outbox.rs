@@ -1,0 +1,149 @@
+//! Collects the core's outputs until the next poll, and turns each answer into the right output.
+//!
+//! A large reply for another node goes there in parts, each of which that node asks for. So it
+//! never delays a heartbeat by more than one part, and neither node's core handles more than one
+//! part at a time.
+
+use std::collections::BTreeMap;
+
+use tidemark_kv::EncodedResponse;
+use tidemark_replica::Name;
+
+use crate::call::{Answer, CALL_TICKS_MAX, Origin, Reply};
+use crate::message::PeerMessage;
+use crate::output::Output;
+use crate::reply_memory::{PART_BYTES_MAX, Reservation};
+use crate::writes::Encoding;
+
+pub(crate) struct Outbox<T> {
+    outputs: Vec<Output<T>>,
+    /// What is left to send of each large reply, by the node that asked and its id for the call.
+    unsent: BTreeMap<(Name, u64), Unsent>,
+}
+
+struct Unsent {
+    rest: EncodedResponse,
+    reservation: Reservation,
+    /// The tick at which it is dropped, if the next part has not been asked for.
+    expires: u64,
+}
+
+impl<T> Outbox<T> {
+    pub fn new() -> Self {
+        Self { outputs: Vec::new(), unsent: BTreeMap::new() }
+    }
+
+    pub fn push(&mut self, output: Output<T>) {
+        self.outputs.push(output);
+    }
+
+    pub fn send(&mut self, to: Name, message: PeerMessage) {
+        self.push(Output::Send(to, message));
+    }
+
+    pub fn drain_into(&mut self, outputs: &mut Vec<Output<T>>) {
+        outputs.append(&mut self.outputs);
+    }
+
+    /// Gives the one answer to a call.
+    pub fn answer(&mut self, origin: Origin<T>, answer: Answer, now: u64) {
+        match (origin, answer) {
+            (origin, Ok(Reply::Drafted(reply, reservation))) => {
+                self.push(Output::Encode(Encoding::new(origin, reply, reservation)));
+            }
+            (Origin::Client(client), answer) => self.push(Output::Answer(client, answer)),
+            (Origin::Peer(to, id), Ok(Reply::Encoded(reply, reservation))) => {
+                self.send_part(to, id, reply, reservation, now);
+            }
+            (Origin::Peer(to, id), answer) => self.send(to, PeerMessage::Answer { id, answer }),
+        }
+    }
+
+    /// Sends the next part of a reply, unless the reply has been dropped.
+    pub fn send_next_part(&mut self, to: &Name, id: u64, now: u64) {
+        if let Some(Unsent { rest, reservation, .. }) = self.unsent.remove(&(to.clone(), id)) {
+            self.send_part(to.clone(), id, rest, reservation, now);
+        }
+    }
+
+    pub fn drop_reply(&mut self, to: &Name, id: u64) {
+        self.unsent.remove(&(to.clone(), id));
+    }
+
+    pub fn drop_replies_to(&mut self, name: &Name) {
+        self.unsent.retain(|(to, _), _| to != name);
+    }
+
+    pub fn drop_expired_replies(&mut self, now: u64) {
+        self.unsent.retain(|_, unsent| unsent.expires > now);
+    }
+
+    /// Sends the first part of `reply`, which is all of it unless it is large.
+    fn send_part(
+        &mut self,
+        to: Name,
+        id: u64,
+        mut reply: EncodedResponse,
+        reservation: Reservation,
+        now: u64,
+    ) {
+        let message = match &mut reply.body[..] {
+            [body] if body.len() > PART_BYTES_MAX => {
+                let bytes = body.split_to(PART_BYTES_MAX);
+                let unsent = Unsent { rest: reply, reservation, expires: now + CALL_TICKS_MAX };
+                self.unsent.insert((to.clone(), id), unsent);
+                PeerMessage::Part { id, bytes }
+            }
+            _ => PeerMessage::Answer { id, answer: Ok(Reply::Encoded(reply, reservation)) },
+        };
+        self.send(to, message);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ReplyMemory;
+
+    /// An outbox that has begun to send `body` to `n2` at tick 0, as the answer to its call 5.
+    fn sending(body: Vec<u8>, memory: &ReplyMemory) -> Outbox<()> {
+        let (mut outbox, reservation) = (Outbox::new(), memory.reserve(body.len()));
+        let reply = EncodedResponse { revision: 9, body: vec![body.into()] };
+        outbox.answer(Origin::Peer("n2".into(), 5), Ok(Reply::Encoded(reply, reservation)), 0);
+        outbox
+    }
+
+    #[test]
+    fn a_large_reply_goes_part_by_part_and_holds_its_memory_until_the_last() {
+        let body: Vec<u8> = (0..3 * PART_BYTES_MAX + 7).map(|at| (at % 251) as u8).collect();
+        let (memory, mut received) = (ReplyMemory::new(1), Vec::new());
+        let mut outbox = sending(body.clone(), &memory);
+        let last = loop {
+            assert!(!memory.has_room_for(body.len()));
+            assert_eq!(outbox.outputs.len(), 1);
+            match outbox.outputs.remove(0) {
+                Output::Send(_, PeerMessage::Part { bytes, .. }) => received.extend(bytes),
+                Output::Send(
+                    _,
+                    PeerMessage::Answer { answer: Ok(Reply::Encoded(last, _)), .. },
+                ) => {
+                    break last;
+                }
+                other => panic!("{other:?}"),
+            }
+            outbox.send_next_part(&"n2".into(), 5, 0);
+        };
+        received.extend(last.body.concat());
+        assert!(received == body && last.revision == 9 && memory.has_room_for(body.len()));
+    }
+
+    #[test]
+    fn a_reply_that_nobody_fetches_gives_its_memory_back() {
+        let memory = ReplyMemory::new(1);
+        let mut outbox = sending(vec![0; 1 << 20], &memory);
+        outbox.drop_expired_replies(CALL_TICKS_MAX - 1);
+        assert!(!memory.has_room_for(1 << 20));
+        outbox.drop_expired_replies(CALL_TICKS_MAX);
+        assert!(memory.has_room_for(1 << 20));
+    }
+}

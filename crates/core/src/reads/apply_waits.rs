@@ -1,0 +1,93 @@
+//! Reads that have a confirmed read index, and wait for this node's state to apply it.
+
+use std::collections::VecDeque;
+
+use tidemark_log::Index;
+
+use crate::call::Call;
+
+/// A follower that would have to apply more entries than this first forwards the read instead.
+const WAIT_ENTRIES_MAX: u64 = 1024;
+/// A follower also forwards a read that has waited for this many ticks.
+const WAIT_TICKS_MAX: u64 = 2;
+
+/// Whether a follower is near enough to a read index to serve the read itself.
+pub(crate) fn is_worth_waiting_for(read_index: Index, applied: Index) -> bool {
+    read_index <= applied + WAIT_ENTRIES_MAX
+}
+
+pub(crate) struct ApplyWaits<T> {
+    waiting: VecDeque<Wait<T>>,
+}
+
+struct Wait<T> {
+    read_index: Index,
+    /// The tick at which the wait began.
+    since: u64,
+    read: Call<T>,
+}
+
+/// A read that has waited too long.
+pub(crate) enum Overdue<T> {
+    /// Its deadline has passed.
+    Expired(Call<T>),
+    /// The leader would serve it sooner.
+    BetterOnLeader(Call<T>),
+}
+
+impl<T> ApplyWaits<T> {
+    pub fn new() -> Self {
+        Self { waiting: VecDeque::new() }
+    }
+
+    pub fn push(&mut self, read_index: Index, read: Call<T>, now: u64) {
+        self.waiting.push_back(Wait { read_index, since: now, read });
+    }
+
+    /// Removes the oldest read if the state has applied its read index. Served any sooner, it could
+    /// miss a write that was acknowledged before the read began.
+    pub fn pop_applied(&mut self, applied: Index) -> Option<Call<T>> {
+        self.waiting.pop_front_if(|wait| wait.read_index <= applied).map(|wait| wait.read)
+    }
+
+    pub fn take_overdue(&mut self, now: u64, is_leader: bool) -> Vec<Overdue<T>> {
+        let mut overdue = Vec::new();
+        for wait in std::mem::take(&mut self.waiting) {
+            if wait.read.is_expired(now) {
+                overdue.push(Overdue::Expired(wait.read));
+            } else if wait.since + WAIT_TICKS_MAX <= now && !is_leader {
+                overdue.push(Overdue::BetterOnLeader(wait.read));
+            } else {
+                self.waiting.push_back(wait);
+            }
+        }
+        overdue
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{DEADLINE, read};
+
+    #[test]
+    fn a_read_is_released_only_once_its_index_is_applied() {
+        let mut waits = ApplyWaits::new();
+        waits.push(Index(5), read(1), 0);
+        assert!(waits.pop_applied(Index(4)).is_none());
+        assert!(waits.pop_applied(Index(5)).is_some());
+    }
+
+    #[test]
+    fn a_follower_soon_gives_a_read_up_but_the_leader_keeps_it_until_its_deadline() {
+        let mut waits = ApplyWaits::new();
+        waits.push(Index(5), read(1), 0);
+        assert!(waits.take_overdue(WAIT_TICKS_MAX - 1, false).is_empty());
+        let overdue = waits.take_overdue(WAIT_TICKS_MAX, false);
+        assert!(matches!(overdue[..], [Overdue::BetterOnLeader(_)]));
+
+        waits.push(Index(5), read(2), 0);
+        assert!(waits.take_overdue(DEADLINE - 1, true).is_empty());
+        assert!(matches!(waits.take_overdue(DEADLINE, true)[..], [Overdue::Expired(_)]));
+    }
+}

@@ -1,0 +1,116 @@
+//! On the leader: what waits for a majority to confirm that this node still leads.
+
+use std::collections::VecDeque;
+
+use tidemark_log::{Index, Position};
+use tidemark_mutant::mutant;
+use tidemark_replica::{Name, Round};
+
+use crate::call::{Answer, Call};
+
+/// Something that waits for a round of confirmation.
+pub(crate) enum Waiter<T> {
+    /// A read, with its read index.
+    Read(Call<T>, Index),
+    /// A follower's ReadIndex request, with its id and the response.
+    Follower(Name, u64, Position),
+    /// A write that changed nothing, such as a claim on a slot that is taken. Its answer reflects
+    /// the entries up to `saw`.
+    NoOpWrite { call: Call<T>, saw: Index, answer: Answer },
+}
+
+/// The waiters in the order of their rounds. `R` is a parameter only so that tests can make rounds.
+pub(crate) struct Confirmations<T, R = Round> {
+    waiting: VecDeque<(R, Waiter<T>)>,
+}
+
+impl<T, R: Copy + Ord> Confirmations<T, R> {
+    pub fn new() -> Self {
+        Self { waiting: VecDeque::new() }
+    }
+
+    pub fn push(&mut self, round: R, waiter: Waiter<T>) {
+        self.waiting.push_back((round, waiter));
+    }
+
+    /// Removes the oldest waiter if it may go on, given the last round that a majority confirmed.
+    pub fn pop_ready(&mut self, confirmed: R, committed: Index) -> Option<Waiter<T>> {
+        let is_ready = |(round, waiter): &mut (R, Waiter<T>)| {
+            is_leadership_confirmed(*round, confirmed) && saw_only_committed(waiter, committed)
+        };
+        self.waiting.pop_front_if(is_ready).map(|(_, waiter)| waiter)
+    }
+
+    /// Removes the oldest waiter if its time is up. Only a write that waits for a commit can be held
+    /// up for long, because a round that fails ends the term.
+    pub fn pop_expired(&mut self, now: u64) -> Option<Waiter<T>> {
+        let is_expired = |(_, waiter): &mut (R, Waiter<T>)| match waiter {
+            Waiter::NoOpWrite { call, .. } => call.is_expired(now),
+            Waiter::Read(..) | Waiter::Follower(..) => false,
+        };
+        self.waiting.pop_front_if(is_expired).map(|(_, waiter)| waiter)
+    }
+
+    /// Removes every waiter, because the term is over and its rounds with it.
+    pub fn take_all(&mut self) -> impl Iterator<Item = Waiter<T>> + use<T, R> {
+        std::mem::take(&mut self.waiting).into_iter().map(|(_, waiter)| waiter)
+    }
+}
+
+/// Nothing is answered from the leader's state until a round that began after the call arrived has
+/// been confirmed by a majority.
+///
+/// A leader that is cut off does not know that it has been replaced. It would report a slot as free
+/// after its successor had sold it.
+fn is_leadership_confirmed<R: Copy + Ord>(round: R, confirmed: R) -> bool {
+    mutant!(SkipLeadershipCheck => return true);
+    round <= confirmed
+}
+
+/// A write that changed nothing is answered only once every entry that it saw has committed.
+///
+/// A claim that is refused because of an uncommitted sale would report the slot as taken. If the
+/// leader then failed and the sale were lost, no order of writes would explain that answer.
+fn saw_only_committed<T>(waiter: &Waiter<T>, committed: Index) -> bool {
+    mutant!(AnswerFromUncommitted => return true);
+    match waiter {
+        Waiter::NoOpWrite { saw, .. } => *saw <= committed,
+        Waiter::Read(..) | Waiter::Follower(..) => true,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Failure;
+    use crate::testing::{DEADLINE, read, write};
+
+    fn no_op_write(saw: u64) -> Waiter<u32> {
+        Waiter::NoOpWrite { call: write(1), saw: Index(saw), answer: Err(Failure::Overloaded) }
+    }
+
+    #[test]
+    fn a_read_waits_for_its_own_round() {
+        let mut confirmations = Confirmations::new();
+        confirmations.push(2, Waiter::Read(read(1), Index(5)));
+        assert!(confirmations.pop_ready(1, Index(9)).is_none());
+        assert!(matches!(confirmations.pop_ready(2, Index(5)), Some(Waiter::Read(_, Index(5)))));
+    }
+
+    #[test]
+    fn a_write_that_changed_nothing_waits_for_its_round_and_for_what_it_saw() {
+        let mut confirmations = Confirmations::new();
+        confirmations.push(2, no_op_write(7));
+        assert!(confirmations.pop_ready(1, Index(7)).is_none());
+        assert!(confirmations.pop_ready(2, Index(6)).is_none());
+        assert!(confirmations.pop_ready(2, Index(7)).is_some());
+    }
+
+    #[test]
+    fn a_write_whose_entries_never_commit_expires() {
+        let mut confirmations = Confirmations::new();
+        confirmations.push(2, no_op_write(7));
+        assert!(confirmations.pop_expired(DEADLINE - 1).is_none());
+        assert!(confirmations.pop_expired(DEADLINE).is_some());
+    }
+}

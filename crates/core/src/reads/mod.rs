@@ -1,0 +1,139 @@
+//! Linearizable reads, by Raft's ReadIndex protocol.
+//!
+//! A read is given a *read index*: the leader's commit index at some moment after the read arrived.
+//! The index counts once a majority has confirmed that the leader still leads, and the read is
+//! served once this node's state has applied it. There is one component for each of these waits.
+//!
+//! | Component | Where | What it waits for |
+//! |---|---|---|
+//! | [`Confirmations`] | The leader | A majority confirms its leadership |
+//! | [`ReadIndexRequests`] | A follower | The leader sends a confirmed read index |
+//! | [`ApplyWaits`] | Either | The state applies the read index |
+
+mod apply_waits;
+mod confirmations;
+mod requests;
+
+use std::sync::Arc;
+
+use tidemark_kv::{
+    Cancellation, Cost, EncodedResponse, Meter, Refusal, Request, View, read_within,
+};
+use tidemark_log::Index;
+use tidemark_replica::Replica;
+
+pub(crate) use self::apply_waits::{ApplyWaits, Overdue, is_worth_waiting_for};
+pub(crate) use self::confirmations::{Confirmations, Waiter};
+pub(crate) use self::requests::ReadIndexRequests;
+use crate::call::{Allowance, Answer, Call, Operation, Origin, Reply};
+use crate::failure::Failure;
+use crate::reply_memory::{ReplyMemory, Reservation};
+
+/// How a read gets its answer.
+pub(crate) enum ReadPath {
+    /// It is serializable, and this node's state serves it as it is.
+    Local,
+    /// This node leads, and serves it after confirming that.
+    ConfirmLeadership,
+    /// This node follows, and serves it after asking the leader for a read index.
+    AskLeader,
+    /// This node cannot serve it soon, so the leader should.
+    Forward,
+}
+
+pub(crate) fn choose_path<T>(replica: &Replica, read: &Call<T>) -> ReadPath {
+    let is_following = replica.leader().is_some() && !replica.is_leader();
+    let is_lagging = is_following && replica.is_far_behind();
+    if read.request().is_serializable() && may_show_state(replica) && !is_lagging {
+        ReadPath::Local
+    } else if replica.is_leader() {
+        ReadPath::ConfirmLeadership
+    } else if is_following && !is_lagging && matches!(read.origin, Origin::Client(_)) {
+        ReadPath::AskLeader
+    } else {
+        ReadPath::Forward
+    }
+}
+
+/// A serializable read may be stale, but it is served only from a complete state that has replayed
+/// its log, and not during a recovery.
+///
+/// A recovery applies entries that never committed, and may yet be abandoned. A read during one
+/// could show a sale that never happened.
+fn may_show_state(replica: &Replica) -> bool {
+    replica.has_complete_state()
+        && replica.has_replayed()
+        && replica.identity().membership.is_established()
+}
+
+/// A read that may now be served from this node's state.
+#[derive(Debug)]
+pub struct Read<T> {
+    /// Who waits for the answer.
+    pub origin: Origin<T>,
+    /// What they asked for.
+    pub request: Arc<Request>,
+    /// The resources that it may use.
+    pub allowance: Allowance,
+    /// What the state had applied when the read was released.
+    at_least: Index,
+    cancellation: Cancellation,
+}
+
+impl<T> Read<T> {
+    pub(crate) fn new(call: Call<T>, applied: Index) -> Self {
+        let Call { origin, operation, allowance, cancellation, .. } = call;
+        let Operation::Kv(request) = operation else { unreachable!("only KV calls are reads") };
+        Self { origin, request, allowance, at_least: applied, cancellation }
+    }
+
+    pub(crate) fn into_call(self, deadline: u64) -> Call<T> {
+        let Self { origin, request, allowance, cancellation, .. } = self;
+        Call { origin, operation: Operation::Kv(request), deadline, allowance, cancellation }
+    }
+
+    /// Serves the read, which fails as too costly if it needs more than `cost_max`. See
+    /// [`Meter::reporting`] for `on_progress`.
+    pub fn run(
+        &self,
+        view: &impl View,
+        cost_max: Cost,
+        memory: &ReplyMemory,
+        on_progress: &dyn Fn(usize),
+    ) -> Answer {
+        // The state may have been replaced since the read was released, and be older than it was.
+        if view.applied().index < self.at_least {
+            return Err(Refusal::StateUnreadable.into());
+        }
+        let meter = Meter::new(cost_max).until(&self.cancellation).reporting(on_progress);
+        let response = read_within(view, &self.request, &meter)?;
+        match self.origin {
+            // The API server reserves the memory, and refuses the read if it has none.
+            Origin::Client(_) if self.allowance.costly => {
+                Ok(Reply::Encoded(EncodedResponse::new(&response), Reservation::default()))
+            }
+            Origin::Client(_) => Ok(Reply::Kv(response)),
+            Origin::Peer(..) => match response.encoded_len() {
+                bytes if bytes > self.allowance.reply_bytes => Err(Failure::ReplyTooLarge(bytes)),
+                bytes if !memory.has_room_for(bytes) => Err(Failure::Overloaded),
+                _ => Ok(Reply::encode(&response, memory)),
+            },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_kv::MemoryState;
+
+    use super::*;
+    use crate::testing::read;
+
+    #[test]
+    fn a_read_is_refused_on_a_state_that_is_behind_its_read_index() {
+        let (state, memory) = (MemoryState::default(), ReplyMemory::new(1));
+        let run = |index| Read::new(read(1), index).run(&state, Cost::UNLIMITED, &memory, &|_| ());
+        assert!(run(Index(0)).is_ok());
+        assert_eq!(run(Index(1)).unwrap_err(), Refusal::StateUnreadable.into());
+    }
+}

@@ -1,0 +1,546 @@
+//! Routes client calls. A follower forwards writes to the leader, which proposes them to Raft. A
+//! write is answered once its entry commits, and a linearizable read once a majority has confirmed
+//! the leader.
+//!
+//! Each stage at which a call can wait is a component with its own state and rules. The router only
+//! moves calls between them. A component that cannot finish a call gives it back, and
+//! [`Router::route`] then decides afresh where it goes.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use tidemark_kv::{Cancellation, Draft, Prefetched, Refusal};
+use tidemark_log::{Index, Position};
+use tidemark_replica::{DiskId, ELECTION_TICKS, Name, Replica, Waiting};
+
+use crate::admin::{self, ChangeOutcome, LeaderTransfers};
+use crate::call::{Allowance, Answer, CALL_TICKS_MAX, Call, Operation, Origin};
+use crate::failure::Failure;
+use crate::forwarding::{CostlyPeerCalls, Forwards, LostForward, RequestIds};
+use crate::message::PeerMessage;
+use crate::outbox::Outbox;
+use crate::output::Output;
+use crate::reads::{
+    self, ApplyWaits, Confirmations, Overdue, Read, ReadIndexRequests, ReadPath, Waiter,
+};
+use crate::reply_memory::ReplyMemory;
+use crate::writes::{self, Decision, Drafting, Evaluation, Limits, Proposals, Writes};
+
+pub(crate) struct Router<T> {
+    /// Ticks since this boot.
+    now: u64,
+    /// The nodes that a message would reach now.
+    connected: BTreeSet<Name>,
+    /// Clients' calls that have nowhere to go yet. They are routed again when something changes.
+    parked: VecDeque<Call<T>>,
+    /// The leader, and whether this node could serve calls, as of the last poll.
+    last_seen: (Option<DiskId>, bool),
+    /// Whether no majority had room for puts at the last tick.
+    refuses_puts: bool,
+    writes: Writes<T>,
+    proposals: Proposals<T>,
+    confirmations: Confirmations<T>,
+    read_index_requests: ReadIndexRequests<T>,
+    apply_waits: ApplyWaits<T>,
+    forwards: Forwards<T>,
+    request_ids: RequestIds,
+    costly_peer_calls: CostlyPeerCalls,
+    transfers: LeaderTransfers<T>,
+    outbox: Outbox<T>,
+}
+
+impl<T> Router<T> {
+    pub fn new(limits: Limits, seed: u64) -> Self {
+        Self {
+            now: 0,
+            connected: BTreeSet::new(),
+            parked: VecDeque::new(),
+            last_seen: (None, false),
+            refuses_puts: false,
+            writes: Writes::new(limits),
+            proposals: Proposals::new(),
+            confirmations: Confirmations::new(),
+            read_index_requests: ReadIndexRequests::new(),
+            apply_waits: ApplyWaits::new(),
+            forwards: Forwards::new(),
+            request_ids: RequestIds::new(seed),
+            costly_peer_calls: CostlyPeerCalls::default(),
+            transfers: LeaderTransfers::new(),
+            outbox: Outbox::new(),
+        }
+    }
+
+    pub fn outbox(&mut self) -> &mut Outbox<T> {
+        &mut self.outbox
+    }
+
+    pub fn reply_memory(&self) -> &ReplyMemory {
+        self.writes.reply_memory()
+    }
+
+    pub fn set_compaction_pressure(&mut self, pressure: f32) {
+        self.writes.set_compaction_pressure(pressure);
+    }
+
+    /// Gives the one answer to a call.
+    pub fn answer(&mut self, origin: Origin<T>, answer: Answer) {
+        self.outbox.answer(origin, answer, self.now);
+    }
+
+    pub fn handle_call(
+        &mut self,
+        replica: &mut Replica,
+        client: T,
+        operation: Operation,
+        allowance: Allowance,
+        cancellation: Cancellation,
+    ) {
+        let origin = Origin::Client(client);
+        if let Operation::Init(cluster_id) = operation {
+            return self.answer(origin, admin::init(replica, cluster_id));
+        }
+        let deadline = self.now + CALL_TICKS_MAX;
+        self.route(replica, Call { origin, operation, deadline, allowance, cancellation });
+    }
+
+    pub fn handle_message(&mut self, replica: &mut Replica, from: &Name, message: PeerMessage) {
+        self.forwards.note_heard_from(from, self.now);
+        match message {
+            PeerMessage::Replica(message) => replica.handle_message(from, message),
+            PeerMessage::Forward { id, to, operation, allowance } => {
+                let origin = Origin::Peer(from.clone(), id);
+                // This is sooner than the sender gives up, so that it learns what is certain.
+                let deadline = self.now + CALL_TICKS_MAX - 2 * ELECTION_TICKS;
+                let cancellation = Cancellation::default();
+                let call = Call { origin, operation, deadline, allowance, cancellation };
+                if !accepts_requests(replica, from, to) {
+                    return self.park(call);
+                }
+                if allowance.costly {
+                    self.costly_peer_calls.insert(from, id, call.cancellation.clone(), deadline);
+                }
+                self.route(replica, call);
+            }
+            PeerMessage::Unreadable { id } => {
+                self.answer(Origin::Peer(from.clone(), id), Err(Refusal::Malformed.into()));
+            }
+            PeerMessage::Cancel { id } => {
+                self.outbox.drop_reply(from, id);
+                self.costly_peer_calls.cancel(from, id);
+            }
+            PeerMessage::Answer { id, answer } => {
+                if let Some((origin, answer)) = self.forwards.finish(from, id, answer) {
+                    self.answer(origin, answer);
+                }
+            }
+            PeerMessage::NotLeader { id } => match self.forwards.take_back(from, id) {
+                Some(call) if replica.leader().is_some_and(|leader| leader.name != *from) => {
+                    self.route(replica, call);
+                }
+                Some(call) => self.park(call),
+                None => {}
+            },
+            PeerMessage::Part { id, bytes } => {
+                let response = self.forwards.add_part(from, id, bytes, self.now);
+                self.outbox.send(from.clone(), response);
+            }
+            PeerMessage::NextPart { id } => self.outbox.send_next_part(from, id, self.now),
+            PeerMessage::ReadIndexRequest { id, to } => {
+                self.follow_term(replica);
+                match replica.read_index().filter(|_| accepts_requests(replica, from, to)) {
+                    Some((position, round)) => {
+                        self.confirmations
+                            .push(round, Waiter::Follower(from.clone(), id, position));
+                    }
+                    None => self.send_read_index(from.clone(), id, None),
+                }
+            }
+            PeerMessage::ReadIndexResponse { id, position } => {
+                self.handle_read_index(replica, from, id, position);
+            }
+        }
+    }
+
+    pub fn handle_connected(&mut self, replica: &mut Replica, peer: &Name) {
+        self.connected.insert(peer.clone());
+        self.route_parked(replica);
+    }
+
+    pub fn handle_disconnected(&mut self, replica: &mut Replica, peer: &Name) {
+        self.connected.remove(peer);
+        self.handle_messages_lost(replica, peer);
+    }
+
+    pub fn handle_messages_lost(&mut self, replica: &mut Replica, peer: &Name) {
+        self.outbox.drop_replies_to(peer);
+        let lost = self.forwards.take_sent_to(peer);
+        self.end_forwards(replica, lost, "the connection to the leader broke");
+        self.abandon_read_index_requests(replica);
+    }
+
+    pub fn handle_prefetched(
+        &mut self,
+        replica: &mut Replica,
+        write: Evaluation<T>,
+        rows: Prefetched,
+    ) {
+        self.follow_term(replica);
+        let (call, decision) = self.writes.evaluate(write, rows, index_to_propose_at(replica));
+        self.carry_out(replica, call, decision);
+    }
+
+    pub fn handle_drafted(
+        &mut self,
+        replica: &mut Replica,
+        write: Drafting<T>,
+        mut draft: Box<Draft>,
+    ) {
+        self.follow_term(replica);
+        let (call, decision) = self.writes.adopt(write, &mut draft, index_to_propose_at(replica));
+        self.carry_out(replica, call, decision);
+        self.outbox.push(Output::Discard(draft));
+    }
+
+    pub fn handle_not_prefetched(&mut self, write: Evaluation<T>) {
+        let call = self.writes.abandon(write);
+        self.park(call);
+    }
+
+    pub fn handle_not_drafted(&mut self, write: Drafting<T>) {
+        let call = self.writes.abandon_draft(write);
+        self.park(call);
+    }
+
+    /// The state has stalled, so the leader is asked instead, if that is another node.
+    pub fn handle_not_read(&mut self, replica: &Replica, read: Read<T>) {
+        if self.reachable_leader(replica).is_none() {
+            return self.answer(read.origin, Err(unavailable(replica)));
+        }
+        self.forward(replica, read.into_call(self.now + CALL_TICKS_MAX));
+    }
+
+    /// Ends or reroutes the calls that have waited too long.
+    pub fn tick(&mut self, replica: &mut Replica) {
+        self.now += 1;
+        self.refuses_puts = replica.refuses_puts();
+        self.costly_peer_calls.cancel_expired(self.now);
+        self.outbox.drop_expired_replies(self.now);
+        self.tick_writes(replica);
+        self.tick_reads(replica);
+        self.tick_forwards(replica);
+        self.route_parked(replica);
+    }
+
+    /// Moves on every call that the replica's progress has unblocked.
+    pub fn poll(&mut self, replica: &mut Replica) {
+        self.follow_term(replica);
+        let seen = (replica.leader().map(|leader| leader.disk), replica.may_answer());
+        if std::mem::replace(&mut self.last_seen, seen) != seen {
+            self.abandon_read_index_requests(replica);
+            self.abandon_silent_leaders(replica);
+            self.route_parked(replica);
+        }
+        self.poll_writes(replica);
+        self.poll_reads(replica);
+        let is_leader = |member| admin::is_led_by(replica, member);
+        let membership = &replica.identity().membership;
+        for (origin, answer) in self.transfers.take_ended(is_leader, membership, self.now) {
+            self.answer(origin, answer);
+        }
+    }
+
+    pub fn poll_reads(&mut self, replica: &mut Replica) {
+        let (confirmed, committed) = (replica.confirmed(), replica.committed().index);
+        while let Some(waiter) = self.confirmations.pop_ready(confirmed, committed) {
+            match waiter {
+                Waiter::Read(call, index) => self.apply_waits.push(index, call, self.now),
+                Waiter::Follower(name, id, index) => self.send_read_index(name, id, Some(index)),
+                Waiter::NoOpWrite { call, answer, .. } => self.answer(call.origin, answer),
+            }
+        }
+        self.read_index_requests.offer_commit(|position| replica.handle_commit(position));
+        while let Some(call) = self.apply_waits.pop_applied(replica.applied()) {
+            self.outbox.push(Output::Read(Read::new(call, replica.applied())));
+        }
+        if !self.read_index_requests.has_unsent() {
+            return;
+        }
+        if let Some((leader, to)) = self.reachable_leader(replica) {
+            let id = self.request_ids.next();
+            self.read_index_requests.mark_sent(id, leader.clone(), self.now);
+            self.outbox.send(leader, PeerMessage::ReadIndexRequest { id, to });
+        } else {
+            for call in self.read_index_requests.take_unsent() {
+                self.park(call);
+            }
+        }
+    }
+
+    /// Sends a call that certainly has not been written to wherever it should go now.
+    fn route(&mut self, replica: &mut Replica, call: Call<T>) {
+        self.follow_term(replica);
+        if call.is_expired(self.now) {
+            return self.answer(call.origin, Err(unavailable(replica)));
+        }
+        if call.cancellation.is_cancelled() {
+            return self.answer(call.origin, Err(Refusal::Cancelled.into()));
+        }
+        if !replica.may_answer() {
+            return match (&call.origin, replica.waiting()) {
+                // These states last long, and the client has other members to try.
+                (
+                    Origin::Client(_),
+                    Some(why @ (Waiting::Joining | Waiting::Removed | Waiting::Fetching { .. })),
+                ) => self.answer(call.origin, Err(Failure::Unavailable(why.to_string()))),
+                _ => self.park(call),
+            };
+        }
+        match &call.operation {
+            Operation::Kv(request) if request.is_read_only() => self.route_read(replica, call),
+            Operation::Init(_) => unreachable!("a request to init is answered where it arrives"),
+            _ if !replica.is_leader() => self.forward(replica, call),
+            Operation::Kv(request) if self.refuses_puts && request.may_put() => {
+                self.answer(call.origin, Err(Refusal::NoSpace.into()));
+            }
+            Operation::Kv(_) if self.writes.has_room_for(&call) => self.writes.admit(call),
+            Operation::Kv(_) => self.answer(call.origin, Err(Failure::Overloaded)),
+            Operation::Change(change) => match admin::change_membership(replica, change.clone()) {
+                ChangeOutcome::Proposed(position, reply) => {
+                    self.proposals.push(position, call, reply);
+                }
+                ChangeOutcome::Busy => self.park(call),
+                ChangeOutcome::Failed(failure) => self.answer(call.origin, Err(failure)),
+            },
+            &Operation::MoveLeader(successor) => match admin::move_leader(replica, successor) {
+                Ok(()) => self.transfers.push(successor, call),
+                Err(failure) => self.answer(call.origin, Err(failure)),
+            },
+        }
+    }
+
+    fn route_read(&mut self, replica: &mut Replica, call: Call<T>) {
+        match reads::choose_path(replica, &call) {
+            ReadPath::Local => self.outbox.push(Output::Read(Read::new(call, replica.applied()))),
+            ReadPath::ConfirmLeadership => {
+                match replica.read_index().filter(|_| replica.has_complete_state()) {
+                    Some((position, round)) => {
+                        self.confirmations.push(round, Waiter::Read(call, position.index));
+                    }
+                    None => self.park(call),
+                }
+            }
+            ReadPath::AskLeader => self.read_index_requests.push(call),
+            ReadPath::Forward => self.forward(replica, call),
+        }
+    }
+
+    /// Holds a call that has not been written and has nowhere to go. A forwarded call goes back to
+    /// its sender instead, which routes it again.
+    fn park(&mut self, call: Call<T>) {
+        match call.origin {
+            Origin::Client(_) => self.parked.push_back(call),
+            Origin::Peer(name, id) => self.outbox.send(name, PeerMessage::NotLeader { id }),
+        }
+    }
+
+    fn route_parked(&mut self, replica: &mut Replica) {
+        let calls = std::mem::take(&mut self.parked);
+        self.route_all(replica, calls);
+    }
+
+    fn route_all(&mut self, replica: &mut Replica, calls: impl IntoIterator<Item = Call<T>>) {
+        for call in calls {
+            self.route(replica, call);
+        }
+    }
+
+    /// Lets go of everything that depends on leading a term, once this node no longer leads it.
+    fn follow_term(&mut self, replica: &mut Replica) {
+        if !self.writes.enter_term(replica.is_leader().then(|| replica.term())) {
+            return;
+        }
+        for waiter in self.confirmations.take_all() {
+            self.abandon_confirmation(replica, waiter);
+        }
+        let costly = self.writes.take_costly(|_| true);
+        self.route_all(replica, costly);
+        let queued = self.writes.take_queued();
+        self.route_all(replica, queued);
+    }
+
+    fn poll_writes(&mut self, replica: &Replica) {
+        let committed = replica.committed().index;
+        let status_of = |position| replica.commit_status(position);
+        while let Some((origin, answer)) = self.proposals.pop_decided(committed, status_of) {
+            self.answer(origin, answer);
+        }
+        if !writes::may_evaluate(replica) {
+            return;
+        }
+        self.writes.note_applied(replica.applied());
+        if !replica.has_room() || self.writes.is_too_far_ahead(replica.next_index()) {
+            return;
+        }
+        while let Some(write) = self.writes.next_to_prefetch(self.proposals.len()) {
+            self.outbox.push(Output::Prefetch(write));
+        }
+        while let Some(write) = self.writes.next_to_draft() {
+            self.outbox.push(Output::Draft(write));
+        }
+    }
+
+    fn carry_out(&mut self, replica: &mut Replica, call: Call<T>, decision: Decision) {
+        match decision {
+            Decision::Propose(effects, reply) => {
+                self.proposals.push(replica.propose(effects), call, reply);
+            }
+            Decision::Confirm(saw, answer) => self.confirm_no_op(replica, call, saw, answer),
+            Decision::Fail(failure) => self.answer(call.origin, Err(failure)),
+            Decision::RetryLater => self.park(call),
+            Decision::Reroute => self.route(replica, call),
+        }
+    }
+
+    fn confirm_no_op(&mut self, replica: &mut Replica, call: Call<T>, saw: Index, answer: Answer) {
+        match replica.read_index() {
+            Some((_, round)) => {
+                self.confirmations.push(round, Waiter::NoOpWrite { call, saw, answer });
+            }
+            None => self.park(call),
+        }
+    }
+
+    fn tick_writes(&mut self, replica: &mut Replica) {
+        let now = self.now;
+        let is_over = |call: &Call<T>| call.is_expired(now) || call.cancellation.is_cancelled();
+        let costly = self.writes.take_costly(is_over);
+        self.route_all(replica, costly);
+        while let Some(call) = self.writes.pop_expired(now) {
+            self.route(replica, call);
+        }
+        while let Some((origin, answer)) = self.proposals.pop_expired(now) {
+            self.answer(origin, answer);
+        }
+    }
+
+    fn send_read_index(&mut self, to: Name, id: u64, position: Option<Position>) {
+        self.outbox.send(to, PeerMessage::ReadIndexResponse { id, position });
+    }
+
+    fn handle_read_index(
+        &mut self,
+        replica: &mut Replica,
+        from: &Name,
+        id: u64,
+        position: Option<Position>,
+    ) {
+        let Some(calls) = self.read_index_requests.finish(from, id) else { return };
+        let is_near = |it: &Position| reads::is_worth_waiting_for(it.index, replica.applied());
+        let Some(position) = position.filter(is_near) else {
+            return calls.into_iter().for_each(|call| self.forward(replica, call));
+        };
+        if !replica.handle_commit(position) {
+            self.read_index_requests.remember_commit(position);
+        }
+        for call in calls {
+            self.apply_waits.push(position.index, call, self.now);
+        }
+    }
+
+    fn abandon_confirmation(&mut self, replica: &mut Replica, waiter: Waiter<T>) {
+        match waiter {
+            Waiter::Read(call, _) | Waiter::NoOpWrite { call, .. } => self.route(replica, call),
+            Waiter::Follower(name, id, _) => self.send_read_index(name, id, None),
+        }
+    }
+
+    /// The leader has changed, or its responses may have been lost.
+    fn abandon_read_index_requests(&mut self, replica: &mut Replica) {
+        let calls = self.read_index_requests.take_sent();
+        self.route_all(replica, calls);
+    }
+
+    fn tick_reads(&mut self, replica: &mut Replica) {
+        while let Some(waiter) = self.confirmations.pop_expired(self.now) {
+            self.abandon_confirmation(replica, waiter);
+        }
+        if self.read_index_requests.is_overdue(self.now) {
+            self.abandon_read_index_requests(replica);
+        }
+        for overdue in self.apply_waits.take_overdue(self.now, replica.is_leader()) {
+            match overdue {
+                Overdue::Expired(call) => self.route(replica, call),
+                Overdue::BetterOnLeader(call) => self.forward(replica, call),
+            }
+        }
+    }
+
+    /// The leader, if it is another node and a message would reach it.
+    fn reachable_leader(&self, replica: &Replica) -> Option<(Name, DiskId)> {
+        let leader = replica.leader().filter(|_| !replica.is_leader())?;
+        self.connected.contains(&leader.name).then(|| (leader.name.clone(), leader.disk))
+    }
+
+    /// Passes a client's call to the leader. A call that was forwarded is never forwarded again.
+    fn forward(&mut self, replica: &Replica, call: Call<T>) {
+        let (Origin::Client(_), Some((leader, to))) =
+            (&call.origin, self.reachable_leader(replica))
+        else {
+            return self.park(call);
+        };
+        let id = self.request_ids.next();
+        let (operation, allowance) = (call.operation.clone(), call.allowance);
+        self.outbox.send(leader.clone(), PeerMessage::Forward { id, to, operation, allowance });
+        self.forwards.insert(id, leader, call, self.now);
+    }
+
+    fn end_forwards(&mut self, replica: &mut Replica, lost: Vec<LostForward<T>>, why: &str) {
+        for forward in lost {
+            if let Some((leader, cancel)) = forward.cancel_message() {
+                self.outbox.send(leader, cancel);
+            }
+            match forward.retry_or_fail(why) {
+                (call, None) => self.route(replica, call),
+                (call, Some(failure)) => self.answer(call.origin, Err(failure)),
+            }
+        }
+    }
+
+    fn abandon_silent_leaders(&mut self, replica: &mut Replica) {
+        let Some(leader) = replica.leader() else { return };
+        for former in self.forwards.take_silent_former_leaders(&leader.name, self.now) {
+            let lost = self.forwards.take_sent_to(&former);
+            self.end_forwards(replica, lost, "the leader fell silent");
+        }
+    }
+
+    fn tick_forwards(&mut self, replica: &mut Replica) {
+        self.abandon_silent_leaders(replica);
+        if let Some(leader) = replica.leader() {
+            self.forwards.note_still_leading(&leader.name, self.now);
+        }
+        let cancelled = self.forwards.take_cancelled();
+        self.end_forwards(replica, cancelled, "the call was cancelled");
+        let overdue = self.forwards.take_overdue(self.now);
+        self.end_forwards(replica, overdue, "the leader did not answer in time");
+    }
+}
+
+/// A forwarded call or a ReadIndex request is accepted only from a member, and only if it is meant
+/// for this disk.
+///
+/// A forwarded call has passed no check of the client's certificate here. Without this rule, a
+/// removed member could go on reading and writing the ledger, and could add itself again.
+fn accepts_requests(replica: &Replica, from: &Name, to: DiskId) -> bool {
+    to == replica.identity().disk && replica.is_member(from)
+}
+
+/// The index that the next write would take, or `None` if this node may not propose one now.
+fn index_to_propose_at(replica: &Replica) -> Option<Index> {
+    (replica.is_leader() && !replica.is_handing_over()).then(|| replica.next_index())
+}
+
+/// The failure of a call that ran out of time before it was written.
+fn unavailable(replica: &Replica) -> Failure {
+    let why = replica.waiting().map(|waiting| waiting.to_string());
+    Failure::Unavailable(why.unwrap_or_else(|| "the request timed out".to_owned()))
+}

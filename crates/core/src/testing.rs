@@ -1,0 +1,134 @@
+//! Calls, limits and storage for this crate's unit tests.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_etcd::pb::{PutRequest, RangeRequest};
+use tidemark_kv::{Cancellation, MemoryState, Progress, Request};
+use tidemark_log::{Error, FaultDisk, Found, Index, Log, Mode, Position, SteppedLog, Term};
+use tidemark_replica::{Config, Start};
+
+use crate::call::Call;
+use crate::{Allowance, Limits, LogDirectory, Operation, Origin, Storage};
+
+/// The tick at which every call of a test expires.
+pub const DEADLINE: u64 = 100;
+
+pub const LIMITS: Limits = Limits {
+    queue_max: 8,
+    queue_bytes_max: 1 << 20,
+    window_max: 4,
+    unapplied_max: 16,
+    overlay_bytes_max: 1 << 20,
+    entry_bytes_max: 1 << 20,
+    drafts_max: 1,
+    reply_bytes_max: 1 << 20,
+};
+
+pub fn at(term: u64, index: u64) -> Position {
+    Position { term: Term(term), index: Index(index) }
+}
+
+/// A call that overwrites the key `slot`, from the client of this number.
+pub fn write(client: u32) -> Call<u32> {
+    let put = PutRequest { key: "slot".into(), value: "sold".into(), ..PutRequest::default() };
+    call(client, Request::Put(put))
+}
+
+pub fn costly_write(client: u32) -> Call<u32> {
+    Call { allowance: Allowance { costly: true, ..Allowance::default() }, ..write(client) }
+}
+
+/// A linearizable read of the key `slot`.
+pub fn read(client: u32) -> Call<u32> {
+    call(client, Request::Range(RangeRequest { key: "slot".into(), ..RangeRequest::default() }))
+}
+
+fn call(client: u32, request: Request) -> Call<u32> {
+    Call {
+        origin: Origin::Client(client),
+        operation: Operation::Kv(Arc::new(request)),
+        deadline: DEADLINE,
+        allowance: Allowance::default(),
+        cancellation: Cancellation::default(),
+    }
+}
+
+/// The numbers of the clients that made these calls.
+pub fn clients(calls: impl IntoIterator<Item = Call<u32>>) -> Vec<u32> {
+    let client_of = |call: Call<u32>| match call.origin {
+        Origin::Client(client) => client,
+        Origin::Peer(..) => unreachable!("the calls of a test come from clients"),
+    };
+    calls.into_iter().map(client_of).collect()
+}
+
+/// The configuration of the only member of a cluster.
+pub fn replica_config(seed: u64) -> Config {
+    Config {
+        name: "n0".into(),
+        initial_cluster: [("n0".into(), "n0:2380".to_owned())].into(),
+        client_address: String::new(),
+        tier: Mode::Strict,
+        join: false,
+        listen_ticks: 0,
+        window: 64,
+        retain_bytes: 1 << 20,
+        pin_bytes_max: 1 << 20,
+        recent_bytes_max: 1 << 20,
+        backlog_bytes_max: 1 << 20,
+        lag_entries_max: 1024,
+        seed,
+    }
+}
+
+/// A log and a state in memory, which record what is done to them.
+pub struct MemoryStorage {
+    disk: Arc<FaultDisk>,
+    pub state: MemoryState,
+    pub steps: Vec<&'static str>,
+}
+
+impl MemoryStorage {
+    pub fn new() -> Self {
+        Self { disk: Arc::new(FaultDisk::new(0)), state: MemoryState::default(), steps: Vec::new() }
+    }
+}
+
+fn log_config() -> tidemark_log::Config {
+    let mut config = tidemark_log::Config::new("/log", "/run");
+    config.segment_size = 1 << 20;
+    config
+}
+
+impl LogDirectory for MemoryStorage {
+    fn examine(&mut self) -> Result<Found, Error> {
+        self.steps.push("examine");
+        Log::examine(self.disk.clone(), log_config())
+    }
+
+    fn set_aside(&mut self) -> Result<(), Error> {
+        self.steps.push("set log aside");
+        Log::set_aside(self.disk.clone(), log_config())
+    }
+}
+
+impl Storage for MemoryStorage {
+    type Log = SteppedLog;
+    type Error = Box<dyn std::error::Error>;
+
+    fn state(&mut self) -> Result<(Progress, Option<Bytes>), Self::Error> {
+        Ok((self.state.progress(), self.state.membership().map(|it| it.payload)))
+    }
+
+    fn set_state_aside(&mut self) -> Result<(), Self::Error> {
+        self.steps.push("set state aside");
+        self.state = MemoryState::default();
+        Ok(())
+    }
+
+    fn accept(&mut self, found: Found, start: &Start) -> Result<SteppedLog, Self::Error> {
+        self.steps.push("accept");
+        Ok(found.accept_stepped(start.meta())?)
+    }
+}

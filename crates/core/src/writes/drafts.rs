@@ -1,0 +1,146 @@
+//! Writes that cost too much to evaluate on the core's thread.
+//!
+//! They have a queue of their own and take no place in the window, so other writes never wait for
+//! them. A few at a time are evaluated on other threads. The result is a [`Draft`], which the
+//! sequencer adopts unless a conflicting write has come in between.
+
+use std::collections::VecDeque;
+
+use tidemark_kv::{Cost, Draft, DraftReply, DraftTicket, EncodedResponse, Meter, Sequencer, View};
+use tidemark_log::Index;
+
+use super::Limits;
+use super::queue::CallQueue;
+use crate::call::{Answer, Call, Origin, Reply};
+use crate::reply_memory::{ReplyMemory, Reservation};
+
+/// No draft begins while this many bulk entries wait to be applied, because reads wait for those.
+const BULK_ENTRIES_MAX: usize = 1;
+
+/// A costly write on its way through a worker thread.
+#[derive(Debug)]
+pub struct Drafting<T> {
+    call: Call<T>,
+    ticket: DraftTicket,
+    entry_bytes_max: usize,
+}
+
+impl<T> Drafting<T> {
+    /// Evaluates the write. This takes long, unless the call is cancelled. See
+    /// [`Meter::reporting`] for `on_progress`.
+    pub fn run(&self, view: &impl View, on_progress: &dyn Fn(usize)) -> Draft {
+        let meter =
+            Meter::new(Cost::UNLIMITED).until(&self.call.cancellation).reporting(on_progress);
+        Draft::new(view, self.call.request(), self.entry_bytes_max, &meter)
+    }
+}
+
+/// The reply to a costly write, which would take too long to encode on the core's thread.
+#[derive(Debug)]
+pub struct Encoding<T> {
+    origin: Origin<T>,
+    reply: Box<DraftReply>,
+    reservation: Reservation,
+}
+
+impl<T> Encoding<T> {
+    pub(crate) fn new(origin: Origin<T>, reply: Box<DraftReply>, reservation: Reservation) -> Self {
+        Self { origin, reply, reservation }
+    }
+
+    /// Encodes the reply, and returns it with whoever waits for it.
+    pub fn run(self) -> (Origin<T>, Answer) {
+        let encoded = EncodedResponse::new(&self.reply.finish());
+        (self.origin, Ok(Reply::Encoded(encoded, self.reservation)))
+    }
+}
+
+pub(super) struct Drafts<T> {
+    limits: Limits,
+    queue: CallQueue<T>,
+    /// The writes whose turn has come, until the state has applied what their tickets require.
+    awaiting_state: VecDeque<Drafting<T>>,
+    /// How many are with a worker thread.
+    running: usize,
+}
+
+impl<T> Drafts<T> {
+    pub fn new(limits: Limits) -> Self {
+        let queue = CallQueue::new(limits.window_max, limits.queue_bytes_max);
+        Self { limits, queue, awaiting_state: VecDeque::new(), running: 0 }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.queue.has_room()
+    }
+
+    pub fn push(&mut self, call: Call<T>) {
+        self.queue.push(call);
+    }
+
+    /// Returns a write that a worker thread may now evaluate. It must come back to [`Self::finish`].
+    pub fn start_next(
+        &mut self,
+        sequencer: &mut Sequencer,
+        applied: Index,
+        memory: &ReplyMemory,
+    ) -> Option<Drafting<T>> {
+        while self.running + self.awaiting_state.len() < self.limits.drafts_max
+            && sequencer.bulk_entries() < BULK_ENTRIES_MAX
+            && let Some((call, _)) =
+                self.queue.pop_if(|call| memory.has_room_for(call.allowance.reply_bytes))
+        {
+            let ticket = sequencer.begin_draft(call.request());
+            let entry_bytes_max = self.limits.entry_bytes_max;
+            self.awaiting_state.push_back(Drafting { call, ticket, entry_bytes_max });
+        }
+        let drafting = self.awaiting_state.pop_front_if(|it| it.ticket.after() <= applied)?;
+        self.running += 1;
+        Some(drafting)
+    }
+
+    pub fn finish(&mut self, drafting: Drafting<T>) -> (Call<T>, DraftTicket) {
+        self.running -= 1;
+        (drafting.call, drafting.ticket)
+    }
+
+    /// Removes the waiting calls that are wanted. None of them has been written.
+    pub fn take_if(
+        &mut self,
+        mut sequencer: Option<&mut Sequencer>,
+        wanted: impl Fn(&Call<T>) -> bool,
+    ) -> Vec<Call<T>> {
+        let mut taken = self.queue.take_if(&wanted);
+        while let Some(drafting) = self.awaiting_state.pop_front_if(|it| wanted(&it.call)) {
+            if let Some(sequencer) = &mut sequencer {
+                sequencer.abandon_draft(drafting.ticket);
+            }
+            taken.push(drafting.call);
+        }
+        taken
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{LIMITS, clients, costly_write};
+
+    #[test]
+    fn a_costly_write_waits_for_a_free_thread_and_for_memory_for_its_reply() {
+        let (mut drafts, memory) = (Drafts::new(LIMITS), ReplyMemory::new(1));
+        let mut sequencer = Sequencer::new(Index(0), 1 << 20);
+        drafts.push(costly_write(1));
+        drafts.push(costly_write(2));
+        let first = drafts.start_next(&mut sequencer, Index(0), &memory).unwrap();
+        assert!(drafts.start_next(&mut sequencer, Index(0), &memory).is_none());
+
+        let (_, ticket) = drafts.finish(first);
+        sequencer.abandon_draft(ticket);
+        let reservation = memory.reserve(64 << 10);
+        assert!(drafts.start_next(&mut sequencer, Index(0), &memory).is_none());
+        drop(reservation);
+        let second = drafts.start_next(&mut sequencer, Index(0), &memory).unwrap();
+        assert_eq!(clients([second.call]), [2]);
+    }
+}

@@ -1,0 +1,304 @@
+//! On the leader: takes each write from its arrival to the decision whether to propose it.
+//!
+//! A write waits in the *queue* until there is room in the *window*, which holds the writes that
+//! are being prefetched or are not yet committed. A full queue refuses at once, which bounds the
+//! latency of the writes that are admitted. The window shrinks as compaction falls behind.
+//!
+//! To *prefetch* is to read the rows that a write needs, on another thread. The sequencer then
+//! evaluates the write against those rows and its *overlay*, which holds the effects of the writes
+//! that have been proposed and not yet applied.
+
+mod drafts;
+mod proposals;
+mod queue;
+#[cfg(test)]
+mod tests;
+
+use bytes::Bytes;
+use tidemark_kv::{
+    Cost, Draft, Meter, Outcome, Prefetched, ReadTicket, Refusal, Request, Sequencer, View,
+    prefetch_within,
+};
+use tidemark_log::{Index, Term};
+use tidemark_mutant::mutant;
+use tidemark_replica::Replica;
+
+use self::drafts::Drafts;
+pub use self::drafts::{Drafting, Encoding};
+pub(crate) use self::proposals::Proposals;
+use self::queue::CallQueue;
+use crate::call::{Answer, Call, Reply};
+use crate::failure::Failure;
+use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, SMALL_REPLY_BYTES_MAX};
+
+/// What the prefetch of an ordinary write may cost. It pins the overlay and holds a place in the
+/// window meanwhile, so a write that needs more is tried again as a costly one.
+const PREFETCH_COST_MAX: Cost = Cost { rows: 768, bytes: 512 << 10 };
+
+/// The bounds on the work that a leader has in hand.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The number of writes in the queue.
+    pub queue_max: usize,
+    /// The size of the writes in the queue.
+    pub queue_bytes_max: usize,
+    /// The number of writes in the window.
+    pub window_max: usize,
+    /// The number of entries that are proposed and not yet applied here. Reads wait for them.
+    pub unapplied_max: u64,
+    /// The size of the overlay together with the requests that are being prefetched.
+    pub overlay_bytes_max: usize,
+    /// The size of the effects of one write.
+    pub entry_bytes_max: usize,
+    /// The number of costly writes that are being evaluated at once.
+    pub drafts_max: usize,
+    /// The size of the unsent replies. It applies once to replies of one part, and once to larger ones.
+    pub reply_bytes_max: usize,
+}
+
+/// An ordinary write on its way through a prefetch.
+#[derive(Debug)]
+pub struct Evaluation<T> {
+    call: Call<T>,
+    ticket: ReadTicket,
+    bytes: usize,
+}
+
+impl<T> Evaluation<T> {
+    /// Reads what the write could need, unless that costs too much or the call is cancelled.
+    pub fn prefetch(&self, view: &impl View) -> Prefetched {
+        let meter = Meter::new(PREFETCH_COST_MAX).until(&self.call.cancellation);
+        prefetch_within(view, self.request(), &meter)
+    }
+
+    /// The request to prefetch for.
+    pub fn request(&self) -> &Request {
+        self.call.request()
+    }
+}
+
+/// What to do with a write that has come back from another thread.
+#[derive(Debug)]
+pub(crate) enum Decision {
+    /// Propose these effects at once, and give this reply when they commit.
+    Propose(Bytes, Reply),
+    /// It changes nothing. Give this answer once leadership is confirmed and this index committed.
+    Confirm(Index, Answer),
+    /// Give this failure at once, since it says nothing about the state.
+    Fail(Failure),
+    /// It failed for a passing reason, and another attempt may do better.
+    RetryLater,
+    /// It was not evaluated, because this node is not leading.
+    Reroute,
+}
+
+impl Decision {
+    fn of<R>(outcome: Outcome<R>, reply: impl FnOnce(R) -> Reply) -> Self {
+        match outcome {
+            Outcome::Write { effects, response } => Self::Propose(effects, reply(response)),
+            Outcome::Read { response, saw } => Self::Confirm(saw, Ok(reply(response))),
+            // The client's node decides whether to try these again, and with what allowance.
+            Outcome::ReplyTooLarge { bytes } => Self::Fail(Failure::ReplyTooLarge(bytes)),
+            Outcome::Refused {
+                refusal: refusal @ (Refusal::TooCostly | Refusal::Contended),
+                ..
+            } => Self::Fail(refusal.into()),
+            Outcome::Refused { refusal, .. } if refusal.is_transient() => Self::RetryLater,
+            Outcome::Refused { refusal, saw } => Self::Confirm(saw, Err(refusal.into())),
+        }
+    }
+}
+
+/// A new leader evaluates nothing until it has applied the first entry of its own term.
+///
+/// Before that, its log may hold a sale from an earlier term that is neither in its state nor in
+/// its overlay. It would find the slot free, and sell it again.
+pub(crate) fn may_evaluate(replica: &Replica) -> bool {
+    mutant!(EvaluateBeforeFirstEntry => if replica.is_leader() { return true });
+    replica.may_evaluate()
+}
+
+/// The writes that have been admitted and not yet proposed.
+pub(crate) struct Writes<T> {
+    limits: Limits,
+    /// The term that this node leads.
+    term: Option<Term>,
+    /// It exists from the moment at which the leader may evaluate writes to the end of its term.
+    sequencer: Option<Sequencer>,
+    /// The applied index that the sequencer was last told.
+    applied: Index,
+    queue: CallQueue<T>,
+    /// The present size of the window.
+    window: usize,
+    prefetching: usize,
+    prefetching_bytes: usize,
+    drafts: Drafts<T>,
+    reply_memory: ReplyMemory,
+}
+
+impl<T> Writes<T> {
+    pub fn new(limits: Limits) -> Self {
+        Self {
+            limits,
+            term: None,
+            sequencer: None,
+            applied: Index(0),
+            queue: CallQueue::new(limits.queue_max, limits.queue_bytes_max),
+            window: limits.window_max,
+            prefetching: 0,
+            prefetching_bytes: 0,
+            drafts: Drafts::new(limits),
+            reply_memory: ReplyMemory::new(limits.reply_bytes_max),
+        }
+    }
+
+    pub fn reply_memory(&self) -> &ReplyMemory {
+        &self.reply_memory
+    }
+
+    /// As the pressure goes from 0 to 1 the window shrinks by equal factors, so clients slow down
+    /// gradually, and at the worst one write goes at a time.
+    pub fn set_compaction_pressure(&mut self, pressure: f32) {
+        let window_max = self.limits.window_max as f32;
+        self.window = window_max.powf(1.0 - pressure.clamp(0.0, 1.0)).round() as usize;
+    }
+
+    /// Takes the term that this node leads, if any, and returns whether that has changed.
+    pub fn enter_term(&mut self, term: Option<Term>) -> bool {
+        if self.term == term {
+            return false;
+        }
+        self.term = term;
+        self.discard_overlay();
+        true
+    }
+
+    /// The overlay does not outlive its term.
+    ///
+    /// Another leader may overwrite the entries in it. If this node then led again, it would judge
+    /// writes against sales that never happened.
+    fn discard_overlay(&mut self) {
+        mutant!(KeepOverlayAcrossTerms => return);
+        self.sequencer = None;
+    }
+
+    pub fn has_room_for(&self, write: &Call<T>) -> bool {
+        if write.allowance.costly { self.drafts.has_room() } else { self.queue.has_room() }
+    }
+
+    pub fn admit(&mut self, write: Call<T>) {
+        if write.allowance.costly { self.drafts.push(write) } else { self.queue.push(write) }
+    }
+
+    /// Takes the state's progress. The first call in a term begins evaluation, so it must wait
+    /// until [`may_evaluate`] holds.
+    pub fn note_applied(&mut self, applied: Index) {
+        self.applied = applied;
+        let new_sequencer = || Sequencer::new(applied, self.limits.entry_bytes_max);
+        self.sequencer.get_or_insert_with(new_sequencer).applied(applied);
+    }
+
+    /// Whether so many entries wait to be applied that no further write should begin.
+    pub fn is_too_far_ahead(&self, next_index: Index) -> bool {
+        next_index.0.saturating_sub(self.applied.0) > self.limits.unapplied_max
+    }
+
+    /// Moves the oldest write into the window, if there is room beside the `proposed` writes that
+    /// wait for their commit.
+    pub fn next_to_prefetch(&mut self, proposed: usize) -> Option<Evaluation<T>> {
+        let sequencer = self.sequencer.as_mut()?;
+        let has_room = self.prefetching + proposed < self.window
+            && sequencer.bytes() + self.prefetching_bytes < self.limits.overlay_bytes_max;
+        let (call, bytes) = self.queue.pop_if(|_| has_room)?;
+        self.prefetching += 1;
+        self.prefetching_bytes += bytes;
+        Some(Evaluation { call, ticket: sequencer.begin(), bytes })
+    }
+
+    pub fn next_to_draft(&mut self) -> Option<Drafting<T>> {
+        self.drafts.start_next(self.sequencer.as_mut()?, self.applied, &self.reply_memory)
+    }
+
+    /// Evaluates an ordinary write, given the index that it would take if this node may propose.
+    pub fn evaluate(
+        &mut self,
+        write: Evaluation<T>,
+        rows: Prefetched,
+        index: Option<Index>,
+    ) -> (Call<T>, Decision) {
+        let (Some(sequencer), Some(index)) = (&mut self.sequencer, index) else {
+            return (self.abandon(write), Decision::Reroute);
+        };
+        let Evaluation { call, ticket, bytes } = write;
+        let memory = &self.reply_memory;
+        let has_room = memory.has_room_for(PART_BYTES_MAX);
+        let room = if has_room { PART_BYTES_MAX } else { SMALL_REPLY_BYTES_MAX };
+        let reply_bytes_max = room.min(call.allowance.reply_bytes);
+        let outcome =
+            sequencer.evaluate_within(ticket, call.request(), rows, index, reply_bytes_max);
+        let decision = Decision::of(outcome, |response| {
+            let is_small = response.encoded_len() <= SMALL_REPLY_BYTES_MAX;
+            if is_small { Reply::Kv(response) } else { Reply::encode(&response, memory) }
+        });
+        self.end_prefetch(bytes);
+        (call, decision)
+    }
+
+    /// Like [`Self::evaluate`], for a costly write and its draft.
+    pub fn adopt(
+        &mut self,
+        write: Drafting<T>,
+        draft: &mut Draft,
+        index: Option<Index>,
+    ) -> (Call<T>, Decision) {
+        let (Some(sequencer), Some(index)) = (&mut self.sequencer, index) else {
+            return (self.abandon_draft(write), Decision::Reroute);
+        };
+        let (call, ticket) = self.drafts.finish(write);
+        let outcome =
+            sequencer.adopt(ticket, call.request(), draft, index, call.allowance.reply_bytes);
+        let decision = Decision::of(outcome, |reply| {
+            let reservation = self.reply_memory.reserve(reply.encoded_len());
+            Reply::Drafted(Box::new(reply), reservation)
+        });
+        (call, decision)
+    }
+
+    /// Takes back an ordinary write without evaluating it.
+    pub fn abandon(&mut self, write: Evaluation<T>) -> Call<T> {
+        self.end_prefetch(write.bytes);
+        if let Some(sequencer) = &mut self.sequencer {
+            sequencer.abandon(write.ticket);
+        }
+        write.call
+    }
+
+    /// Takes back a costly write without evaluating it.
+    pub fn abandon_draft(&mut self, write: Drafting<T>) -> Call<T> {
+        let (call, ticket) = self.drafts.finish(write);
+        if let Some(sequencer) = &mut self.sequencer {
+            sequencer.abandon_draft(ticket);
+        }
+        call
+    }
+
+    /// Removes the oldest ordinary write from the queue if its time is up.
+    pub fn pop_expired(&mut self, now: u64) -> Option<Call<T>> {
+        self.queue.pop_if(|call| call.is_expired(now)).map(|(call, _)| call)
+    }
+
+    /// Removes every ordinary write from the queue.
+    pub fn take_queued(&mut self) -> Vec<Call<T>> {
+        self.queue.take_if(|_| true)
+    }
+
+    /// Removes the costly writes that are wanted and have not reached a worker thread.
+    pub fn take_costly(&mut self, wanted: impl Fn(&Call<T>) -> bool) -> Vec<Call<T>> {
+        self.drafts.take_if(self.sequencer.as_mut(), wanted)
+    }
+
+    fn end_prefetch(&mut self, bytes: usize) {
+        self.prefetching -= 1;
+        self.prefetching_bytes -= bytes;
+    }
+}
