@@ -155,11 +155,6 @@ impl<T> Core<T> {
         &self.replica
     }
 
-    /// The replica, for the simulator's own handling of checkpoints and blocked applies.
-    pub fn replica_mut(&mut self) -> &mut Replica {
-        &mut self.replica
-    }
-
     /// Whether a recovered cluster still has fewer voters than it is meant to have. It serves
     /// nothing until then, so the host should not throttle the copying of state.
     pub fn is_regrowing(&self) -> bool {

@@ -347,9 +347,8 @@ impl World {
             Output::Snapshot => process.applier.want_flush(),
             Output::SnapshotLimit(index) => process.applier.open_gate(index),
             Output::WatchLimit(limit) => process.watcher.publish(limit),
-            Output::InstallCheckpoint | Output::DiscardCheckpoint => {
-                unreachable!("the host still judges checkpoints itself")
-            }
+            Output::InstallCheckpoint => self.begin_install(process),
+            Output::DiscardCheckpoint => self.discard_checkpoint(process),
             Output::FetchCheckpoint { from, disk, at_least, .. } => {
                 self.begin_fetch(process, (number_of(&from), disk), at_least)?;
             }

@@ -85,6 +85,8 @@ pub struct Applier {
     gated: Option<State>,
     flushing: bool,
     fetching: bool,
+    /// A checkpoint that has arrived, until the core says whether to install it.
+    fetched: Option<State>,
     reports: VecDeque<Report>,
 }
 
@@ -178,13 +180,8 @@ impl World {
             }
             Chore::Fetch(fetch) => self.ask_donor(process, fetch),
             Chore::Fetched(state) => {
-                if process.core.replica_mut().handle_fetched(state.position().index) {
-                    let install = Work::State(Chore::Install(state));
-                    self.schedule_with(process.machine, Latency::QUICK, install);
-                } else {
-                    process.applier.fetching = false;
-                    self.coverage.hit(process.machine, CoverageMark::FetchedTooOld);
-                }
+                process.core.handle(Input::CheckpointFetched(state.position().index));
+                process.applier.fetched = Some(state);
                 return Ok(true);
             }
             Chore::Install(state) => self.install(process, state),
@@ -209,9 +206,9 @@ impl World {
             Report::Hash(it) => core.handle(Input::Hash(it)),
             Report::Flushed(index) => core.handle(Input::SnapshotSaved(index)),
             Report::Blocked { need, rot } => {
-                core.handle(Input::ApplyBlocked { need, is_corrupt: false });
+                core.handle(Input::ApplyBlocked { need, is_corrupt: rot });
                 if rot {
-                    self.report_rot(process, need);
+                    self.coverage.hit(process.machine, CoverageMark::LogCorruptionFound);
                 }
             }
             Report::Installed(position, membership) => {
@@ -358,6 +355,17 @@ impl World {
         }
         let fetch = Fetch { donor, at_least, flushing, until };
         self.schedule(machine, TICK, Work::State(Chore::Fetch(fetch)));
+    }
+
+    pub fn begin_install(&mut self, process: &mut Process) {
+        let state = process.applier.fetched.take().expect("a checkpoint has been fetched");
+        self.schedule_with(process.machine, Latency::QUICK, Work::State(Chore::Install(state)));
+    }
+
+    pub fn discard_checkpoint(&mut self, process: &mut Process) {
+        process.applier.fetched = None;
+        process.applier.fetching = false;
+        self.coverage.hit(process.machine, CoverageMark::FetchedTooOld);
     }
 
     fn install(&mut self, process: &mut Process, state: State) {
