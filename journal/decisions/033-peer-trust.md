@@ -87,7 +87,13 @@ one node and grew to five, and that node's volume was then rolled back to when i
 members that called it, so it never learned that it was an old copy, and it led a second cluster. An outside check
 found this within the hour, and the build from before the rule passed the same test.
 
-A node now believes a name that is new to it, if the caller has a later membership with a seat for both, and either
-the node knows of no removed member or all the members that it knows are silent. That gives some ground back: a
-removed member whose certificate names only its host could take a new name and mislead an isolated node. We chose
-that over a second sale that needs no attacker. A certificate that carries the member's name closes it.
+Our first fix let any node believe a new name with a later membership, if it knew of no removed member or heard none
+of its own members. The same check broke that in five minutes. A staging cluster made from copies of production's
+disks added a member, and that member was started with production's addresses. Every production node took up the
+staging membership and stopped serving. From inside a node, a fork that has moved on and a rollback of the node itself
+look the same.
+
+So only two kinds of node believe an outsider: a sole member, which has nobody else to ask, and a disk that is no
+member and hears none. Two limits remain. If a majority of the voters is rolled back together, to before every
+other running member joined, nobody whom they believe can tell them. And a cluster of one can be misled by a fork of
+itself, or by a removed member whose certificate does not carry its name.

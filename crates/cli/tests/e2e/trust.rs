@@ -143,7 +143,7 @@ async fn a_removal_ends_a_state_transfer_and_allows_no_other() {
 }
 
 #[tokio::test]
-async fn a_node_that_knows_none_of_the_present_members_catches_up_unaided() {
+async fn a_node_that_knows_none_of_the_present_members_believes_one_that_the_operator_lists() {
     let mut cluster = Cluster::start(3, "").await;
     cluster.write(3, 10).await;
     cluster.assert_nothing_is_lost().await;
@@ -159,6 +159,11 @@ async fn a_node_that_knows_none_of_the_present_members_catches_up_unaided() {
     cluster.leader().await;
     cluster.write(3, 10).await;
 
+    cluster.nodes[2].start();
+    cluster.nodes[2].await_message("add it to this node's --initial-cluster").await;
+    cluster.nodes[2].kill();
+    let listed = format!("--initial-cluster n4={},", cluster.nodes[3].peer);
+    cluster.nodes[2].flags = cluster.nodes[2].flags.replace("--initial-cluster ", &listed);
     cluster.nodes[2].start();
     cluster.leader().await;
     cluster.assert_nothing_is_lost().await;

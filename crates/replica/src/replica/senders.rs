@@ -68,9 +68,10 @@ impl Replica {
     /// A cluster is created on A and grows to five. A's volume is then rolled back to when it was
     /// alone. If A ignored the four that call it, it would lead a second cluster for ever.
     ///
-    /// A removed member could make the same claim, under its own name or a new one. So a node that
-    /// knows of a removal believes a new name only once its own members have fallen silent, and a
-    /// removed name only if this disk is no member either, and so has no vote to misuse.
+    /// A removed member could make the same claim, and so could a staging cluster that was made from
+    /// copies of our disks. So a member that has other members to ask never believes it. A sole
+    /// member believes a name that is new to it. A disk that is no member has no vote to misuse, and
+    /// believes any name once the members that it knows have fallen silent.
     pub(super) fn may_be_claimed_by(&self, caller: &Name, report: &Report) -> bool {
         let (ours, theirs) = (self.membership(), &report.membership);
         let calls_from_its_seat = (theirs.members.iter())
@@ -83,11 +84,9 @@ impl Replica {
         let hears_a_member =
             ours.members.iter().any(|it| self.peers.occupant(&it.name, self.now).is_some());
         let is_alone = self.now >= self.config.listen_ticks && !hears_a_member;
-        let known_names = &self.identity.known_names;
-        let is_credible = if known_names.contains(caller) {
-            is_alone && self.me().is_none()
-        } else {
-            is_alone || known_names.iter().all(|name| self.is_member(name))
+        let is_credible = match self.me() {
+            Some(_) => ours.members.len() == 1 && !self.identity.known_names.contains(caller),
+            None => is_alone,
         };
         has_seats_for_both && is_credible
     }
