@@ -1,13 +1,20 @@
-//! The deterministic simulator: `docs/simulator.md` says what it runs, checks and leaves out.
+//! A deterministic simulator of whole Tidemark clusters.
 //!
-//! | Part | Files |
+//! It runs the server's own core and log in one thread, on a virtual clock, network and file system.
+//! A seed fixes the cluster, its load and its faults, so any failure replays exactly.
+//! `docs/simulator.md` says what is checked and what is left out.
+//!
+//! | Module | What it does |
 //! |---|---|
-//! | A run | `run`, `soak`, `plan`, `trace`, `mark` |
-//! | The world | `world`, `agenda`, `machine` |
-//! | The host of the real code | `boot`, `process`, `log`, `state` |
-//! | Faults | `fault`, `harm`, and the `nemesis` that picks them |
-//! | Checks | `history`, `conduct`, `calls`, `watch`, `watchers`, `healing`, `violation` |
-//! | Scripted runs | `tests` |
+//! | `run`, `soak`, `plan` | Run one seed or many, and draw each seed's settings |
+//! | `world`, `agenda` | The event loop, and the virtual clock with its queue of events |
+//! | `network`, `disks`, `machine`, `latency` | The simulated hardware |
+//! | `host` | Runs the real code of a node, and plays the server's threads as events |
+//! | `clients`, `operator` | The people who use the cluster |
+//! | `faults` | Injects faults, which the `nemesis` chooses in a random run |
+//! | `checks`, `cluster`, `violation` | Hold the cluster to its promises |
+//! | `coverage`, `trace` | Count and describe what a run did |
+//! | `tests` | Scenarios, which are scripted runs, and the search for each mutant |
 
 mod agenda;
 mod checks;
@@ -37,7 +44,7 @@ use anyhow::bail;
 use tidemark_mutant::Mutant;
 
 use self::coverage::CoverageMark;
-use self::run::{digest, simulate_traced};
+use self::run::{simulate_traced, summarize};
 use self::soak::Soak;
 
 /// Runs the real replica, log and ledger under seeded faults, on a virtual network and clock.
@@ -46,10 +53,10 @@ pub struct Args {
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// How many seeds. A single one is told as a story.
+    /// How many seeds. A single one prints its trace.
     #[arg(long, default_value_t = 1)]
     seeds: u64,
-    /// Tell a single seed with every message, call and write.
+    /// Trace a single seed with every message, call and write.
     #[arg(long)]
     detail: bool,
     /// Activate this deliberate bug, to see what comes of it. Needs a build with `--features mutants`.
@@ -82,7 +89,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         return Ok(());
     }
     if args.seeds == 1 {
-        return tell(args.seed, args);
+        return replay(args.seed, args);
     }
 
     let began = Instant::now();
@@ -100,17 +107,18 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     for (seed, violation) in &soak.failures {
         println!("seed {seed}: {violation}");
     }
-    soak.failures.first_key_value().map_or(Ok(()), |(seed, _)| tell(*seed, args))
+    soak.failures.first_key_value().map_or(Ok(()), |(seed, _)| replay(*seed, args))
 }
 
-fn tell(seed: u64, args: &Args) -> anyhow::Result<()> {
+/// Runs one seed again, and prints its trace.
+fn replay(seed: u64, args: &Args) -> anyhow::Result<()> {
     let (run, mut lines) = simulate_traced(seed, args.mutant);
     if args.detail {
         for line in &mut lines {
             line.level = trace::Level::Summary;
         }
     }
-    println!("{}", digest(&lines));
+    println!("{}", summarize(&lines));
     let Some(violation) = run.violation else { return Ok(()) };
     let mutant = args.mutant.map_or(String::new(), |it| format!(" --mutant {}", it.name()));
     bail!("{violation}\nReplay it with: tidemark-sim --seed {seed}{mutant} --detail")

@@ -15,27 +15,32 @@ use crate::random::pick;
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub seed: u64,
+    /// The deliberate bug that is active, if any.
     pub mutant: Option<Mutant>,
     pub mode: Mode,
     /// The initial members. They are the first machines.
     pub initial_members: usize,
     /// Machines that stay off until an operator adds them.
     pub spares: usize,
+    /// In relaxed mode, how many entries a node may acknowledge past its last fsync.
     pub window: u64,
-    /// A flush pads its block, so the smallest segment takes only one.
+    /// An fsync pads its block, so the smallest segment takes only one.
     pub segment_size: u64,
+    /// This and the next four are the settings of the same names in the replica's `Config`.
     pub retain_bytes: u64,
     pub pin_bytes_max: u64,
     pub recent_bytes_max: usize,
     pub backlog_bytes_max: usize,
     pub lag_entries_max: u64,
+    /// The core's limits on queued and unapplied writes.
     pub limits: Limits,
     /// One call in this many is made as a costly one, so that drafts meet every fault and check.
     pub costly_every: Option<usize>,
-    /// The state is flushed whenever it has applied this many entries.
+    /// The state is snapshotted whenever it has applied this many entries.
     pub snapshot_entries: u64,
-    /// A relaxed power loss is the worst of this many, since most keep what was written.
+    /// In relaxed mode, a power loss is the worst of this many tries, since most keep what was written.
     pub power_losses_tried: usize,
+    /// How many slots the clients compete for.
     pub keys: u8,
     pub value_bytes_max: usize,
     /// The longest pause between two calls.
@@ -44,7 +49,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// A cluster in fair weather, for a story to start from.
+    /// A cluster with a healthy network and generous limits, for a scenario to start from.
     #[cfg(test)]
     pub fn plain(mode: Mode, initial_members: usize) -> Self {
         Self {
@@ -70,6 +75,7 @@ impl Plan {
         }
     }
 
+    /// The plan of a random run.
     pub fn draw(seed: u64, mutant: Option<Mutant>) -> Self {
         let rng = &mut Rng::with_seed(seed);
         Self {

@@ -1,4 +1,4 @@
-//! One seed, from founding to healing.
+//! Runs one seed: creates the cluster, injects faults under load, and then requires it to heal.
 
 use std::cell::RefCell;
 use std::panic::{self, AssertUnwindSafe};
@@ -38,7 +38,7 @@ pub fn simulate(seed: u64, mutant: Option<Mutant>) -> Run {
     note!("{:?}", world.plan);
     let violation = guarded(|| {
         let mut nemesis = Nemesis::new(seed);
-        while world.now() < nemesis.ends_at {
+        while world.now() < nemesis.ends_at() {
             world.step()?;
             nemesis.act(&mut world);
         }
@@ -48,7 +48,7 @@ pub fn simulate(seed: u64, mutant: Option<Mutant>) -> Run {
         Ok(())
     })
     .err()
-    // The documented limit of rule 10 ends a run, and is counted.
+    // A run that destroys every copy of an early commit has met a documented limit. It is counted.
     .filter(|_| world.coverage.count(CoverageMark::EveryCopyDestroyed) == 0);
     Run {
         violation,
@@ -58,13 +58,13 @@ pub fn simulate(seed: u64, mutant: Option<Mutant>) -> Run {
     }
 }
 
-/// Runs one seed, and tells what happened.
+/// Runs one seed, and records its trace.
 pub fn simulate_traced(seed: u64, mutant: Option<Mutant>) -> (Run, Vec<Line>) {
     trace::record(|| simulate(seed, mutant))
 }
 
-/// The story, and then the last moments in detail.
-pub fn digest(lines: &[Line]) -> String {
+/// The summary lines of a trace, and then its last moments in full detail.
+pub fn summarize(lines: &[Line]) -> String {
     let detailed_from = lines.len().saturating_sub(DETAIL_LINES);
     let shown = lines
         .iter()

@@ -1,4 +1,4 @@
-//! Many seeds, on several threads.
+//! Runs many seeds on several threads, and adds up their results.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -1,6 +1,6 @@
-//! What happened, in words. It costs nothing unless a run is being traced.
+//! The trace of a run: what happened, in words. Nothing is formatted unless a trace is recorded.
 //!
-//! The replica's own log lines are gathered too, so a trace reads as the nodes' logs would.
+//! The nodes' own log lines are gathered too, so a trace reads as their logs would.
 
 use std::cell::RefCell;
 use std::fmt::{self, Write};
@@ -40,13 +40,13 @@ thread_local! {
     static TRACE: RefCell<Option<Trace>> = const { RefCell::new(None) };
 }
 
-/// Runs `story`, and returns what it noted.
-pub fn record<T>(story: impl FnOnce() -> T) -> (T, Vec<Line>) {
+/// Runs `run`, and returns the lines that it wrote.
+pub fn record<T>(run: impl FnOnce() -> T) -> (T, Vec<Line>) {
     // `tracing` remembers for all threads whether a line is wanted, so one thread's own subscriber
     // would miss those that another reached first.
     let _already_set = tracing::subscriber::set_global_default(Logs);
     TRACE.set(Some(Trace::default()));
-    let result = story();
+    let result = run();
     (result, TRACE.take().unwrap_or_default().lines)
 }
 

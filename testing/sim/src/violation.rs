@@ -1,4 +1,4 @@
-//! A promise that was broken.
+//! The promises that the simulator checks, and the error that says that one was broken.
 
 use std::fmt;
 
@@ -42,6 +42,7 @@ pub struct Violation {
     pub what: String,
 }
 
+/// The result of anything that checks a promise as it goes.
 pub type Checked<T = ()> = Result<T, Violation>;
 
 impl fmt::Display for Violation {
@@ -55,6 +56,7 @@ pub fn crash(error: impl fmt::Display) -> Violation {
     Violation { promise: Promise::NoCrash, what: error.to_string() }
 }
 
+/// An `Err` for the named promise, with a formatted description.
 macro_rules! broken {
     ($promise:ident, $($what:tt)+) => {
         Err($crate::violation::Violation {
@@ -64,6 +66,7 @@ macro_rules! broken {
     };
 }
 
+/// Returns a violation of the named promise unless the condition holds.
 macro_rules! require {
     ($condition:expr, $promise:ident, $($what:tt)+) => {
         let holds: bool = $condition;

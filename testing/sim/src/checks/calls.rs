@@ -1,8 +1,9 @@
-//! What clients ask, and whether what they are told is true.
+//! Checks that every answer to a client is linearizable.
 //!
 //! Every write carries its call's number, and every answer names a revision. So no search for a
-//! linearization is needed: the order is the trunk, each answer must be what a serial evaluation
-//! gives at its revision, and no answer may be older than one that was given before its call began.
+//! linearization is needed. The order is that of the committed entries, each answer must be what a
+//! serial evaluation gives at its revision, and no answer may be older than one that was given
+//! before its call began.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,14 +22,15 @@ use crate::coverage::CoverageMark;
 use crate::trace::{At, detail};
 use crate::violation::{Checked, broken, require};
 
+/// One request to one node, and what has become of it.
 pub struct Call {
     pub operation: Operation,
     pub began: Time,
-    /// The latest write that any answer had shown by then.
+    /// The latest write that any answer had shown when the call began.
     floor: Index,
     /// The entry that it became, and the answer that goes with that.
     committed: Option<(Position, Response)>,
-    /// It has been told that it wrote nothing.
+    /// Whether the client has been told that the call wrote nothing.
     denied: bool,
     pub answer: Option<Answer>,
 }
@@ -137,7 +139,8 @@ impl CallChecker {
         recent.any(|call| call.committed.is_some() && matches!(call.answer, Some(Ok(_))))
     }
 
-    /// The entry must be what its call makes of the state before it, and that call's only one.
+    /// Checks a newly committed entry. It must be what its call makes of the state before it, and
+    /// that call must not have been refused or written already.
     pub fn check_commit(&mut self, record: &Record, history: &History) -> Checked {
         let position = record.entry.position();
         let last_put = Effects::of(&record.entry).flatten().filter_map(|it| it.content).last();
@@ -158,6 +161,7 @@ impl CallChecker {
         }
     }
 
+    /// Checks the answer to a call, and returns the coverage mark for its kind.
     pub fn check_answer(
         &mut self,
         id: CallId,
@@ -219,7 +223,7 @@ impl CallChecker {
     }
 }
 
-/// Returns the latest write that the response shows.
+/// Checks that a response is fresh and true. Returns the latest write that it shows.
 fn check_response(
     id: CallId,
     call: &Call,
@@ -278,3 +282,6 @@ fn serially(request: &Request, state: &MemoryState) -> Outcome {
     let ticket = sequencer.begin();
     sequencer.evaluate(ticket, request, prefetch(state, request), applied + 1)
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,8 +1,8 @@
-//! Every entry that any log was ever given, and which of them were committed.
+//! Records every entry that any log was ever given, which disks held it, and whether it committed.
 //!
-//! A position names one entry with one predecessor, so the entries form a tree and a log is a path
-//! in it. What is committed is one such path, the *trunk*. It only ever grows, except when a
-//! relaxed cluster loses its end, and then this checks that the mode allows the loss.
+//! A position names one entry with one predecessor, so the entries form a tree, and a log is a path
+//! from its root. The committed entries are one such path. That path only ever grows, except when a
+//! relaxed cluster loses its end. Then this module checks that relaxed mode allows the loss.
 
 use std::collections::BTreeMap;
 
@@ -15,18 +15,23 @@ use crate::machine::number_of;
 use crate::trace::{At, note};
 use crate::violation::{Checked, broken, crash, require};
 
+/// One entry, and everything that has happened to it.
 pub struct Record {
     pub entry: Entry,
+    /// The entry before it.
     pub parent: Position,
     /// What applying the path to here gives.
     pub state: MemoryState,
     /// The last entry on that path that changed a key.
     pub last_write: Index,
+    /// This stays true if the entry is lost later.
     pub ever_committed: bool,
     created_at: Time,
-    /// The disks on which it was ever written, ever synced, and ever durable.
+    /// The disks to which it was ever written, if only to the page cache.
     written: Vec<DiskId>,
+    /// The disks on which it was ever synced.
     pub synced: Vec<DiskId>,
+    /// The disks on which it was ever synced and covered by the ack mark.
     durable: Vec<DiskId>,
 }
 
@@ -42,6 +47,7 @@ pub struct Commit {
 pub struct History {
     mode: Mode,
     records: BTreeMap<Position, Record>,
+    /// The committed path, by index.
     committed: Vec<Position>,
     /// Committed entries that were lost, by index.
     lost: Vec<Position>,
@@ -49,9 +55,9 @@ pub struct History {
     reported: Vec<Loss>,
     /// The highest tidemark that any node has shown.
     tidemark: Index,
-    /// When each machine last had cause to forget entries.
+    /// When each machine last suffered something that can lose entries.
     lost_entries_at: BTreeMap<usize, Time>,
-    /// The founding membership and each committed one, oldest first.
+    /// The initial membership and each committed one, oldest first.
     memberships: Vec<Membership>,
 }
 
@@ -80,6 +86,7 @@ impl History {
         }
     }
 
+    /// The entry at this position. If there is none, a node has made the position up.
     pub fn record(&self, position: Position) -> Checked<&Record> {
         let missing = || broken!(OneHistory, "no leader ever made the entry {}", At(position));
         self.records.get(&position).map_or_else(missing, Ok)
@@ -94,6 +101,7 @@ impl History {
         self.committed.len() == 1
     }
 
+    /// Whether this entry is committed and has not been lost.
     pub fn is_committed(&self, position: Position) -> bool {
         self.committed.get(position.index.0 as usize) == Some(&position)
     }
@@ -140,6 +148,7 @@ impl History {
         &self.memberships
     }
 
+    /// Whether any committed membership had this disk as a member that passes the test.
     pub fn ever_had(&self, disk: DiskId, test: impl Fn(&Member) -> bool) -> bool {
         self.memberships.iter().any(|membership| membership.member(disk).is_some_and(&test))
     }
@@ -179,7 +188,7 @@ impl History {
         Ok(())
     }
 
-    /// Forgets what was made in a term that never was.
+    /// Forgets the unwritten entries of a term that its sole voter lost before anyone heard of it.
     pub fn annul(&mut self, term: Term) {
         self.records.retain(|position, it| position.term != term || !it.written.is_empty());
     }
@@ -221,10 +230,12 @@ impl History {
         if self.mode == Mode::Strict { &record.durable } else { &record.written }
     }
 
+    /// That machine has lost power or been damaged, and so may have lost entries.
     pub fn note_possible_loss(&mut self, machine: usize, now: Time) {
         self.lost_entries_at.insert(machine, now);
     }
 
+    /// A node reports a loss to its clients. Returns whether that is the first report of it.
     pub fn note_report(&mut self, loss: Loss) -> bool {
         let news = !self.reported.contains(&loss);
         self.reported.extend(news.then_some(loss));
@@ -235,18 +246,18 @@ impl History {
         self.tidemark = self.tidemark.max(tidemark);
     }
 
-    /// A node commits under this membership. The first to do so shows the founding one.
+    /// A node commits under this membership. The first to do so shows the initial one, and every
+    /// later one must belong to the same cluster.
     pub fn note_cluster(&mut self, membership: &Membership) -> Checked {
         let Some(first) = self.memberships.first() else {
             self.memberships.push(membership.clone());
             return Ok(());
         };
-        require!(first.cluster == membership.cluster, OneHistory, "a second cluster was founded");
+        require!(first.cluster == membership.cluster, OneHistory, "a second cluster was created");
         Ok(())
     }
 
-    /// A node that had the membership at `under` now holds `last` as committed. Returns the entries
-    /// for which that is news, and whether they displace others.
+    /// A node that had the membership at `under` now holds `last` as committed.
     pub fn note_commit(&mut self, last: Position, under: Position) -> Checked<Commit> {
         if self.record(last)?.ever_committed {
             return Ok(Commit::default());
@@ -271,6 +282,8 @@ impl History {
         Ok(Commit { newly_committed: fresh, displaces_others: displaces })
     }
 
+    /// Commits one entry. A majority of some membership from `first_membership` on must hold it, and
+    /// only a void or empty entry may take the index of a lost one.
     fn extend_committed(&mut self, position: Position, first_membership: usize) -> Checked {
         let record = &self.records[&position];
         // How many of them must also have the mark shows only in whether an entry is ever lost.
@@ -294,29 +307,34 @@ impl History {
         Ok(())
     }
 
-    /// The relaxed mode may lose an entry only if it was durable on no majority, and every voter
+    /// Relaxed mode may lose an entry only if it was durable on no majority, and every voter
     /// that held it has since lost power or been damaged.
-    fn lose_after(&mut self, fork: Position, usurper: Position) -> Checked {
+    fn lose_after(&mut self, fork: Position, successor: Position) -> Checked {
         let lost = self.committed.split_off(fork.index.0 as usize + 1);
         let (first, last) = (&self.records[&lost[0]], lost[lost.len() - 1]);
         let what = format!(
             "committing {} loses the committed entries {} to {}",
-            At(usurper),
+            At(successor),
             At(lost[0]),
             At(last)
         );
         note!("{what}");
         require!(self.mode == Mode::Relaxed, Durability, "{what}");
         let membership = self.membership().expect("entries were committed");
-        let flushed = is_majority(membership, &first.durable);
-        require!(!flushed, Durability, "{what}, though {:?} had flushed the first", first.durable);
+        let was_durable = is_majority(membership, &first.durable);
+        require!(
+            !was_durable,
+            Durability,
+            "{what}, though {:?} had synced the first",
+            first.durable
+        );
         let tidemark = self.tidemark;
         require!(fork.index >= tidemark, Durability, "{what}, below the tidemark {tidemark}");
         for voter in membership.voters() {
             let machine = number_of(&voter.name);
-            let forgot =
+            let may_have_lost =
                 self.lost_entries_at.get(&machine).is_some_and(|at| *at >= first.created_at);
-            let kept = first.written.contains(&voter.disk) && !forgot;
+            let kept = first.written.contains(&voter.disk) && !may_have_lost;
             require!(!kept, Durability, "{what}, though n{machine} never lost the first");
         }
         let covers = |loss: &Loss| loss.from <= lost[0].index && last.index <= loss.through;

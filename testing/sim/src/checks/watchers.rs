@@ -1,4 +1,5 @@
-//! A watcher of every key on every node, served by the server's own feed, and what it must see.
+//! Checks that a watcher gets exactly the committed events. Every process has one, which watches
+//! all keys through the server's own feed.
 //!
 //! The watcher's thread may run between any two steps of its process. It has its own random
 //! numbers and no events on the agenda, so watching changes nothing else about a run.
@@ -96,7 +97,7 @@ impl Watcher {
         }
         let read = |from| self.feed.read(log, from, limit, &mut 0);
         if stream.advance(through, ResponseHeader::default(), read, &mut frames).is_err() {
-            // The log is rotten here. The entry will be trimmed once the scrub has found it.
+            // The log is corrupt here. The entry will be dropped once the scrub has found it.
             self.stream = None;
             return Ok(Vec::new());
         }
@@ -116,7 +117,7 @@ impl Watcher {
         for index in (self.next.0..=last.0).map(Index) {
             let count = events.iter().take_while(|event| revision_of(event) == index).count();
             let shown = events.split_off(..count).expect("counted just now");
-            // In the relaxed mode an index can have been committed twice: as a write, then void.
+            // In relaxed mode an index can have been committed twice: as a write, then void.
             let committed = history.committed_at(index).any(|record| events_of(record) == shown);
             require!(
                 committed,

@@ -1,8 +1,8 @@
-//! Chooses the faults of a random run.
+//! The nemesis chooses the faults of a random run.
 //!
-//! Faults drawn evenly seldom line up into anything dangerous. So each seed has a few kinds of
-//! trouble only, some of which are plots of several steps, and it may lie in wait for a moment such
-//! as a vote or an install.
+//! Faults that are drawn evenly seldom line up into anything dangerous. So each seed draws only a few
+//! *fault plans*, some of which have several steps, and repeats them at random times. It also draws
+//! a few *triggers*: moments such as a vote or an install, at which it strikes the node concerned.
 
 use fastrand::Rng;
 use tidemark_disk::{Fault as IoFault, Restore};
@@ -18,8 +18,10 @@ use crate::network::Connection;
 use crate::random::pick;
 use crate::world::World;
 
+/// Schedules some faults, from now on.
 type FaultPlan = fn(&mut Nemesis, &mut World);
 
+/// A plan that is listed twice is twice as likely.
 const FAULT_PLANS: [FaultPlan; 23] = [
     Nemesis::crash,
     Nemesis::crash_several,
@@ -30,14 +32,14 @@ const FAULT_PLANS: [FaultPlan; 23] = [
     Nemesis::degrade_disk,
     Nemesis::damage,
     Nemesis::damage,
-    Nemesis::rot,
+    Nemesis::corrupt,
     Nemesis::old_copy,
     Nemesis::unmount,
     Nemesis::change_membership,
     Nemesis::move_leader,
     Nemesis::depose,
-    Nemesis::forget_among_the_behind,
-    Nemesis::forget_among_the_behind,
+    Nemesis::lose_tail_and_meet_the_laggards,
+    Nemesis::lose_tail_and_meet_the_laggards,
     Nemesis::damage_last_write,
     Nemesis::lose_what_a_learner_saw,
     Nemesis::leave_behind,
@@ -64,13 +66,15 @@ pub struct Nemesis {
     rng: Rng,
     fault_plans: Vec<FaultPlan>,
     triggers: Vec<CoverageMark>,
-    /// It harms more disks than the cluster is promised to survive unaided.
+    /// Whether it damages more disks than the cluster is promised to survive unaided.
     exceeds_tolerance: bool,
+    /// The longest pause between two fault plans.
     gap_max: Time,
+    /// When the next fault plan begins.
     next_at: Time,
-    /// It strikes at a moment no sooner than this, so that the cluster gets somewhere.
+    /// Triggers are ignored until then, so that the cluster gets somewhere.
     next_trigger_from: Time,
-    pub ends_at: Time,
+    ends_at: Time,
 }
 
 impl Nemesis {
@@ -89,7 +93,12 @@ impl Nemesis {
         }
     }
 
-    /// To be called after every step.
+    /// When the faults end and the healing begins.
+    pub fn ends_at(&self) -> Time {
+        self.ends_at
+    }
+
+    /// Schedules the faults that are due. The caller calls this after every step.
     pub fn act(&mut self, world: &mut World) {
         let now = world.now();
         if now >= self.next_at {
@@ -105,9 +114,10 @@ impl Nemesis {
         }
     }
 
+    /// Schedules one fault for a machine that has just reached a trigger.
     fn strike(&mut self, world: &mut World, machine: usize) {
         let soon = pick(&mut self.rng, [0, 0, TICK / 4, TICK, 4 * TICK]);
-        let (delay, lasts) = (self.rng.u64(..=soon), self.span());
+        let (delay, lasts) = (self.rng.u64(..=soon), self.draw_duration());
         match self.rng.u8(..7) {
             0 | 1 => self.stop(world, delay, machine),
             2 => world
@@ -118,21 +128,22 @@ impl Nemesis {
             }
             4 => world.inject_after(delay, Fault::Pause { machine, lasts }),
             5 => self.cut_power(world, delay, MachineSet::ALL),
-            _ => self.forget(world, delay, machine, lasts / 8),
+            _ => self.lose_tail(world, delay, machine, lasts / 8),
         }
     }
 
-    fn span(&mut self) -> Time {
+    fn draw_duration(&mut self) -> Time {
         let ticks = pick(&mut self.rng, [3, 20, 50, 120]);
         self.rng.u64(1..ticks * TICK)
     }
 
+    /// Any machine, but most often the leader.
     fn victim(&mut self, world: &World) -> usize {
         let anyone = self.rng.usize(..world.machines.len());
         world.leader().filter(|_| self.rng.u8(..3) == 0).unwrap_or(anyone)
     }
 
-    fn some(&mut self, world: &World) -> MachineSet {
+    fn some_machines(&mut self, world: &World) -> MachineSet {
         MachineSet::of((0..world.machines.len()).filter(|_| self.rng.bool()))
     }
 
@@ -146,6 +157,7 @@ impl Nemesis {
         voters
     }
 
+    /// Whether this disk may lose data now. Usually a majority of sound disks must remain.
     fn may_damage(&mut self, world: &World, machine: usize) -> bool {
         let voters = self.voters(world);
         let sound = voters.iter().filter(|it| **it != machine && !world.disks[**it].is_damaged());
@@ -159,18 +171,18 @@ impl Nemesis {
             &mut self.rng,
             [Stop::Kill, Stop::Kill, Stop::PowerLoss, Stop::PowerLoss, Stop::Clean],
         );
-        world.inject_after(delay, Fault::Stop { machine, how, down: self.span() / 2 + 1 });
+        world.inject_after(delay, Fault::Stop { machine, how, down: self.draw_duration() / 2 + 1 });
     }
 
     fn cut_power(&mut self, world: &mut World, delay: Time, machines: MachineSet) {
-        let down_max = self.span() / 2 + 2;
+        let down_max = self.draw_duration() / 2 + 2;
         for machine in (0..world.machines.len()).filter(|it| machines.has(*it)) {
             let (how, down) = (Stop::PowerLoss, self.rng.u64(1..down_max));
             world.inject_after(delay, Fault::Stop { machine, how, down });
         }
     }
 
-    /// Stops a machine and harms its disk, or only cuts its power if the cluster cannot spare it.
+    /// Stops a machine and damages its disk, or only cuts its power if the cluster cannot spare it.
     fn stop_and_damage(
         &mut self,
         world: &mut World,
@@ -181,7 +193,7 @@ impl Nemesis {
     ) {
         let mut how = pick(&mut self.rng, [Stop::Kill, Stop::Kill, Stop::PowerLoss, Stop::Clean]);
         if !fault.loses_data() || self.may_damage(world, machine) {
-            // It counts from now, or several plots could each take the last disk to spare.
+            // It counts from now, or several plans could each take the last disk to spare.
             if fault.loses_data() {
                 world.disks[machine].mark_damaged();
             }
@@ -196,7 +208,7 @@ impl Nemesis {
     }
 
     /// Makes a machine lose the end of its log.
-    fn forget(&mut self, world: &mut World, delay: Time, machine: usize, down: Time) {
+    fn lose_tail(&mut self, world: &mut World, delay: Time, machine: usize, down: Time) {
         if world.plan.mode == Mode::Relaxed && self.rng.u8(..4) != 0 {
             return world.inject_after(delay, Fault::Stop { machine, how: Stop::PowerLoss, down });
         }
@@ -215,9 +227,9 @@ impl Nemesis {
     }
 
     fn crash_several(&mut self, world: &mut World) {
-        let machines = if self.rng.bool() { MachineSet::ALL } else { self.some(world) };
+        let machines = if self.rng.bool() { MachineSet::ALL } else { self.some_machines(world) };
         if self.rng.u8(..4) != 0 {
-            // Sometimes their flushes hang first, so that there is more to lose.
+            // Sometimes their fsyncs hang first, so that there is more to lose.
             let lasts = pick(&mut self.rng, [0, 0, 0, 20 * TICK]);
             for machine in (0..world.machines.len()).filter(|it| lasts > 0 && machines.has(*it)) {
                 world.inject_after(0, Fault::HungSync { machine, lasts });
@@ -230,14 +242,14 @@ impl Nemesis {
     }
 
     fn pause(&mut self, world: &mut World) {
-        let fault = Fault::Pause { machine: self.victim(world), lasts: self.span() };
+        let fault = Fault::Pause { machine: self.victim(world), lasts: self.draw_duration() };
         world.inject_after(0, fault);
     }
 
     fn partition(&mut self, world: &mut World) {
         let (one, other) =
             (MachineSet::of([self.victim(world)]), MachineSet::of([self.victim(world)]));
-        let (some, lasts) = (self.some(world), self.span());
+        let (some, lasts) = (self.some_machines(world), self.draw_duration());
         let cut = |from, to| Fault::Cut { from, to, lasts };
         let faults = match self.rng.u8(..7) {
             6 => {
@@ -250,15 +262,16 @@ impl Nemesis {
             2 => vec![cut(one, MachineSet::ALL)],
             3 => vec![cut(MachineSet::ALL, one)],
             4 => vec![cut(one, other), cut(other, one)],
-            _ => vec![cut(some, self.some(world))],
+            _ => vec![cut(some, self.some_machines(world))],
         };
         for fault in faults {
             world.inject_after(0, fault);
         }
     }
 
+    /// A disk is slow, hung, full or failing for a while.
     fn degrade_disk(&mut self, world: &mut World) {
-        let (machine, lasts) = (self.victim(world), self.span());
+        let (machine, lasts) = (self.victim(world), self.draw_duration());
         let what = pick(&mut self.rng, [IoFault::Write, IoFault::Sync]);
         let fault = match self.rng.u8(..6) {
             4 => Fault::HungSync { machine, lasts },
@@ -274,7 +287,7 @@ impl Nemesis {
     }
 
     fn damage(&mut self, world: &mut World) {
-        let (machine, down) = (self.victim(world), self.span() / 2);
+        let (machine, down) = (self.victim(world), self.draw_duration() / 2);
         let fault = match self.rng.u8(..12) {
             0 => DiskFault::RuntimeLost,
             1 => DiskFault::OneMetaLost,
@@ -287,7 +300,7 @@ impl Nemesis {
         self.stop_and_damage(world, 0, machine, fault, down);
     }
 
-    fn rot(&mut self, world: &mut World) {
+    fn corrupt(&mut self, world: &mut World) {
         let machine = self.victim(world);
         let (log, state) = (Fault::CorruptLog { machine }, Fault::CorruptState { machine });
         if self.may_damage(world, machine) {
@@ -298,6 +311,7 @@ impl Nemesis {
         }
     }
 
+    /// Takes a backup of a disk, or brings an earlier backup back.
     fn old_copy(&mut self, world: &mut World) {
         let machine = self.victim(world);
         if !world.disks[machine].has_backup() || self.rng.u8(..4) == 0 {
@@ -306,12 +320,13 @@ impl Nemesis {
         let (new_files, in_place) = (Some(Restore::NewFiles), Some(Restore::InPlace));
         let log = pick(&mut self.rng, [new_files, new_files, in_place, in_place, in_place, None]);
         let fault = DiskFault::OldCopy { log, state: log.is_none() || self.rng.u8(..4) != 0 };
-        let down = self.span() / 2;
+        let down = self.draw_duration() / 2;
         self.stop_and_damage(world, 0, machine, fault, down);
     }
 
     fn unmount(&mut self, world: &mut World) {
-        let (machine, down, away) = (self.victim(world), self.span() / 4, self.span() / 2);
+        let (machine, down, away) =
+            (self.victim(world), self.draw_duration() / 4, self.draw_duration() / 2);
         if self.may_damage(world, machine) {
             self.stop_and_damage(world, 0, machine, DiskFault::Unmounted, down);
             self.stop_and_damage(world, down + away, machine, DiskFault::Remounted, down);
@@ -368,8 +383,9 @@ impl Nemesis {
         world.inject_after(lasts + self.rng.u64(..12 * TICK), Fault::MoveLeader { machine });
     }
 
-    /// A bare majority commits alone. Then some of it forget, and meet those who never heard.
-    fn forget_among_the_behind(&mut self, world: &mut World) {
+    /// A bare majority commits alone. Then some of it lose their tails, and meet the voters that never
+    /// got those entries.
+    fn lose_tail_and_meet_the_laggards(&mut self, world: &mut World) {
         let Some(leader) = world.leader() else { return };
         let mut ahead = self.voters(world);
         let minority = ahead.len().saturating_sub(1) / 2;
@@ -382,14 +398,14 @@ impl Nemesis {
             Fault::Isolate { side: MachineSet::of(behind.iter().copied()), lasts: lead },
         );
 
-        let (forgetful, rest) = ahead.split_at(pick(&mut self.rng, [1, 1, 1, ahead.len()]));
+        let (losers, rest) = ahead.split_at(pick(&mut self.rng, [1, 1, 1, ahead.len()]));
         world.inject_after(
             lead,
             Fault::Isolate { side: MachineSet::of(rest.iter().copied()), lasts },
         );
-        for &machine in forgetful {
+        for &machine in losers {
             let down = self.rng.u64(1..4 * TICK);
-            self.forget(world, lead, machine, down);
+            self.lose_tail(world, lead, machine, down);
             if self.rng.u8(..3) == 0 {
                 let again = lead + down + self.rng.u64(1..3 * TICK);
                 let how = pick(&mut self.rng, [Stop::Kill, Stop::PowerLoss]);
@@ -400,7 +416,7 @@ impl Nemesis {
         if self.rng.u8(..3) == 0 {
             let glimpse = lead + self.rng.u64(..6 * TICK);
             let (from, to) =
-                (MachineSet::of(rest.iter().copied()), MachineSet::of(forgetful.iter().copied()));
+                (MachineSet::of(rest.iter().copied()), MachineSet::of(losers.iter().copied()));
             world.inject_after(lead, Fault::Cut { from, to, lasts: 0 });
             world.inject_after(lead, Fault::Cut { from: to, to: from, lasts: 0 });
             world.inject_after(glimpse, Fault::Isolate { side: from, lasts });
@@ -438,7 +454,7 @@ impl Nemesis {
         self.cut_power(world, 0, MachineSet::of(voters));
     }
 
-    /// The cluster grows if it can. Then every founder starts on an empty disk at once, because
+    /// The cluster grows if it can. Then every initial member starts on an empty disk at once, because
     /// the disks were replaced or failed to mount. The operator does not run `init` again.
     fn empty_the_initial_members(&mut self, world: &mut World) {
         let (initial_members, voters) = (world.plan.initial_members, self.voters(world));
@@ -447,7 +463,8 @@ impl Nemesis {
         {
             return world.inject_after(0, Fault::Add { machine, learner: false });
         }
-        let (down, away, come_back) = (self.span() / 4, self.span(), self.rng.u8(..4) != 0);
+        let (down, away, come_back) =
+            (self.draw_duration() / 4, self.draw_duration(), self.rng.u8(..4) != 0);
         let can_spare_them =
             voters.iter().filter(|it| **it >= initial_members).count() > voters.len() / 2;
         if world.history.is_empty() || !(come_back || can_spare_them || self.exceeds_tolerance) {

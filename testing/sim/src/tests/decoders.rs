@@ -38,7 +38,7 @@ fn corpus() -> Vec<Vec<Bytes>> {
             }
             false
         });
-        while world.now() < nemesis.ends_at {
+        while world.now() < nemesis.ends_at() {
             world.step().unwrap();
             nemesis.act(&mut world);
         }
@@ -88,7 +88,7 @@ fn mutated_messages_are_refused_or_understood_and_never_panic() {
     assert!((rounds / 20..rounds * 19 / 20).contains(&understood), "{understood} were understood");
 }
 
-/// Trap 8: the protobuf parser under raft-rs recurses once for each nested group, without a bound.
+/// The protobuf parser under raft-rs recurses once for each nested group, without a bound.
 #[test]
 fn deeply_nested_groups_overflow_no_stack() {
     const START_GROUP: u8 = 15 << 3 | 3;

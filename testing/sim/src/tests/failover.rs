@@ -14,19 +14,19 @@ use crate::world::World;
 /// 600 ms at the server's default tick.
 const PAUSE_MAX: Time = 24 * TICK;
 
-/// A cluster in fair weather, all caught up, with no clients but the test's.
-fn settled(initial_members: usize, seed: u64) -> Checked<World> {
+/// A cluster with a healthy network, all caught up, with no clients but the test's.
+fn idle_cluster(initial_members: usize, seed: u64) -> Checked<World> {
     let mut world = World::new(Plan { seed, ..Plan::plain(Mode::Strict, initial_members) });
     world.clients.stop();
-    world.until("the cluster is founded", |it| it.cluster().has_caught_up(Index(2)))?;
+    world.until("the cluster is created", |it| it.cluster().has_caught_up(Index(2)))?;
     world.run_for(20 * TICK)?;
     Ok(world)
 }
 
 /// From the moment that the leader falls silent until its successor has committed a write.
 fn pause(initial_members: usize, seed: u64) -> Checked<Time> {
-    let mut world = settled(initial_members, seed)?;
-    let old = world.leader().expect("it has been founded");
+    let mut world = idle_cluster(initial_members, seed)?;
+    let old = world.leader().expect("it has been created");
     world.write(old, 1)?;
     world.network.drop_if(move |from, to, _| from == old || to == old);
     let silent_since = world.now();
@@ -56,7 +56,7 @@ fn writes_resume_within_two_election_timeouts_of_a_silent_loss() {
 #[test]
 fn writes_passed_to_a_silent_leader_are_given_up_as_soon_as_it_has_a_successor() -> Checked {
     for seed in 0..100 {
-        let mut world = settled(5, seed)?;
+        let mut world = idle_cluster(5, seed)?;
         let [old, followers @ ..] = world.leader_first::<5>();
         world.network.drop_if(move |from, to, _| from == old || to == old);
         let mut calls =
@@ -79,7 +79,7 @@ fn writes_passed_to_a_silent_leader_are_given_up_as_soon_as_it_has_a_successor()
 #[test]
 fn a_write_passed_to_a_leader_that_hands_over_waits_for_its_word() -> Checked {
     for seed in 0..100 {
-        let mut world = settled(5, seed)?;
+        let mut world = idle_cluster(5, seed)?;
         let [old, successor, follower, ..] = world.leader_first::<5>();
         let quick = world.latency.read;
         world.latency.read = Latency { usual_max: 6 * TICK, ..quick };
@@ -97,7 +97,7 @@ fn a_write_passed_to_a_leader_that_hands_over_waits_for_its_word() -> Checked {
 #[test]
 fn a_write_passed_to_a_silent_leader_that_has_no_successor_yet_waits_for_its_word() -> Checked {
     for seed in 0..100 {
-        let mut world = settled(5, seed)?;
+        let mut world = idle_cluster(5, seed)?;
         let [leader, follower, ..] = world.leader_first::<5>();
         world.network.drop_if(move |from, to, _| from != leader && to != leader);
         world.inject(Fault::Pause { machine: leader, lasts: 20 * TICK })?;

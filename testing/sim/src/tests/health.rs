@@ -26,7 +26,7 @@ fn expect_read(world: &mut World, machine: usize) -> Checked {
 }
 
 #[test]
-fn a_leader_whose_state_hangs_hands_over_and_its_clients_are_served() {
+pub fn a_leader_whose_state_hangs_hands_over_and_its_clients_are_served() {
     let scenario: Scenario = |world| {
         let [leader, follower, ..] = world.leader_first::<5>();
         hang(world, leader)?;

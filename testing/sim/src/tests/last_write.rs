@@ -1,10 +1,10 @@
-//! The power fails just after a write is acknowledged, and that write is damaged as well (rule 10).
+//! The power fails just after a write is acknowledged, and that write is damaged as well .
 
 use tidemark_log::Index;
 use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
 
-use super::mutants::needs;
+use super::doubt::catches;
 use super::scenario::{A_WHILE, LONG, Scenario, heals, is_append};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
@@ -51,7 +51,7 @@ fn one_damaged_node_meets_two_behind(world: &mut World, damage: Damage, depth: u
 }
 
 #[test]
-fn a_write_that_only_a_bare_majority_holds_is_marked_before_it_is_acknowledged() {
+pub fn a_write_that_only_a_bare_majority_holds_is_marked_before_it_is_acknowledged() {
     let scenarios: [Scenario; 4] = [
         |world| one_damaged_node_meets_two_behind(world, Damage::Flipped, 1),
         |world| one_damaged_node_meets_two_behind(world, Damage::Zeroed, 16),
@@ -60,7 +60,7 @@ fn a_write_that_only_a_bare_majority_holds_is_marked_before_it_is_acknowledged()
         |world| one_damaged_node_meets_two_behind(world, Damage::Zeroed, 4800),
     ];
     for scenario in scenarios {
-        needs(Mutant::EarlyCommitByMajority, Promise::Durability, &five(), scenario);
+        catches(Mutant::EarlyCommitByMajority, Promise::Durability, &five(), scenario);
     }
 }
 
@@ -79,15 +79,15 @@ fn two_damaged_nodes_meet_one_behind(world: &mut World, restart_again: bool) -> 
 }
 
 #[test]
-fn two_intents_in_a_bare_majority_make_it_wait() {
+pub fn two_intents_in_a_bare_majority_make_it_wait() {
     let scenario: Scenario = |world| two_damaged_nodes_meet_one_behind(world, false);
-    needs(Mutant::IgnoreEarlyCommit, Promise::Durability, &five(), scenario);
+    catches(Mutant::IgnoreEarlyCommit, Promise::Durability, &five(), scenario);
 }
 
 #[test]
-fn an_intent_outlives_the_repair_of_the_log() {
+pub fn an_intent_outlives_the_repair_of_the_log() {
     let scenario: Scenario = |world| two_damaged_nodes_meet_one_behind(world, true);
-    needs(Mutant::ForgetIntent, Promise::Durability, &five(), scenario);
+    catches(Mutant::ForgetIntent, Promise::Durability, &five(), scenario);
 }
 
 #[test]
@@ -140,8 +140,8 @@ fn one_intent_does_not_hold_up_a_bare_majority() {
 }
 
 #[test]
-fn a_write_that_was_torn_on_every_node_needs_no_operator() {
-    needs(Mutant::AwaitTornWrite, Promise::Liveness, &five(), |world| {
+pub fn a_write_that_was_torn_on_every_node_needs_no_operator() {
+    catches(Mutant::AwaitTornWrite, Promise::Liveness, &five(), |world| {
         let all = world.come_to_rest()?;
         sync_without_committing(world, all[0], &all)?;
         world.damage_last_writes(&all)?;
@@ -149,12 +149,12 @@ fn a_write_that_was_torn_on_every_node_needs_no_operator() {
     });
 }
 
-/// The limit of rule 10: on the disks, this is the same as the story above.
+/// The limit of early commit: on the disks, this is the same as the scenario above.
 #[test]
 fn an_early_commit_is_lost_if_every_copy_is_damaged_before_it_is_marked() {
     let mut world = World::new(five());
     world.clients.stop();
-    world.until("the cluster is founded", |it| it.cluster().has_caught_up(Index(2))).unwrap();
+    world.until("the cluster is created", |it| it.cluster().has_caught_up(Index(2))).unwrap();
     let [four @ .., behind] = world.come_to_rest().unwrap();
     world.isolate(&[behind]);
     world.write(four[0], 1).unwrap();
@@ -180,8 +180,8 @@ fn three_damaged_last_writes_need_no_operator_while_a_fourth_node_has_the_write(
 /// Had the removal committed early, two of its four copies would be among the four voters that are
 /// left, and one absent: too few for those voters to suspect an early commit.
 #[test]
-fn a_membership_commits_only_once_it_is_marked() {
-    needs(Mutant::EarlyCommitPastMembership, Promise::Durability, &five(), |world| {
+pub fn a_membership_commits_only_once_it_is_marked() {
+    catches(Mutant::EarlyCommitPastMembership, Promise::Durability, &five(), |world| {
         let [leader, removed, damaged @ .., behind] = world.come_to_rest()?;
         // `behind` hears of the new membership without its entry, and the others the reverse.
         world.network.drop_if(move |from, to, message| {
@@ -209,7 +209,7 @@ fn a_membership_commits_only_once_it_is_marked() {
 fn bare_majority_waits(seed: u64, tears: bool, in_unison: bool) -> Checked<bool> {
     let mut world = World::new(Plan { seed, value_bytes_max: 3000, spares: 0, ..five() });
     world.clients.stop();
-    world.until("the cluster is founded", |it| it.history.last_committed().index.0 >= 2)?;
+    world.until("the cluster is created", |it| it.history.last_committed().index.0 >= 2)?;
     let is_syncing = |world: &World, machine: usize| {
         world.machines[machine].process.as_ref().is_some_and(|it| it.log.sync_is_due())
     };

@@ -87,7 +87,7 @@ fn a_new_leader_changes_no_membership_before_it_has_committed_in_its_term() {
 }
 
 #[test]
-fn a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both() {
+pub fn a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both() {
     let scenario: Scenario = |world| shrink_twice(world, SecondRemoval::BeforeTheRestart);
     let plan = Plan::plain(Strict, 5);
     heals(&plan, scenario);
@@ -133,7 +133,7 @@ fn an_old_copy_believes_members_that_it_has_never_known() {
         world.until("another joins", |it| is_voter(it, other))?;
         world.run_for(10 * TICK)?;
         world.inject(Fault::Remove { machine: founder })?;
-        world.until("the founder has left", |it| !is_voter(it, founder))?;
+        world.until("the initial member has left", |it| !is_voter(it, founder))?;
         world.run_for(A_WHILE)?;
 
         world.isolate(&[founder]);

@@ -1,6 +1,8 @@
-//! Random seeds, and stories: scripted runs under the same checks, which must then heal.
+//! Random seeds, and scenarios. A scenario is a scripted run under the same checks, which must heal
+//! at the end like any other.
 
 mod decoders;
+mod doubt;
 mod failover;
 mod health;
 mod last_write;

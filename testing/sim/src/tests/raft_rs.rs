@@ -1,6 +1,6 @@
-//! What raft-rs does to a host that uses it as it comes, and that this host must not let it.
+//! The pitfalls of using raft-rs as it comes, each of which the replica must avoid.
 //!
-//! Trap 2 (a lost tail) is in `rules`, 7 (random timeouts) in `seeds`, 8 (protobuf) in `decoders`.
+//! Three more are elsewhere: a lost tail in `doubt`, random timeouts in `seeds`, and protobuf in `decoders`.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -18,7 +18,7 @@ use crate::network::Packet;
 use crate::plan::Plan;
 use crate::world::{Event, World};
 
-/// Trap 1. The checks of every answer would catch the stale read.
+/// The checks of every answer would catch the stale read.
 #[test]
 fn old_confirmations_never_let_a_deposed_leader_answer_a_read() {
     heals(&Plan::plain(Strict, 3), |world| {
@@ -56,7 +56,7 @@ fn old_confirmations_never_let_a_deposed_leader_answer_a_read() {
     });
 }
 
-/// Trap 3. The replica's storage panics if raft-rs reads entries for anything but sending them.
+/// The replica's storage panics if raft-rs reads entries for anything but sending them.
 #[test]
 fn a_node_campaigns_without_reading_its_backlog() {
     heals(&Plan { recent_bytes_max: 0, ..Plan::plain(Strict, 3) }, |world| {
@@ -83,7 +83,6 @@ fn a_node_campaigns_without_reading_its_backlog() {
     });
 }
 
-/// Trap 4.
 #[test]
 fn a_leader_whose_state_stalls_takes_no_more_than_a_bounded_backlog() {
     heals(&Plan { recent_bytes_max: 0, ..Plan::plain(Strict, 3) }, |world| {
@@ -100,7 +99,7 @@ fn a_leader_whose_state_stalls_takes_no_more_than_a_bounded_backlog() {
     });
 }
 
-/// Trap 5: the log keeps no commit index at all.
+/// The log keeps no commit index at all.
 #[test]
 fn a_node_starts_with_its_state_ahead_of_any_commit_that_it_knows() {
     heals(&Plan { snapshot_entries: 1, ..Plan::plain(Strict, 3) }, |world| {
@@ -116,7 +115,6 @@ fn a_node_starts_with_its_state_ahead_of_any_commit_that_it_knows() {
     });
 }
 
-/// Trap 6.
 #[test]
 fn followers_whose_disks_hang_still_answer_their_leader() {
     heals(&Plan::plain(Strict, 3), |world| {

@@ -1,4 +1,4 @@
-//! Each bug that the simulator has found, as a story. `journal/runs/sim-bugs-found.md` has the causes.
+//! Each bug that the simulator has found, as a scenario. `journal/runs/sim-bugs-found.md` has the causes.
 
 use tidemark_core::{Failure, Operation};
 use tidemark_disk::Restore;
@@ -6,7 +6,7 @@ use tidemark_log::Index;
 use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_replica::{Change, Pledge, Waiting};
 
-use super::mutants::lazy;
+use super::doubt::lazy;
 use super::scenario::{A_WHILE, LONG, ends_in, heals, is_append, pledge};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
@@ -18,7 +18,7 @@ use crate::plan::Plan;
 use crate::violation::Checked;
 use crate::world::World;
 
-/// It flushes its state at once, and keeps no log behind it.
+/// It snapshots its state at once, and keeps no log behind it.
 fn trimming(initial_members: usize) -> Plan {
     Plan { snapshot_entries: 1, retain_bytes: 0, ..Plan::plain(Strict, initial_members) }
 }
@@ -49,7 +49,7 @@ fn a_follower_that_lost_many_appends_is_sent_them_again_from_the_disk() {
 }
 
 #[test]
-fn a_leader_with_rot_in_entries_that_it_alone_holds_gives_them_up() {
+fn a_leader_with_corruption_in_entries_that_it_alone_holds_gives_them_up() {
     heals(
         &Plan { recent_bytes_max: 0, value_bytes_max: 1500, ..Plan::plain(Strict, 3) },
         |world| {
@@ -59,7 +59,7 @@ fn a_leader_with_rot_in_entries_that_it_alone_holds_gives_them_up() {
                 world.request(leader, RequestKind::Put);
                 world.run_for(TICK)?;
             }
-            world.rot(leader, world.history.last_committed().index + 1)
+            world.corrupt_entry(leader, world.history.last_committed().index + 1)
         },
     );
 }
@@ -79,7 +79,7 @@ fn a_relaxed_log_that_ends_below_its_exact_mark_is_not_taken_for_a_power_loss() 
 }
 
 #[test]
-fn a_relaxed_log_keeps_what_no_majority_has_flushed() {
+fn a_relaxed_log_keeps_what_no_majority_has_synced() {
     heals(
         &Plan {
             snapshot_entries: 1,
@@ -144,12 +144,12 @@ fn a_witness_remembers_an_old_copy_that_has_counted_its_way_back() {
 #[test]
 fn a_checkpoint_does_not_answer_for_the_hashes_of_the_state_that_it_replaced() {
     heals(&Plan { snapshot_entries: 1, ..Plan::plain(Strict, 3) }, |world| {
-        let [leader, stray, away] = world.leader_first();
+        let [leader, diverged, away] = world.leader_first();
         world.isolate(&[away]);
-        world.inject(Fault::MisapplyEntry { machine: stray })?;
+        world.inject(Fault::MisapplyEntry { machine: diverged })?;
         world.write(leader, 10)?;
-        world.inject(Fault::CorruptState { machine: stray })?;
-        world.until("it has a sound state", |it| !it.disks[stray].is_damaged())
+        world.inject(Fault::CorruptState { machine: diverged })?;
+        world.until("it has a sound state", |it| !it.disks[diverged].is_damaged())
     });
 }
 
@@ -203,7 +203,7 @@ fn strand_two_followers(world: &mut World, laggard_forgets_its_commit: bool) -> 
         world.restart(&[laggard], Stop::Kill, &[])?;
     }
     world.inject(Fault::CorruptState { machine: leader })?;
-    world.until("the rot is found", |it| !it.node(leader).has_complete_state())?;
+    world.until("the corruption is found", |it| !it.node(leader).has_complete_state())?;
     world.isolate_only(&[]);
     world.run_for(A_WHILE)?;
     world.latency = LatencyProfile::HEALTHY;
@@ -298,7 +298,7 @@ fn a_node_whose_donor_has_lost_its_state_too_calls_for_the_operator() {
         world.restart(&[other], Stop::Kill, &[DiskFault::StateLost])?;
         world.until("it picks a donor", |it| it.node(other).identity().donor.is_some())?;
         world.inject(Fault::CorruptState { machine: leader })?;
-        world.until("the rot is found", |it| !it.node(leader).has_complete_state())?;
+        world.until("the corruption is found", |it| !it.node(leader).has_complete_state())?;
         world.run_for(10 * TICK)?;
         let waiting = world.node(other).waiting();
         assert!(matches!(waiting, Some(Waiting::Fetching { donor: None, .. })), "{waiting:?}");
@@ -376,7 +376,7 @@ fn a_hung_leader_does_not_give_way_for_ever_to_a_successor_that_hung_after_it() 
         world.catch_up()?;
         world.hang_syncs(&[leader], LONG)?;
         world.write(leader, 1)?;
-        // It flushes more than the leader has, and so looks fit.
+        // It syncs more than the leader has, and so looks fit.
         world.run_for(6 * TICK)?;
         world.hang_syncs(favourite.as_slice(), LONG)?;
         world.write(leader, 1)?;

@@ -1,4 +1,6 @@
-//! The words in which stories are told.
+//! Runs scenarios, and gives them the steps in which they are written.
+
+use std::cell::RefCell;
 
 use tidemark_core::{Answer, Operation, PeerMessage};
 use tidemark_log::{Index, Position};
@@ -14,39 +16,45 @@ use crate::faults::{Fault, Stop, corrupt_log};
 use crate::machine::MachineSet;
 use crate::operator::MISTAKEN_CLUSTER_ID;
 use crate::plan::Plan;
-use crate::run::{digest, guarded};
+use crate::run::{guarded, summarize};
 use crate::trace;
 use crate::violation::{Checked, Promise, require};
 use crate::world::World;
 
-/// Until the story says otherwise, or the cluster is healed.
+/// Until the scenario says otherwise, or the cluster is healed.
 pub const LONG: Time = 1_000_000 * TICK;
 /// Enough for several elections.
 pub const A_WHILE: Time = 100 * TICK;
 
-/// What a power loss keeps, and who wins an election, is up to the seed. So a story is told often.
+/// What a power loss keeps, and who wins an election, is up to the seed. So a scenario runs with many.
 const SEEDS: u64 = 24;
 
+thread_local! {
+    /// The mutants that [`breaks`] has caught on this thread.
+    pub static CAUGHT: RefCell<Vec<Mutant>> = const { RefCell::new(Vec::new()) };
+}
+
+/// A script, which starts once the cluster has been created and has no other clients.
 pub type Scenario = fn(&mut World) -> Checked;
 
-fn tell(plan: Plan, scenario: Scenario) -> Checked<CoverageMark> {
+fn run(plan: Plan, scenario: Scenario) -> Checked<CoverageMark> {
     let _activation = tidemark_mutant::activate(plan.mutant);
     let mut world = World::new(plan);
     world.clients.stop();
     guarded(|| {
-        world.until("the cluster is founded", |it| it.cluster().has_caught_up(Index(2)))?;
+        world.until("the cluster is created", |it| it.cluster().has_caught_up(Index(2)))?;
         scenario(&mut world)?;
         heal(&mut world)
     })
 }
 
-/// Every telling keeps every promise, and ends so.
+/// Requires that every seed keeps every promise, and ends in this way.
 pub fn ends_in(end: CoverageMark, plan: &Plan, scenario: Scenario) {
     for seed in 0..SEEDS {
         let plan = Plan { seed, ..plan.clone() };
-        if tell(plan.clone(), scenario) != Ok(end) {
-            let (outcome, lines) = trace::record(|| tell(plan, scenario));
-            panic!("{}\ntelling {seed} ended in {outcome:?}", digest(&lines));
+        if run(plan.clone(), scenario) != Ok(end) {
+            let (outcome, lines) = trace::record(|| run(plan, scenario));
+            panic!("{}\nseed {seed} ended in {outcome:?}", summarize(&lines));
         }
     }
 }
@@ -55,17 +63,18 @@ pub fn heals(plan: &Plan, scenario: Scenario) {
     ends_in(CoverageMark::Healed, plan, scenario);
 }
 
-/// With the mutant, some telling breaks that promise. This needs the `mutants` feature, with which
-/// `make test` runs these tests.
+/// Requires that some seed breaks that promise with the mutant. This needs the `mutants` feature,
+/// with which `make test` runs these tests a second time.
 pub fn breaks(promise: Promise, mutant: Mutant, plan: &Plan, scenario: Scenario) {
     if !tidemark_mutant::ENABLED {
         return;
     }
-    let tellings =
-        (0..SEEDS).map(|seed| tell(Plan { seed, mutant: Some(mutant), ..plan.clone() }, scenario));
-    let outcomes: Vec<_> = tellings.collect();
+    let runs =
+        (0..SEEDS).map(|seed| run(Plan { seed, mutant: Some(mutant), ..plan.clone() }, scenario));
+    let outcomes: Vec<_> = runs.collect();
     let broke = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.promise == promise));
     assert!(broke, "with {mutant:?}: {outcomes:#?}");
+    CAUGHT.with_borrow_mut(|caught| caught.push(mutant));
 }
 
 pub fn pledge(message: &PeerMessage) -> Pledge {
@@ -76,7 +85,9 @@ pub fn is_append(message: &PeerMessage) -> bool {
     matches!(message, PeerMessage::Replica(message) if message.is_bulk())
 }
 
+/// These exist only in tests. They let a scenario read as a list of steps.
 impl World {
+    /// Runs until `done`. It is a violation if that takes too long.
     pub fn until(&mut self, what: &str, done: impl Fn(&Self) -> bool) -> Checked {
         let deadline = self.now() + 6 * A_WHILE;
         while !done(self) {
@@ -92,16 +103,17 @@ impl World {
     }
 
     pub fn node(&self, machine: usize) -> &Replica {
-        self.replica(machine).expect("the story has left it running")
+        self.replica(machine).expect("the scenario has left it running")
     }
 
+    /// The end of that machine's log.
     pub fn last(&self, machine: usize) -> Position {
         self.machines[machine].process.as_ref().map(|it| it.last).unwrap_or_default()
     }
 
-    /// The leader, and then the other founders.
+    /// The leader, and then the other initial members.
     pub fn leader_first<const N: usize>(&self) -> [usize; N] {
-        let leader = self.leader().expect("the story has a leader here");
+        let leader = self.leader().expect("the scenario has a leader here");
         std::array::from_fn(|at| (leader + at) % N)
     }
 
@@ -110,7 +122,7 @@ impl World {
         Ok(self.calls[id].answer.clone().expect("awaited"))
     }
 
-    /// Returns at the moment when the last of them is acknowledged.
+    /// Writes one after another, and returns at the moment when the last is acknowledged.
     pub fn write(&mut self, machine: usize, count: usize) -> Checked {
         for _ in 0..count {
             let id = self.request(machine, RequestKind::Put);
@@ -145,7 +157,7 @@ impl World {
         machines.iter().try_for_each(|&machine| self.inject(Fault::HungState { machine, lasts }))
     }
 
-    /// Stops them all at once, harms their disks, and starts them again.
+    /// Stops them all at once, damages their disks, and starts them again.
     pub fn restart(&mut self, machines: &[usize], how: Stop, faults: &[DiskFault]) -> Checked {
         for &machine in machines {
             self.inject(Fault::Stop { machine, how, down: 1 })?;
@@ -179,8 +191,8 @@ impl World {
         Ok(machine)
     }
 
-    /// Rots the segment that holds this index, which must be sealed.
-    pub fn rot(&mut self, machine: usize, index: Index) -> Checked {
+    /// Corrupts the segment that holds this index, which must be sealed.
+    pub fn corrupt_entry(&mut self, machine: usize, index: Index) -> Checked {
         let reader = self.machines[machine].process.as_ref().expect("it runs").log.reader();
         for _ in 0..1000 {
             corrupt_log(self, machine, Some(index));
@@ -188,6 +200,6 @@ impl World {
                 return Ok(());
             }
         }
-        crate::violation::broken!(Liveness, "entry {index} will not rot")
+        crate::violation::broken!(Liveness, "entry {index} cannot be corrupted")
     }
 }

@@ -1,4 +1,4 @@
-//! A share of the soak, and what makes it worth running.
+//! The first seeds of the soak, and the determinism that makes a seed worth reporting.
 
 use crate::coverage::CoverageMark;
 use crate::run::{simulate, simulate_traced};
@@ -12,7 +12,7 @@ pub fn threads() -> usize {
 fn random_runs_keep_every_promise_and_reach_every_rare_branch() {
     let soak = Soak::run(0..3000, None, threads(), 1, |_| {});
     assert!(soak.failures.is_empty(), "replay with `tidemark-sim --seed`: {:#?}", soak.failures);
-    // That takes tens of thousands of seeds, so a story in `last_write` reaches it.
+    // That takes tens of thousands of seeds, so a scenario in `last_write` reaches it.
     for (mark, words) in
         CoverageMark::ALL.iter().filter(|(it, _)| *it != CoverageMark::EveryCopyDestroyed)
     {
@@ -20,7 +20,7 @@ fn random_runs_keep_every_promise_and_reach_every_rare_branch() {
     }
 }
 
-/// Trap 7: raft-rs draws its election timeouts from the thread's generator.
+/// This is easy to break: raft-rs, for one, draws election timeouts from the thread's own generator.
 #[test]
 fn a_seed_replays_exactly_on_any_thread_whether_traced_or_not() {
     for seed in 0..40 {
