@@ -26,7 +26,7 @@ const COMPACTION_DEBT_BYTES: (u64, u64) = (32 * GIB, 128 * GIB);
 
 /// What flushes and compaction have yet to do.
 #[derive(Clone, Copy)]
-pub(super) struct Backlog {
+pub(crate) struct Backlog {
     pub memtable_bytes: u64,
     pub held_bytes: u64,
     pub level_0_files: u64,
@@ -80,24 +80,24 @@ impl StoreConfig {
         }
     }
 
-    pub(super) fn memtable_bytes(&self) -> usize {
+    pub(crate) fn memtable_bytes(&self) -> usize {
         (self.memory_bytes / 16).clamp(256 * KIB, MEMTABLE_BYTES_MAX)
     }
 
     /// Values wait in memory for their segment of the log to be sealed. Beyond this size they are
     /// written out instead, and at twice it applying waits for that.
-    pub(super) fn held_bytes_max(&self) -> usize {
+    pub(crate) fn blob_buffer_bytes_max(&self) -> usize {
         (self.memory_bytes / 8).clamp(6 * MIB, 128 * MIB)
     }
 
     /// Of a shelf that the state writes itself.
-    pub(super) fn shelf_bytes_max(&self) -> u64 {
+    pub(crate) fn blob_file_bytes_max(&self) -> u64 {
         self.memtable_bytes() as u64
     }
 
     /// How much garbage may lie beside this many bytes of live values. More of it means less
     /// copying, so only a state that is large enough for its disk to matter is held to a third.
-    pub(super) fn garbage_bytes_max(&self, live_bytes: u64) -> u64 {
+    pub(crate) fn garbage_bytes_max(&self, live_bytes: u64) -> u64 {
         self.garbage_bytes_min + live_bytes.min(16 * GIB).max(live_bytes / 3)
     }
 
@@ -106,23 +106,24 @@ impl StoreConfig {
     }
 
     /// The most that one compaction of tables of this size writes. RocksDB takes up to 25 files.
-    pub(super) fn compaction_space_bytes(&self, table_bytes: u64) -> u64 {
+    pub(crate) fn compaction_space_bytes(&self, table_bytes: u64) -> u64 {
         table_bytes.min(25 * self.table_file_bytes())
     }
 
     /// The cache takes what the others leave, less a fifth for open files and compactions.
-    pub(super) fn cache(&self) -> Cache {
-        let others = self.memtable_bytes() * usize::from(MEMTABLES_MAX) + self.held_bytes_max();
+    pub(crate) fn cache(&self) -> Cache {
+        let others =
+            self.memtable_bytes() * usize::from(MEMTABLES_MAX) + self.blob_buffer_bytes_max();
         Cache::new_lru_cache((self.memory_bytes / 5 * 4).saturating_sub(others).max(2 * MIB))
     }
 
     /// How far flushes and compaction have fallen behind, from 0 to 1.
-    pub(super) fn pressure(&self, backlog: Backlog) -> f32 {
+    pub(crate) fn pressure(&self, backlog: Backlog) -> f32 {
         let Backlog { memtable_bytes, held_bytes, level_0_files, debt_bytes } = backlog;
         let ramp = |value: u64, (start, full): (u64, u64)| {
             (value.saturating_sub(start) as f32 / (full - start) as f32).min(1.0)
         };
-        let (memtable, held) = (self.memtable_bytes() as u64, self.held_bytes_max() as u64);
+        let (memtable, held) = (self.memtable_bytes() as u64, self.blob_buffer_bytes_max() as u64);
         ramp(memtable_bytes, (memtable * 5 / 2, memtable * u64::from(MEMTABLES_MAX - 1)))
             .max(ramp(held_bytes, (held * 3 / 2, held * 2)))
             .max(ramp(level_0_files, LEVEL_0_FILES))
@@ -130,7 +131,7 @@ impl StoreConfig {
     }
 
     /// Enough to read a database.
-    pub(super) fn read_options(&self, cache: &Cache) -> Options {
+    pub(crate) fn read_options(&self, cache: &Cache) -> Options {
         let mut table = BlockBasedOptions::default();
         table.set_block_cache(cache);
         table.set_block_size(4 * KIB);
@@ -158,7 +159,7 @@ impl StoreConfig {
     }
 
     /// Everything for the live database.
-    pub(super) fn write_options(&self, cache: &Cache) -> Result<Options, rust_rocksdb::Error> {
+    pub(crate) fn write_options(&self, cache: &Cache) -> Result<Options, rust_rocksdb::Error> {
         let mut options = self.read_options(cache);
         self.set_shape(&mut options);
         self.set_background_work(&mut options)?;

@@ -18,23 +18,24 @@ use rust_rocksdb::{
 use tidemark_kv::Progress;
 use tidemark_log::Index;
 
-use super::error::At;
-use super::mend::Mend;
-use super::values::{Setting, Values};
-use super::{StoreError, layout};
+use crate::StoreError;
+use crate::blobs::{BlobContext, BlobStore};
+use crate::error::At;
+use crate::rocks::layout;
+use crate::rocks::repair::ManifestRepair;
 
 /// Is called before a flush makes entries up to the given index durable in the state, on one of
 /// RocksDB's threads. It may block until the log is durable that far; applying goes on meanwhile,
 /// as long as there are memtables. If it returns `false`, nothing is flushed again.
 pub type SnapshotGuard = Arc<dyn Fn(Index) -> bool + Send + Sync>;
 
-pub(super) struct Database {
+pub(crate) struct Database {
     pub db: Arc<DB>,
     pub path: PathBuf,
     /// Tells this database's files from files of the same names anywhere else.
     pub source: u64,
     pub signals: Arc<Signals>,
-    pub values: Arc<Values>,
+    pub values: Arc<BlobStore>,
     _lock: Lock,
 }
 
@@ -60,7 +61,7 @@ impl Drop for Lock {
 }
 
 #[derive(Default)]
-pub(super) struct Signals {
+pub(crate) struct Signals {
     /// No memtable holds a later entry. It is raised before each write.
     pub applying: AtomicU64,
     /// Set after each flush.
@@ -73,7 +74,7 @@ pub(super) struct Signals {
     pub flush_times: Mutex<(Option<Instant>, Duration)>,
     /// The first failure. The database takes no writes after it.
     pub fault: OnceLock<StoreError>,
-    opened: OnceLock<(Weak<DB>, Arc<Values>)>,
+    opened: OnceLock<(Weak<DB>, Arc<BlobStore>)>,
 }
 
 impl Database {
@@ -83,17 +84,17 @@ impl Database {
         source: u64,
         mut options: Options,
         gate: SnapshotGuard,
-        setting: Arc<Setting>,
+        setting: Arc<BlobContext>,
     ) -> Result<Self, StoreError> {
         let signals = Arc::new(Signals::default());
         options.add_event_listener(Listener { path: path.clone(), signals: signals.clone(), gate });
         let lock = Lock::take(&path)?;
-        if let Some(mend) = Mend::needed(&path)? {
+        if let Some(mend) = ManifestRepair::needed(&path)? {
             mend.carry_out(&path)?;
         }
         let db = Arc::new(DB::open(&options, &path).at(&path)?);
         let flushed = flushed_progress(&db, &path)?.position.index;
-        let values = Arc::new(Values::open(&path, flushed, setting)?);
+        let values = Arc::new(BlobStore::open(&path, flushed, setting)?);
         signals.opened.get_or_init(|| (Arc::downgrade(&db), values.clone()));
         let database = Self { db, path, source, signals, values, _lock: lock };
         // A compaction may have started, and must not delete what is being looked for.
@@ -148,14 +149,14 @@ impl Drop for Database {
 }
 
 /// The files of the state as last flushed.
-pub(super) fn live_files(db: &DB, path: &Path) -> Result<LiveFilesStorageInfo, StoreError> {
+pub(crate) fn live_files(db: &DB, path: &Path) -> Result<LiveFilesStorageInfo, StoreError> {
     let mut options = LiveFilesStorageInfoOptions::new();
     options.set_wal_size_for_flush(u64::MAX);
     db.get_livefiles_storage_info(&options).at(path)
 }
 
 /// With a bound on open files, RocksDB would notice a missing one only when it is read.
-pub(super) fn check_files(db: &DB, path: &Path) -> Result<(), StoreError> {
+pub(crate) fn check_files(db: &DB, path: &Path) -> Result<(), StoreError> {
     for file in &live_files(db, path)? {
         if file.file_type() == FileType::TableFile {
             let path = path.join(&*file.relative_filename_lossy());
@@ -169,7 +170,7 @@ pub(super) fn check_files(db: &DB, path: &Path) -> Result<(), StoreError> {
 }
 
 /// The progress that would survive a crash now.
-pub(super) fn flushed_progress(db: &DB, path: &Path) -> Result<Progress, StoreError> {
+pub(crate) fn flushed_progress(db: &DB, path: &Path) -> Result<Progress, StoreError> {
     let mut options = ReadOptions::default();
     options.set_read_tier(ReadTier::Persisted);
     match db.get_pinned_opt(layout::PROGRESS_KEY, &options).at(path)? {

@@ -21,21 +21,21 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use super::StoreError;
-use super::error::At;
+use crate::StoreError;
+use crate::error::At;
 
 /// A database that has been live.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Generation {
+pub(crate) struct Generation {
     number: u64,
     pub source: u64,
     pub path: PathBuf,
 }
 
 #[derive(Clone, Debug)]
-pub(super) struct Directory(pub PathBuf);
+pub(crate) struct StateDirectory(pub PathBuf);
 
-impl Directory {
+impl StateDirectory {
     pub fn create(root: &Path) -> Result<Self, StoreError> {
         let directory = Self(root.to_owned());
         for path in [directory.outgoing(), directory.held(), directory.spent(), directory.trash()] {
@@ -123,7 +123,7 @@ impl Directory {
         }
         fs::create_dir_all(&aside).at(&aside)?;
         // It may be opened years later, by another release.
-        super::version::write_marker(&aside)?;
+        crate::format::write_marker(&aside)?;
         sync(&self.0)?;
         let name = live.path.file_name().expect("a generation is parsed from its name");
         rename(&live.path, &aside.join(name))?;
@@ -140,17 +140,17 @@ impl Directory {
     }
 }
 
-pub(super) fn list(directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
+pub(crate) fn list(directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
     let paths = fs::read_dir(directory).at(directory)?.map(|entry| Ok(entry?.path()));
     paths.collect::<std::io::Result<_>>().at(directory)
 }
 
-pub(super) fn sync(directory: &Path) -> Result<(), StoreError> {
+pub(crate) fn sync(directory: &Path) -> Result<(), StoreError> {
     File::open(directory).and_then(|file| file.sync_all()).at(directory)
 }
 
 /// Renames durably: the new name is there after a power cut, and the old one is not.
-pub(super) fn rename(from: &Path, to: &Path) -> Result<(), StoreError> {
+pub(crate) fn rename(from: &Path, to: &Path) -> Result<(), StoreError> {
     fs::rename(from, to).at(from)?;
     let mut parents: Vec<_> = [to, from].into_iter().filter_map(Path::parent).collect();
     parents.dedup();
@@ -158,7 +158,7 @@ pub(super) fn rename(from: &Path, to: &Path) -> Result<(), StoreError> {
 }
 
 /// Writes a file and flushes it. Its name is durable once its directory is synced.
-pub(super) fn write(path: &Path, bytes: &[u8]) -> Result<(), StoreError> {
+pub(crate) fn write(path: &Path, bytes: &[u8]) -> Result<(), StoreError> {
     let mut file = File::create(path).at(path)?;
     file.write_all(bytes).and_then(|()| file.sync_all()).at(path)
 }

@@ -49,11 +49,11 @@ impl StoreError {
         }
     }
 
-    pub(super) fn damaged(path: &Path, detail: impl Display) -> Self {
+    pub(crate) fn damaged(path: &Path, detail: impl Display) -> Self {
         Self::Damaged { path: path.to_owned(), detail: detail.to_string() }
     }
 
-    pub(super) fn io(path: &Path, error: &io::Error) -> Self {
+    pub(crate) fn io(path: &Path, error: &io::Error) -> Self {
         use io::ErrorKind::{NotADirectory, NotFound, QuotaExceeded, StorageFull, UnexpectedEof};
         let (path, detail) = (path.to_owned(), error.to_string());
         match error.kind() {
@@ -64,7 +64,7 @@ impl StoreError {
     }
 
     /// RocksDB's C interface gives only a message, so that is what we go by.
-    pub(super) fn rocks(path: &Path, error: &rust_rocksdb::Error) -> Self {
+    pub(crate) fn rocks(path: &Path, error: &rust_rocksdb::Error) -> Self {
         let (path, detail) = (path.to_owned(), error.to_string());
         let says = |text| detail.contains(text);
         match error.kind() {
@@ -84,7 +84,7 @@ impl StoreError {
 }
 
 /// Says where a failure happened.
-pub(super) trait At<T> {
+pub(crate) trait At<T> {
     fn at(self, path: &Path) -> Result<T, StoreError>;
 }
 

@@ -8,25 +8,21 @@
 //! - A state that is unreadable or incomplete is reported, never taken for a smaller one.
 //! - After the first failure a database takes no more writes. Installing or discarding replaces it.
 
-mod checkpoint;
+mod blobs;
+mod checksum;
 mod config;
 mod database;
+mod deleter;
 mod directory;
-mod errand;
 mod error;
-mod file;
-mod incoming;
-mod janitor;
-mod layout;
-mod listing;
-mod manifest;
-mod mend;
-mod room;
+mod format;
+mod job;
+mod rocks;
 mod scrub;
+mod snapshot;
+mod space;
 #[cfg(test)]
 mod tests;
-mod values;
-mod version;
 mod view;
 
 use std::path::{Path, PathBuf};
@@ -39,25 +35,25 @@ use rust_rocksdb::{Cache, DB, WriteOptions};
 use tidemark_kv::{Effects, Membership, Progress, View, kind};
 use tidemark_log::{Entry, Position, Reader};
 
-pub use self::checkpoint::Checkpoint;
-use self::config::Backlog;
-pub use self::config::StoreConfig;
-pub use self::database::SnapshotGuard;
-use self::database::{Database, flushed_progress};
-use self::directory::{Directory, Generation};
-use self::errand::Errand;
-use self::error::At;
-pub use self::error::StoreError;
-pub use self::file::{CheckedFile, FileInfo, PIECE_BYTES};
-pub use self::incoming::{Incoming, IncomingFile, StagedCheckpoint};
-use self::janitor::Janitor;
-use self::layout::Batch;
-pub use self::listing::Listing;
-use self::room::Room;
-pub use self::scrub::{Scrub, verify_state};
-use self::values::{Held, Setting};
-pub use self::version::{FormatFileStatus, check_state_format};
-pub use self::view::StoreView;
+use crate::blobs::{BlobBuffer, BlobContext};
+pub use crate::checksum::{CheckedFile, FileInfo, PIECE_BYTES};
+use crate::config::Backlog;
+pub use crate::config::StoreConfig;
+pub use crate::database::SnapshotGuard;
+use crate::database::{Database, flushed_progress};
+use crate::deleter::FileDeleter;
+use crate::directory::{Generation, StateDirectory};
+use crate::error::At;
+pub use crate::error::StoreError;
+pub use crate::format::{FormatFileStatus, check_state_format};
+use crate::job::DatabaseJob;
+use crate::rocks::layout::Batch;
+pub use crate::scrub::{Scrub, verify_state};
+pub use crate::snapshot::checkpoint::Checkpoint;
+pub use crate::snapshot::incoming::{Incoming, IncomingFile, StagedCheckpoint};
+pub use crate::snapshot::listing::Listing;
+use crate::space::FreeSpace;
+pub use crate::view::StoreView;
 
 /// How the state is doing, as of the last [`Store::poll`].
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -94,9 +90,9 @@ pub struct StoreStats {
 /// Dropping it does not flush: to the state, that is a crash.
 pub struct Store {
     /// These come first, to let go of the database before it is closed.
-    shelver: Errand,
-    collector: Errand,
-    compactor: Errand,
+    shelver: DatabaseJob,
+    collector: DatabaseJob,
+    compactor: DatabaseJob,
     view: RwLock<StoreView>,
     stats: Mutex<StoreStats>,
     /// Held by whoever changes the state or replaces it.
@@ -104,12 +100,12 @@ pub struct Store {
     /// The checkpoints that are in use. It is held while one is made, so none is taken for rubbish.
     outgoing: Mutex<Vec<Weak<Path>>>,
     receiving: Arc<AtomicBool>,
-    directory: Directory,
+    directory: StateDirectory,
     config: StoreConfig,
     cache: Cache,
     gate: SnapshotGuard,
-    janitor: Arc<Janitor>,
-    setting: Arc<Setting>,
+    janitor: Arc<FileDeleter>,
+    setting: Arc<BlobContext>,
 }
 
 impl Drop for Store {
@@ -124,27 +120,28 @@ impl Store {
     /// Opens the state in `path`, a node's `DIR/state`. If there is none, it is empty at index 0.
     pub fn open(path: &Path, config: StoreConfig, gate: SnapshotGuard) -> Result<Self, StoreError> {
         let marker = check_state_format(path)?;
-        let (directory, cache) = (Directory::create(path)?, config.cache());
+        let (directory, cache) = (StateDirectory::create(path)?, config.cache());
         if marker != FormatFileStatus::Intact {
-            version::write_marker(path)?;
+            format::write_marker(path)?;
         }
         let mut generations = directory.generations()?;
         let live =
             generations.pop().map_or_else(|| create_empty(&directory, &config, &cache), Ok)?;
-        let setting = Arc::new(Setting {
+        let setting = Arc::new(BlobContext {
             config: config.clone(),
             directory: directory.clone(),
             janitor: OnceLock::new(),
             log: OnceLock::new(),
-            room: Arc::new(Room::default()),
+            room: Arc::new(FreeSpace::default()),
         });
         let view = open_generation(live, &setting, &cache, &gate)?;
         generations.iter().try_for_each(|replaced| directory.throw_away(&replaced.path))?;
 
-        let shelver = Errand::start("state-shelver", |it| it.values.shelve()).at(path)?;
-        let collector = Errand::start("state-collector", values::collect).at(path)?;
-        let compactor = Errand::start("state-compactor", room::compact_tombstones).at(path)?;
-        let janitor = Arc::new(Janitor::start(directory.clone(), setting.room.clone())?);
+        let shelver = DatabaseJob::start("state-shelver", |it| it.values.shelve()).at(path)?;
+        let collector = DatabaseJob::start("state-collector", blobs::collect).at(path)?;
+        let compactor =
+            DatabaseJob::start("state-compactor", space::compact_tombstones).at(path)?;
+        let janitor = Arc::new(FileDeleter::start(directory.clone(), setting.room.clone())?);
         setting.janitor.get_or_init(|| Arc::downgrade(&janitor));
         janitor.hold(view.database());
         let store = Self {
@@ -168,7 +165,7 @@ impl Store {
 
     /// Where the state in `path` leaves files for the log to use again.
     pub fn spent_dir(path: &Path) -> PathBuf {
-        Directory(path.to_owned()).spent()
+        StateDirectory(path.to_owned()).spent()
     }
 
     /// Lets the state keep segments of the log that it applies, where it would copy their values.
@@ -189,7 +186,7 @@ impl Store {
             Err(error) if error.is_damage() => error,
             opened => return Ok((opened?, None)),
         };
-        let directory = Directory::create(path)?;
+        let directory = StateDirectory::create(path)?;
         let damaged = directory.generations()?.pop();
         create_empty(&directory, &config, &config.cache())?;
         // If damaged files are there already, no rebuilding has got anywhere since. So they hold
@@ -252,7 +249,7 @@ impl Store {
         let (database, mut milestones) = (self.database(), Vec::new());
         database.check()?;
         batch.rocks.clear();
-        let mut held = Held::default();
+        let mut held = BlobBuffer::default();
         for entry in entries {
             for effect in Effects::of(entry) {
                 let effect = effect?;
@@ -414,7 +411,7 @@ impl Store {
 }
 
 fn create_empty(
-    directory: &Directory,
+    directory: &StateDirectory,
     config: &StoreConfig,
     cache: &Cache,
 ) -> Result<Generation, StoreError> {
@@ -423,13 +420,13 @@ fn create_empty(
     let mut options = config.write_options(cache).at(&path)?;
     options.create_if_missing(true);
     drop(DB::open(&options, &path).at(&path)?);
-    values::List::default().save(&path)?;
+    blobs::BlobList::default().save(&path)?;
     directory.commit(&path)
 }
 
 fn open_generation(
     Generation { path, source, .. }: Generation,
-    setting: &Arc<Setting>,
+    setting: &Arc<BlobContext>,
     cache: &Cache,
     gate: &SnapshotGuard,
 ) -> Result<StoreView, StoreError> {

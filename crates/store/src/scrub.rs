@@ -7,13 +7,13 @@ use rust_rocksdb::DB;
 use tempfile::TempDir;
 use tidemark_kv::Progress;
 
-use super::database::{Database, check_files, flushed_progress};
-use super::directory::{Directory, Generation};
-use super::error::At;
-use super::listing::LiveFiles;
-use super::mend::Mend;
-use super::values::List;
-use super::{CheckedFile, FileInfo, Store, StoreConfig, StoreError};
+use crate::blobs::BlobList;
+use crate::database::{Database, check_files, flushed_progress};
+use crate::directory::{Generation, StateDirectory};
+use crate::error::At;
+use crate::rocks::repair::ManifestRepair;
+use crate::snapshot::listing::LiveFiles;
+use crate::{CheckedFile, FileInfo, Store, StoreConfig, StoreError};
 
 /// A pass over the files that were live when it began. It pins nothing, so it may take days.
 pub struct Scrub {
@@ -67,14 +67,14 @@ impl Scrub {
 /// `on_bytes` hears of each piece read. No state at all is a sound, empty one.
 pub fn verify_state(path: &Path, mut on_bytes: impl FnMut(usize)) -> Result<Progress, StoreError> {
     let generations =
-        if path.exists() { Directory(path.to_owned()).generations()? } else { vec![] };
+        if path.exists() { StateDirectory(path.to_owned()).generations()? } else { vec![] };
     let Some(Generation { path, .. }) = generations.last() else { return Ok(Progress::default()) };
-    let mended = Mend::needed(path)?.map(|mend| mend.preview(path)).transpose()?;
+    let mended = ManifestRepair::needed(path)?.map(|mend| mend.preview(path)).transpose()?;
     let (path, config) = (mended.as_ref().map_or(&**path, TempDir::path), StoreConfig::small());
     let db = DB::open_for_read_only(&config.read_options(&config.cache()), path, false).at(path)?;
     check_files(&db, path)?;
     let progress = flushed_progress(&db, path)?;
-    let values = List::load(path, progress.position.index)?;
+    let values = BlobList::load(path, progress.position.index)?;
     for file in LiveFiles::read(&db, path)?.with_values(&values).data {
         let mut file = CheckedFile::open(path, &file)?;
         while let Some(piece) = file.next_piece()? {

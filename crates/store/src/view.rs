@@ -9,11 +9,11 @@ use tidemark_kv::{
 };
 use tidemark_log::Position;
 
-use super::StoreError;
-use super::database::Database;
-use super::error::At;
-use super::layout::{self, ROW, prefixed};
-use super::values::Wanted;
+use crate::StoreError;
+use crate::blobs::BlobRead;
+use crate::database::Database;
+use crate::error::At;
+use crate::rocks::layout::{self, ROW, prefixed};
 
 /// A scan may step over this many tombstones and old versions between two rows without charge.
 const FREE_SKIPS_MAX: usize = 64;
@@ -32,7 +32,7 @@ self_cell::self_cell!(
 /// replaced, and keeps old versions alive meanwhile, so hold it for a request and no longer.
 ///
 /// A read that fails is refused as [`Refusal::StateUnreadable`], and the cause comes out of
-/// [`Store::poll`](super::Store::poll).
+/// [`Store::poll`](crate::Store::poll).
 #[derive(Clone)]
 pub struct StoreView(Arc<Inner>);
 
@@ -50,7 +50,7 @@ impl Drop for Inner {
 
 impl StoreView {
     /// The caller is the only writer, and `progress` is what it wrote last.
-    pub(super) fn new(database: Arc<Database>, progress: Progress) -> Self {
+    pub(crate) fn new(database: Arc<Database>, progress: Progress) -> Self {
         database.values.pin(progress.position.index);
         let pinned = Pinned::new(database, |database| database.db.snapshot());
         let mut options = ReadOptions::default();
@@ -70,7 +70,7 @@ impl StoreView {
         bytes.as_deref().map(decode).transpose()
     }
 
-    pub(super) fn database(&self) -> &Arc<Database> {
+    pub(crate) fn database(&self) -> &Arc<Database> {
         self.0.pinned.borrow_owner()
     }
 
@@ -149,7 +149,7 @@ impl Keys for StoreView {
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
-        if layout::is_apart(meta.value_len) {
+        if layout::is_blob(meta.value_len) {
             return Ok(self.values(&[(key, meta)])?.remove(0));
         }
         let bytes = self.get(&prefixed(ROW, key))?.ok_or(Refusal::KeyNotFound)?;
@@ -159,8 +159,8 @@ impl Keys for StoreView {
     fn values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
         let (mut values, mut wanted) = (vec![Bytes::new(); rows.len()], Vec::new());
         for (&(key, meta), value) in rows.iter().zip(&mut values) {
-            if layout::is_apart(meta.value_len) {
-                wanted.push(Wanted { id: meta.value_id(), len: meta.value_len, value });
+            if layout::is_blob(meta.value_len) {
+                wanted.push(BlobRead { id: meta.value_id(), len: meta.value_len, value });
             } else {
                 *value = self.value(key, meta)?;
             }

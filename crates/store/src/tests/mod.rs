@@ -1,10 +1,10 @@
 //! Tests of the store as a whole, against the serial model of `tidemark-kv`.
 
+mod blobs;
 mod checkpoint;
+mod corruption;
 mod costs;
-mod damage;
 mod store;
-mod values;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

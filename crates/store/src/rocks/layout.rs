@@ -8,7 +8,7 @@
 //! ```
 //!
 //! A death's key is big-endian, so that the deaths of one file of values lie together. Only the
-//! shortest values are in their rows. The rest are in [`values`](super::values).
+//! shortest values are in their rows. The rest are in [`values`](crate::blobs).
 
 use bytes::Bytes;
 use prost::encoding::{decode_varint, encode_varint};
@@ -16,38 +16,38 @@ use rust_rocksdb::WriteBatch;
 use tidemark_kv::{Effect, Membership, Meta, Progress, Row, ValueId};
 use tidemark_log::{Index, Position, Term};
 
-pub(super) const ROW: u8 = b'k';
-const DEATH: u8 = b'd';
-pub(super) const PROGRESS_KEY: &[u8] = b"p";
-pub(super) const MEMBERSHIP_KEY: &[u8] = b"m";
+pub(crate) const ROW: u8 = b'k';
+const BLOB_TOMBSTONE: u8 = b'd';
+pub(crate) const PROGRESS_KEY: &[u8] = b"p";
+pub(crate) const MEMBERSHIP_KEY: &[u8] = b"m";
 
 /// Part of the format: whether a value of this length is kept apart from its row. A shorter one
 /// costs less than its slot and its death would.
-pub(super) fn is_apart(value_len: usize) -> bool {
+pub(crate) fn is_blob(value_len: usize) -> bool {
     value_len > 128
 }
 
-pub(super) fn death_key(ValueId { index, ordinal }: ValueId) -> [u8; 13] {
-    let mut key = [DEATH; 13];
+pub(crate) fn blob_tombstone_key(ValueId { index, ordinal }: ValueId) -> [u8; 13] {
+    let mut key = [BLOB_TOMBSTONE; 13];
     key[1..9].copy_from_slice(&index.0.to_be_bytes());
     key[9..].copy_from_slice(&ordinal.to_be_bytes());
     key
 }
 
 /// A value, and the entry that replaced it.
-pub(super) fn decode_death(key: &[u8], mut bytes: &[u8]) -> Option<(ValueId, Index)> {
-    let (index, ordinal) = key.strip_prefix(&[DEATH])?.split_first_chunk()?;
+pub(crate) fn decode_blob_tombstone(key: &[u8], mut bytes: &[u8]) -> Option<(ValueId, Index)> {
+    let (index, ordinal) = key.strip_prefix(&[BLOB_TOMBSTONE])?.split_first_chunk()?;
     let (index, ordinal) =
         (u64::from_be_bytes(*index), u32::from_be_bytes(ordinal.try_into().ok()?));
     let [by] = numbers(&mut bytes)?;
     Some((ValueId { index: Index(index), ordinal }, Index(by)))
 }
 
-pub(super) fn prefixed(prefix: u8, key: &[u8]) -> Vec<u8> {
+pub(crate) fn prefixed(prefix: u8, key: &[u8]) -> Vec<u8> {
     [&[prefix], key].concat()
 }
 
-pub(super) fn decode_row<'a>(key: &'a [u8], mut bytes: &'a [u8]) -> Option<Row<'a>> {
+pub(crate) fn decode_row<'a>(key: &'a [u8], mut bytes: &'a [u8]) -> Option<Row<'a>> {
     let [create_revision, mod_revision, ordinal, version, value_len] = numbers(&mut bytes)?;
     let meta = Meta {
         create_revision: create_revision.cast_signed(),
@@ -56,21 +56,21 @@ pub(super) fn decode_row<'a>(key: &'a [u8], mut bytes: &'a [u8]) -> Option<Row<'
         version: version.cast_signed(),
         value_len: value_len as usize,
     };
-    let value = (!is_apart(meta.value_len)).then_some(bytes);
+    let value = (!is_blob(meta.value_len)).then_some(bytes);
     (bytes.len() == value.map_or(0, |_| meta.value_len)).then_some(Row { key, meta, value })
 }
 
-pub(super) fn decode_progress(mut bytes: &[u8]) -> Option<Progress> {
+pub(crate) fn decode_progress(mut bytes: &[u8]) -> Option<Progress> {
     let [term, index, hash] = numbers(&mut bytes)?;
     Some(Progress { position: Position { term: Term(term), index: Index(index) }, hash })
 }
 
-pub(super) fn decode_membership(mut bytes: &[u8]) -> Option<Membership> {
+pub(crate) fn decode_membership(mut bytes: &[u8]) -> Option<Membership> {
     let [index] = numbers(&mut bytes)?;
     Some(Membership { index: Index(index), payload: Bytes::copy_from_slice(bytes) })
 }
 
-pub(super) fn numbers<const N: usize>(bytes: &mut &[u8]) -> Option<[u64; N]> {
+pub(crate) fn numbers<const N: usize>(bytes: &mut &[u8]) -> Option<[u64; N]> {
     let mut numbers = [0; N];
     for number in &mut numbers {
         *number = decode_varint(bytes).ok()?;
@@ -80,7 +80,7 @@ pub(super) fn numbers<const N: usize>(bytes: &mut &[u8]) -> Option<[u64; N]> {
 
 /// One atomic write. Its buffers are reused, so applying allocates nothing.
 #[derive(Default)]
-pub(super) struct Batch {
+pub(crate) struct Batch {
     pub rocks: WriteBatch,
     key: Vec<u8>,
     value: Vec<u8>,
@@ -95,7 +95,7 @@ impl Batch {
         if let Some((meta, value)) = &effect.content {
             let (created, version) = (meta.create_revision, meta.version);
             let (created, version) = (created.cast_unsigned(), version.cast_unsigned());
-            let inline = if is_apart(value.len()) { &[] } else { &value[..] };
+            let inline = if is_blob(value.len()) { &[] } else { &value[..] };
             self.fill(
                 &[created, index.0, meta.ordinal.into(), version, value.len() as u64],
                 inline,
@@ -104,9 +104,9 @@ impl Batch {
         } else {
             self.rocks.delete(&self.key);
         }
-        if let Some((id, _)) = effect.replaced.filter(|(_, len)| is_apart(*len)) {
+        if let Some((id, _)) = effect.replaced.filter(|(_, len)| is_blob(*len)) {
             self.fill(&[index.0], &[]);
-            self.rocks.put(death_key(id), &self.value);
+            self.rocks.put(blob_tombstone_key(id), &self.value);
         }
     }
 

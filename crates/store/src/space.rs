@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use rust_rocksdb::{BottommostLevelCompaction, CompactOptions};
 
-use super::database::Database;
-use super::error::At;
-use super::{Store, StoreError};
+use crate::database::Database;
+use crate::error::At;
+use crate::{Store, StoreError};
 
 /// What a rewrite needs beyond its data, for lists, manifests and partly used blocks.
 const SLACK_BYTES: u64 = 256 << 10;
@@ -22,18 +22,18 @@ const CHECKPOINT_IDLE_MAX: Duration = Duration::from_secs(10);
 
 /// What the host last said about the disk.
 #[derive(Debug)]
-pub(super) struct Room {
+pub(crate) struct FreeSpace {
     free_bytes: AtomicU64,
     is_short: AtomicBool,
 }
 
-impl Default for Room {
+impl Default for FreeSpace {
     fn default() -> Self {
         Self { free_bytes: u64::MAX.into(), is_short: false.into() }
     }
 }
 
-impl Room {
+impl FreeSpace {
     pub fn fits(&self, bytes: u64) -> bool {
         bytes.saturating_add(SLACK_BYTES) <= self.free_bytes.load(Relaxed)
     }
@@ -80,7 +80,7 @@ impl Store {
 ///
 /// RocksDB compacts in answer to writes. While puts are refused there are too few of those, so the
 /// rows of deleted keys would keep their space for good.
-pub(super) fn compact_tombstones(database: &Database) -> Result<(), StoreError> {
+pub(crate) fn compact_tombstones(database: &Database) -> Result<(), StoreError> {
     let tables = database.db.live_files().at(&database.path)?;
     let rows: u64 = tables.iter().map(|table| table.num_entries).sum();
     let tombstones: u64 = tables.iter().map(|table| table.num_deletions).sum();

@@ -18,11 +18,11 @@ use std::time::Duration;
 
 use rustix::fs::{Advice, fadvise};
 
-use super::StoreError;
-use super::database::Database;
-use super::directory::{Directory, list};
-use super::error::At;
-use super::room::Room;
+use crate::StoreError;
+use crate::database::Database;
+use crate::directory::{StateDirectory, list};
+use crate::error::At;
+use crate::space::FreeSpace;
 
 /// How often to look whether the last view of a replaced database is gone.
 const RETIRED_POLL: Duration = Duration::from_millis(20);
@@ -49,13 +49,13 @@ enum Chore {
     Stop,
 }
 
-pub(super) struct Janitor {
+pub(crate) struct FileDeleter {
     chores: Sender<Chore>,
     thread: Option<JoinHandle<()>>,
 }
 
-impl Janitor {
-    pub fn start(directory: Directory, room: Arc<Room>) -> Result<Self, StoreError> {
+impl FileDeleter {
+    pub fn start(directory: StateDirectory, room: Arc<FreeSpace>) -> Result<Self, StoreError> {
         let (chores, inbox) = mpsc::channel();
         let root = directory.0.clone();
         let worker = Worker { directory, room, inbox, retired: Vec::new() };
@@ -85,7 +85,7 @@ impl Janitor {
     }
 }
 
-impl Drop for Janitor {
+impl Drop for FileDeleter {
     fn drop(&mut self) {
         let _ = self.chores.send(Chore::Stop);
         let _ = self.thread.take().map(JoinHandle::join);
@@ -93,8 +93,8 @@ impl Drop for Janitor {
 }
 
 struct Worker {
-    directory: Directory,
-    room: Arc<Room>,
+    directory: StateDirectory,
+    room: Arc<FreeSpace>,
     inbox: Receiver<Chore>,
     retired: Vec<Arc<Database>>,
 }

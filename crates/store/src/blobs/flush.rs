@@ -9,14 +9,14 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tidemark_log::{Index, SealedSegment};
 
-use super::held::{Held, Value};
-use super::list::{Record, Sum, VALUES, file_name};
-use super::shelf::Shelf;
+use super::buffer::{Blob, BlobBuffer};
+use super::file::BlobFile;
+use super::list::{BlobRecord, FileSum, VALUES, file_name};
 use super::slot::Slot;
-use super::writer::Writer;
-use super::{Values, shelf_of};
+use super::writer::BlobWriter;
+use super::{BlobStore, shelf_of};
+use crate::checksum::digest;
 use crate::error::At;
-use crate::file::digest;
 use crate::{PIECE_BYTES, StoreError};
 
 /// A segment is borrowed only if values are this much of it. A quiet log is mostly padding.
@@ -28,7 +28,7 @@ pub(super) struct Due {
     segment: Option<SealedSegment>,
 }
 
-impl Values {
+impl BlobStore {
     /// Shelves the values of sealed segments, and the rest too if they take too much memory.
     pub fn shelve(&self) -> Result<(), StoreError> {
         self.shelve_while(Self::due)
@@ -49,7 +49,7 @@ impl Values {
     }
 
     fn is_crowded(&self) -> bool {
-        self.contents.read().held_bytes >= self.setting.config.held_bytes_max()
+        self.contents.read().held_bytes >= self.setting.config.blob_buffer_bytes_max()
     }
 
     fn shelve_while(&self, due: fn(&Self, Index) -> Option<Due>) -> Result<(), StoreError> {
@@ -70,7 +70,7 @@ impl Values {
                 None => self.copy_shelves(&values)?,
             };
             let shelves: Vec<_> =
-                records.into_iter().map(|it| Shelf::new(&self.path, it)).collect();
+                records.into_iter().map(|it| BlobFile::new(&self.path, it)).collect();
             cached
                 .extend(shelves.iter().map(|it| (it.values_path.clone(), it.record().values.size)));
             self.evict(&mut cached);
@@ -85,29 +85,28 @@ impl Values {
     fn borrow_shelf(
         &self,
         entries: (Index, Index),
-        values: &[&Value],
+        values: &[&Blob],
         segment: Option<SealedSegment>,
-    ) -> Result<Option<Record>, StoreError> {
+    ) -> Result<Option<BlobRecord>, StoreError> {
         let bytes: usize = values.iter().map(|value| value.bytes.len()).sum();
-        let is_dense =
-            |segment: &SealedSegment| bytes as f64 >= DENSITY_MIN * segment.bytes() as f64;
+        let is_dense = |segment: &SealedSegment| bytes as f64 >= DENSITY_MIN * segment.bytes() as f64;
         let Some(segment) = segment.filter(is_dense) else { return Ok(None) };
         let (number, hurry) = (self.next_number.fetch_add(1, Relaxed), || self.is_hurried());
         let path = self.path.join(file_name(number, VALUES));
         let Some((sum, slots)) = self.borrow(segment, &path, values)? else { return Ok(None) };
-        let mut writer = Writer::create(&self.path, number, &hurry)?;
+        let mut writer = BlobWriter::create(&self.path, number, &hurry)?;
         slots.into_iter().try_for_each(|slot| writer.point_at(slot))?;
         writer.finish(entries, Some(sum)).map(Some)
     }
 
     /// No shelf is much over the limit, since a transfer that is cut short loses the file it was in.
-    fn copy_shelves(&self, values: &[&Value]) -> Result<Vec<Record>, StoreError> {
+    fn copy_shelves(&self, values: &[&Blob]) -> Result<Vec<BlobRecord>, StoreError> {
         let (hurry, mut records) = (|| self.is_hurried(), Vec::new());
         let mut entries = values.chunk_by(|one, next| one.id.index == next.id.index).peekable();
         while let Some(first) = entries.peek().map(|entry| entry[0].id.index) {
             let number = self.next_number.fetch_add(1, Relaxed);
-            let (mut writer, mut last) = (Writer::create(&self.path, number, &hurry)?, first);
-            while writer.value_bytes() < self.setting.config.shelf_bytes_max()
+            let (mut writer, mut last) = (BlobWriter::create(&self.path, number, &hurry)?, first);
+            while writer.value_bytes() < self.setting.config.blob_file_bytes_max()
                 && let Some(entry) = entries.next()
             {
                 entry.iter().try_for_each(|value| writer.copy(value.id, &value.bytes))?;
@@ -124,20 +123,18 @@ impl Values {
         &self,
         segment: SealedSegment,
         path: &Path,
-        values: &[&Value],
-    ) -> Result<Option<(Sum, Vec<Slot>)>, StoreError> {
+        values: &[&Blob],
+    ) -> Result<Option<(FileSum, Vec<Slot>)>, StoreError> {
         let log = self.setting.log.get().expect("the segment came from it");
-        let borrowed =
-            log.link_segment(segment, path).map_err(io::Error::other).and_then(|payloads| {
-                let slot = |value: &&Value| {
-                    let payload = payloads[(value.id.index.0 - segment.first().0) as usize];
-                    Slot::new(value.id, payload + value.offset, &value.bytes)
-                };
-                let (file, slots) =
-                    (File::open(path)?, values.iter().map(slot).collect::<Vec<_>>());
-                let crc = compare(&file, segment.bytes(), &slots, values)?;
-                Ok((file, Sum { size: segment.bytes(), crc }, slots))
-            });
+        let borrowed = log.link_segment(segment, path).map_err(io::Error::other).and_then(|payloads| {
+            let slot = |value: &&Blob| {
+                let payload = payloads[(value.id.index.0 - segment.first().0) as usize];
+                Slot::new(value.id, payload + value.offset, &value.bytes)
+            };
+            let (file, slots) = (File::open(path)?, values.iter().map(slot).collect::<Vec<_>>());
+            let crc = compare(&file, segment.bytes(), &slots, values)?;
+            Ok((file, FileSum { size: segment.bytes(), crc }, slots))
+        });
         match borrowed {
             Ok((file, sum, slots)) => file.sync_all().at(path).map(|()| Some((sum, slots))),
             Err(error) => {
@@ -151,7 +148,7 @@ impl Values {
     }
 
     /// Makes `new` take the place of what was held through `last`. `done` is the oldest of that.
-    fn install(&self, new: Vec<Arc<Shelf>>, last: Index, done: &[Arc<Held>]) {
+    fn install(&self, new: Vec<Arc<BlobFile>>, last: Index, done: &[Arc<BlobBuffer>]) {
         let _listing = self.listing.lock();
         let shelves: Arc<[_]> = self.shelves().iter().cloned().chain(new).collect();
         for (index, len) in done.iter().flat_map(|held| &held.replaced) {
@@ -182,7 +179,7 @@ impl Values {
 
 /// The checksum of the first `size` bytes of `file`, which must have each value at its slot. So the
 /// state holds what was applied, whatever the log has.
-fn compare(file: &File, size: u64, slots: &[Slot], values: &[&Value]) -> io::Result<u32> {
+fn compare(file: &File, size: u64, slots: &[Slot], values: &[&Blob]) -> io::Result<u32> {
     let (mut reader, mut digest) =
         (BufReader::with_capacity(PIECE_BYTES, file.take(size)), digest());
     let (mut start, mut expected) = (0, slots.iter().zip(values).peekable());

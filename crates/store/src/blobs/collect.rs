@@ -14,14 +14,14 @@ use rustix::fs::{Advice, fadvise};
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
-use super::Values;
-use super::list::Record;
-use super::shelf::Shelf;
+use super::BlobStore;
+use super::file::BlobFile;
+use super::list::BlobRecord;
 use super::slot::{GAP_BYTES_MAX, Slot, runs};
-use super::writer::Writer;
+use super::writer::BlobWriter;
 use crate::database::Database;
 use crate::error::At;
-use crate::layout::{death_key, decode_death};
+use crate::rocks::layout::{blob_tombstone_key, decode_blob_tombstone};
 use crate::{StoreConfig, StoreError};
 
 /// Small shelves are merged this many at a time or more, so that their number follows their bytes.
@@ -96,12 +96,12 @@ pub(crate) fn collect(database: &Database) -> Result<(), StoreError> {
 /// The emptiest shelf, if it is nearly empty or there is too much garbage; or else small neighbours.
 /// On a disk that is short of room, any garbage is too much, and merging is not worth its space.
 fn choose(
-    records: &[Record],
+    records: &[BlobRecord],
     put_off: &HashSet<u64>,
     config: &StoreConfig,
     is_short_of_space: bool,
 ) -> Option<Job> {
-    let live: u64 = records.iter().map(Record::live_bytes).sum();
+    let live: u64 = records.iter().map(BlobRecord::live_bytes).sum();
     let garbage = records.iter().map(|it| it.value_bytes).sum::<u64>() - live;
     let allowed = config.garbage_bytes_max(live);
     let (share_max, hurry) = if is_short_of_space {
@@ -110,7 +110,7 @@ fn choose(
         (if garbage > allowed { 0.8 } else { 0.125 }, garbage > 2 * allowed)
     };
 
-    let share = |record: &Record| record.live_bytes() as f64 / record.value_bytes as f64;
+    let share = |record: &BlobRecord| record.live_bytes() as f64 / record.value_bytes as f64;
     let open = records.iter().enumerate().filter(|(_, it)| !put_off.contains(&it.number));
     if let Some((at, emptiest)) = open.min_by(|(_, a), (_, b)| share(a).total_cmp(&share(b)))
         && share(emptiest) <= share_max
@@ -121,7 +121,7 @@ fn choose(
     if is_short_of_space {
         return None;
     }
-    let bytes_max = config.shelf_bytes_max();
+    let bytes_max = config.blob_file_bytes_max();
     (0..records.len()).find_map(|start| {
         let (mut total, mut largest, mut job) = (0, 0, None);
         for (count, record) in (1..=MERGED_MAX).zip(&records[start..]) {
@@ -141,7 +141,7 @@ fn choose(
 /// Replaces `run` in memory, and returns the deaths that it had. `None` if that is not worth it.
 fn rewrite(
     database: &Database,
-    run: &[Arc<Shelf>],
+    run: &[Arc<BlobFile>],
     job: &Job,
     horizon: Index,
 ) -> Result<Option<Vec<ValueId>>, StoreError> {
@@ -164,7 +164,7 @@ fn rewrite(
     if kept_bytes > 0 {
         let hurry = || job.hurry || values.closed.load(Relaxed);
         let number = values.next_number.fetch_add(1, Relaxed);
-        let mut writer = Writer::create(&values.path, number, &hurry)?;
+        let mut writer = BlobWriter::create(&values.path, number, &hurry)?;
         for (shelf, survey) in run.iter().zip(&surveys) {
             copy(shelf, &survey.kept, &mut writer)?;
         }
@@ -178,15 +178,16 @@ fn rewrite(
     let counted = run.iter().map(|shelf| shelf.record().dead_bytes).sum::<u64>();
     let meanwhile = counted - surveys.iter().map(|survey| survey.estimate).sum::<u64>();
     let dead_bytes = dying_bytes + meanwhile;
-    let shelf = record.map(|record| Shelf::new(&values.path, Record { dead_bytes, ..record }));
+    let shelf =
+        record.map(|record| BlobFile::new(&values.path, BlobRecord { dead_bytes, ..record }));
     values.splice(job, shelf);
     *collected = horizon.max(*collected);
     Ok(Some(surveys.into_iter().flat_map(|survey| survey.buried).collect()))
 }
 
-impl Values {
+impl BlobStore {
     /// Only the collector removes shelves, and new ones go last, so the job's places still hold.
-    fn splice(&self, job: &Job, shelf: Option<Arc<Shelf>>) {
+    fn splice(&self, job: &Job, shelf: Option<Arc<BlobFile>>) {
         let mut shelves = self.shelves().to_vec();
         shelves.splice(job.run.clone(), shelf);
         let shelves = shelves.into();
@@ -195,16 +196,16 @@ impl Values {
     }
 }
 
-fn survey(database: &Database, shelf: &Shelf, horizon: Index) -> Result<Survey, StoreError> {
+fn survey(database: &Database, shelf: &BlobFile, horizon: Index) -> Result<Survey, StoreError> {
     let (estimate, (first, last)) = (shelf.record().dead_bytes, shelf.entries());
     let mut options = ReadOptions::default();
-    options.set_iterate_upper_bound(death_key(ValueId { index: last + 1, ordinal: 0 }));
+    options.set_iterate_upper_bound(blob_tombstone_key(ValueId { index: last + 1, ordinal: 0 }));
     options.fill_cache(false);
     let (mut rows, mut deaths) = (database.db.raw_iterator_opt(options), Vec::new());
-    rows.seek(death_key(ValueId { index: first, ordinal: 0 }));
+    rows.seek(blob_tombstone_key(ValueId { index: first, ordinal: 0 }));
     while let Some((key, bytes)) = rows.item() {
         let garbled = || StoreError::damaged(&database.path, "a death is garbled");
-        deaths.push(decode_death(key, bytes).ok_or_else(garbled)?);
+        deaths.push(decode_blob_tombstone(key, bytes).ok_or_else(garbled)?);
         rows.next();
     }
     rows.status().at(&database.path)?;
@@ -221,7 +222,7 @@ fn survey(database: &Database, shelf: &Shelf, horizon: Index) -> Result<Survey, 
     Ok(Survey { kept, dying_bytes, buried, estimate })
 }
 
-fn copy(shelf: &Shelf, slots: &[Slot], writer: &mut Writer<'_>) -> Result<(), StoreError> {
+fn copy(shelf: &BlobFile, slots: &[Slot], writer: &mut BlobWriter<'_>) -> Result<(), StoreError> {
     let file = File::open(&shelf.values_path).at(&shelf.values_path)?;
     let _ = fadvise(&file, 0, None, Advice::Random);
     for near in runs(slots) {
@@ -244,7 +245,7 @@ fn forget(database: &Database, deaths: &[ValueId], hurry: bool) -> Result<(), St
         }
         batch.clear();
         for id in ids {
-            batch.delete(death_key(*id));
+            batch.delete(blob_tombstone_key(*id));
         }
         database.db.write_opt(&batch, &options).at(&database.path)?;
         if !hurry {

@@ -6,12 +6,12 @@ use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 
-use super::StoreError;
-use super::database::Database;
+use crate::StoreError;
+use crate::database::Database;
 
-pub(super) struct Errand(Option<(SyncSender<Weak<Database>>, JoinHandle<()>)>);
+pub(crate) struct DatabaseJob(Option<(SyncSender<Weak<Database>>, JoinHandle<()>)>);
 
-impl Errand {
+impl DatabaseJob {
     /// A job that fails, fails its database.
     pub fn start(name: &str, job: fn(&Database) -> Result<(), StoreError>) -> io::Result<Self> {
         let (ask, asked) = mpsc::sync_channel::<Weak<Database>>(1);
@@ -36,7 +36,7 @@ impl Errand {
     }
 }
 
-impl Drop for Errand {
+impl Drop for DatabaseJob {
     fn drop(&mut self) {
         if let Some((ask, thread)) = self.0.take() {
             drop(ask);

@@ -11,11 +11,11 @@
 //!   records how far that has gone, so rows that are older than that count as damage.
 //! - A file is deleted only when the list on disk no longer names it.
 
+mod buffer;
 mod collect;
-mod held;
+mod file;
+mod flush;
 mod list;
-mod shelf;
-mod shelve;
 mod slot;
 mod writer;
 
@@ -29,26 +29,26 @@ use parking_lot::{Mutex, RwLock};
 use tidemark_kv::ValueId;
 use tidemark_log::{Index, Reader};
 
-pub(super) use self::collect::collect;
-pub(super) use self::held::Held;
-pub(super) use self::list::{LIST, List};
-use self::shelf::Shelf;
-use super::directory::{self, Directory};
-use super::janitor::Janitor;
-use super::room::Room;
-use super::{StoreConfig, StoreError};
+pub(crate) use self::buffer::BlobBuffer;
+pub(crate) use self::collect::collect;
+use self::file::BlobFile;
+pub(crate) use self::list::{BlobList, LIST_FILE};
+use crate::deleter::FileDeleter;
+use crate::directory::{self, StateDirectory};
+use crate::space::FreeSpace;
+use crate::{StoreConfig, StoreError};
 
 /// What the values of all of a store's databases share.
-pub(super) struct Setting {
+pub(crate) struct BlobContext {
     pub config: StoreConfig,
-    pub directory: Directory,
-    pub janitor: OnceLock<Weak<Janitor>>,
+    pub directory: StateDirectory,
+    pub janitor: OnceLock<Weak<FileDeleter>>,
     pub log: OnceLock<Reader>,
-    pub room: Arc<Room>,
+    pub room: Arc<FreeSpace>,
 }
 
 /// A value to read, and where to put it.
-pub(super) struct Wanted<'a> {
+pub(crate) struct BlobRead<'a> {
     pub id: ValueId,
     pub len: usize,
     pub value: &'a mut Bytes,
@@ -56,7 +56,7 @@ pub(super) struct Wanted<'a> {
 
 /// Locks are taken in the order of the fields. Only the first two are held across I/O. A flush
 /// needs those, so neither is held across a call to RocksDB, which may wait for one.
-pub(super) struct Values {
+pub(crate) struct BlobStore {
     /// Held by whoever moves `through`. It has the newest files that are left in the page cache.
     shelving: Mutex<VecDeque<(PathBuf, u64)>>,
     /// Held by whoever changes the shelves, or needs them to stay. It has the list's `collected`.
@@ -65,9 +65,9 @@ pub(super) struct Values {
     /// How many views there are at each index.
     views: Mutex<BTreeMap<Index, usize>>,
     /// The shelves whose files are open, the first opened first.
-    opened: Mutex<VecDeque<Weak<Shelf>>>,
+    opened: Mutex<VecDeque<Weak<BlobFile>>>,
     path: PathBuf,
-    setting: Arc<Setting>,
+    setting: Arc<BlobContext>,
     next_number: AtomicU64,
     flushed: AtomicU64,
     horizon_seen: AtomicU64,
@@ -77,18 +77,22 @@ pub(super) struct Values {
 
 struct Contents {
     /// In the order of their entries. It is replaced whole, so that no reader waits for a copy.
-    shelves: Arc<[Arc<Shelf>]>,
+    shelves: Arc<[Arc<BlobFile>]>,
     through: Index,
     /// The oldest may begin at or before `through`.
-    held: VecDeque<Arc<Held>>,
+    held: VecDeque<Arc<BlobBuffer>>,
     held_through: Index,
     held_bytes: usize,
 }
 
-impl Values {
+impl BlobStore {
     /// Opens the values for rows at `flushed`, and throws away those that are further on.
-    pub fn open(path: &Path, flushed: Index, setting: Arc<Setting>) -> Result<Self, StoreError> {
-        let list = List::load(path, flushed)?;
+    pub fn open(
+        path: &Path,
+        flushed: Index,
+        setting: Arc<BlobContext>,
+    ) -> Result<Self, StoreError> {
+        let list = BlobList::load(path, flushed)?;
         let named: HashSet<_> = list.records.iter().map(|record| record.number).collect();
         let mut next_number = list.next_number;
         for file in directory::list(path)? {
@@ -97,7 +101,7 @@ impl Values {
                 setting.directory.throw_away(&file)?;
             }
         }
-        let shelves = list.records.into_iter().map(|record| Shelf::new(path, record)).collect();
+        let shelves = list.records.into_iter().map(|record| BlobFile::new(path, record)).collect();
         let (through, held) = (flushed, VecDeque::new());
         let contents = Contents { shelves, through, held, held_through: flushed, held_bytes: 0 };
         Ok(Self {
@@ -118,7 +122,7 @@ impl Values {
 
     /// Takes the values of the next entries, before their rows are written. Returns whether
     /// [`shelve`](Self::shelve) has work. It blocks only if that has fallen far behind.
-    pub fn hold(&self, held: Held) -> Result<bool, StoreError> {
+    pub fn hold(&self, held: BlobBuffer) -> Result<bool, StoreError> {
         self.replaced_bytes.fetch_add(held.replaced.iter().map(|(_, len)| len).sum(), Relaxed);
         let (last, bytes) = (held.last, held.bytes);
         let held = (!held.is_empty()).then(|| Arc::new(held));
@@ -126,7 +130,7 @@ impl Values {
         contents.held_through = contents.held_through.max(last);
         contents.held_bytes += if held.is_some() { bytes } else { 0 };
         contents.held.extend(held);
-        let is_full = contents.held_bytes >= 2 * self.setting.config.held_bytes_max();
+        let is_full = contents.held_bytes >= 2 * self.setting.config.blob_buffer_bytes_max();
         drop(contents);
         if is_full {
             self.shelve()?;
@@ -136,7 +140,7 @@ impl Values {
 
     /// Reads values that the rows of some view name. Those that were written together are read
     /// together.
-    pub fn read(&self, mut wanted: &mut [Wanted<'_>]) -> Result<(), StoreError> {
+    pub fn read(&self, mut wanted: &mut [BlobRead<'_>]) -> Result<(), StoreError> {
         wanted.sort_unstable_by_key(|wanted| wanted.id);
         while let Some(id) = wanted.first().map(|wanted| wanted.id) {
             let missing = || StoreError::damaged(&self.path, format!("{id:?} is missing"));
@@ -161,7 +165,7 @@ impl Values {
         Ok(())
     }
 
-    fn note_opened(&self, shelf: &Arc<Shelf>) {
+    fn note_opened(&self, shelf: &Arc<BlobFile>) {
         let mut opened = self.opened.lock();
         opened.push_back(Arc::downgrade(shelf));
         // Two files each, of the half that RocksDB leaves.
@@ -181,14 +185,14 @@ impl Values {
     }
 
     /// Runs `task` on a list, all of whose files stay until it returns.
-    pub fn pinned<T>(&self, task: impl FnOnce(&List) -> T) -> T {
+    pub fn pinned<T>(&self, task: impl FnOnce(&BlobList) -> T) -> T {
         let collected = self.listing.lock();
         let contents = self.contents.read();
         let (shelves, through) = (contents.shelves.clone(), contents.through);
         drop(contents);
         let records = shelves.iter().map(|shelf| shelf.record()).collect();
         let next_number = self.next_number.load(Relaxed);
-        task(&List { through, collected: *collected, next_number, records })
+        task(&BlobList { through, collected: *collected, next_number, records })
     }
 
     /// Keeps the values that the rows at `index` name, until as many calls of `unpin`.
@@ -236,20 +240,20 @@ impl Values {
         self.closed.store(true, Relaxed);
     }
 
-    pub fn setting(&self) -> &Setting {
+    pub fn setting(&self) -> &BlobContext {
         &self.setting
     }
 
-    fn shelves(&self) -> Arc<[Arc<Shelf>]> {
+    fn shelves(&self) -> Arc<[Arc<BlobFile>]> {
         self.contents.read().shelves.clone()
     }
 
-    fn janitor(&self) -> Option<Arc<Janitor>> {
+    fn janitor(&self) -> Option<Arc<FileDeleter>> {
         self.setting.janitor.get()?.upgrade()
     }
 }
 
-fn shelf_of(shelves: &[Arc<Shelf>], index: Index) -> Option<&Arc<Shelf>> {
+fn shelf_of(shelves: &[Arc<BlobFile>], index: Index) -> Option<&Arc<BlobFile>> {
     let shelf = shelves.get(shelves.partition_point(|shelf| shelf.entries().1 < index))?;
     (shelf.entries().0 <= index).then_some(shelf)
 }

@@ -17,10 +17,10 @@ use std::path::Path;
 
 use tidemark_formats::STATE;
 
-use super::StoreError;
-use super::directory::{self, Directory};
-use super::file::crc32c;
-use super::values::LIST;
+use crate::StoreError;
+use crate::blobs::LIST_FILE;
+use crate::checksum::crc32c;
+use crate::directory::{self, StateDirectory};
 
 const MARKER: &str = "FORMAT";
 const PREFIX: &str = "tidemark state ";
@@ -48,7 +48,7 @@ pub fn check_state_format(path: &Path) -> Result<FormatFileStatus, StoreError> {
         Err(error) if matches!(error.kind(), NotFound | NotADirectory) => FormatFileStatus::Missing,
         Err(error) => return Err(StoreError::io(&file, &error)),
     };
-    let live = Directory(path.to_owned()).generations().unwrap_or_default().pop();
+    let live = StateDirectory(path.to_owned()).generations().unwrap_or_default().pop();
     if live.is_some_and(|live| is_version_1(&live.path)) {
         STATE.check(1, path)?;
     }
@@ -65,7 +65,7 @@ fn is_version_1(database: &Path) -> bool {
         let options = fs::read(file).unwrap_or_default();
         String::from_utf8_lossy(&options).contains("enable_blob_files=true")
     };
-    if database.join(LIST).exists() {
+    if database.join(LIST_FILE).exists() {
         return false;
     }
     let files = directory::list(database).unwrap_or_default();
@@ -73,7 +73,7 @@ fn is_version_1(database: &Path) -> bool {
 }
 
 /// A crash leaves the file as it was, or the new one.
-pub(super) fn write_marker(path: &Path) -> Result<(), StoreError> {
+pub(crate) fn write_marker(path: &Path) -> Result<(), StoreError> {
     let next = path.join(format!("{MARKER}.next"));
     directory::write(&next, encode(STATE.newest()).as_bytes())?;
     directory::rename(&next, &path.join(MARKER))

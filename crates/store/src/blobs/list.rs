@@ -13,41 +13,41 @@ use std::path::Path;
 use prost::encoding::encode_varint;
 use tidemark_log::Index;
 
+use crate::checksum::crc32c;
 use crate::error::At;
-use crate::file::crc32c;
-use crate::layout::numbers;
+use crate::rocks::layout::numbers;
 use crate::{FileInfo, StoreError, directory};
 
-pub(crate) const LIST: &str = "VALUES";
+pub(crate) const LIST_FILE: &str = "VALUES";
 pub(super) const VALUES: &str = "values";
 pub(super) const SLOTS: &str = "slots";
 
 #[derive(Debug, Default)]
-pub(crate) struct List {
+pub(crate) struct BlobList {
     /// It serves rows up to this index.
     pub(super) through: Index,
     /// It serves no rows before this index: values that were replaced up to there may be gone.
     pub(super) collected: Index,
     pub(super) next_number: u64,
-    pub(super) records: Vec<Record>,
+    pub(super) records: Vec<BlobRecord>,
 }
 
 /// One shelf: the values of a range of entries that were not yet dropped.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Record {
+pub(super) struct BlobRecord {
     pub number: u64,
     pub first: Index,
     pub last: Index,
     pub value_bytes: u64,
     /// How many of those are replaced. Only an estimate: replay counts some twice.
     pub dead_bytes: u64,
-    pub values: Sum,
-    pub slots: Sum,
+    pub values: FileSum,
+    pub slots: FileSum,
 }
 
 /// The length of a file, and its CRC-32C.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Sum {
+pub(super) struct FileSum {
     pub size: u64,
     pub crc: u32,
 }
@@ -62,7 +62,7 @@ pub(super) fn number_of(path: &Path) -> Option<u64> {
     path.file_stem()?.to_str()?.parse().ok()
 }
 
-impl Record {
+impl BlobRecord {
     pub fn live_bytes(&self) -> u64 {
         self.value_bytes.saturating_sub(self.dead_bytes)
     }
@@ -72,16 +72,16 @@ impl Record {
     }
 
     pub fn files(&self) -> [FileInfo; 2] {
-        [(VALUES, self.values), (SLOTS, self.slots)].map(|(extension, Sum { size, crc })| {
+        [(VALUES, self.values), (SLOTS, self.slots)].map(|(extension, FileSum { size, crc })| {
             FileInfo { name: file_name(self.number, extension), size, crc }
         })
     }
 }
 
-impl List {
+impl BlobList {
     /// The list in `directory` as far as rows at `flushed` need it, all of whose files are there.
     pub fn load(directory: &Path, flushed: Index) -> Result<Self, StoreError> {
-        let path = directory.join(LIST);
+        let path = directory.join(LIST_FILE);
         let list = Self::decode(&fs::read(&path).at(&path)?);
         let mut list = list.ok_or_else(|| StoreError::damaged(&path, "it fails its checksum"))?;
         if !(list.collected..=list.through).contains(&flushed) {
@@ -108,14 +108,14 @@ impl List {
 
     /// Its files must be durable, but for their names.
     pub fn save(&self, directory: &Path) -> Result<(), StoreError> {
-        let next = directory.join(format!("{LIST}.next"));
+        let next = directory.join(format!("{LIST_FILE}.next"));
         directory::write(&next, &self.encode())?;
         directory::sync(directory)?;
-        directory::rename(&next, &directory.join(LIST))
+        directory::rename(&next, &directory.join(LIST_FILE))
     }
 
     pub fn files(&self) -> impl Iterator<Item = FileInfo> {
-        self.records.iter().flat_map(Record::files)
+        self.records.iter().flat_map(BlobRecord::files)
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -139,9 +139,18 @@ impl List {
         let mut records = Vec::new();
         while !bytes.is_empty() {
             let [number, first, last, value_bytes, dead_bytes] = numbers(&mut bytes)?;
-            let mut sum = || numbers(&mut bytes).map(|[size, crc]| Sum { size, crc: crc as u32 });
+            let mut sum =
+                || numbers(&mut bytes).map(|[size, crc]| FileSum { size, crc: crc as u32 });
             let (first, last, values, slots) = (Index(first), Index(last), sum()?, sum()?);
-            records.push(Record { number, first, last, value_bytes, dead_bytes, values, slots });
+            records.push(BlobRecord {
+                number,
+                first,
+                last,
+                value_bytes,
+                dead_bytes,
+                values,
+                slots,
+            });
         }
         Some(Self { through: Index(through), collected: Index(collected), next_number, records })
     }

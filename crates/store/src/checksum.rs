@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use crc_fast::{CrcAlgorithm, Digest};
 use rustix::fs::OFlags;
 
-use super::StoreError;
-use super::error::At;
+use crate::StoreError;
+use crate::error::At;
 
 /// The most that is read or written in one go. The log's flush may have to wait behind one piece.
 pub const PIECE_BYTES: usize = 256 << 10;
@@ -17,11 +17,11 @@ pub const PIECE_BYTES: usize = 256 << 10;
 /// What direct reads need, of the buffer and of the offset.
 const ALIGNMENT: usize = 4096;
 
-pub(super) fn digest() -> Digest {
+pub(crate) fn digest() -> Digest {
     Digest::new(CrcAlgorithm::Crc32Iscsi)
 }
 
-pub(super) fn crc32c(bytes: &[u8]) -> u32 {
+pub(crate) fn crc32c(bytes: &[u8]) -> u32 {
     crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, bytes) as u32
 }
 
@@ -38,7 +38,7 @@ pub struct FileInfo {
 
 impl FileInfo {
     /// Whether `name` is one that a checkpoint holds. No such name leads out of its directory.
-    pub(super) fn is_valid_name(name: &str) -> bool {
+    pub(crate) fn is_valid_name(name: &str) -> bool {
         let number = (name.strip_suffix(".sst"))
             .or(name.strip_suffix(".values"))
             .or(name.strip_suffix(".slots"))
@@ -46,11 +46,11 @@ impl FileInfo {
         let is_number = |digits: &str| {
             (1..=20).contains(&digits.len()) && digits.bytes().all(|byte| byte.is_ascii_digit())
         };
-        name == "CURRENT" || name == super::values::LIST || number.is_some_and(is_number)
+        name == "CURRENT" || name == crate::blobs::LIST_FILE || number.is_some_and(is_number)
     }
 
     /// Compares what was read or received with what this file should be.
-    pub(super) fn verify(&self, path: &Path, size: u64, digest: &Digest) -> Result<(), StoreError> {
+    pub(crate) fn verify(&self, path: &Path, size: u64, digest: &Digest) -> Result<(), StoreError> {
         let (crc, expected) = (digest.finalize() as u32, self.crc);
         if size != self.size {
             Err(StoreError::damaged(path, format!("{size} of {} bytes", self.size)))
@@ -76,7 +76,7 @@ pub struct CheckedFile {
 }
 
 impl CheckedFile {
-    pub(super) fn open(directory: &Path, info: &FileInfo) -> Result<Self, StoreError> {
+    pub(crate) fn open(directory: &Path, info: &FileInfo) -> Result<Self, StoreError> {
         let path = directory.join(&info.name);
         let direct = OFlags::DIRECT.bits().cast_signed();
         let file = OpenOptions::new().read(true).custom_flags(direct).open(&path);
@@ -109,7 +109,7 @@ impl CheckedFile {
         Ok(Some(&buffer[..wanted]))
     }
 
-    pub(super) fn info(&self) -> &FileInfo {
+    pub(crate) fn info(&self) -> &FileInfo {
         &self.info
     }
 }

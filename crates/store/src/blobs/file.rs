@@ -12,20 +12,20 @@ use rustix::fs::{Advice, fadvise};
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
-use super::Wanted;
-use super::list::{Record, SLOTS, VALUES, file_name};
+use super::BlobRead;
+use super::list::{BlobRecord, SLOTS, VALUES, file_name};
 use super::slot::{SLOT_BYTES, Slot, runs};
 use crate::StoreError;
+use crate::checksum::crc32c;
 use crate::error::At;
-use crate::file::crc32c;
 
 /// How many slots a search reads at a time: about a page.
 const WINDOW_SLOTS: u64 = 160;
 /// Entries are spread evenly enough that the first guess or the second hits. After this many, halve.
 const GUESSES_MAX: usize = 3;
 
-pub(super) struct Shelf {
-    record: Record,
+pub(super) struct BlobFile {
+    record: BlobRecord,
     pub dead_bytes: AtomicU64,
     pub values_path: PathBuf,
     slots_path: PathBuf,
@@ -39,8 +39,8 @@ struct Files {
     slots: File,
 }
 
-impl Shelf {
-    pub fn new(directory: &Path, record: Record) -> Arc<Self> {
+impl BlobFile {
+    pub fn new(directory: &Path, record: BlobRecord) -> Arc<Self> {
         Arc::new(Self {
             record,
             dead_bytes: record.dead_bytes.into(),
@@ -51,8 +51,8 @@ impl Shelf {
         })
     }
 
-    pub fn record(&self) -> Record {
-        Record { dead_bytes: self.dead_bytes.load(Relaxed), ..self.record }
+    pub fn record(&self) -> BlobRecord {
+        BlobRecord { dead_bytes: self.dead_bytes.load(Relaxed), ..self.record }
     }
 
     /// The first entry and the last.
@@ -87,9 +87,9 @@ impl Shelf {
     }
 
     /// `wanted` is sorted by id.
-    pub fn read(&self, wanted: &mut [Wanted<'_>]) -> Result<(), StoreError> {
+    pub fn read(&self, wanted: &mut [BlobRead<'_>]) -> Result<(), StoreError> {
         let (files, mut window) = (self.files()?, Vec::new());
-        let find = |&Wanted { id, len, .. }: &Wanted<'_>| {
+        let find = |&BlobRead { id, len, .. }: &BlobRead<'_>| {
             let slot = self.find(&files.slots, id, &mut window)?;
             let missing = || StoreError::damaged(&self.slots_path, format!("{id:?} is missing"));
             slot.filter(|slot| slot.len as usize == len).ok_or_else(missing)
@@ -180,7 +180,7 @@ impl Shelf {
     }
 }
 
-impl Drop for Shelf {
+impl Drop for BlobFile {
     fn drop(&mut self) {
         let Some(trash) = self.trash.get() else { return };
         // What is left here goes after the next open.

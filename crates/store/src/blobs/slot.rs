@@ -10,7 +10,7 @@ use bytes::{Buf, BufMut};
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
-use crate::file::crc32c;
+use crate::checksum::crc32c;
 
 pub(super) const SLOT_BYTES: usize = 24;
 /// A read costs about as much as this many bytes more, so a shorter gap is read through.

@@ -12,14 +12,14 @@ use std::time::{Duration, SystemTime};
 use rust_rocksdb::DB;
 use tidemark_kv::Progress;
 
-use super::database::{check_files, flushed_progress};
-use super::directory::{self, list};
-use super::error::At;
-use super::file::crc32c;
-use super::listing::LiveFiles;
-use super::{CheckedFile, FileInfo, Listing, Store, StoreError, values};
+use crate::checksum::crc32c;
+use crate::database::{check_files, flushed_progress};
+use crate::directory::{self, list};
+use crate::error::At;
+use crate::snapshot::listing::LiveFiles;
+use crate::{CheckedFile, FileInfo, Listing, Store, StoreError, blobs};
 
-pub(super) const LISTING: &str = Checkpoint::LISTING;
+pub(crate) const LISTING: &str = Checkpoint::LISTING;
 
 /// A copy of the state that no longer changes.
 #[derive(Debug)]
@@ -79,7 +79,7 @@ impl Store {
             for (name, bytes) in [
                 (live.manifest_name, live.manifest),
                 ("CURRENT".into(), current),
-                (values::LIST.into(), live.values),
+                (blobs::LIST_FILE.into(), live.values),
             ] {
                 directory::write(&path.join(&name), &bytes)?;
                 files.push(FileInfo { name, size: bytes.len() as u64, crc: crc32c(&bytes) });
@@ -141,12 +141,12 @@ impl Store {
     }
 
     /// The progress of a database that nobody has open. It changes nothing there.
-    pub(super) fn progress_of(&self, path: &Path) -> Result<Progress, StoreError> {
+    pub(crate) fn progress_of(&self, path: &Path) -> Result<Progress, StoreError> {
         let options = self.config.read_options(&self.cache);
         let db = DB::open_for_read_only(&options, path, false).at(path)?;
         check_files(&db, path)?;
         let progress = flushed_progress(&db, path)?;
-        values::List::load(path, progress.position.index)?;
+        blobs::BlobList::load(path, progress.position.index)?;
         Ok(progress)
     }
 

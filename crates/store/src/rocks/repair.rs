@@ -18,19 +18,20 @@ use std::path::{Path, absolute};
 
 use tempfile::TempDir;
 
-use super::directory::{self, list};
-use super::error::At;
-use super::{StoreError, manifest};
+use crate::StoreError;
+use crate::directory::{self, list};
+use crate::error::At;
+use crate::rocks::manifest;
 
 const CURRENT: &str = "CURRENT";
 
 /// The MANIFEST that a database should open with.
-pub(super) struct Mend {
+pub(crate) struct ManifestRepair {
     name: String,
     bytes: Vec<u8>,
 }
 
-impl Mend {
+impl ManifestRepair {
     /// Reads the MANIFEST of `database`. Gives `None` if it needs no mending.
     pub fn needed(database: &Path) -> Result<Option<Self>, StoreError> {
         let damaged = |detail| StoreError::damaged(database, detail);
@@ -45,7 +46,8 @@ impl Mend {
         let (newest, name) = manifests.max().ok_or_else(|| damaged("there is no MANIFEST"))?;
 
         let mut bytes = fs::read(database.join(&name)).at(database)?;
-        let sound = manifest::sound_len(&bytes).ok_or_else(|| damaged("the MANIFEST is rotten"))?;
+        let sound =
+            manifest::intact_len(&bytes).ok_or_else(|| damaged("the MANIFEST is rotten"))?;
         let needed = newest != current || sound < bytes.len();
         bytes.truncate(sound);
         Ok(needed.then_some(Self { name, bytes }))

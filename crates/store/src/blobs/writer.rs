@@ -11,11 +11,11 @@ use rustix::fs::{Advice, fadvise};
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
-use super::list::{Record, SLOTS, Sum, VALUES, file_name};
+use super::list::{BlobRecord, FileSum, SLOTS, VALUES, file_name};
 use super::slot::Slot;
 use crate::StoreError;
+use crate::checksum::digest;
 use crate::error::At;
-use crate::file::digest;
 
 const PIECE_BYTES: usize = 128 << 10;
 /// After each piece, unless there is a hurry: about 100 MB/s.
@@ -24,7 +24,7 @@ const PIECE_PAUSE: Duration = Duration::from_millis(1);
 /// Says whether the work has fallen so far behind that it must not pause.
 pub(super) type Hurry<'a> = &'a dyn Fn() -> bool;
 
-pub(super) struct Writer<'a> {
+pub(super) struct BlobWriter<'a> {
     number: u64,
     /// Made with the first value that is copied.
     values: Option<Output<'a>>,
@@ -34,7 +34,7 @@ pub(super) struct Writer<'a> {
     read_bytes: usize,
 }
 
-impl<'a> Writer<'a> {
+impl<'a> BlobWriter<'a> {
     pub fn create(directory: &Path, number: u64, hurry: Hurry<'a>) -> Result<Self, StoreError> {
         let slots = Output::create(directory.join(file_name(number, SLOTS)), hurry)?;
         Ok(Self { number, values: None, slots, value_bytes: 0, read_bytes: 0 })
@@ -78,12 +78,12 @@ impl<'a> Writer<'a> {
     pub fn finish(
         self,
         (first, last): (Index, Index),
-        lent: Option<Sum>,
-    ) -> Result<Record, StoreError> {
+        lent: Option<FileSum>,
+    ) -> Result<BlobRecord, StoreError> {
         let Self { number, value_bytes, .. } = self;
         let values = self.values.map(Output::finish).transpose()?.or(lent);
         let (values, slots) = (values.expect("no shelf is empty"), self.slots.finish()?);
-        Ok(Record { number, first, last, value_bytes, dead_bytes: 0, values, slots })
+        Ok(BlobRecord { number, first, last, value_bytes, dead_bytes: 0, values, slots })
     }
 }
 
@@ -129,9 +129,9 @@ impl<'a> Output<'a> {
         Ok(())
     }
 
-    fn finish(mut self) -> Result<Sum, StoreError> {
+    fn finish(mut self) -> Result<FileSum, StoreError> {
         self.write(self.buffer.len())?;
         self.file.sync_all().at(&self.path)?;
-        Ok(Sum { size: self.written, crc: self.digest.finalize() as u32 })
+        Ok(FileSum { size: self.written, crc: self.digest.finalize() as u32 })
     }
 }

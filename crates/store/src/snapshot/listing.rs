@@ -20,12 +20,13 @@ use tidemark_formats::{BACKUP, STATE};
 use tidemark_kv::Progress;
 use tidemark_log::{Index, Position, Term};
 
-use super::database::{Database, live_files};
-use super::error::At;
-use super::file::crc32c;
-use super::layout::numbers;
-use super::values::{LIST, List};
-use super::{FileInfo, StoreError, manifest};
+use crate::blobs::{BlobList, LIST_FILE};
+use crate::checksum::crc32c;
+use crate::database::{Database, live_files};
+use crate::error::At;
+use crate::rocks::layout::numbers;
+use crate::rocks::manifest;
+use crate::{FileInfo, StoreError};
 
 const MAGIC: &[u8] = b"TDMKckpt";
 
@@ -86,7 +87,7 @@ impl Listing {
         } else {
             let listing = Self::decode_body(bytes).ok_or_else(damaged)?;
             // Version 1 did not name the state's version, but only version 2 has a list of values.
-            let lists_values = listing.files.iter().any(|file| file.name == LIST);
+            let lists_values = listing.files.iter().any(|file| file.name == LIST_FILE);
             STATE.check(if lists_values { 2 } else { 1 }, place)?;
             listing
         };
@@ -117,7 +118,7 @@ impl Listing {
 }
 
 /// The files of a database as last flushed.
-pub(super) struct LiveFiles {
+pub(crate) struct LiveFiles {
     /// Tables and files of values, which never change.
     pub data: Vec<FileInfo>,
     pub manifest_name: String,
@@ -153,7 +154,7 @@ impl LiveFiles {
         Ok(Self { data, manifest_name, manifest, values: Vec::new() })
     }
 
-    pub fn with_values(self, values: &List) -> Self {
+    pub fn with_values(self, values: &BlobList) -> Self {
         Self { data: values.files().chain(self.data).collect(), values: values.encode(), ..self }
     }
 

@@ -22,11 +22,11 @@ use crc_fast::Digest;
 use rustix::fs::{Advice, fadvise};
 use tidemark_kv::Progress;
 
-use super::checkpoint::LISTING;
-use super::directory::{self, list};
-use super::error::At;
-use super::file::digest;
-use super::{FileInfo, Listing, Store, StoreError};
+use crate::checksum::digest;
+use crate::directory::{self, list};
+use crate::error::At;
+use crate::snapshot::checkpoint::LISTING;
+use crate::{FileInfo, Listing, Store, StoreError};
 
 const FILES: &str = "files";
 /// How far a transfer may run ahead of the disk. A flush for each piece would bind it to the
@@ -55,7 +55,7 @@ pub struct Incoming {
 /// A complete checkpoint, checked and durable, for [`Store::install`].
 #[derive(Debug)]
 pub struct StagedCheckpoint {
-    pub(super) files: PathBuf,
+    pub(crate) files: PathBuf,
     progress: Progress,
     _claim: Arc<Claim>,
 }

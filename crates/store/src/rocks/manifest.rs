@@ -10,8 +10,8 @@ use std::collections::HashMap;
 
 use prost::encoding::decode_varint;
 
-use super::file::crc32c;
-use super::layout::numbers;
+use crate::checksum::crc32c;
+use crate::rocks::layout::numbers;
 
 const BLOCK_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 7;
@@ -22,7 +22,7 @@ const TORN_BYTES_MAX: usize = 1 << 20;
 const TORN_RECORDS_MAX: usize = 2;
 
 /// The CRC-32C of every table and blob file that `manifest` ever added, by file number.
-pub(super) fn file_checksums(manifest: &[u8]) -> Option<HashMap<u64, u32>> {
+pub(crate) fn file_checksums(manifest: &[u8]) -> Option<HashMap<u64, u32>> {
     let (mut checksums, mut offset) = (HashMap::new(), 0);
     while offset < manifest.len() {
         read_edit(&next_edit(manifest, &mut offset)?, &mut checksums)?;
@@ -32,7 +32,7 @@ pub(super) fn file_checksums(manifest: &[u8]) -> Option<HashMap<u64, u32>> {
 
 /// How much of `manifest` comes before a torn last write: all of it, if there is none. Bad bytes
 /// further from the end are rot, and give `None`.
-pub(super) fn sound_len(manifest: &[u8]) -> Option<usize> {
+pub(crate) fn intact_len(manifest: &[u8]) -> Option<usize> {
     let mut sound = 0;
     while next_edit(manifest, &mut sound).is_some() {}
     let rest = sound..manifest.len();
