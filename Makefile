@@ -5,7 +5,7 @@ build:
 	cargo build --release
 
 # The crates whose modules are free of import cycles so far.
-ACYCLIC := $(addprefix crates/,cli core disk etcd formats kv mutant task)
+ACYCLIC := $(addprefix crates/,cli core disk etcd formats kv mutant store task)
 
 lint:
 	scripts/setup test

@@ -52,6 +52,12 @@ pub trait File: Debug + Send + Sync {
     /// that will never reach the disk, even if a later sync succeeds.
     #[track_caller]
     fn sync(&self) -> io::Result<()>;
+    /// Also makes the rest of the file's metadata durable, such as the number of its names. This
+    /// is `fsync`, where [`Self::sync`] is `fdatasync`.
+    #[track_caller]
+    fn sync_all(&self) -> io::Result<()> {
+        self.sync()
+    }
     /// Truncates the file, or extends it with a hole.
     fn set_len(&self, len: u64) -> io::Result<()>;
     /// Describes the file, even if it has no name any more.

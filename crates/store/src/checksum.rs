@@ -1,22 +1,19 @@
-//! One file of a database, read in pieces and checked against the checksum that it was born with.
+//! Reads a file in pieces, and checks it against the checksum that was taken when it was written.
 
-use std::fs::{File, OpenOptions};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use crc_fast::{CrcAlgorithm, Digest};
-use rustix::fs::OFlags;
+use tidemark_disk::{AlignedBuf, Disk, File, OpenMode};
 
-use crate::StoreError;
-use crate::error::At;
+use crate::durable::read_exact;
+use crate::error::{At, StoreError};
 
-/// The most that is read or written in one go. The log's flush may have to wait behind one piece.
+/// The most that is read or written in one call. An fsync of the log may have to wait for one piece.
 pub const PIECE_BYTES: usize = 256 << 10;
 
-/// What direct reads need, of the buffer and of the offset.
-const ALIGNMENT: usize = 4096;
-
+/// Starts a CRC-32C that is computed piece by piece.
 pub(crate) fn digest() -> Digest {
     Digest::new(CrcAlgorithm::Crc32Iscsi)
 }
@@ -30,25 +27,13 @@ pub(crate) fn crc32c(bytes: &[u8]) -> u32 {
 pub struct FileInfo {
     /// Its name in the database's directory.
     pub name: String,
-    /// Its length. A file that was lent by the log may go on, with bytes that do not count.
+    /// Its length. A segment that is shared with the log may be longer. The rest does not count.
     pub size: u64,
     /// The CRC-32C of all of it.
     pub crc: u32,
 }
 
 impl FileInfo {
-    /// Whether `name` is one that a checkpoint holds. No such name leads out of its directory.
-    pub(crate) fn is_valid_name(name: &str) -> bool {
-        let number = (name.strip_suffix(".sst"))
-            .or(name.strip_suffix(".values"))
-            .or(name.strip_suffix(".slots"))
-            .or(name.strip_prefix("MANIFEST-"));
-        let is_number = |digits: &str| {
-            (1..=20).contains(&digits.len()) && digits.bytes().all(|byte| byte.is_ascii_digit())
-        };
-        name == "CURRENT" || name == crate::blobs::LIST_FILE || number.is_some_and(is_number)
-    }
-
     /// Compares what was read or received with what this file should be.
     pub(crate) fn verify(&self, path: &Path, size: u64, digest: &Digest) -> Result<(), StoreError> {
         let (crc, expected) = (digest.finalize() as u32, self.crc);
@@ -64,42 +49,51 @@ impl FileInfo {
 
 /// Reads a file from start to end.
 ///
-/// Reads go past the page cache where the file system allows it. That evicts nothing that is hot,
+/// Reads bypass the page cache where the file system allows it. That evicts nothing that is hot,
 /// and it checks the disk rather than a good copy in memory.
 pub struct CheckedFile {
-    file: File,
+    disk: Arc<dyn Disk>,
+    file: Arc<dyn File>,
     path: PathBuf,
     info: FileInfo,
     offset: u64,
     digest: Digest,
-    buffer: Vec<u8>,
+    buffer: AlignedBuf,
 }
 
 impl CheckedFile {
-    pub(crate) fn open(directory: &Path, info: &FileInfo) -> Result<Self, StoreError> {
+    pub(crate) fn open(
+        disk: Arc<dyn Disk>,
+        directory: &Path,
+        info: &FileInfo,
+    ) -> Result<Self, StoreError> {
         let path = directory.join(&info.name);
-        let direct = OFlags::DIRECT.bits().cast_signed();
-        let file = OpenOptions::new().read(true).custom_flags(direct).open(&path);
-        let file = file.or_else(|_| File::open(&path)).at(&path)?;
-        let buffer = vec![0; PIECE_BYTES + ALIGNMENT];
-        Ok(Self { file, path, info: info.clone(), offset: 0, digest: digest(), buffer })
+        let file = disk
+            .open(&path, OpenMode::ReadDirect)
+            .or_else(|_| disk.open(&path, OpenMode::Read))
+            .at(&path)?;
+        let buffer = AlignedBuf::zeroed(PIECE_BYTES);
+        Ok(Self { disk, file, path, info: info.clone(), offset: 0, digest: digest(), buffer })
     }
 
-    /// The next piece, or `None` after the last. If the file is rotten, the last piece is an error.
+    /// The next piece, or `None` after the last. If the file fails its checksum, an error takes the
+    /// place of the last piece.
     pub fn next_piece(&mut self) -> Result<Option<&[u8]>, StoreError> {
         let wanted = (self.info.size - self.offset).min(PIECE_BYTES as u64) as usize;
         if wanted == 0 {
             return Ok(None);
         }
-        let start = self.buffer.as_ptr().align_offset(ALIGNMENT);
-        let buffer = &mut self.buffer[start..start + PIECE_BYTES];
-        match fill(&self.file, buffer, self.offset, wanted) {
-            // A short read leaves the offset unaligned. Only an ordinary read can say why.
-            Err(error) if error.kind() == ErrorKind::InvalidInput => {
-                self.file = File::open(&self.path).at(&self.path)?;
-                fill(&self.file, buffer, self.offset, wanted).at(&self.path)?;
-            }
-            filled => filled.at(&self.path)?,
+        // A direct read must ask for whole blocks, so this asks for the whole buffer.
+        let buffer = &mut self.buffer[..];
+        let is_read = match self.file.read_at(self.offset, buffer) {
+            Err(error) if error.kind() == ErrorKind::InvalidInput => false,
+            read => read.at(&self.path)? >= wanted,
+        };
+        if !is_read {
+            // A direct read cannot go on from an unaligned offset. Only an ordinary read can say
+            // whether the file is short or the disk has failed.
+            self.file = self.disk.open(&self.path, OpenMode::Read).at(&self.path)?;
+            read_exact(&*self.file, self.offset, &mut buffer[..wanted]).at(&self.path)?;
         }
         self.digest.update(&buffer[..wanted]);
         self.offset += wanted as u64;
@@ -112,18 +106,4 @@ impl CheckedFile {
     pub(crate) fn info(&self) -> &FileInfo {
         &self.info
     }
-}
-
-/// Reads at least `wanted` bytes, always asking for the whole aligned buffer.
-fn fill(file: &File, buffer: &mut [u8], offset: u64, wanted: usize) -> io::Result<()> {
-    let mut filled = 0;
-    while filled < wanted {
-        match file.read_at(&mut buffer[filled..], offset + filled as u64) {
-            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-            Ok(read) => filled += read,
-            Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(())
 }

@@ -1,45 +1,253 @@
-//! One open RocksDB database, and what its background threads report.
+//! A database: rows in RocksDB and the blobs that they refer to, together in one directory.
 
-use std::fs::{self, File, TryLockError};
-use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
-use std::time::{Duration, Instant};
+use std::fs::{File, TryLockError};
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
-use parking_lot::Mutex;
-use rust_rocksdb::event_listener::{
-    BackgroundErrorStatus, CompactionJobInfo, DBBackgroundErrorReason, EventListener, FlushJobInfo,
-    MutableStatus,
-};
-use rust_rocksdb::{
-    DB, FileType, FlushOptions, LiveFilesStorageInfo, LiveFilesStorageInfoOptions, Options,
-    ReadOptions, ReadTier,
-};
-use tidemark_kv::Progress;
+use rust_rocksdb::{Cache, DB};
+use tidemark_disk::RealDisk;
+use tidemark_kv::{Progress, ValueId};
 use tidemark_log::Index;
 
-use crate::StoreError;
-use crate::blobs::{BlobContext, BlobStore};
-use crate::error::At;
-use crate::rocks::layout;
-use crate::rocks::repair::ManifestRepair;
+use crate::blobs::{BlobContext, BlobList, BlobStore, BlobTombstones};
+use crate::checksum::FileInfo;
+use crate::config::StoreConfig;
+use crate::directory::{Generation, StateDirectory};
+use crate::error::{At, StoreError};
+use crate::rocks::{Rocks, TableFiles, check_tables, options, snapshot_progress};
 
-/// Is called before a flush makes entries up to the given index durable in the state, on one of
-/// RocksDB's threads. It may block until the log is durable that far; applying goes on meanwhile,
-/// as long as there are memtables. If it returns `false`, nothing is flushed again.
+/// All tables are compacted once this share of their rows are RocksDB's tombstones.
+const TOMBSTONE_SHARE_MIN: f64 = 0.02;
+
+/// Is called before a snapshot makes the entries up to the given index durable in the state.
+///
+/// It runs on one of RocksDB's threads, and may block until the log is durable that far. Applying
+/// goes on meanwhile, as long as there are free memtables. If it returns `false`, this database
+/// never takes a snapshot again.
 pub type SnapshotGuard = Arc<dyn Fn(Index) -> bool + Send + Sync>;
 
+/// Creates and opens the databases of one store.
+pub(crate) struct DatabaseFactory {
+    pub context: Arc<BlobContext>,
+    pub cache: Cache,
+    pub guard: SnapshotGuard,
+}
+
+impl DatabaseFactory {
+    /// Opens an existing database, and checks that all of its files are there.
+    pub fn open(&self, generation: &Generation) -> Result<Database, StoreError> {
+        let path = &generation.path;
+        let options = options::write_options(&self.context.config, &self.cache).at(path)?;
+        let lock = Lock::take(path)?;
+
+        // The blobs can be opened only once RocksDB has said where its snapshot is.
+        let opened_blobs = Arc::new(OnceLock::<Arc<BlobStore>>::new());
+        let before_flush = {
+            let (guard, blobs, path) = (self.guard.clone(), opened_blobs.clone(), path.clone());
+            move |index| {
+                let blobs = blobs.get().expect("nothing is written while opening");
+                prepare_snapshot(&guard, blobs, index, &path)
+            }
+        };
+        let rocks = Rocks::open(path, options, Box::new(before_flush))?;
+        let snapshot = rocks.snapshot_progress()?.position.index;
+        let blobs = Arc::new(BlobStore::open(path, snapshot, self.context.clone())?);
+        opened_blobs.get_or_init(|| blobs.clone());
+        rocks.check_tables()?;
+        let source = generation.source;
+        Ok(Database { rocks, blobs, source, compacted_through: 0.into(), _lock: lock })
+    }
+
+    /// Checks a database that nobody has open, and returns its progress. It changes nothing there.
+    pub fn progress_of(&self, path: &Path) -> Result<Progress, StoreError> {
+        Ok(ReadOnlyDatabase::open(path, &self.context.config, &self.cache)?.progress)
+    }
+}
+
+/// Rows become durable only after the log entries and the blobs that they depend on.
+///
+/// If the rows got ahead of the log, a power cut would leave a state that reflects entries which
+/// this node's log has lost. If they got ahead of the blobs, it would leave keys without values.
+fn prepare_snapshot(
+    guard: &SnapshotGuard,
+    blobs: &BlobStore,
+    index: Index,
+    path: &Path,
+) -> Result<(), StoreError> {
+    if !guard(index) {
+        let detail = "the log beneath it cannot be made durable".to_owned();
+        return Err(StoreError::Io { path: path.to_owned(), detail });
+    }
+    blobs.prepare_snapshot()
+}
+
+/// Creates an empty database, and makes it the newest generation in `directory`.
+pub(crate) fn create_empty(
+    directory: &StateDirectory,
+    config: &StoreConfig,
+    cache: &Cache,
+) -> Result<Generation, StoreError> {
+    let path = directory.new_database();
+    directory.throw_away(&path)?;
+    let mut options = options::write_options(config, cache).at(&path)?;
+    options.create_if_missing(true);
+    drop(DB::open(&options, &path).at(&path)?);
+    BlobList::default().save(&**directory.disk(), &path)?;
+    directory.commit(&path)
+}
+
+/// An open database. `rocks` also records the first failure of the blobs.
 pub(crate) struct Database {
-    pub db: Arc<DB>,
-    pub path: PathBuf,
-    /// Tells this database's files from files of the same names anywhere else.
+    pub rocks: Rocks,
+    pub blobs: Arc<BlobStore>,
+    /// See [`Generation::source`].
     pub source: u64,
-    pub signals: Arc<Signals>,
-    pub values: Arc<BlobStore>,
+    /// The horizon at which the tables were last compacted to free space.
+    compacted_through: AtomicU64,
+    /// This comes last, so that it is released after RocksDB has closed.
     _lock: Lock,
 }
 
-/// RocksDB has a lock of its own, but mending comes before that is taken.
+impl Database {
+    pub fn path(&self) -> &Path {
+        self.rocks.path()
+    }
+
+    /// Runs `task` on the files of the last snapshot. None of them is deleted before it returns.
+    pub fn with_snapshot_files<T>(
+        &self,
+        task: impl FnOnce(SnapshotFiles) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let result = self.rocks.without_deletions(|| {
+            // The blobs are listed after the tables, so their list reaches at least as far. The pin
+            // keeps the collector from dropping, in between, a blob that the tables refer to.
+            let horizon = self.blobs.horizon();
+            let pinned = horizon.index();
+            horizon.pin(pinned);
+            let result = TableFiles::read(self.rocks.db(), self.path()).and_then(|tables| {
+                self.blobs.with_list(|list| task(SnapshotFiles::new(tables, list)))
+            });
+            horizon.unpin(pinned);
+            result
+        })?;
+        result.map_err(|error| self.fail_if_damage(error))
+    }
+
+    /// Records `error` as this database's failure if it shows that its files are corrupt.
+    pub fn fail_if_damage(&self, error: StoreError) -> StoreError {
+        if error.is_damage() { self.rocks.fail(error) } else { error }
+    }
+
+    pub fn collect_garbage(&self) -> Result<(), StoreError> {
+        self.blobs.collect_garbage(&self.rocks)
+    }
+
+    /// Compacts the tables if enough keys have been deleted, and the remaining rows would fit.
+    ///
+    /// RocksDB compacts in response to writes. While puts are refused for lack of space, there are
+    /// too few of those, so the rows of deleted keys would never be freed.
+    pub fn compact_deleted_rows(&self) -> Result<(), StoreError> {
+        let tables = self.rocks.db().live_files().at(self.path())?;
+        let rows: u64 = tables.iter().map(|table| table.num_entries).sum();
+        let tombstones: u64 = tables.iter().map(|table| table.num_deletions).sum();
+        let bytes: usize = tables.iter().map(|table| table.size).sum();
+        if tombstones == 0 || (tombstones as f64) < TOMBSTONE_SHARE_MIN * rows as f64 {
+            return Ok(());
+        }
+        // Each tombstone takes one older row with it.
+        let surviving_share =
+            rows.saturating_sub(2 * tombstones) as f64 / (rows - tombstones).max(1) as f64;
+        let context = self.blobs.context();
+        let needed_bytes =
+            context.config.compaction_space_bytes((bytes as f64 * surviving_share) as u64);
+        if !context.free_space.fits(needed_bytes) {
+            return Ok(());
+        }
+        // Tombstones that an open view still needs would otherwise be compacted over and over.
+        let horizon = self.blobs.horizon().index().0;
+        if self.compacted_through.fetch_max(horizon, Relaxed) >= horizon {
+            return Ok(());
+        }
+        tracing::info!(
+            rows,
+            tombstones,
+            "compacting the state to give back the space of deleted keys"
+        );
+        self.rocks.compact_all();
+        Ok(())
+    }
+}
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        // Closing RocksDB waits for a running snapshot, whose blob flush should therefore not pause.
+        self.blobs.close();
+    }
+}
+
+impl BlobTombstones for Rocks {
+    fn scan(&self, first: Index, last: Index) -> Result<Vec<(ValueId, Index)>, StoreError> {
+        self.blob_tombstones(first, last)
+    }
+
+    fn delete(&self, ids: &[ValueId]) -> Result<(), StoreError> {
+        self.delete_blob_tombstones(ids)
+    }
+
+    fn has_failed(&self) -> bool {
+        self.check().is_err()
+    }
+
+    fn note_rewrite(&self, copied_bytes: u64) {
+        self.note_compacted(copied_bytes);
+    }
+}
+
+/// The files that make up a database's last snapshot.
+pub(crate) struct SnapshotFiles {
+    /// Blob files and tables, which never change.
+    pub data: Vec<FileInfo>,
+    pub manifest_name: String,
+    /// The MANIFEST, as far as it describes the tables in `data`.
+    pub manifest: Vec<u8>,
+    /// The encoded list of the blob files in `data`.
+    pub blob_list: Vec<u8>,
+}
+
+impl SnapshotFiles {
+    fn new(TableFiles { tables, manifest_name, manifest }: TableFiles, list: &BlobList) -> Self {
+        let data = list.files().chain(tables).collect();
+        Self { data, manifest_name, manifest, blob_list: list.encode() }
+    }
+}
+
+/// A database that nobody is writing, opened without changing it. All of its files exist and have
+/// their full size, but their contents have not been verified.
+pub(crate) struct ReadOnlyDatabase<'a> {
+    db: DB,
+    path: &'a Path,
+    blob_list: BlobList,
+    pub progress: Progress,
+}
+
+impl<'a> ReadOnlyDatabase<'a> {
+    pub fn open(path: &'a Path, config: &StoreConfig, cache: &Cache) -> Result<Self, StoreError> {
+        let db =
+            DB::open_for_read_only(&options::read_options(config, cache), path, false).at(path)?;
+        check_tables(&db, path)?;
+        let progress = snapshot_progress(&db, path)?;
+        let blob_list = BlobList::load(&RealDisk, path, progress.position.index)?;
+        Ok(Self { db, path, blob_list, progress })
+    }
+
+    pub fn files(&self) -> Result<SnapshotFiles, StoreError> {
+        Ok(SnapshotFiles::new(TableFiles::read(&self.db, self.path)?, &self.blob_list))
+    }
+}
+
+/// Keeps other processes out of a database's directory. RocksDB has a lock of its own, but the
+/// MANIFEST is repaired before that one is taken.
 struct Lock(File);
 
 impl Lock {
@@ -57,184 +265,5 @@ impl Drop for Lock {
     fn drop(&mut self) {
         // Closing is not enough while a child process that is being spawned shares the descriptor.
         let _ = self.0.unlock();
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct Signals {
-    /// No memtable holds a later entry. It is raised before each write.
-    pub applying: AtomicU64,
-    /// Set after each flush.
-    pub flushed: AtomicBool,
-    pub compacted_bytes: AtomicU64,
-    /// The horizon at which tombstones were last compacted to make room.
-    pub compacted_through: AtomicU64,
-    compactions_paused: AtomicBool,
-    /// When the latest flush began, and how long the last one to finish took.
-    pub flush_times: Mutex<(Option<Instant>, Duration)>,
-    /// The first failure. The database takes no writes after it.
-    pub fault: OnceLock<StoreError>,
-    opened: OnceLock<(Weak<DB>, Arc<BlobStore>)>,
-}
-
-impl Database {
-    /// Opens an existing database, and makes sure that all of its files are there.
-    pub fn open(
-        path: PathBuf,
-        source: u64,
-        mut options: Options,
-        gate: SnapshotGuard,
-        setting: Arc<BlobContext>,
-    ) -> Result<Self, StoreError> {
-        let signals = Arc::new(Signals::default());
-        options.add_event_listener(Listener { path: path.clone(), signals: signals.clone(), gate });
-        let lock = Lock::take(&path)?;
-        if let Some(mend) = ManifestRepair::needed(&path)? {
-            mend.carry_out(&path)?;
-        }
-        let db = Arc::new(DB::open(&options, &path).at(&path)?);
-        let flushed = flushed_progress(&db, &path)?.position.index;
-        let values = Arc::new(BlobStore::open(&path, flushed, setting)?);
-        signals.opened.get_or_init(|| (Arc::downgrade(&db), values.clone()));
-        let database = Self { db, path, source, signals, values, _lock: lock };
-        // A compaction may have started, and must not delete what is being looked for.
-        database.db.disable_file_deletions().at(&database.path)?;
-        check_files(&database.db, &database.path)?;
-        database.db.enable_file_deletions().at(&database.path)?;
-        Ok(database)
-    }
-
-    pub fn flush(&self, wait: bool) -> Result<(), StoreError> {
-        let mut options = FlushOptions::new();
-        options.set_wait(wait);
-        // Otherwise even a flush that does not wait waits, for compaction to catch up.
-        options.set_allow_write_stall(true);
-        self.check()?;
-        self.db.flush_opt(&options).at(&self.path).map_err(|error| self.fail(error))
-    }
-
-    /// Stops RocksDB from starting compactions by itself, or lets it again.
-    pub fn pause_compactions(&self, paused: bool) {
-        if self.signals.compactions_paused.swap(paused, Ordering::Relaxed) != paused {
-            // The option takes effect even if there is no room for the file that records it.
-            let _ = self.db.set_options(&[("disable_auto_compactions", &paused.to_string())]);
-        }
-    }
-
-    pub fn check(&self) -> Result<(), StoreError> {
-        self.signals.fault.get().map_or(Ok(()), |fault| Err(fault.clone()))
-    }
-
-    /// Like [`Self::fail`], except that a read which found no free descriptor may be tried again.
-    /// Otherwise a flood of connections could stop the node.
-    pub fn fail_read(&self, error: StoreError) -> StoreError {
-        match &error {
-            StoreError::Io { detail, .. } if detail.contains("Too many open files") => error,
-            _ => self.fail(error),
-        }
-    }
-
-    /// Records a failure, and returns the first one.
-    pub fn fail(&self, error: StoreError) -> StoreError {
-        self.signals.fault.get_or_init(|| error).clone()
-    }
-}
-
-impl Drop for Database {
-    fn drop(&mut self) {
-        self.values.close();
-        // The listener borrows the database for a moment. It must never be the one to close it.
-        self.db.cancel_all_background_work(true);
-    }
-}
-
-/// The files of the state as last flushed.
-pub(crate) fn live_files(db: &DB, path: &Path) -> Result<LiveFilesStorageInfo, StoreError> {
-    let mut options = LiveFilesStorageInfoOptions::new();
-    options.set_wal_size_for_flush(u64::MAX);
-    db.get_livefiles_storage_info(&options).at(path)
-}
-
-/// With a bound on open files, RocksDB would notice a missing one only when it is read.
-pub(crate) fn check_files(db: &DB, path: &Path) -> Result<(), StoreError> {
-    for file in &live_files(db, path)? {
-        if file.file_type() == FileType::TableFile {
-            let path = path.join(&*file.relative_filename_lossy());
-            let (found, expected) = (fs::metadata(&path).at(&path)?.len(), file.size());
-            if found != expected {
-                return Err(StoreError::damaged(&path, format!("{found} of {expected} bytes")));
-            }
-        }
-    }
-    Ok(())
-}
-
-/// The progress that would survive a crash now.
-pub(crate) fn flushed_progress(db: &DB, path: &Path) -> Result<Progress, StoreError> {
-    let mut options = ReadOptions::default();
-    options.set_read_tier(ReadTier::Persisted);
-    match db.get_pinned_opt(layout::PROGRESS_KEY, &options).at(path)? {
-        Some(bytes) => layout::decode_progress(&bytes)
-            .ok_or_else(|| StoreError::damaged(path, "the applied position is unreadable")),
-        None if db.live_files().at(path)?.is_empty() => Ok(Progress::default()),
-        None => Err(StoreError::damaged(path, "there are keys but no applied position")),
-    }
-}
-
-struct Listener {
-    path: PathBuf,
-    signals: Arc<Signals>,
-    gate: SnapshotGuard,
-}
-
-impl EventListener for Listener {
-    fn on_flush_begin(&self, _: &FlushJobInfo) {
-        self.signals.flush_times.lock().0 = Some(Instant::now());
-        let (db, values) = self.signals.opened.get().expect("nothing is written while opening");
-        // The memtables of this flush are sealed, so they hold nothing above this.
-        let applying = Index(self.signals.applying.load(Ordering::Acquire));
-        let passed = if (self.gate)(applying) {
-            values.persist()
-        } else {
-            let detail = "the log beneath it cannot be made durable".to_owned();
-            Err(StoreError::Io { path: self.path.clone(), detail })
-        };
-        let Err(error) = passed else { return };
-        self.signals.fault.get_or_init(|| error);
-        // A listener cannot fail a flush, but a database that is shutting down commits none.
-        if let Some(db) = db.upgrade() {
-            db.cancel_all_background_work(false);
-        }
-    }
-
-    fn on_flush_completed(&self, _: &FlushJobInfo) {
-        let mut times = self.signals.flush_times.lock();
-        times.1 = times.0.map_or(Duration::ZERO, |began| began.elapsed());
-        self.signals.flushed.store(true, Ordering::Release);
-    }
-
-    fn on_compaction_completed(&self, info: &CompactionJobInfo) {
-        self.signals.compacted_bytes.fetch_add(info.total_output_bytes(), Ordering::Relaxed);
-    }
-
-    fn on_background_error(&self, reason: DBBackgroundErrorReason, status: MutableStatus) {
-        let Err(error) = status.result() else { return };
-        let error = StoreError::rocks(&self.path, error);
-        if matches!(reason, DBBackgroundErrorReason::KCompaction) && error.is_shortage() {
-            // No manifest names its output, which RocksDB deletes before it tries again.
-            tracing::warn!(%error, "a compaction failed, and will be tried again");
-            return status.reset();
-        }
-        self.signals.fault.get_or_init(|| error);
-    }
-
-    /// After a failed flush nobody knows what is on the disk, so it is never retried.
-    fn on_error_recovery_begin(
-        &self,
-        _: DBBackgroundErrorReason,
-        _: &BackgroundErrorStatus,
-        recover: &mut bool,
-    ) {
-        *recover = false;
     }
 }

@@ -1,10 +1,11 @@
-//! Closes replaced databases and empties the trash, off everyone else's threads.
+//! Deletes files slowly, on a thread of its own, so that deleting never delays the log.
 //!
-//! Where the file system tells the disk about freed blocks, deleting one 64 MiB file stalls the
-//! log's flushes for over 10 ms. So files are shaved away a piece at a time. RocksDB deletes its
-//! own in one go, so we hold a second link to each: its unlink then frees nothing, and we do the rest.
+//! If the file system tells the disk about freed blocks, deleting one 64 MiB file stalls the log's
+//! fsyncs for over 10 ms. So a file in `trash/` is truncated a piece at a time. RocksDB deletes its
+//! own tables in one call, so the deleter keeps a second link to each in `held/`. RocksDB's unlink
+//! then frees nothing, and the deleter does the rest.
 //!
-//! Nothing here is needed for safety: what is left over goes after the next open.
+//! Safety does not depend on any of this. Whatever is left over is deleted after the next open.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -12,94 +13,101 @@ use std::num::NonZeroU64;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::Duration;
 
 use rustix::fs::{Advice, fadvise};
+use tidemark_disk::RealDisk;
+use tidemark_task::{BackgroundTask, Stopped, TaskQueue};
 
-use crate::StoreError;
-use crate::database::Database;
-use crate::directory::{StateDirectory, list};
-use crate::error::At;
+use crate::directory::StateDirectory;
+use crate::durable;
+use crate::error::{At, StoreError};
 use crate::space::FreeSpace;
 
-/// How often to look whether the last view of a replaced database is gone.
+/// How often to check whether the last view of a replaced database is gone.
 const RETIRED_POLL: Duration = Duration::from_millis(20);
 
-/// A flush that arrives behind one piece hardly notices it.
+/// Freeing this much at a time hardly delays an fsync.
 const PIECE_BYTES: u64 = 512 << 10;
-/// A file up to this size may as well go at once.
-const HELD_BYTES_MIN: u64 = 2 << 20;
-/// The trash is emptied over about this many seconds, within these bounds on the rate.
+/// A file up to this size is deleted in one call, and is not worth recycling.
+const SMALL_FILE_BYTES_MAX: u64 = 2 << 20;
+/// The trash is emptied over about this many seconds, within the following bounds on the rate.
 const SPREAD_SECS: u64 = 4;
 const BYTES_PER_SEC_MIN: u64 = 32 << 20;
 const BYTES_PER_SEC_MAX: u64 = 384 << 20;
 
-/// Enough for the log to live on between two collections.
+/// This many recycled files last the log from one garbage collection to the next.
 const SPENT_FILES_MAX: usize = 8;
 const EVICTION_PAUSE: Duration = Duration::from_micros(200);
 
-enum Chore {
-    /// The files of the live database, which is here, have changed.
-    Hold(PathBuf),
-    Retire(Arc<Database>),
+enum Command {
+    LinkTables(PathBuf),
+    Retire(Retired),
     Evict(PathBuf),
     EmptyTrash,
-    Stop,
 }
 
+/// A database that has been replaced, but that a view may still be reading.
+struct Retired {
+    path: PathBuf,
+    database: Arc<dyn Send + Sync>,
+}
+
+/// The handle on the thread that deletes files.
 pub(crate) struct FileDeleter {
-    chores: Sender<Chore>,
-    thread: Option<JoinHandle<()>>,
+    task: BackgroundTask<Command>,
+    directory: StateDirectory,
 }
 
 impl FileDeleter {
-    pub fn start(directory: StateDirectory, room: Arc<FreeSpace>) -> Result<Self, StoreError> {
-        let (chores, inbox) = mpsc::channel();
-        let root = directory.0.clone();
-        let worker = Worker { directory, room, inbox, retired: Vec::new() };
-        let thread = thread::Builder::new().name("state-janitor".into()).spawn(|| worker.run());
-        Ok(Self { chores, thread: Some(thread.at(&root)?) })
+    /// Starts the thread. It touches nothing before its first command.
+    pub fn start(
+        directory: &StateDirectory,
+        free_space: Arc<FreeSpace>,
+    ) -> Result<Self, StoreError> {
+        let its_directory = directory.clone();
+        let task = BackgroundTask::spawn("state-deleter", |commands| {
+            Worker { directory: its_directory, free_space, commands, retired: Vec::new() }.run();
+        });
+        Ok(Self { task: task.at(directory.root())?, directory: directory.clone() })
     }
 
-    /// Deletes `database` once its last view is dropped.
-    pub fn retire(&self, database: Arc<Database>) {
-        database.values.close();
-        database.db.cancel_all_background_work(false);
-        let _ = self.chores.send(Chore::Retire(database));
+    /// Moves `path` to the trash, if it exists, and starts to delete it.
+    pub fn delete(&self, path: &Path) -> Result<(), StoreError> {
+        if path.exists() {
+            self.directory.throw_away(path)?;
+            self.empty_trash();
+        }
+        Ok(())
     }
 
-    /// Links the new files of `database`, and deletes those that it has let go of.
-    pub fn hold(&self, database: &Database) {
-        let _ = self.chores.send(Chore::Hold(database.path.clone()));
+    /// Drops `database` once nobody else refers to it, and then deletes its directory, `path`.
+    pub fn retire(&self, path: PathBuf, database: Arc<dyn Send + Sync>) {
+        self.task.send(Command::Retire(Retired { path, database }));
+    }
+
+    /// Links the new tables of the live database in `path`, and deletes those that it has dropped.
+    pub fn link_tables(&self, path: &Path) {
+        self.task.send(Command::LinkTables(path.to_owned()));
     }
 
     /// Drops a file from the page cache.
     pub fn evict(&self, path: PathBuf) {
-        let _ = self.chores.send(Chore::Evict(path));
+        self.task.send(Command::Evict(path));
     }
 
     pub fn empty_trash(&self) {
-        let _ = self.chores.send(Chore::EmptyTrash);
-    }
-}
-
-impl Drop for FileDeleter {
-    fn drop(&mut self) {
-        let _ = self.chores.send(Chore::Stop);
-        let _ = self.thread.take().map(JoinHandle::join);
+        self.task.send(Command::EmptyTrash);
     }
 }
 
 struct Worker {
     directory: StateDirectory,
-    room: Arc<FreeSpace>,
-    inbox: Receiver<Chore>,
-    retired: Vec<Arc<Database>>,
+    free_space: Arc<FreeSpace>,
+    commands: TaskQueue<Command>,
+    retired: Vec<Retired>,
 }
-
-struct Stopped;
 
 impl Worker {
     fn run(mut self) {
@@ -112,10 +120,10 @@ impl Worker {
             };
             let Ok(()) = self.wait(timeout) else { return };
             self.close_retired();
-            if self.room.is_short() {
+            if self.free_space.is_short() {
                 self.delete_spent();
             }
-            // Whatever arrives during a sweep is found by the next; the last one removes nothing.
+            // Files may arrive during a sweep, so sweep again until one removes nothing.
             let Ok(removed) = self.sweep(&self.directory.trash(), BYTES_PER_SEC_MIN) else {
                 return;
             };
@@ -123,20 +131,20 @@ impl Worker {
         }
     }
 
+    /// Waits for one command, and carries it out.
     fn wait(&mut self, timeout: Duration) -> Result<(), Stopped> {
-        match self.inbox.recv_timeout(timeout) {
-            Ok(Chore::Hold(database)) => self.hold(&database),
-            Ok(Chore::Retire(database)) => self.retired.push(database),
-            Ok(Chore::Evict(path)) => drop(evict(&path)),
-            Ok(Chore::EmptyTrash) | Err(RecvTimeoutError::Timeout) => {}
-            Ok(Chore::Stop) | Err(RecvTimeoutError::Disconnected) => return Err(Stopped),
+        match self.commands.recv_timeout(timeout)? {
+            Some(Command::LinkTables(database)) => self.link_tables(&database),
+            Some(Command::Retire(retired)) => self.retired.push(retired),
+            Some(Command::Evict(path)) => drop(evict(&path)),
+            Some(Command::EmptyTrash) | None => {}
         }
         Ok(())
     }
 
     fn close_retired(&mut self) {
-        for database in self.retired.extract_if(.., |database| Arc::strong_count(database) == 1) {
-            let path = database.path.clone();
+        let is_unused = |retired: &mut Retired| Arc::strong_count(&retired.database) == 1;
+        for Retired { path, database } in self.retired.extract_if(.., is_unused) {
             drop(database);
             if let Err(error) = self.directory.throw_away(&path) {
                 tracing::warn!(%error, "a replaced state stays on disk until the next start");
@@ -152,27 +160,27 @@ impl Worker {
     }
 
     /// A failure here only means that some file will be deleted abruptly.
-    fn hold(&self, database: &Path) {
+    fn link_tables(&self, database: &Path) {
         let (held, trash) = (self.directory.held(), self.directory.trash());
         let name =
             |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let Ok(files) = list(database) else { return };
-        let mut let_go: BTreeSet<PathBuf> = list(&held).unwrap_or_default().into_iter().collect();
+        let mut dropped: BTreeSet<PathBuf> = list(&held).unwrap_or_default().into_iter().collect();
         for file in files {
             let link = held.join(format!("{}-{}", name(database), name(&file)));
-            if !let_go.remove(&link)
+            if !dropped.remove(&link)
                 && file.extension().is_some_and(|it| it == "sst")
-                && fs::metadata(&file).is_ok_and(|it| it.len() > HELD_BYTES_MIN)
+                && fs::metadata(&file).is_ok_and(|it| it.len() > SMALL_FILE_BYTES_MAX)
             {
                 let _ = fs::hard_link(&file, &link);
             }
         }
-        for link in let_go {
+        for link in dropped {
             let _ = fs::rename(&link, trash.join(name(&link)));
         }
     }
 
-    /// Empties `directory` no slower than that, and says whether anything was removed.
+    /// Empties `directory` at `bytes_per_sec_min` or faster. Returns whether anything was removed.
     fn sweep(&mut self, directory: &Path, bytes_per_sec_min: u64) -> Result<bool, Stopped> {
         let paths = list(directory).unwrap_or_default();
         let bytes: u64 =
@@ -185,27 +193,32 @@ impl Worker {
                 removed |= self.sweep(&path, bytes_per_sec)? | fs::remove_dir(&path).is_ok();
                 continue;
             }
-            // With another name it is somebody's still, the log's or a checkpoint's, and must not change.
+            // A file with another link is still in use by the log or a checkpoint, and must not change.
             let is_ours = metadata.is_file() && metadata.nlink() == 1;
-            if is_ours && !self.room.is_short() && !self.spend(&path, metadata.len()) {
-                self.shave(&path, metadata.len(), bytes_per_sec)?;
+            if is_ours && !self.free_space.is_short() && !self.recycle(&path, metadata.len()) {
+                self.truncate_slowly(&path, metadata.len(), bytes_per_sec)?;
             }
             removed |= fs::remove_file(&path).is_ok();
         }
         Ok(removed)
     }
 
-    /// Leaves a file of values for the log, whose flushes are cheaper in blocks that were written
-    /// before. Says whether it did.
-    fn spend(&self, path: &Path, len: u64) -> bool {
+    /// Offers a blob file to the log as a segment, because an fsync is cheaper in blocks that have been
+    /// written before. Returns whether it did.
+    fn recycle(&self, path: &Path, len: u64) -> bool {
         let spent = self.directory.spent();
-        len > HELD_BYTES_MIN
+        len > SMALL_FILE_BYTES_MAX
             && path.extension().is_some_and(|it| it == "values")
             && list(&spent).is_ok_and(|files| files.len() < SPENT_FILES_MAX)
             && fs::rename(path, spent.join(format!("{:016x}", fastrand::u64(..)))).is_ok()
     }
 
-    fn shave(&mut self, path: &Path, mut len: u64, bytes_per_sec: u64) -> Result<(), Stopped> {
+    fn truncate_slowly(
+        &mut self,
+        path: &Path,
+        mut len: u64,
+        bytes_per_sec: u64,
+    ) -> Result<(), Stopped> {
         let Ok(file) = fs::OpenOptions::new().write(true).open(path) else { return Ok(()) };
         while len > PIECE_BYTES && file.set_len(len - PIECE_BYTES).is_ok() {
             len -= PIECE_BYTES;
@@ -223,4 +236,8 @@ fn evict(path: &Path) -> std::io::Result<()> {
         thread::sleep(EVICTION_PAUSE);
     }
     Ok(())
+}
+
+fn list(directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
+    durable::list(&RealDisk, directory)
 }

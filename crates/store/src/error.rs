@@ -1,4 +1,4 @@
-//! What can go wrong with the state, sorted by what is to be done about it.
+//! The ways in which the state can fail, grouped by what has to be done about them.
 
 use std::fmt::Display;
 use std::io;
@@ -17,7 +17,7 @@ pub enum StoreError {
         "the state in {path} is damaged ({detail}); it has to be rebuilt from the log or a peer"
     )]
     Damaged { path: PathBuf, detail: String },
-    /// The disk is full. What was flushed is intact.
+    /// The disk is full. The last snapshot is intact.
     #[error("there is no room for the state in {path} ({detail}); free some space")]
     Full { path: PathBuf, detail: String },
     /// The disk or the system refused. Discarding the state would not help.
@@ -29,13 +29,13 @@ pub enum StoreError {
     /// The files are intact, in a version that this build cannot read.
     #[error(transparent)]
     Format(#[from] UnknownFormat),
-    /// A committed entry is beyond this version.
+    /// A committed entry has a kind or an encoding that this build does not know.
     #[error(transparent)]
     Effects(#[from] UnreadableEffects),
 }
 
 impl StoreError {
-    /// Whether a fresh copy of the state is the cure.
+    /// Whether the state is corrupt or incomplete, so that a fresh copy of it would help.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Damaged { .. })
     }
@@ -63,12 +63,12 @@ impl StoreError {
         }
     }
 
-    /// RocksDB's C interface gives only a message, so that is what we go by.
+    /// RocksDB's C interface reports no error numbers, so this has to match on the message.
     pub(crate) fn rocks(path: &Path, error: &rust_rocksdb::Error) -> Self {
         let (path, detail) = (path.to_owned(), error.to_string());
         let says = |text| detail.contains(text);
         match error.kind() {
-            // Our options never change, so a complaint about a format is about bad bytes too.
+            // Our options never change, so a complaint about a format also means corruption.
             ErrorKind::Corruption
             | ErrorKind::NotFound
             | ErrorKind::InvalidArgument
@@ -83,7 +83,7 @@ impl StoreError {
     }
 }
 
-/// Says where a failure happened.
+/// Turns an error of the system or of RocksDB into a [`StoreError`] that names a path.
 pub(crate) trait At<T> {
     fn at(self, path: &Path) -> Result<T, StoreError>;
 }

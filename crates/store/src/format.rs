@@ -15,14 +15,16 @@ use std::fs;
 use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::path::Path;
 
+use tidemark_disk::RealDisk;
 use tidemark_formats::STATE;
 
 use crate::StoreError;
 use crate::blobs::LIST_FILE;
 use crate::checksum::crc32c;
-use crate::directory::{self, StateDirectory};
+use crate::directory::StateDirectory;
+use crate::durable;
 
-const MARKER: &str = "FORMAT";
+const FORMAT_FILE: &str = "FORMAT";
 const PREFIX: &str = "tidemark state ";
 
 /// The condition of the file that names the state's version.
@@ -41,22 +43,22 @@ pub enum FormatFileStatus {
 /// Without this, such a state would fail to open, be taken for a damaged one and be replaced.
 /// An upgrade or a rollback of all members at once would then leave no copy of it.
 pub fn check_state_format(path: &Path) -> Result<FormatFileStatus, StoreError> {
-    let file = path.join(MARKER);
-    let marker = match fs::read(&file).map(|bytes| decode(&bytes)) {
+    let file = path.join(FORMAT_FILE);
+    let status = match fs::read(&file).map(|bytes| decode(&bytes)) {
         Ok(Some(version)) => STATE.check(version, path).map(|()| FormatFileStatus::Intact)?,
         Ok(None) => FormatFileStatus::Damaged,
         Err(error) if matches!(error.kind(), NotFound | NotADirectory) => FormatFileStatus::Missing,
         Err(error) => return Err(StoreError::io(&file, &error)),
     };
-    let live = StateDirectory(path.to_owned()).generations().unwrap_or_default().pop();
+    let live = StateDirectory::new(path).generations().unwrap_or_default().pop();
     if live.is_some_and(|live| is_version_1(&live.path)) {
         STATE.check(1, path)?;
     }
-    Ok(marker)
+    Ok(status)
 }
 
-/// Version 1 kept its values in RocksDB's blob files, as the options that RocksDB saves show.
-/// The lack of a list of values would not be enough: a state that lost its list must be rebuilt.
+/// Version 1 kept its values in RocksDB's own blob files, as the options that RocksDB saves show.
+/// The lack of a blob list would not be enough: a state that lost its list must be rebuilt.
 fn is_version_1(database: &Path) -> bool {
     let is_options = |file: &Path| {
         file.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"OPTIONS-"))
@@ -68,15 +70,15 @@ fn is_version_1(database: &Path) -> bool {
     if database.join(LIST_FILE).exists() {
         return false;
     }
-    let files = directory::list(database).unwrap_or_default();
+    let files = durable::list(&RealDisk, database).unwrap_or_default();
     files.iter().any(|file| is_options(file) && uses_blob_files(file))
 }
 
-/// A crash leaves the file as it was, or the new one.
-pub(crate) fn write_marker(path: &Path) -> Result<(), StoreError> {
-    let next = path.join(format!("{MARKER}.next"));
-    directory::write(&next, encode(STATE.newest()).as_bytes())?;
-    directory::rename(&next, &path.join(MARKER))
+/// Writes the file `FORMAT` in `path`. A crash leaves either the old file or the new one.
+pub(crate) fn write_format_file(path: &Path) -> Result<(), StoreError> {
+    let next = path.join(format!("{FORMAT_FILE}.next"));
+    durable::write(&RealDisk, &next, encode(STATE.newest()).as_bytes())?;
+    durable::rename(&RealDisk, &next, &path.join(FORMAT_FILE))
 }
 
 fn encode(version: u32) -> String {
@@ -101,7 +103,7 @@ mod tests {
     }
 
     #[test]
-    fn no_flipped_bit_or_truncation_turns_the_marker_into_another_version() {
+    fn no_flipped_bit_or_truncation_turns_the_file_into_another_version() {
         let good = encode(STATE.newest()).into_bytes();
         assert_eq!(decode(&good), Some(STATE.newest()));
         for bit in 0..8 * good.len() {
@@ -112,9 +114,9 @@ mod tests {
     }
 
     #[test]
-    fn a_damaged_or_missing_marker_is_written_again_and_the_state_kept() {
+    fn a_damaged_or_missing_file_is_written_again_and_the_state_kept() {
         let dir = tempfile::tempdir().unwrap();
-        let (path, file) = (dir.path(), dir.path().join(MARKER));
+        let (path, file) = (dir.path(), dir.path().join(FORMAT_FILE));
         for expected in [FormatFileStatus::Missing, FormatFileStatus::Damaged] {
             assert_eq!(check_state_format(path), Ok(expected));
             assert_eq!(open(path), Ok(None));
@@ -126,8 +128,8 @@ mod tests {
     #[test]
     fn an_unknown_version_is_not_discarded_as_damage() {
         let dir = tempfile::tempdir().unwrap();
-        fs::write(dir.path().join(MARKER), encode(STATE.newest() + 1)).unwrap();
+        fs::write(dir.path().join(FORMAT_FILE), encode(STATE.newest() + 1)).unwrap();
         assert!(matches!(open(dir.path()), Err(StoreError::Format(_))));
-        assert_eq!(directory::list(dir.path()).unwrap().len(), 1);
+        assert_eq!(durable::list(&RealDisk, dir.path()).unwrap().len(), 1);
     }
 }

@@ -1,46 +1,35 @@
-//! A thread that does one job on a database whenever it is asked to.
+//! Runs one kind of job on the live database, in the background, whenever it is asked to.
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, Weak};
-use std::thread::{self, JoinHandle};
 
-use crate::StoreError;
+use tidemark_task::BackgroundTask;
+
 use crate::database::Database;
+use crate::error::StoreError;
 
-pub(crate) struct DatabaseJob(Option<(SyncSender<Weak<Database>>, JoinHandle<()>)>);
+pub(crate) struct DatabaseJob(BackgroundTask<Weak<Database>>);
 
 impl DatabaseJob {
-    /// A job that fails, fails its database.
+    /// Starts the thread. If `job` fails or panics, that counts as a failure of its database.
     pub fn start(name: &str, job: fn(&Database) -> Result<(), StoreError>) -> io::Result<Self> {
-        let (ask, asked) = mpsc::sync_channel::<Weak<Database>>(1);
-        let thread = thread::Builder::new().name(name.to_owned()).spawn(move || {
-            for database in asked.iter().filter_map(|database| database.upgrade()) {
+        let task = BackgroundTask::<Weak<Database>>::spawn(name, move |requests| {
+            while let Ok(database) = requests.recv() {
+                let Some(database) = database.upgrade() else { continue };
                 let done = catch_unwind(AssertUnwindSafe(|| job(&database))).unwrap_or_else(|_| {
-                    Err(StoreError::io(&database.path, &io::Error::other("a thread panicked")))
+                    Err(StoreError::io(database.path(), &io::Error::other("a thread panicked")))
                 });
                 if let Err(error) = done {
-                    database.fail_read(error);
+                    database.rocks.fail_read(error);
                 }
             }
-        })?;
-        Ok(Self(Some((ask, thread))))
+        });
+        task.map(Self)
     }
 
-    /// Never blocks. However often it is asked meanwhile, the job runs once more.
-    pub fn ask(&self, database: &Arc<Database>) {
-        if let Some((ask, _)) = &self.0 {
-            let _ = ask.try_send(Arc::downgrade(database));
-        }
-    }
-}
-
-impl Drop for DatabaseJob {
-    fn drop(&mut self) {
-        if let Some((ask, thread)) = self.0.take() {
-            drop(ask);
-            let _ = thread.join();
-        }
+    /// Asks for a run of the job, without waiting. Requests during a run add up to one more run.
+    pub fn request(&self, database: &Arc<Database>) {
+        self.0.send_unless_queued(Arc::downgrade(database));
     }
 }

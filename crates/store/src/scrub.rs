@@ -1,91 +1,84 @@
-//! One pass over the state's files, a piece at a time, to find rot before a read does.
+//! Reads all of the state's files, a piece at a time, to find corruption before a client's read does.
 
 use std::path::Path;
 use std::sync::{Arc, Weak};
 
-use rust_rocksdb::DB;
 use tempfile::TempDir;
+use tidemark_disk::RealDisk;
 use tidemark_kv::Progress;
 
-use crate::blobs::BlobList;
-use crate::database::{Database, check_files, flushed_progress};
+use crate::checksum::{CheckedFile, FileInfo};
+use crate::config::StoreConfig;
+use crate::database::{Database, ReadOnlyDatabase};
 use crate::directory::{Generation, StateDirectory};
-use crate::error::At;
-use crate::rocks::repair::ManifestRepair;
-use crate::snapshot::listing::LiveFiles;
-use crate::{CheckedFile, FileInfo, Store, StoreConfig, StoreError};
+use crate::error::StoreError;
+use crate::rocks::{ManifestRepair, options};
 
-/// A pass over the files that were live when it began. It pins nothing, so it may take days.
+/// A pass over the files that were live when it began. It keeps no file from being deleted, so it
+/// may take days.
 pub struct Scrub {
     database: Weak<Database>,
     files: Vec<FileInfo>,
     current: Option<CheckedFile>,
 }
 
-impl Store {
-    /// Checks the MANIFEST and begins a pass over the other files.
-    pub fn scrub(&self) -> Result<Scrub, StoreError> {
-        let database = self.database();
-        let mut files = LiveFiles::pinned(&database, |live| Ok(live.data))?;
+impl Scrub {
+    /// Checks the MANIFEST, and begins a pass over the other files.
+    pub(crate) fn of_all_files(database: &Arc<Database>) -> Result<Self, StoreError> {
+        let mut files = database.with_snapshot_files(|files| Ok(files.data))?;
         // A restart begins a new pass. In a fixed order, the last files might never have their turn.
         fastrand::shuffle(&mut files);
-        Ok(Scrub { database: Arc::downgrade(&database), files, current: None })
+        Ok(Self::of_files(database, files))
     }
 
-    /// Checks the state's own link to a `file` that a checkpoint could not read, if it still has
-    /// one. Rot comes out of [`Store::poll`].
-    pub fn check_file(&self, file: &FileInfo) {
-        let database = Arc::downgrade(&self.database());
-        let mut scrub = Scrub { database, files: vec![file.clone()], current: None };
-        while let Ok(Some(_)) = scrub.step() {}
+    pub(crate) fn of_files(database: &Arc<Database>, files: Vec<FileInfo>) -> Self {
+        Self { database: Arc::downgrade(database), files, current: None }
     }
-}
 
-impl Scrub {
-    /// Reads one piece and returns its length, or `None` at the end of the pass. Rot also comes
-    /// out of [`Store::poll`].
+    /// Reads one piece and returns its length, or `None` at the end of the pass. If it finds
+    /// corruption, [`Store::poll`](crate::Store::poll) reports that as well.
     pub fn step(&mut self) -> Result<Option<usize>, StoreError> {
         let Some(database) = self.database.upgrade() else { return Ok(None) };
         if let Some(file) = &mut self.current {
             match file.next_piece() {
                 Ok(Some(piece)) => return Ok(Some(piece.len())),
                 Ok(None) => {}
-                Err(error) => blame(&database, file.info(), error)?,
+                Err(error) => fail_if_live(&database, file.info(), error)?,
             }
             self.current = None;
         }
         let Some(file) = self.files.pop() else { return Ok(None) };
-        match CheckedFile::open(&database.path, &file) {
+        match CheckedFile::open(database.blobs.context().disk().clone(), database.path(), &file) {
             Ok(opened) => self.current = Some(opened),
-            Err(error) => blame(&database, &file, error)?,
+            Err(error) => fail_if_live(&database, &file, error)?,
         }
         Ok(Some(0))
     }
 }
 
-/// Checks every byte of a stopped node's state in `path`, at full speed, and changes nothing.
-/// `on_bytes` hears of each piece read. No state at all is a sound, empty one.
+/// A read error counts only if the file is still part of the state. Compaction may have replaced it
+/// since the pass began, and it is then deleted or truncated on purpose.
+fn fail_if_live(database: &Database, file: &FileInfo, error: StoreError) -> Result<(), StoreError> {
+    let is_live = database.with_snapshot_files(|files| Ok(files.data.contains(file)))?;
+    if is_live { Err(database.rocks.fail_read(error)) } else { Ok(()) }
+}
+
+/// Verifies every byte of a stopped node's state in `path`, at full speed, and changes nothing.
+///
+/// `on_bytes` is called with the length of each piece that is read. A missing state counts as an
+/// intact, empty one.
 pub fn verify_state(path: &Path, mut on_bytes: impl FnMut(usize)) -> Result<Progress, StoreError> {
-    let generations =
-        if path.exists() { StateDirectory(path.to_owned()).generations()? } else { vec![] };
+    let generations = if path.exists() { StateDirectory::new(path).generations()? } else { vec![] };
     let Some(Generation { path, .. }) = generations.last() else { return Ok(Progress::default()) };
-    let mended = ManifestRepair::needed(path)?.map(|mend| mend.preview(path)).transpose()?;
-    let (path, config) = (mended.as_ref().map_or(&**path, TempDir::path), StoreConfig::small());
-    let db = DB::open_for_read_only(&config.read_options(&config.cache()), path, false).at(path)?;
-    check_files(&db, path)?;
-    let progress = flushed_progress(&db, path)?;
-    let values = BlobList::load(path, progress.position.index)?;
-    for file in LiveFiles::read(&db, path)?.with_values(&values).data {
-        let mut file = CheckedFile::open(path, &file)?;
+    let repaired = ManifestRepair::needed(path)?.map(|repair| repair.preview(path)).transpose()?;
+    let path = repaired.as_ref().map_or(&**path, TempDir::path);
+    let config = StoreConfig::small();
+    let database = ReadOnlyDatabase::open(path, &config, &options::block_cache(&config))?;
+    for file in database.files()?.data {
+        let mut file = CheckedFile::open(Arc::new(RealDisk), path, &file)?;
         while let Some(piece) = file.next_piece()? {
             on_bytes(piece.len());
         }
     }
-    Ok(progress)
-}
-
-/// A file that compaction has replaced may be gone or cut short, and that is nobody's fault.
-fn blame(database: &Database, file: &FileInfo, error: StoreError) -> Result<(), StoreError> {
-    let live = LiveFiles::pinned(database, |live| Ok(live.data.contains(file)))?;
-    if live { Err(database.fail_read(error)) } else { Ok(()) }
+    Ok(database.progress)
 }

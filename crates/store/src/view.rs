@@ -1,4 +1,4 @@
-//! A RocksDB snapshot as a [`View`].
+//! Reads the state as it was at one applied position.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use tidemark_kv::{
 use tidemark_log::Position;
 
 use crate::StoreError;
-use crate::blobs::BlobRead;
+use crate::blobs::{BlobRead, is_blob};
 use crate::database::Database;
 use crate::error::At;
 use crate::rocks::layout::{self, ROW, prefixed};
@@ -44,15 +44,15 @@ struct Inner {
 
 impl Drop for Inner {
     fn drop(&mut self) {
-        self.pinned.borrow_owner().values.unpin(self.progress.position.index);
+        self.pinned.borrow_owner().blobs.horizon().unpin(self.progress.position.index);
     }
 }
 
 impl StoreView {
-    /// The caller is the only writer, and `progress` is what it wrote last.
+    /// Takes a view of the rows as they are now. The caller is the only writer, and `progress` is what it wrote last.
     pub(crate) fn new(database: Arc<Database>, progress: Progress) -> Self {
-        database.values.pin(progress.position.index);
-        let pinned = Pinned::new(database, |database| database.db.snapshot());
+        database.blobs.horizon().pin(progress.position.index);
+        let pinned = Pinned::new(database, |database| database.rocks.db().snapshot());
         let mut options = ReadOptions::default();
         options.set_snapshot(pinned.borrow_dependent());
         Self(Arc::new(Inner { options, pinned, progress }))
@@ -66,7 +66,8 @@ impl StoreView {
     /// The latest membership entry applied.
     pub fn membership(&self) -> Result<Option<Membership>, StoreError> {
         let bytes = self.get(layout::MEMBERSHIP_KEY)?;
-        let decode = |bytes: &[u8]| layout::decode_membership(bytes).ok_or_else(|| self.garbled());
+        let decode =
+            |bytes: &[u8]| layout::decode_membership(bytes).ok_or_else(|| self.corrupt_record());
         bytes.as_deref().map(decode).transpose()
     }
 
@@ -76,17 +77,19 @@ impl StoreView {
 
     fn get(&self, key: &[u8]) -> Result<Option<DBPinnableSlice<'_>>, StoreError> {
         let database = self.database();
-        let found = database.db.get_pinned_opt(key, &self.0.options);
-        found.at(&database.path).map_err(|error| database.fail_read(error))
+        let found = database.rocks.db().get_pinned_opt(key, &self.0.options);
+        found.at(database.path()).map_err(|error| database.rocks.fail_read(error))
     }
 
     fn row<'a>(&self, key: &'a [u8], bytes: &'a [u8]) -> Result<Row<'a>, StoreError> {
-        layout::decode_row(key, bytes).ok_or_else(|| self.garbled())
+        layout::decode_row(key, bytes).ok_or_else(|| self.corrupt_record())
     }
 
-    fn garbled(&self) -> StoreError {
+    fn corrupt_record(&self) -> StoreError {
         let database = self.database();
-        database.fail(StoreError::damaged(&database.path, "a record is garbled or incomplete"))
+        database
+            .rocks
+            .fail(StoreError::damaged(database.path(), "a record is corrupt or incomplete"))
     }
 }
 
@@ -141,7 +144,9 @@ impl Keys for StoreView {
             // A damaged block ends the iteration just as the last key does.
             let (database, status) = (self.database(), rows.status());
             if !status.as_ref().is_err_and(|error| error.kind() == ErrorKind::Incomplete) {
-                return Ok(status.at(&database.path).map_err(|error| database.fail_read(error))?);
+                return Ok(status
+                    .at(database.path())
+                    .map_err(|error| database.rocks.fail_read(error))?);
             }
             skips_max = skips_max.saturating_mul(4);
             meter.charge(skips_max / SKIPS_PER_ROW, 0)?;
@@ -149,24 +154,26 @@ impl Keys for StoreView {
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
-        if layout::is_blob(meta.value_len) {
+        if is_blob(meta.value_len) {
             return Ok(self.values(&[(key, meta)])?.remove(0));
         }
         let bytes = self.get(&prefixed(ROW, key))?.ok_or(Refusal::KeyNotFound)?;
-        Ok(Bytes::copy_from_slice(self.row(key, &bytes)?.value.ok_or_else(|| self.garbled())?))
+        Ok(Bytes::copy_from_slice(
+            self.row(key, &bytes)?.value.ok_or_else(|| self.corrupt_record())?,
+        ))
     }
 
     fn values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
         let (mut values, mut wanted) = (vec![Bytes::new(); rows.len()], Vec::new());
         for (&(key, meta), value) in rows.iter().zip(&mut values) {
-            if layout::is_blob(meta.value_len) {
+            if is_blob(meta.value_len) {
                 wanted.push(BlobRead { id: meta.value_id(), len: meta.value_len, value });
             } else {
                 *value = self.value(key, meta)?;
             }
         }
         let database = self.database();
-        database.values.read(&mut wanted).map_err(|error| database.fail_read(error))?;
+        database.blobs.read(&mut wanted).map_err(|error| database.rocks.fail_read(error))?;
         Ok(values)
     }
 }

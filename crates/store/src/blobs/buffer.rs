@@ -1,18 +1,24 @@
-//! The values of one batch of entries, while they are only in memory.
+//! The blobs of one batch of entries, while they are only in memory.
 
 use bytes::Bytes;
 use tidemark_kv::{Effect, ValueId};
 use tidemark_log::{Entry, Index};
 
-use crate::rocks::layout::is_blob;
+/// Whether a value of this length is kept in a blob file. This is part of the stored format. A
+/// shorter value costs less in its row than its slot and its tombstone would.
+pub(crate) fn is_blob(value_len: usize) -> bool {
+    value_len > 128
+}
 
+/// The blobs that one batch of entries puts, and those that it replaces.
 #[derive(Default)]
 pub(crate) struct BlobBuffer {
+    /// The last entry of the batch.
     pub(super) last: Index,
-    /// Of the whole entries, whose memory the values share.
+    /// The memory that this keeps alive. It counts whole entries, since the blobs point into them.
     pub(super) bytes: usize,
-    pub(super) values: Vec<Blob>,
-    /// The entry and the length of each value that these entries replace.
+    pub(super) blobs: Vec<Blob>,
+    /// The entry and the length of each blob that these entries replace.
     pub(super) replaced: Vec<(Index, u64)>,
 }
 
@@ -24,15 +30,15 @@ pub(super) struct Blob {
 }
 
 impl BlobBuffer {
-    pub fn entry(&mut self, entry: &Entry) {
+    pub fn add_entry(&mut self, entry: &Entry) {
         self.last = entry.index;
         self.bytes += entry.payload.len();
     }
 
-    pub fn effect(&mut self, entry: &Entry, Effect { content, replaced, .. }: Effect) {
+    pub fn add_effect(&mut self, entry: &Entry, Effect { content, replaced, .. }: Effect) {
         if let Some((meta, bytes)) = content.filter(|(_, value)| is_blob(value.len())) {
             let offset = (bytes.as_ptr().addr() - entry.payload.as_ptr().addr()) as u32;
-            self.values.push(Blob { id: meta.value_id(), offset, bytes });
+            self.blobs.push(Blob { id: meta.value_id(), offset, bytes });
             self.bytes += size_of::<Blob>();
         }
         if let Some((id, len)) = replaced.filter(|(_, len)| is_blob(*len)) {
@@ -41,11 +47,11 @@ impl BlobBuffer {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.values.is_empty() && self.replaced.is_empty()
+        self.blobs.is_empty() && self.replaced.is_empty()
     }
 
     pub(super) fn find(&self, id: ValueId) -> Option<Bytes> {
-        let at = self.values.binary_search_by_key(&id, |value| value.id).ok()?;
-        Some(self.values[at].bytes.clone())
+        let at = self.blobs.binary_search_by_key(&id, |blob| blob.id).ok()?;
+        Some(self.blobs[at].bytes.clone())
     }
 }

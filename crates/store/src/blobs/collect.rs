@@ -1,256 +1,212 @@
-//! Gives back the space of replaced values, by writing shelves again without them.
+//! Garbage collection: frees the space of replaced blobs, by rewriting blob files without them.
 //!
-//! No row is read or changed. Each effect that replaces a value records a *death* in RocksDB, and
-//! the deaths of one shelf are one range of keys there.
+//! No row is read or changed. Each effect that replaces a blob has written a tombstone for it, and
+//! the tombstones of one blob file are read with one scan.
 
 use std::collections::HashSet;
-use std::fs::File;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rust_rocksdb::{ReadOptions, WriteBatch, WriteOptions};
-use rustix::fs::{Advice, fadvise};
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
-use super::BlobStore;
+use super::catalog::BlobCatalog;
 use super::file::BlobFile;
+use super::horizon::Horizon;
 use super::list::BlobRecord;
+use super::policy::{Rewrite, choose};
 use super::slot::{GAP_BYTES_MAX, Slot, runs};
 use super::writer::BlobWriter;
-use crate::database::Database;
-use crate::error::At;
-use crate::rocks::layout::{blob_tombstone_key, decode_blob_tombstone};
-use crate::{StoreConfig, StoreError};
+use crate::error::StoreError;
 
-/// Small shelves are merged this many at a time or more, so that their number follows their bytes.
-const MERGED_MIN: usize = 8;
-const MERGED_MAX: usize = 64;
-/// The list is saved once for this many jobs.
-const JOBS_PER_SAVE_MAX: usize = 8;
-/// Applying waits behind each batch of deletions.
+/// The list is saved once for this many rewrites.
+const REWRITES_PER_SAVE_MAX: usize = 8;
+/// Tombstones are deleted in small batches, because applying has to wait for each batch.
 const DELETIONS_PER_WRITE: usize = 128;
 const DELETION_PAUSE: Duration = Duration::from_micros(200);
 
-/// Neighbours that become one shelf, or none.
-#[derive(Debug, PartialEq, Eq)]
-struct Job {
-    /// Their places among the shelves.
-    run: std::ops::Range<usize>,
-    /// If more than this turns out to be alive, it is not worth it.
-    kept_bytes_max: u64,
-    /// There is so much garbage that the job must not pause.
-    hurry: bool,
+/// The place where blob tombstones are kept. In a server that is RocksDB.
+pub(crate) trait BlobTombstones {
+    /// The replaced blobs of the entries from `first` to `last`, sorted, each with the entry that
+    /// replaced it.
+    fn scan(&self, first: Index, last: Index) -> Result<Vec<(ValueId, Index)>, StoreError>;
+
+    /// Deletes tombstones. This need not be durable: a tombstone without its blob does no harm.
+    fn delete(&self, ids: &[ValueId]) -> Result<(), StoreError>;
+
+    /// Whether the database has failed, so that collection should stop.
+    fn has_failed(&self) -> bool;
+
+    /// Is told of each rewrite, and of how many bytes it copied.
+    fn note_rewrite(&self, copied_bytes: u64);
 }
 
-/// What one shelf still needs.
-struct Survey {
+/// What the tombstones say about one blob file.
+struct Liveness {
+    /// The blobs that must be copied.
     kept: Vec<Slot>,
-    /// Those among `kept` that were replaced too recently to go.
-    dying_bytes: u64,
-    /// The deaths that are of no more use once the shelf is gone.
-    buried: Vec<ValueId>,
-    /// The shelf's estimate of its garbage, before the survey.
-    estimate: u64,
+    /// The size of those among `kept` that are replaced, but by an entry beyond the horizon.
+    kept_dead_bytes: u64,
+    /// The tombstones of the blobs that are not kept.
+    obsolete_tombstones: Vec<ValueId>,
+    /// The file's estimate of its garbage, just before the tombstones were read.
+    estimated_dead_bytes: u64,
 }
 
-/// Collects until nothing more is worth it.
-pub(crate) fn collect(database: &Database) -> Result<(), StoreError> {
-    let values = &database.values;
-    let mut put_off = HashSet::new();
-    loop {
-        let (horizon, mut gone, mut buried) = (values.horizon(), Vec::new(), Vec::new());
-        let (mut jobs, mut hurry) = (0, false);
-        // A shelf's space comes back only after a save, and the next job may need it.
-        let is_short = values.setting.room.is_short();
-        let jobs_max = if is_short { 1 } else { JOBS_PER_SAVE_MAX };
-        while jobs < jobs_max && !values.closed.load(Relaxed) && database.check().is_ok() {
-            let shelves = values.shelves();
-            let settled = &shelves[..shelves.partition_point(|it| it.entries().1 <= horizon)];
-            let records: Vec<_> = settled.iter().map(|shelf| shelf.record()).collect();
-            let Some(job) = choose(&records, &put_off, &values.setting.config, is_short) else {
+/// One run of garbage collection. Only one may run on a catalog at a time.
+pub(super) struct Collector<'a, T> {
+    pub catalog: &'a BlobCatalog,
+    pub horizon: &'a Horizon,
+    pub tombstones: &'a T,
+}
+
+impl<T: BlobTombstones> Collector<'_, T> {
+    /// Collects until no rewrite is worth its cost.
+    pub fn run(&self) -> Result<(), StoreError> {
+        let mut postponed = HashSet::new();
+        while self.collect_batch(&mut postponed)? {}
+        Ok(())
+    }
+
+    /// Does a few rewrites, and deletes the files that they replace. Returns whether there were any.
+    fn collect_batch(&self, postponed: &mut HashSet<u64>) -> Result<bool, StoreError> {
+        let context = self.catalog.context();
+        let horizon = self.horizon.index();
+        // An old file's space is freed only after a save, and the next rewrite may need that space.
+        let is_short = context.free_space.is_short();
+        let mut rewrites_left = if is_short { 1 } else { REWRITES_PER_SAVE_MAX };
+        let mut old_files = Vec::new();
+        let mut obsolete_tombstones = Vec::new();
+        let mut is_urgent = false;
+        while rewrites_left > 0 && !self.catalog.is_closed() && !self.tombstones.has_failed() {
+            let files = self.catalog.files();
+            let eligible = &files[..files.partition_point(|file| file.last() <= horizon)];
+            let records: Vec<_> = eligible.iter().map(|file| file.record()).collect();
+            let Some(rewrite) = choose(&records, postponed, &context.config, is_short) else {
                 break;
             };
-            let run = &shelves[job.run.clone()];
-            if let Some(deaths) = rewrite(database, run, &job, horizon)? {
-                gone.extend_from_slice(run);
-                buried.extend(deaths);
-                (jobs, hurry) = (jobs + 1, job.hurry);
+            let inputs = &files[rewrite.places.clone()];
+            if let Some(tombstones) = self.rewrite(inputs, &rewrite, horizon)? {
+                old_files.extend_from_slice(inputs);
+                obsolete_tombstones.extend(tombstones);
+                rewrites_left -= 1;
+                is_urgent = rewrite.is_urgent;
             } else {
-                put_off.insert(records[job.run.start].number);
+                postponed.insert(records[rewrite.places.start].number);
             }
         }
-        if gone.is_empty() {
-            return Ok(());
+        if old_files.is_empty() {
+            return Ok(false);
         }
-        values.pinned(|list| list.save(&values.path))?;
-        for shelf in gone {
-            shelf.retire(values.setting.directory.trash());
+        self.save_list_then_delete(old_files)?;
+        self.delete_tombstones(&obsolete_tombstones, is_urgent)?;
+        Ok(true)
+    }
+
+    /// A blob file is deleted only once the list on disk no longer names it.
+    ///
+    /// Otherwise a power cut could leave the old list without its files. The whole state would then
+    /// count as corrupt, on every node that lost power at that step.
+    fn save_list_then_delete(&self, old_files: Vec<Arc<BlobFile>>) -> Result<(), StoreError> {
+        let context = self.catalog.context();
+        self.catalog.save_list()?;
+        for file in old_files {
+            file.retire(context.directory.trash());
         }
-        values.janitor().inspect(|janitor| janitor.empty_trash());
-        forget(database, &buried, hurry)?;
+        if let Some(deleter) = context.deleter.upgrade() {
+            deleter.empty_trash();
+        }
+        Ok(())
     }
-}
 
-/// The emptiest shelf, if it is nearly empty or there is too much garbage; or else small neighbours.
-/// On a disk that is short of room, any garbage is too much, and merging is not worth its space.
-fn choose(
-    records: &[BlobRecord],
-    put_off: &HashSet<u64>,
-    config: &StoreConfig,
-    is_short_of_space: bool,
-) -> Option<Job> {
-    let live: u64 = records.iter().map(BlobRecord::live_bytes).sum();
-    let garbage = records.iter().map(|it| it.value_bytes).sum::<u64>() - live;
-    let allowed = config.garbage_bytes_max(live);
-    let (share_max, hurry) = if is_short_of_space {
-        (0.9, true)
-    } else {
-        (if garbage > allowed { 0.8 } else { 0.125 }, garbage > 2 * allowed)
-    };
+    /// Copies the live blobs of `inputs` to a new file, which replaces them in the catalog. Returns
+    /// the tombstones that are now obsolete, or `None` if the rewrite turns out not to be worthwhile.
+    fn rewrite(
+        &self,
+        inputs: &[Arc<BlobFile>],
+        rewrite: &Rewrite,
+        horizon: Index,
+    ) -> Result<Option<Vec<ValueId>>, StoreError> {
+        let liveness: Vec<_> =
+            inputs.iter().map(|file| self.liveness(file, horizon)).collect::<Result<_, _>>()?;
+        let kept_bytes: u64 =
+            liveness.iter().flat_map(|file| &file.kept).map(|slot| u64::from(slot.len)).sum();
+        let kept_dead_bytes: u64 = liveness.iter().map(|file| file.kept_dead_bytes).sum();
+        if kept_bytes > rewrite.kept_bytes_max {
+            inputs[0].set_dead_bytes(inputs[0].record().value_bytes - kept_bytes + kept_dead_bytes);
+            return Ok(None);
+        }
+        let free_space = &self.catalog.context().free_space;
+        if kept_bytes > 0 && free_space.is_short() && !free_space.fits(kept_bytes) {
+            return Ok(None);
+        }
 
-    let share = |record: &BlobRecord| record.live_bytes() as f64 / record.value_bytes as f64;
-    let open = records.iter().enumerate().filter(|(_, it)| !put_off.contains(&it.number));
-    if let Some((at, emptiest)) = open.min_by(|(_, a), (_, b)| share(a).total_cmp(&share(b)))
-        && share(emptiest) <= share_max
-    {
-        let kept_bytes_max = (emptiest.value_bytes as f64 * (share_max + 0.05)) as u64;
-        return Some(Job { run: at..at + 1, kept_bytes_max, hurry });
+        let output =
+            (kept_bytes > 0).then(|| self.copy_kept(inputs, &liveness, rewrite)).transpose()?;
+        tracing::debug!(files = inputs.len(), kept_bytes, "collected garbage from blob files");
+        self.tombstones.note_rewrite(kept_bytes);
+
+        self.catalog.replace_files(rewrite.places.clone(), horizon, || {
+            let dead_now: u64 = inputs.iter().map(|file| file.record().dead_bytes).sum();
+            let dead_before: u64 = liveness.iter().map(|file| file.estimated_dead_bytes).sum();
+            let dead_bytes = kept_dead_bytes + (dead_now - dead_before);
+            output.map(|record| BlobRecord { dead_bytes, ..record })
+        });
+        Ok(Some(liveness.into_iter().flat_map(|file| file.obsolete_tombstones).collect()))
     }
-    if is_short_of_space {
-        return None;
+
+    fn liveness(&self, file: &BlobFile, horizon: Index) -> Result<Liveness, StoreError> {
+        let estimated_dead_bytes = file.record().dead_bytes;
+        let tombstones = self.tombstones.scan(file.first(), file.last())?;
+        let mut kept = file.slots()?;
+        let mut kept_dead_bytes = 0;
+        kept.retain(|slot| match tombstones.binary_search_by_key(&slot.id, |(id, _)| *id) {
+            Ok(at) if tombstones[at].1 <= horizon => false,
+            Ok(_) => {
+                kept_dead_bytes += u64::from(slot.len);
+                true
+            }
+            Err(_) => true,
+        });
+        let obsolete = tombstones.into_iter().filter(|(_, replaced_by)| *replaced_by <= horizon);
+        let obsolete_tombstones = obsolete.map(|(id, _)| id).collect();
+        Ok(Liveness { kept, kept_dead_bytes, obsolete_tombstones, estimated_dead_bytes })
     }
-    let bytes_max = config.blob_file_bytes_max();
-    (0..records.len()).find_map(|start| {
-        let (mut total, mut largest, mut job) = (0, 0, None);
-        for (count, record) in (1..=MERGED_MAX).zip(&records[start..]) {
-            (total, largest) = (total + record.value_bytes, record.value_bytes.max(largest));
-            if total > bytes_max {
+
+    fn copy_kept(
+        &self,
+        inputs: &[Arc<BlobFile>],
+        liveness: &[Liveness],
+        rewrite: &Rewrite,
+    ) -> Result<BlobRecord, StoreError> {
+        let catalog = self.catalog;
+        let is_urgent = || rewrite.is_urgent || catalog.is_closed();
+        let disk = &**catalog.context().disk();
+        let mut writer =
+            BlobWriter::create(disk, catalog.path(), catalog.take_number(), &is_urgent)?;
+        for (input, Liveness { kept, .. }) in inputs.iter().zip(liveness) {
+            let values = input.open_values()?;
+            for near in runs(kept) {
+                let span = near[near.len() - 1].end() - u64::from(near[0].offset);
+                writer.note_read((span + GAP_BYTES_MAX) as usize);
+                for (slot, blob) in near.iter().zip(input.read_run(&*values, near)?) {
+                    writer.copy(slot.id, &blob)?;
+                }
+            }
+        }
+        writer.finish((inputs[0].first(), inputs[inputs.len() - 1].last()), None)
+    }
+
+    fn delete_tombstones(&self, ids: &[ValueId], is_urgent: bool) -> Result<(), StoreError> {
+        for batch in ids.chunks(DELETIONS_PER_WRITE) {
+            if self.catalog.is_closed() {
                 break;
             }
-            // A value is copied only if its shelf at least doubles, and so only a few times.
-            if count >= MERGED_MIN && total >= 2 * largest {
-                job = Some(Job { run: start..start + count, kept_bytes_max: total, hurry });
+            self.tombstones.delete(batch)?;
+            if !is_urgent {
+                std::thread::sleep(DELETION_PAUSE);
             }
         }
-        job
-    })
-}
-
-/// Replaces `run` in memory, and returns the deaths that it had. `None` if that is not worth it.
-fn rewrite(
-    database: &Database,
-    run: &[Arc<BlobFile>],
-    job: &Job,
-    horizon: Index,
-) -> Result<Option<Vec<ValueId>>, StoreError> {
-    let values = &database.values;
-    let surveys: Vec<_> =
-        run.iter().map(|shelf| survey(database, shelf, horizon)).collect::<Result<_, _>>()?;
-    let kept_bytes: u64 = surveys.iter().flat_map(|it| &it.kept).map(|it| u64::from(it.len)).sum();
-    let dying_bytes: u64 = surveys.iter().map(|survey| survey.dying_bytes).sum();
-    if kept_bytes > job.kept_bytes_max {
-        let dead_bytes = run[0].record().value_bytes - kept_bytes + dying_bytes;
-        run[0].dead_bytes.store(dead_bytes, Relaxed);
-        return Ok(None);
+        Ok(())
     }
-
-    if kept_bytes > 0 && values.setting.room.is_short() && !values.setting.room.fits(kept_bytes) {
-        return Ok(None);
-    }
-
-    let mut record = None;
-    if kept_bytes > 0 {
-        let hurry = || job.hurry || values.closed.load(Relaxed);
-        let number = values.next_number.fetch_add(1, Relaxed);
-        let mut writer = BlobWriter::create(&values.path, number, &hurry)?;
-        for (shelf, survey) in run.iter().zip(&surveys) {
-            copy(shelf, &survey.kept, &mut writer)?;
-        }
-        record = Some(writer.finish((run[0].entries().0, run[run.len() - 1].entries().1), None)?);
-    }
-    tracing::debug!(shelves = run.len(), kept_bytes, "collected");
-    // It counts even when nothing was copied: it is how the store learns that the files changed.
-    database.signals.compacted_bytes.fetch_add(kept_bytes.max(1), Relaxed);
-
-    let mut collected = values.listing.lock();
-    let counted = run.iter().map(|shelf| shelf.record().dead_bytes).sum::<u64>();
-    let meanwhile = counted - surveys.iter().map(|survey| survey.estimate).sum::<u64>();
-    let dead_bytes = dying_bytes + meanwhile;
-    let shelf =
-        record.map(|record| BlobFile::new(&values.path, BlobRecord { dead_bytes, ..record }));
-    values.splice(job, shelf);
-    *collected = horizon.max(*collected);
-    Ok(Some(surveys.into_iter().flat_map(|survey| survey.buried).collect()))
-}
-
-impl BlobStore {
-    /// Only the collector removes shelves, and new ones go last, so the job's places still hold.
-    fn splice(&self, job: &Job, shelf: Option<Arc<BlobFile>>) {
-        let mut shelves = self.shelves().to_vec();
-        shelves.splice(job.run.clone(), shelf);
-        let shelves = shelves.into();
-        let before = std::mem::replace(&mut self.contents.write().shelves, shelves);
-        drop(before);
-    }
-}
-
-fn survey(database: &Database, shelf: &BlobFile, horizon: Index) -> Result<Survey, StoreError> {
-    let (estimate, (first, last)) = (shelf.record().dead_bytes, shelf.entries());
-    let mut options = ReadOptions::default();
-    options.set_iterate_upper_bound(blob_tombstone_key(ValueId { index: last + 1, ordinal: 0 }));
-    options.fill_cache(false);
-    let (mut rows, mut deaths) = (database.db.raw_iterator_opt(options), Vec::new());
-    rows.seek(blob_tombstone_key(ValueId { index: first, ordinal: 0 }));
-    while let Some((key, bytes)) = rows.item() {
-        let garbled = || StoreError::damaged(&database.path, "a death is garbled");
-        deaths.push(decode_blob_tombstone(key, bytes).ok_or_else(garbled)?);
-        rows.next();
-    }
-    rows.status().at(&database.path)?;
-
-    let (mut kept, mut dying_bytes) = (shelf.slots()?, 0);
-    kept.retain(|slot| match deaths.binary_search_by_key(&slot.id, |(id, _)| *id) {
-        Ok(at) if deaths[at].1 <= horizon => false,
-        found => {
-            dying_bytes += found.map_or(0, |_| u64::from(slot.len));
-            true
-        }
-    });
-    let buried = deaths.into_iter().filter(|(_, by)| *by <= horizon).map(|(id, _)| id).collect();
-    Ok(Survey { kept, dying_bytes, buried, estimate })
-}
-
-fn copy(shelf: &BlobFile, slots: &[Slot], writer: &mut BlobWriter<'_>) -> Result<(), StoreError> {
-    let file = File::open(&shelf.values_path).at(&shelf.values_path)?;
-    let _ = fadvise(&file, 0, None, Advice::Random);
-    for near in runs(slots) {
-        let span = near[near.len() - 1].end() - u64::from(near[0].offset);
-        writer.note_read((span + GAP_BYTES_MAX) as usize);
-        for (slot, value) in near.iter().zip(shelf.read_run(&file, near)?) {
-            writer.copy(slot.id, &value)?;
-        }
-    }
-    Ok(())
-}
-
-/// If a crash undoes this, the deaths stay behind and do no harm.
-fn forget(database: &Database, deaths: &[ValueId], hurry: bool) -> Result<(), StoreError> {
-    let (mut batch, mut options) = (WriteBatch::default(), WriteOptions::new());
-    options.disable_wal(true);
-    for ids in deaths.chunks(DELETIONS_PER_WRITE) {
-        if database.values.closed.load(Relaxed) {
-            break;
-        }
-        batch.clear();
-        for id in ids {
-            batch.delete(blob_tombstone_key(*id));
-        }
-        database.db.write_opt(&batch, &options).at(&database.path)?;
-        if !hurry {
-            std::thread::sleep(DELETION_PAUSE);
-        }
-    }
-    Ok(())
 }

@@ -1,33 +1,42 @@
-//! Reads from one pair of files. Nothing about a single value is kept in memory.
+//! Reads blobs from one blob file. Nothing about a single blob is kept in memory.
 
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::fs::{Advice, fadvise};
+use tidemark_disk::{Disk, File, OpenMode};
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
-use super::BlobRead;
 use super::list::{BlobRecord, SLOTS, VALUES, file_name};
 use super::slot::{SLOT_BYTES, Slot, runs};
-use crate::StoreError;
 use crate::checksum::crc32c;
-use crate::error::At;
+use crate::durable::read_exact;
+use crate::error::{At, StoreError};
 
 /// How many slots a search reads at a time: about a page.
 const WINDOW_SLOTS: u64 = 160;
-/// Entries are spread evenly enough that the first guess or the second hits. After this many, halve.
+/// Entries are spread evenly enough that the first or second guess usually finds a slot. After this
+/// many guesses, the search halves its range instead.
 const GUESSES_MAX: usize = 3;
 
+/// A blob to read, and where to put it.
+pub(crate) struct BlobRead<'a> {
+    pub id: ValueId,
+    pub len: usize,
+    pub value: &'a mut Bytes,
+}
+
+/// A `.values` file and its `.slots` file. Neither changes once it has been written.
 pub(super) struct BlobFile {
+    disk: Arc<dyn Disk>,
     record: BlobRecord,
-    pub dead_bytes: AtomicU64,
-    pub values_path: PathBuf,
+    /// The present estimate of its garbage. The one in `record` is that of its creation.
+    dead_bytes: AtomicU64,
+    values_path: PathBuf,
     slots_path: PathBuf,
     files: Mutex<Option<Arc<Files>>>,
     /// Where its files go once its last reader is done.
@@ -35,13 +44,14 @@ pub(super) struct BlobFile {
 }
 
 struct Files {
-    values: File,
-    slots: File,
+    values: Arc<dyn File>,
+    slots: Arc<dyn File>,
 }
 
 impl BlobFile {
-    pub fn new(directory: &Path, record: BlobRecord) -> Arc<Self> {
+    pub fn new(disk: Arc<dyn Disk>, directory: &Path, record: BlobRecord) -> Arc<Self> {
         Arc::new(Self {
+            disk,
             record,
             dead_bytes: record.dead_bytes.into(),
             values_path: directory.join(file_name(record.number, VALUES)),
@@ -55,13 +65,35 @@ impl BlobFile {
         BlobRecord { dead_bytes: self.dead_bytes.load(Relaxed), ..self.record }
     }
 
-    /// The first entry and the last.
-    pub fn entries(&self) -> (Index, Index) {
-        (self.record.first, self.record.last)
+    /// The first entry whose blobs belong in this file.
+    pub fn first(&self) -> Index {
+        self.record.first
     }
 
-    /// Keeps its files open until `close`. Returns whether they were not.
-    pub fn open(&self) -> Result<bool, StoreError> {
+    /// The last entry whose blobs belong in this file.
+    pub fn last(&self) -> Index {
+        self.record.last
+    }
+
+    pub fn values_path(&self) -> &Path {
+        &self.values_path
+    }
+
+    pub fn add_dead_bytes(&self, bytes: u64) {
+        self.dead_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    pub fn set_dead_bytes(&self, bytes: u64) {
+        self.dead_bytes.store(bytes, Relaxed);
+    }
+
+    /// Opens the `.values` file for a caller that reads much of it once.
+    pub fn open_values(&self) -> Result<Arc<dyn File>, StoreError> {
+        self.disk.open(&self.values_path, OpenMode::Read).at(&self.values_path)
+    }
+
+    /// Keeps its files open until `close`. Returns whether they were closed before.
+    fn open(&self) -> Result<bool, StoreError> {
         if self.files.lock().is_some() {
             return Ok(false);
         }
@@ -69,7 +101,7 @@ impl BlobFile {
         Ok(self.files.lock().replace(files).is_none())
     }
 
-    pub fn close(&self) {
+    fn close(&self) {
         let files = self.files.lock().take();
         drop(files);
     }
@@ -78,26 +110,23 @@ impl BlobFile {
         if let Some(files) = self.files.lock().clone() {
             return Ok(files);
         }
-        let open = |path| {
-            let file = File::open(path).at(path)?;
-            let _ = fadvise(&file, 0, None, Advice::Random);
-            Ok::<_, StoreError>(file)
-        };
-        Ok(Arc::new(Files { values: open(&self.values_path)?, slots: open(&self.slots_path)? }))
+        let values = self.open_values()?;
+        let slots = self.disk.open(&self.slots_path, OpenMode::Read).at(&self.slots_path)?;
+        Ok(Arc::new(Files { values, slots }))
     }
 
-    /// `wanted` is sorted by id.
+    /// Reads the `wanted` blobs, which are sorted by id. Neighbours share one read.
     pub fn read(&self, wanted: &mut [BlobRead<'_>]) -> Result<(), StoreError> {
         let (files, mut window) = (self.files()?, Vec::new());
         let find = |&BlobRead { id, len, .. }: &BlobRead<'_>| {
-            let slot = self.find(&files.slots, id, &mut window)?;
+            let slot = self.find(&*files.slots, id, &mut window)?;
             let missing = || StoreError::damaged(&self.slots_path, format!("{id:?} is missing"));
             slot.filter(|slot| slot.len as usize == len).ok_or_else(missing)
         };
         let slots: Vec<_> = wanted.iter().map(find).collect::<Result<_, _>>()?;
         let mut wanted = wanted.iter_mut();
         for near in runs(&slots) {
-            for (value, wanted) in self.read_run(&files.values, near)?.zip(&mut wanted) {
+            for (value, wanted) in self.read_run(&*files.values, near)?.zip(&mut wanted) {
                 // A slice would keep the whole run in memory.
                 *wanted.value = if near.len() > 1 { Bytes::copy_from_slice(&value) } else { value };
             }
@@ -105,15 +134,15 @@ impl BlobFile {
         Ok(())
     }
 
-    /// The values of one of the [`runs`], checked, from one read of its `file`.
+    /// Reads the blobs of one of the [`runs`] from `file` in one call, and verifies each.
     pub fn read_run(
         &self,
-        file: &File,
+        file: &dyn File,
         near: &[Slot],
     ) -> Result<impl Iterator<Item = Bytes>, StoreError> {
         let start = u64::from(near[0].offset);
         let mut piece = vec![0; (near[near.len() - 1].end() - start) as usize];
-        file.read_exact_at(&mut piece, start).at(&self.values_path)?;
+        read_exact(file, start, &mut piece).at(&self.values_path)?;
         let place = move |slot: &Slot| {
             (u64::from(slot.offset) - start) as usize..(slot.end() - start) as usize
         };
@@ -125,10 +154,10 @@ impl BlobFile {
         Ok(near.iter().map(move |slot| piece.slice(place(slot))))
     }
 
-    /// An interpolation search, unless the slot is in the `window` that the last search left.
+    /// Finds a slot by interpolation search, unless it is in the `window` that the last search read.
     fn find(
         &self,
-        file: &File,
+        file: &dyn File,
         id: ValueId,
         window: &mut Vec<[u8; SLOT_BYTES]>,
     ) -> Result<Option<Slot>, StoreError> {
@@ -151,7 +180,7 @@ impl BlobFile {
             let end = high.0.min(start + WINDOW_SLOTS);
             window.resize((end - start) as usize, [0; SLOT_BYTES]);
             let offset = start * SLOT_BYTES as u64;
-            file.read_exact_at(window.as_flattened_mut(), offset).at(&self.slots_path)?;
+            read_exact(file, offset, window.as_flattened_mut()).at(&self.slots_path)?;
 
             let near = |at: usize| Slot::decode(&window[at]).id.index.0 as f64;
             match search(window) {
@@ -164,9 +193,9 @@ impl BlobFile {
         Ok(None)
     }
 
-    /// All of its slots, checked.
+    /// Reads all of its slots, and verifies them.
     pub fn slots(&self) -> Result<Vec<Slot>, StoreError> {
-        let bytes = fs::read(&self.slots_path).at(&self.slots_path)?;
+        let bytes = self.disk.read(&self.slots_path).at(&self.slots_path)?;
         if crc32c(&bytes) != self.record.slots.crc {
             return Err(StoreError::damaged(&self.slots_path, "it fails its checksum"));
         }
@@ -174,7 +203,7 @@ impl BlobFile {
         Ok(slots.filter(|slot| slot.id.index <= self.record.last).collect())
     }
 
-    /// No list on disk names it any more.
+    /// Has its files moved to `trash` once its last reader is done. No list on disk may name it.
     pub fn retire(&self, trash: PathBuf) {
         self.trash.get_or_init(|| trash);
     }
@@ -183,9 +212,37 @@ impl BlobFile {
 impl Drop for BlobFile {
     fn drop(&mut self) {
         let Some(trash) = self.trash.get() else { return };
-        // What is left here goes after the next open.
+        // If this fails, the next open finds the file and throws it away.
         for (path, extension) in [(&self.values_path, VALUES), (&self.slots_path, SLOTS)] {
-            let _ = fs::rename(path, trash.join(file_name(fastrand::u64(..), extension)));
+            let _ = self.disk.rename(path, &trash.join(file_name(fastrand::u64(..), extension)));
         }
+    }
+}
+
+/// Limits how many blob files are kept open. The one that was opened first is closed first.
+pub(super) struct OpenFiles {
+    count_max: usize,
+    files: Mutex<VecDeque<Weak<BlobFile>>>,
+}
+
+impl OpenFiles {
+    pub fn new(count_max: usize) -> Self {
+        Self { count_max, files: Mutex::default() }
+    }
+
+    /// Opens `file` unless it is open, and closes another if there are then too many.
+    pub fn keep_open(&self, file: &Arc<BlobFile>) -> Result<(), StoreError> {
+        if !file.open()? {
+            return Ok(());
+        }
+        let mut files = self.files.lock();
+        files.push_back(Arc::downgrade(file));
+        let is_over = files.len() > self.count_max;
+        let oldest = files.pop_front_if(|_| is_over);
+        drop(files);
+        if let Some(oldest) = oldest.as_ref().and_then(Weak::upgrade) {
+            oldest.close();
+        }
+        Ok(())
     }
 }

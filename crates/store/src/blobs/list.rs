@@ -1,45 +1,49 @@
-//! The file that says which shelves there are. It is replaced whole, by a rename.
+//! The file `VALUES`, which lists the blob files of a database. It is replaced whole, by a rename.
 //!
 //! ```text
 //! list   = through collected next_number record* crc32c
 //! record = number first last value_bytes dead_bytes (size crc){2}
 //! ```
 //!
-//! Numbers are LEB128, except the last: four little-endian bytes over all that comes before.
+//! Numbers are LEB128, except the last: four little-endian bytes that cover all that comes before.
 
-use std::fs;
 use std::path::Path;
 
 use prost::encoding::encode_varint;
+use tidemark_disk::Disk;
 use tidemark_log::Index;
 
 use crate::checksum::crc32c;
 use crate::error::At;
-use crate::rocks::layout::numbers;
-use crate::{FileInfo, StoreError, directory};
+use crate::varint::numbers;
+use crate::{FileInfo, StoreError, durable};
 
 pub(crate) const LIST_FILE: &str = "VALUES";
 pub(super) const VALUES: &str = "values";
 pub(super) const SLOTS: &str = "slots";
 
+/// The blob files of a database, and the range of snapshots that they are complete for.
 #[derive(Debug, Default)]
 pub(crate) struct BlobList {
-    /// It serves rows up to this index.
+    /// The files hold every blob of the entries up to this index.
     pub(super) through: Index,
-    /// It serves no rows before this index: values that were replaced up to there may be gone.
+    /// Blobs that were replaced up to this index may be gone. Older rows could refer to them.
     pub(super) collected: Index,
+    /// No blob file has this number or a higher one.
     pub(super) next_number: u64,
     pub(super) records: Vec<BlobRecord>,
 }
 
-/// One shelf: the values of a range of entries that were not yet dropped.
+/// Describes one blob file. It holds those blobs of the entries from `first` to `last` that have not
+/// been collected.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct BlobRecord {
     pub number: u64,
     pub first: Index,
     pub last: Index,
+    /// The total size of its blobs.
     pub value_bytes: u64,
-    /// How many of those are replaced. Only an estimate: replay counts some twice.
+    /// How much of that has been replaced. It is an estimate, because a replay counts some blobs twice.
     pub dead_bytes: u64,
     pub values: FileSum,
     pub slots: FileSum,
@@ -56,7 +60,7 @@ pub(super) fn file_name(number: u64, extension: &str) -> String {
     format!("{number:06}.{extension}")
 }
 
-/// The shelf that a file belongs to.
+/// The number of the blob file that `path` is a part of, if it is one.
 pub(super) fn number_of(path: &Path) -> Option<u64> {
     path.extension().filter(|it| *it == VALUES || *it == SLOTS)?;
     path.file_stem()?.to_str()?.parse().ok()
@@ -79,26 +83,27 @@ impl BlobRecord {
 }
 
 impl BlobList {
-    /// The list in `directory` as far as rows at `flushed` need it, all of whose files are there.
-    pub fn load(directory: &Path, flushed: Index) -> Result<Self, StoreError> {
+    /// Loads the list in `directory`, cuts it back to the rows of `snapshot`, and checks that all of
+    /// its files are there.
+    pub fn load(disk: &dyn Disk, directory: &Path, snapshot: Index) -> Result<Self, StoreError> {
         let path = directory.join(LIST_FILE);
-        let list = Self::decode(&fs::read(&path).at(&path)?);
+        let list = Self::decode(&disk.read(&path).at(&path)?);
         let mut list = list.ok_or_else(|| StoreError::damaged(&path, "it fails its checksum"))?;
-        if !(list.collected..=list.through).contains(&flushed) {
-            return Err(StoreError::damaged(&path, format!("it is not for index {flushed}")));
+        if !(list.collected..=list.through).contains(&snapshot) {
+            return Err(StoreError::damaged(&path, format!("it is not for index {snapshot}")));
         }
-        // Later values will be applied again.
-        list.through = flushed;
-        list.records.retain(|record| record.first <= flushed);
-        if let Some(record) = list.records.last_mut().filter(|record| record.last > flushed) {
+        // The entries after the snapshot will be applied again, and so will their blobs.
+        list.through = snapshot;
+        list.records.retain(|record| record.first <= snapshot);
+        if let Some(record) = list.records.last_mut().filter(|record| record.last > snapshot) {
             let entries = |from: Index| (record.last.0 - from.0) as f64;
-            let share = entries(flushed) / entries(record.first);
+            let share = entries(snapshot) / entries(record.first);
             record.dead_bytes += (record.value_bytes as f64 * share) as u64;
-            record.last = flushed;
+            record.last = snapshot;
         }
         for FileInfo { name, size, .. } in list.files() {
             let path = directory.join(name);
-            let found = fs::metadata(&path).at(&path)?.len();
+            let found = disk.stat(&path).at(&path)?.len;
             if found < size {
                 return Err(StoreError::damaged(&path, format!("{found} of {size} bytes")));
             }
@@ -106,12 +111,15 @@ impl BlobList {
         Ok(list)
     }
 
-    /// Its files must be durable, but for their names.
-    pub fn save(&self, directory: &Path) -> Result<(), StoreError> {
+    /// Replaces the list on disk. The contents of its blob files must be durable already.
+    ///
+    /// The directory is synced before the rename as well as after it. Otherwise a power cut could
+    /// keep the new list and lose the name of a file that it needs.
+    pub fn save(&self, disk: &dyn Disk, directory: &Path) -> Result<(), StoreError> {
         let next = directory.join(format!("{LIST_FILE}.next"));
-        directory::write(&next, &self.encode())?;
-        directory::sync(directory)?;
-        directory::rename(&next, &directory.join(LIST_FILE))
+        durable::write(disk, &next, &self.encode())?;
+        durable::sync_dir(disk, directory)?;
+        durable::rename(disk, &next, &directory.join(LIST_FILE))
     }
 
     pub fn files(&self) -> impl Iterator<Item = FileInfo> {

@@ -1,10 +1,11 @@
-//! Where a value is. A `.slots` file is an array of these, sorted by id.
+//! A *slot* says where one blob is in its `.values` file. A `.slots` file is an array of slots,
+//! sorted by the blobs' ids. Numbers are little-endian.
 //!
 //! ```text
 //! index u64 | ordinal u32 | offset u32 | length u32 | check u32
 //! ```
 //!
-//! `check` covers the id as well as the value, so a rotten slot cannot lead to another value.
+//! `check` covers the id as well as the blob, so a corrupt slot cannot lead to another blob.
 
 use bytes::{Buf, BufMut};
 use tidemark_kv::ValueId;
@@ -15,6 +16,7 @@ use crate::checksum::crc32c;
 pub(super) const SLOT_BYTES: usize = 24;
 /// A read costs about as much as this many bytes more, so a shorter gap is read through.
 pub(super) const GAP_BYTES_MAX: u64 = 16 << 10;
+/// The most that one read of several blobs may span.
 const RUN_BYTES_MAX: u64 = 128 << 10;
 
 #[derive(Clone, Copy, Debug)]
@@ -47,12 +49,13 @@ impl Slot {
         u64::from(self.offset) + u64::from(self.len)
     }
 
+    /// Whether `value` is the blob that this slot was made for.
     pub fn matches(&self, value: &[u8]) -> bool {
         value.len() == self.len as usize && check(self.id, value) == self.check
     }
 }
 
-/// Splits `slots` into runs whose values follow each other closely enough to be read together.
+/// Splits `slots` into runs whose blobs follow each other closely enough to be read together.
 pub(super) fn runs(mut slots: &[Slot]) -> impl Iterator<Item = &[Slot]> {
     std::iter::from_fn(move || {
         let start = u64::from(slots.first()?.offset);

@@ -1,43 +1,48 @@
-//! Writes a shelf's files a piece at a time, so that the log's flush never waits behind much.
+//! Writes a blob file a piece at a time, so that an fsync of the log never waits behind much.
 
-use std::fs::File;
-use std::io::Write;
-use std::num::NonZeroU64;
+use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use crc_fast::Digest;
-use rustix::fs::{Advice, fadvise};
+use tidemark_disk::{Disk, File, OpenMode};
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
 use super::list::{BlobRecord, FileSum, SLOTS, VALUES, file_name};
 use super::slot::Slot;
-use crate::StoreError;
 use crate::checksum::digest;
-use crate::error::At;
+use crate::error::{At, StoreError};
 
 const PIECE_BYTES: usize = 128 << 10;
-/// After each piece, unless there is a hurry: about 100 MB/s.
+/// The pause after each piece, which limits the rate to about 100 MB/s.
 const PIECE_PAUSE: Duration = Duration::from_millis(1);
 
 /// Says whether the work has fallen so far behind that it must not pause.
-pub(super) type Hurry<'a> = &'a dyn Fn() -> bool;
+pub(super) type IsUrgent<'a> = &'a dyn Fn() -> bool;
 
+/// A blob file that is being written. Blobs must be added in the order of their ids.
 pub(super) struct BlobWriter<'a> {
+    disk: &'a dyn Disk,
     number: u64,
-    /// Made with the first value that is copied.
+    /// This is created when the first blob is copied.
     values: Option<Output<'a>>,
     slots: Output<'a>,
     value_bytes: u64,
-    /// Since the last pause for reading.
+    /// How much the caller has read since it last paused.
     read_bytes: usize,
 }
 
 impl<'a> BlobWriter<'a> {
-    pub fn create(directory: &Path, number: u64, hurry: Hurry<'a>) -> Result<Self, StoreError> {
-        let slots = Output::create(directory.join(file_name(number, SLOTS)), hurry)?;
-        Ok(Self { number, values: None, slots, value_bytes: 0, read_bytes: 0 })
+    pub fn create(
+        disk: &'a dyn Disk,
+        directory: &Path,
+        number: u64,
+        is_urgent: IsUrgent<'a>,
+    ) -> Result<Self, StoreError> {
+        let slots = Output::create(disk, directory.join(file_name(number, SLOTS)), is_urgent)?;
+        Ok(Self { disk, number, values: None, slots, value_bytes: 0, read_bytes: 0 })
     }
 
     pub fn value_bytes(&self) -> u64 {
@@ -49,80 +54,87 @@ impl<'a> BlobWriter<'a> {
         self.read_bytes += bytes;
         if self.read_bytes >= PIECE_BYTES {
             self.read_bytes = 0;
-            pause(self.slots.hurry);
+            pause(self.slots.is_urgent);
         }
     }
 
-    /// Adds a value that is in the file of values already.
-    pub fn point_at(&mut self, slot: Slot) -> Result<(), StoreError> {
+    /// Adds a blob that is in the `.values` file already, because that is a segment of the log.
+    pub fn add_slot(&mut self, slot: Slot) -> Result<(), StoreError> {
         self.value_bytes += u64::from(slot.len);
         slot.encode(&mut self.slots.buffer);
         self.slots.write_pieces()
     }
 
+    /// Appends a blob to the `.values` file, and adds its slot.
     pub fn copy(&mut self, id: ValueId, value: &[u8]) -> Result<(), StoreError> {
         let values = if let Some(values) = &mut self.values {
             values
         } else {
             let path = self.slots.path.with_extension(VALUES);
-            self.values.insert(Output::create(path, self.slots.hurry)?)
+            self.values.insert(Output::create(self.disk, path, self.slots.is_urgent)?)
         };
         let offset = values.written + values.buffer.len() as u64;
-        let slot = Slot::new(id, offset.try_into().expect("a shelf is far below 4 GiB"), value);
+        let slot = Slot::new(id, offset.try_into().expect("a blob file is far below 4 GiB"), value);
         values.buffer.extend_from_slice(value);
         values.write_pieces()?;
-        self.point_at(slot)
+        self.add_slot(slot)
     }
 
-    /// Makes its files durable. `lent` is the file of values, unless they were copied.
+    /// Syncs its files. `segment` describes the `.values` file if no blob was copied.
     pub fn finish(
         self,
         (first, last): (Index, Index),
-        lent: Option<FileSum>,
+        segment: Option<FileSum>,
     ) -> Result<BlobRecord, StoreError> {
         let Self { number, value_bytes, .. } = self;
-        let values = self.values.map(Output::finish).transpose()?.or(lent);
-        let (values, slots) = (values.expect("no shelf is empty"), self.slots.finish()?);
+        let values = self.values.map(Output::finish).transpose()?.or(segment);
+        let (values, slots) = (values.expect("no blob file is empty"), self.slots.finish()?);
         Ok(BlobRecord { number, first, last, value_bytes, dead_bytes: 0, values, slots })
     }
 }
 
-fn pause(hurry: Hurry<'_>) {
-    if !hurry() {
+fn pause(is_urgent: IsUrgent<'_>) {
+    if !is_urgent() {
         std::thread::sleep(PIECE_PAUSE);
     }
 }
 
+/// One file that is being written.
 struct Output<'a> {
     path: PathBuf,
-    file: File,
+    file: Arc<dyn File>,
     buffer: Vec<u8>,
     written: u64,
     digest: Digest,
-    hurry: Hurry<'a>,
+    is_urgent: IsUrgent<'a>,
 }
 
 impl<'a> Output<'a> {
-    fn create(path: PathBuf, hurry: Hurry<'a>) -> Result<Self, StoreError> {
-        // A file that is there already could be the log's.
-        let file = File::create_new(&path).at(&path)?;
-        Ok(Self { path, file, buffer: Vec::new(), written: 0, digest: digest(), hurry })
+    fn create(disk: &dyn Disk, path: PathBuf, is_urgent: IsUrgent<'a>) -> Result<Self, StoreError> {
+        // A file that is there already could be a link to a segment of the log, which must not change.
+        // The database's lock keeps other processes from creating one after this check.
+        match disk.stat(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(error).at(&path),
+            Ok(_) => return Err(StoreError::io(&path, &io::ErrorKind::AlreadyExists.into())),
+        }
+        let file = disk.open(&path, OpenMode::Create).at(&path)?;
+        Ok(Self { path, file, buffer: Vec::new(), written: 0, digest: digest(), is_urgent })
     }
 
     fn write_pieces(&mut self) -> Result<(), StoreError> {
         while self.buffer.len() >= PIECE_BYTES {
             let offset = self.written;
             self.write(PIECE_BYTES)?;
-            // On dirty pages this starts their writing, and leaves them cached.
-            let piece = NonZeroU64::new(PIECE_BYTES as u64);
-            let _ = fadvise(&self.file, offset, piece, Advice::DontNeed);
-            pause(self.hurry);
+            // These pages are dirty, so this only starts their writeback. They stay in the cache.
+            let _ = self.file.evict_from(offset);
+            pause(self.is_urgent);
         }
         Ok(())
     }
 
     fn write(&mut self, len: usize) -> Result<(), StoreError> {
-        self.file.write_all(&self.buffer[..len]).at(&self.path)?;
+        self.file.write_at(self.written, &self.buffer[..len]).at(&self.path)?;
         self.digest.update(&self.buffer[..len]);
         self.buffer.drain(..len);
         self.written += len as u64;

@@ -1,31 +1,29 @@
-//! The state as RocksDB keys. Numbers are LEB128.
+//! The keys and values that the state stores in RocksDB. Numbers are LEB128.
 //!
 //! ```text
 //! 'k' key            create_revision mod_revision ordinal version value_len [value]   a row
-//! 'd' index ordinal  index               a death: the entry that replaced that value
+//! 'd' index ordinal  index               a blob tombstone
 //! 'p'                term index hash     the progress, written with every batch
 //! 'm'                index payload       the latest membership entry
 //! ```
 //!
-//! A death's key is big-endian, so that the deaths of one file of values lie together. Only the
-//! shortest values are in their rows. The rest are in [`values`](crate::blobs).
+//! A row contains its value only if that is short. A longer value is a *blob*, and is kept in a
+//! [blob file](crate::blobs). A *blob tombstone* says that a blob is garbage, and which entry
+//! replaced it. Its key is big-endian, so that the tombstones of one blob file are one range of keys.
 
 use bytes::Bytes;
-use prost::encoding::{decode_varint, encode_varint};
+use prost::encoding::encode_varint;
 use rust_rocksdb::WriteBatch;
 use tidemark_kv::{Effect, Membership, Meta, Progress, Row, ValueId};
 use tidemark_log::{Index, Position, Term};
+
+use crate::blobs::is_blob;
+use crate::varint::numbers;
 
 pub(crate) const ROW: u8 = b'k';
 const BLOB_TOMBSTONE: u8 = b'd';
 pub(crate) const PROGRESS_KEY: &[u8] = b"p";
 pub(crate) const MEMBERSHIP_KEY: &[u8] = b"m";
-
-/// Part of the format: whether a value of this length is kept apart from its row. A shorter one
-/// costs less than its slot and its death would.
-pub(crate) fn is_blob(value_len: usize) -> bool {
-    value_len > 128
-}
 
 pub(crate) fn blob_tombstone_key(ValueId { index, ordinal }: ValueId) -> [u8; 13] {
     let mut key = [BLOB_TOMBSTONE; 13];
@@ -34,7 +32,7 @@ pub(crate) fn blob_tombstone_key(ValueId { index, ordinal }: ValueId) -> [u8; 13
     key
 }
 
-/// A value, and the entry that replaced it.
+/// Returns a blob, and the entry that replaced it.
 pub(crate) fn decode_blob_tombstone(key: &[u8], mut bytes: &[u8]) -> Option<(ValueId, Index)> {
     let (index, ordinal) = key.strip_prefix(&[BLOB_TOMBSTONE])?.split_first_chunk()?;
     let (index, ordinal) =
@@ -70,24 +68,24 @@ pub(crate) fn decode_membership(mut bytes: &[u8]) -> Option<Membership> {
     Some(Membership { index: Index(index), payload: Bytes::copy_from_slice(bytes) })
 }
 
-pub(crate) fn numbers<const N: usize>(bytes: &mut &[u8]) -> Option<[u64; N]> {
-    let mut numbers = [0; N];
-    for number in &mut numbers {
-        *number = decode_varint(bytes).ok()?;
-    }
-    Some(numbers)
-}
-
 /// One atomic write. Its buffers are reused, so applying allocates nothing.
 #[derive(Default)]
 pub(crate) struct Batch {
-    pub rocks: WriteBatch,
+    rocks: WriteBatch,
     key: Vec<u8>,
     value: Vec<u8>,
 }
 
 impl Batch {
-    /// Takes in an effect of the entry at `index`.
+    pub fn clear(&mut self) {
+        self.rocks.clear();
+    }
+
+    pub(super) fn as_write_batch(&self) -> &WriteBatch {
+        &self.rocks
+    }
+
+    /// Adds an effect of the entry at `index`.
     pub fn effect(&mut self, index: Index, effect: &Effect) {
         self.key.clear();
         self.key.push(ROW);

@@ -1,17 +1,20 @@
-//! Reads RocksDB's MANIFEST: for a torn end, and for the checksum that each file was born with.
+//! Reads RocksDB's MANIFEST, to find a torn last write and the checksum of each table.
 //!
-//! With those checksums a file can be checked by whoever streams it, at their own pace and past the page
-//! cache. A checksum taken at sending time would vouch for rot. RocksDB's C interface cuts these
-//! binary values at the first zero byte, and its own verification is one call that reads
-//! everything at full speed, so we read its record format. Anything unexpected is an error, and
-//! the tests check real files against the result, so a format change cannot pass unnoticed.
+//! RocksDB records a table's checksum when it writes the table. With that checksum, whoever streams
+//! the file can verify it, at their own pace and past the page cache. A checksum that was computed
+//! at sending time would vouch for a file that is already corrupt.
+//!
+//! We parse the format ourselves for two reasons. RocksDB's C interface cuts these binary checksums
+//! at the first zero byte, and its own verification is one call that reads everything at full speed.
+//! Anything unexpected is an error, and the tests check real files against the result, so a change
+//! of the format cannot pass unnoticed.
 
 use std::collections::HashMap;
 
 use prost::encoding::decode_varint;
 
 use crate::checksum::crc32c;
-use crate::rocks::layout::numbers;
+use crate::varint::numbers;
 
 const BLOCK_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 7;
@@ -31,13 +34,13 @@ pub(crate) fn file_checksums(manifest: &[u8]) -> Option<HashMap<u64, u32>> {
 }
 
 /// How much of `manifest` comes before a torn last write: all of it, if there is none. Bad bytes
-/// further from the end are rot, and give `None`.
+/// further from the end are corruption, and give `None`.
 pub(crate) fn intact_len(manifest: &[u8]) -> Option<usize> {
-    let mut sound = 0;
-    while next_edit(manifest, &mut sound).is_some() {}
-    let rest = sound..manifest.len();
+    let mut intact = 0;
+    while next_edit(manifest, &mut intact).is_some() {}
+    let rest = intact..manifest.len();
     let later_edits = rest.clone().filter(|&at| fragment(manifest, at).is_some_and(ends_edit));
-    (rest.len() <= TORN_BYTES_MAX && later_edits.count() <= TORN_RECORDS_MAX).then_some(sound)
+    (rest.len() <= TORN_BYTES_MAX && later_edits.count() <= TORN_RECORDS_MAX).then_some(intact)
 }
 
 /// Joins the fragments of the edit at `offset`, and moves past it if it is whole.

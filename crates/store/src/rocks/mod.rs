@@ -1,5 +1,18 @@
 //! The rows of the state, in RocksDB.
+//!
+//! RocksDB runs without its own write-ahead log, because Tidemark's log already has every entry.
+//! So a write is durable only once its memtable has been flushed. Each batch includes the position
+//! of its last entry, and memtables are flushed in order. Whatever survives a crash is therefore
+//! the state at some index, and says which. We call that a *snapshot*.
 
+mod events;
+mod files;
+mod instance;
 pub(crate) mod layout;
-pub(crate) mod manifest;
-pub(crate) mod repair;
+mod manifest;
+pub(crate) mod options;
+mod repair;
+
+pub(crate) use self::files::{TableFiles, check_tables, snapshot_progress};
+pub(crate) use self::instance::Rocks;
+pub(crate) use self::repair::ManifestRepair;

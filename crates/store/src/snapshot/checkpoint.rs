@@ -1,30 +1,32 @@
-//! The sender's side of a state transfer: hard links to the files of one flush.
+//! The sender's side of a state transfer: hard links to the files of one snapshot.
 //!
-//! A checkpoint costs no space until compaction replaces the files that it links to. It outlives
-//! a restart, so that a transfer can go on, and its `LISTING` is written last: a directory
-//! without a good one is rubbish.
+//! A checkpoint takes no space until compaction replaces the files that it links to. It outlives a
+//! restart, so that a transfer can resume. Its `LISTING` is written last, so a directory without a
+//! valid one is an unfinished checkpoint, and expires at once.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
-use rust_rocksdb::DB;
-use tidemark_kv::Progress;
+use parking_lot::Mutex;
+use tidemark_disk::RealDisk;
 
-use crate::checksum::crc32c;
-use crate::database::{check_files, flushed_progress};
-use crate::directory::{self, list};
-use crate::error::At;
-use crate::snapshot::listing::LiveFiles;
-use crate::{CheckedFile, FileInfo, Listing, Store, StoreError, blobs};
+use super::listing::Listing;
+use crate::blobs::LIST_FILE;
+use crate::checksum::{CheckedFile, FileInfo, crc32c};
+use crate::database::{Database, DatabaseFactory};
+use crate::deleter::FileDeleter;
+use crate::directory::StateDirectory;
+use crate::durable;
+use crate::error::{At, StoreError};
 
-pub(crate) const LISTING: &str = Checkpoint::LISTING;
+pub(super) const LISTING: &str = Checkpoint::LISTING;
 
 /// A copy of the state that no longer changes.
 #[derive(Debug)]
 pub struct Checkpoint {
-    /// The store spares the directory for as long as this lives.
+    /// The directory does not expire while this reference exists.
     path: Arc<Path>,
     listing: Listing,
 }
@@ -47,10 +49,10 @@ impl Checkpoint {
 
     /// Starts reading one of its files.
     pub fn open(&self, file: &FileInfo) -> Result<CheckedFile, StoreError> {
-        CheckedFile::open(&self.path, file)
+        CheckedFile::open(Arc::new(RealDisk), &self.path, file)
     }
 
-    /// Notes that it is in use, which puts off its expiry.
+    /// Notes that it is in use, which postpones its expiry.
     pub fn touch(&self) -> Result<(), StoreError> {
         let path = self.path.join(LISTING);
         let file = File::options().write(true).open(&path);
@@ -58,69 +60,79 @@ impl Checkpoint {
     }
 }
 
-impl Store {
-    /// Flushes, and links the files of the result. Blocks for as long as the flush takes.
-    pub fn checkpoint(&self) -> Result<Checkpoint, StoreError> {
-        let database = self.database();
-        database.flush(true)?;
-        let mut in_use = self.outgoing.lock();
+/// The checkpoints in `outgoing/`.
+pub(crate) struct Checkpoints {
+    directory: StateDirectory,
+    deleter: Arc<FileDeleter>,
+    /// The checkpoints that are in use. This is locked while one is being made, so that it is not
+    /// taken for an unfinished one and deleted.
+    in_use: Mutex<Vec<Weak<Path>>>,
+}
+
+impl Checkpoints {
+    pub fn new(directory: StateDirectory, deleter: Arc<FileDeleter>) -> Self {
+        Self { directory, deleter, in_use: Mutex::default() }
+    }
+
+    /// Takes a snapshot of `database`, and links its files.
+    pub fn create(
+        &self,
+        database: &Database,
+        factory: &DatabaseFactory,
+    ) -> Result<Checkpoint, StoreError> {
+        database.rocks.flush_and_wait()?;
+        let mut in_use = self.in_use.lock();
         let id = fastrand::u64(1..);
         let path = self.checkpoint_path(id);
         self.directory.ensure()?;
         fs::create_dir(&path).at(&path)?;
 
-        let files = LiveFiles::pinned(&database, |live| {
+        let files = database.with_snapshot_files(|live| {
             let mut files = live.data;
             for file in &files {
-                let original = database.path.join(&file.name);
+                let original = database.path().join(&file.name);
                 fs::hard_link(&original, path.join(&file.name)).at(&original)?;
             }
             let current = format!("{}\n", live.manifest_name).into_bytes();
             for (name, bytes) in [
                 (live.manifest_name, live.manifest),
                 ("CURRENT".into(), current),
-                (blobs::LIST_FILE.into(), live.values),
+                (LIST_FILE.into(), live.blob_list),
             ] {
-                directory::write(&path.join(&name), &bytes)?;
+                durable::write(&RealDisk, &path.join(&name), &bytes)?;
                 files.push(FileInfo { name, size: bytes.len() as u64, crc: crc32c(&bytes) });
             }
             Ok(files)
         })?;
         // Applying went on meanwhile, so only the files themselves know their position.
-        let progress = self
-            .progress_of(&path)
-            .map_err(|error| if error.is_damage() { database.fail(error) } else { error })?;
+        let progress =
+            factory.progress_of(&path).map_err(|error| database.fail_if_damage(error))?;
         let listing = Listing { id, source: database.source, progress, files };
-        directory::sync(&path)?;
-        directory::write(&path.join(LISTING), &listing.encode())?;
-        directory::sync(&path)?;
-        directory::sync(&self.directory.outgoing())?;
+        durable::sync_dir(&RealDisk, &path)?;
+        durable::write(&RealDisk, &path.join(LISTING), &listing.encode())?;
+        durable::sync_dir(&RealDisk, &path)?;
+        durable::sync_dir(&RealDisk, &self.directory.outgoing())?;
         let path = Arc::from(path);
         in_use.push(Arc::downgrade(&path));
         Ok(Checkpoint { path, listing })
     }
 
-    /// A checkpoint made earlier, if it is still there and the state has not been replaced since.
-    pub fn find_checkpoint(&self, id: u64) -> Option<Checkpoint> {
-        let mut in_use = self.outgoing.lock();
+    /// Finds a checkpoint that was made earlier, of the same `database`.
+    pub fn find(&self, id: u64, database: &Database) -> Option<Checkpoint> {
+        let mut in_use = self.in_use.lock();
         let checkpoint = Checkpoint::load(&self.checkpoint_path(id)).ok()?;
         in_use.push(Arc::downgrade(&checkpoint.path));
-        (checkpoint.listing.source == self.database().source).then_some(checkpoint)
+        (checkpoint.listing.source == database.source).then_some(checkpoint)
     }
 
-    /// Lets go of a checkpoint's files.
-    pub fn release_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), StoreError> {
-        self.throw_away(&checkpoint.path)
+    pub fn release(&self, checkpoint: &Checkpoint) -> Result<(), StoreError> {
+        self.deleter.delete(&checkpoint.path)
     }
 
     /// Releases the checkpoints that nobody has touched for `idle_max`, and the least recently
     /// touched beyond `count_max`, but none that is in use. Returns how many are left.
-    pub fn expire_checkpoints(
-        &self,
-        idle_max: Duration,
-        count_max: usize,
-    ) -> Result<usize, StoreError> {
-        let mut outgoing = self.outgoing.lock();
+    pub fn expire(&self, idle_max: Duration, count_max: usize) -> Result<usize, StoreError> {
+        let mut outgoing = self.in_use.lock();
         outgoing.retain(|path| path.strong_count() > 0);
         let in_use: Vec<_> = outgoing.iter().filter_map(Weak::upgrade).collect();
         let idle = |path: &Path| {
@@ -129,25 +141,15 @@ impl Store {
             touched
                 .map_or(Duration::MAX, |at| at.elapsed().unwrap_or_else(|ahead| ahead.duration()))
         };
-        let (busy, paths): (Vec<_>, Vec<_>) = list(&self.directory.outgoing())?
+        let (busy, paths): (Vec<_>, Vec<_>) = durable::list(&RealDisk, &self.directory.outgoing())?
             .into_iter()
             .partition(|path| in_use.iter().any(|it| **it == **path));
         let count_max = count_max.saturating_sub(busy.len());
         let mut checkpoints: Vec<_> = paths.into_iter().map(|path| (idle(&path), path)).collect();
         checkpoints.sort();
         let kept = checkpoints.partition_point(|(idle, _)| *idle < idle_max).min(count_max);
-        checkpoints[kept..].iter().try_for_each(|(_, path)| self.throw_away(path))?;
+        checkpoints[kept..].iter().try_for_each(|(_, path)| self.deleter.delete(path))?;
         Ok(busy.len() + kept)
-    }
-
-    /// The progress of a database that nobody has open. It changes nothing there.
-    pub(crate) fn progress_of(&self, path: &Path) -> Result<Progress, StoreError> {
-        let options = self.config.read_options(&self.cache);
-        let db = DB::open_for_read_only(&options, path, false).at(path)?;
-        check_files(&db, path)?;
-        let progress = flushed_progress(&db, path)?;
-        blobs::BlobList::load(path, progress.position.index)?;
-        Ok(progress)
     }
 
     fn checkpoint_path(&self, id: u64) -> PathBuf {

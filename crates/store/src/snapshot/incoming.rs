@@ -7,8 +7,8 @@
 //! ```
 //!
 //! Every file in `files/` is durable and matched its entry in `LISTING`. Both steps keep that
-//! true across a crash: a file is checked and flushed before it is moved in, and files that a new
-//! listing does not vouch for are durably gone before it replaces the old. So a transfer resumes
+//! true across a crash: a file is verified and synced before it is moved in, and files that a new
+//! listing does not include are durably gone before it replaces the old. So a transfer resumes
 //! at the file that it was in.
 
 use std::collections::HashSet;
@@ -20,20 +20,24 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use crc_fast::Digest;
 use rustix::fs::{Advice, fadvise};
+use tidemark_disk::RealDisk;
 use tidemark_kv::Progress;
 
-use crate::checksum::digest;
-use crate::directory::{self, list};
-use crate::error::At;
-use crate::snapshot::checkpoint::LISTING;
-use crate::{FileInfo, Listing, Store, StoreError};
+use super::checkpoint::LISTING;
+use super::listing::Listing;
+use crate::checksum::{FileInfo, digest};
+use crate::database::DatabaseFactory;
+use crate::deleter::FileDeleter;
+use crate::directory::StateDirectory;
+use crate::durable;
+use crate::error::{At, StoreError};
 
 const FILES: &str = "files";
-/// How far a transfer may run ahead of the disk. A flush for each piece would bind it to the
-/// latency of flushes, and it could then be slower than the log.
-const FLUSH_BYTES: u64 = 8 << 20;
+/// How far a transfer may run ahead of the disk. An fsync for each piece would bind it to the
+/// latency of fsync, and it could then be slower than the log.
+const SYNC_BYTES: u64 = 8 << 20;
 
-/// The sole right to `incoming/`.
+/// The exclusive right to use `incoming/`.
 #[derive(Debug)]
 struct Claim(Arc<AtomicBool>);
 
@@ -52,7 +56,7 @@ pub struct Incoming {
     claim: Arc<Claim>,
 }
 
-/// A complete checkpoint, checked and durable, for [`Store::install`].
+/// A complete checkpoint, checked and durable, for [`Store::install`](crate::Store::install).
 #[derive(Debug)]
 pub struct StagedCheckpoint {
     pub(crate) files: PathBuf,
@@ -67,7 +71,18 @@ impl StagedCheckpoint {
     }
 }
 
-impl Store {
+/// Manages `incoming/`, which holds at most one checkpoint.
+pub(crate) struct CheckpointReceiver {
+    directory: StateDirectory,
+    deleter: Arc<FileDeleter>,
+    is_claimed: Arc<AtomicBool>,
+}
+
+impl CheckpointReceiver {
+    pub fn new(directory: StateDirectory, deleter: Arc<FileDeleter>) -> Self {
+        Self { directory, deleter, is_claimed: Arc::default() }
+    }
+
     /// The checkpoint of a transfer that did not finish.
     pub fn unfinished_transfer(&self) -> Option<Listing> {
         let path = self.directory.incoming().join(LISTING);
@@ -77,18 +92,18 @@ impl Store {
     /// Deletes what an unfinished transfer left, unless one is running.
     pub fn abandon_transfer(&self) -> Result<(), StoreError> {
         let _claim = self.claim()?;
-        self.throw_away(&self.directory.incoming())
+        self.deleter.delete(&self.directory.incoming())
     }
 
     /// Starts to receive `listing`, keeping the files that are already here.
     pub fn receive(&self, listing: Listing) -> Result<Incoming, StoreError> {
         let claim = self.claim()?;
         let path = self.directory.incoming();
-        self.throw_away(&self.directory.damaged())?;
+        self.deleter.delete(&self.directory.damaged())?;
 
         let before = self.unfinished_transfer().filter(|before| before.source == listing.source);
         if before.is_none() {
-            self.throw_away(&path)?;
+            self.deleter.delete(&path)?;
         }
         let files = path.join(FILES);
         fs::create_dir_all(&files).at(&files)?;
@@ -104,44 +119,48 @@ impl Store {
                 missing.push(number);
             }
         }
-        for stale in list(&files)?.iter().filter(|path| !kept.contains(*path)) {
-            self.throw_away(stale)?;
+        for stale in durable::list(&RealDisk, &files)?.iter().filter(|path| !kept.contains(*path)) {
+            self.deleter.delete(stale)?;
         }
 
         let part = path.join("part");
-        directory::write(&part, &listing.encode())?;
-        directory::rename(&part, &path.join(LISTING))?;
-        directory::sync(&self.directory.0)?;
+        durable::write(&RealDisk, &part, &listing.encode())?;
+        durable::rename(&RealDisk, &part, &path.join(LISTING))?;
+        durable::sync_dir(&RealDisk, self.directory.root())?;
         Ok(Incoming { path, listing, missing, claim })
     }
 
     /// Makes sure that the files received are a database, and the one that was promised. If they
     /// are not, they are deleted, so that the next try starts afresh.
-    pub fn stage(&self, incoming: Incoming) -> Result<StagedCheckpoint, StoreError> {
+    pub fn stage(
+        &self,
+        incoming: Incoming,
+        factory: &DatabaseFactory,
+    ) -> Result<StagedCheckpoint, StoreError> {
         let Incoming { path, listing, claim, .. } = incoming;
         let files = path.join(FILES);
-        let checked = self.progress_of(&files).and_then(|progress| {
+        let checked = factory.progress_of(&files).and_then(|progress| {
             if progress != listing.progress {
                 return Err(StoreError::damaged(&files, "it is not at the position announced"));
             }
             Ok(progress)
         });
         if checked.as_ref().is_err_and(StoreError::is_damage) {
-            self.throw_away(&path)?;
+            self.deleter.delete(&path)?;
         }
         Ok(StagedCheckpoint { files, progress: checked?, _claim: claim })
     }
 
     fn claim(&self) -> Result<Arc<Claim>, StoreError> {
-        if self.receiving.swap(true, Ordering::Acquire) {
+        if self.is_claimed.swap(true, Ordering::Acquire) {
             return Err(StoreError::Busy { path: self.directory.incoming() });
         }
-        Ok(Arc::new(Claim(self.receiving.clone())))
+        Ok(Arc::new(Claim(self.is_claimed.clone())))
     }
 }
 
 impl Incoming {
-    /// The checkpoint.
+    /// The files of the checkpoint.
     pub fn listing(&self) -> &Listing {
         &self.listing
     }
@@ -172,15 +191,15 @@ pub struct IncomingFile {
 }
 
 impl IncomingFile {
-    /// Appends a piece and starts its writing, without waiting for that. Dirty pages never pile up
-    /// in front of the log's flush, and terabytes passing through evict nothing.
+    /// Appends a piece and starts its writeback, without waiting for that. So dirty pages never pile
+    /// up in front of an fsync of the log, and a large transfer evicts nothing from the page cache.
     pub fn write(&mut self, piece: &[u8]) -> Result<(), StoreError> {
         self.file.write_all(piece).at(&self.part)?;
-        if (self.size + piece.len() as u64) / FLUSH_BYTES > self.size / FLUSH_BYTES {
+        if (self.size + piece.len() as u64) / SYNC_BYTES > self.size / SYNC_BYTES {
             self.file.sync_data().at(&self.part)?;
         }
         // This starts to write the pages that are dirty, and drops the rest. It is only advice.
-        let _ = fadvise(&self.file, self.size.saturating_sub(FLUSH_BYTES), None, Advice::DontNeed);
+        let _ = fadvise(&self.file, self.size.saturating_sub(SYNC_BYTES), None, Advice::DontNeed);
         self.digest.update(piece);
         self.size += piece.len() as u64;
         Ok(())
@@ -192,6 +211,6 @@ impl IncomingFile {
         self.info.verify(&path, self.size, &self.digest)?;
         self.file.sync_all().at(&self.part)?;
         let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
-        directory::rename(&self.part, &path)
+        durable::rename(&RealDisk, &self.part, &path)
     }
 }

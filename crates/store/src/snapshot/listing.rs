@@ -1,4 +1,4 @@
-//! What a checkpoint consists of. It is sent first, and both ends keep it on disk.
+//! The list of the files in a checkpoint. It is sent first, and both ends keep it on disk.
 //!
 //! ```text
 //! listing = "TDMKckpt" backup_version state_version body crc32c
@@ -10,30 +10,24 @@
 //! checksum.
 
 use std::collections::HashSet;
-use std::fs::File;
-use std::io::Read;
 use std::path::Path;
 
 use prost::encoding::encode_varint;
-use rust_rocksdb::{DB, FileType};
 use tidemark_formats::{BACKUP, STATE};
 use tidemark_kv::Progress;
 use tidemark_log::{Index, Position, Term};
 
-use crate::blobs::{BlobList, LIST_FILE};
-use crate::checksum::crc32c;
-use crate::database::{Database, live_files};
-use crate::error::At;
-use crate::rocks::layout::numbers;
-use crate::rocks::manifest;
-use crate::{FileInfo, StoreError};
+use crate::blobs::LIST_FILE;
+use crate::checksum::{FileInfo, crc32c};
+use crate::error::StoreError;
+use crate::varint::numbers;
 
 const MAGIC: &[u8] = b"TDMKckpt";
 
 /// The files of one checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listing {
-    /// Names the checkpoint.
+    /// Identifies the checkpoint.
     pub id: u64,
     /// Names the database that it was taken from. Files of different sources are never mixed,
     /// whatever their names: two copies of one database go on to use the same ones.
@@ -70,7 +64,7 @@ impl Listing {
         out
     }
 
-    /// Reads a listing from anyone. Its names are distinct and safe to use as paths. An error is
+    /// Decodes a listing from an untrusted source. Its names are then distinct and safe to use as paths. An error is
     /// either damage or an unknown format, and names `place` as where the bytes came from.
     pub fn decode(bytes: &[u8], place: &Path) -> Result<Self, StoreError> {
         let damaged = || StoreError::damaged(place, "the list of files fails its checks");
@@ -86,14 +80,14 @@ impl Listing {
             Self::decode_body(rest).ok_or_else(damaged)?
         } else {
             let listing = Self::decode_body(bytes).ok_or_else(damaged)?;
-            // Version 1 did not name the state's version, but only version 2 has a list of values.
+            // Version 1 did not name the state's version, but only version 2 has a blob list.
             let lists_values = listing.files.iter().any(|file| file.name == LIST_FILE);
             STATE.check(if lists_values { 2 } else { 1 }, place)?;
             listing
         };
         let mut names = HashSet::new();
         let mut files = listing.files.iter();
-        if !files.all(|file| FileInfo::is_valid_name(&file.name) && names.insert(&file.name)) {
+        if !files.all(|file| is_valid_name(&file.name) && names.insert(&file.name)) {
             return Err(damaged());
         }
         Ok(listing)
@@ -117,60 +111,14 @@ impl Listing {
     }
 }
 
-/// The files of a database as last flushed.
-pub(crate) struct LiveFiles {
-    /// Tables and files of values, which never change.
-    pub data: Vec<FileInfo>,
-    pub manifest_name: String,
-    /// The MANIFEST, as far as it describes `data`.
-    pub manifest: Vec<u8>,
-    /// The list of the values among `data`.
-    pub values: Vec<u8>,
-}
-
-impl LiveFiles {
-    /// All but the values. The caller keeps RocksDB from deleting files meanwhile.
-    ///
-    /// This may wait for a flush to end, so the caller must hold nothing that a flush needs.
-    pub fn read(db: &DB, directory: &Path) -> Result<Self, StoreError> {
-        let files = live_files(db, directory)?;
-        let bad_manifest = || StoreError::damaged(directory, "the MANIFEST is unreadable");
-        let descriptor = files.iter().find(|file| file.file_type() == FileType::DescriptorFile);
-        let descriptor = descriptor.ok_or_else(bad_manifest)?;
-        let manifest_name = descriptor.relative_filename_lossy().into_owned();
-        let path = directory.join(&manifest_name);
-        let mut manifest = vec![0; descriptor.size() as usize];
-        File::open(&path).and_then(|mut file| file.read_exact(&mut manifest)).at(&path)?;
-
-        let checksums = manifest::file_checksums(&manifest).ok_or_else(bad_manifest)?;
-        let mut data = Vec::new();
-        for file in &files {
-            if file.file_type() == FileType::TableFile {
-                let crc = *checksums.get(&file.file_number()).ok_or_else(bad_manifest)?;
-                let name = file.relative_filename_lossy().into_owned();
-                data.push(FileInfo { name, size: file.size(), crc });
-            }
-        }
-        Ok(Self { data, manifest_name, manifest, values: Vec::new() })
-    }
-
-    pub fn with_values(self, values: &BlobList) -> Self {
-        Self { data: values.files().chain(self.data).collect(), values: values.encode(), ..self }
-    }
-
-    /// Runs `task` on the live files, none of which is deleted before it returns.
-    pub fn pinned<T>(
-        database: &Database,
-        task: impl FnOnce(Self) -> Result<T, StoreError>,
-    ) -> Result<T, StoreError> {
-        database.db.disable_file_deletions().at(&database.path)?;
-        // The list is taken after the rows, so it reaches as far, and must still have all that they name.
-        let (values, horizon) = (&database.values, database.values.horizon());
-        values.pin(horizon);
-        let result = Self::read(&database.db, &database.path)
-            .and_then(|rows| values.pinned(|list| task(rows.with_values(list))));
-        values.unpin(horizon);
-        database.db.enable_file_deletions().at(&database.path)?;
-        result.map_err(|error| if error.is_damage() { database.fail(error) } else { error })
-    }
+/// Whether `name` is one that a checkpoint holds. No such name leads out of its directory.
+fn is_valid_name(name: &str) -> bool {
+    let number = (name.strip_suffix(".sst"))
+        .or(name.strip_suffix(".values"))
+        .or(name.strip_suffix(".slots"))
+        .or(name.strip_prefix("MANIFEST-"));
+    let is_number = |digits: &str| {
+        (1..=20).contains(&digits.len()) && digits.bytes().all(|byte| byte.is_ascii_digit())
+    };
+    name == "CURRENT" || name == LIST_FILE || number.is_some_and(is_number)
 }

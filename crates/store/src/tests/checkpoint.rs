@@ -122,7 +122,7 @@ fn a_listing_cannot_name_a_path_outside_its_directory() {
     let listing = |names: &[&str]| {
         let files =
             names.iter().map(|&name| FileInfo { name: name.into(), size: 1, crc: 2 }).collect();
-        Listing { id: 1, source: 2, progress: crate::Progress::default(), files }
+        Listing { id: 1, source: 2, progress: tidemark_kv::Progress::default(), files }
     };
     let decode = |bytes: &[u8]| Listing::decode(bytes, std::path::Path::new("a test")).ok();
     let good = listing(&["000012.sst", "000013.values", "MANIFEST-000005", "CURRENT"]);

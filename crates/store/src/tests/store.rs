@@ -147,7 +147,7 @@ fn the_gate_holds_a_flush_while_applying_goes_on() {
     assert_eq!(store.poll().unwrap().snapshot.index, Index(0));
     assert!(files_named(dir.path(), ".sst").is_empty());
 
-    // SealedSegment while the gate is shut, this memtable must not slip through with the first.
+    // Sealed while the gate is shut, this memtable must not slip through with the first.
     store.start_snapshot().unwrap();
     answer.send(true).unwrap();
     assert_eq!(asked.recv(), Ok(Index(20)));

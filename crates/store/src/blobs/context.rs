@@ -1,0 +1,28 @@
+//! What the blobs need from the rest of the store.
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use tidemark_disk::Disk;
+use tidemark_log::Reader;
+
+use crate::config::StoreConfig;
+use crate::deleter::FileDeleter;
+use crate::directory::StateDirectory;
+use crate::space::FreeSpace;
+
+/// What the blobs of all of a store's databases share.
+pub(crate) struct BlobContext {
+    pub config: StoreConfig,
+    pub directory: StateDirectory,
+    pub free_space: Arc<FreeSpace>,
+    /// This is weak because the deleter owns replaced databases, which own this context.
+    pub deleter: Weak<FileDeleter>,
+    /// The log whose segments may serve as blob files. Until it is set, blobs are copied.
+    pub log: OnceLock<Reader>,
+}
+
+impl BlobContext {
+    pub fn disk(&self) -> &Arc<dyn Disk> {
+        self.directory.disk()
+    }
+}

@@ -1,0 +1,83 @@
+//! Finds out what a database has on disk: the files and the position of its last snapshot.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::Path;
+
+use rust_rocksdb::{
+    DB, FileType, LiveFilesStorageInfo, LiveFilesStorageInfoOptions, ReadOptions, ReadTier,
+};
+use tidemark_kv::Progress;
+
+use super::{layout, manifest};
+use crate::checksum::FileInfo;
+use crate::error::{At, StoreError};
+
+/// RocksDB's files, as of its last flush.
+pub(crate) struct TableFiles {
+    pub tables: Vec<FileInfo>,
+    pub manifest_name: String,
+    /// The MANIFEST, as far as it describes `tables`.
+    pub manifest: Vec<u8>,
+}
+
+impl TableFiles {
+    /// Lists the files. The caller keeps RocksDB from deleting any meanwhile.
+    ///
+    /// This may wait for a flush to end, so the caller must hold no lock that a flush needs.
+    pub fn read(db: &DB, directory: &Path) -> Result<Self, StoreError> {
+        let files = live_files(db, directory)?;
+        let bad_manifest = || StoreError::damaged(directory, "the MANIFEST is unreadable");
+        let descriptor = files.iter().find(|file| file.file_type() == FileType::DescriptorFile);
+        let descriptor = descriptor.ok_or_else(bad_manifest)?;
+        let manifest_name = descriptor.relative_filename_lossy().into_owned();
+        let path = directory.join(&manifest_name);
+        let mut manifest = vec![0; descriptor.size() as usize];
+        File::open(&path).and_then(|mut file| file.read_exact(&mut manifest)).at(&path)?;
+
+        let checksums = manifest::file_checksums(&manifest).ok_or_else(bad_manifest)?;
+        let mut tables = Vec::new();
+        for file in &files {
+            if file.file_type() == FileType::TableFile {
+                let crc = *checksums.get(&file.file_number()).ok_or_else(bad_manifest)?;
+                let name = file.relative_filename_lossy().into_owned();
+                tables.push(FileInfo { name, size: file.size(), crc });
+            }
+        }
+        Ok(Self { tables, manifest_name, manifest })
+    }
+}
+
+/// Lists the live files, without causing a flush.
+fn live_files(db: &DB, path: &Path) -> Result<LiveFilesStorageInfo, StoreError> {
+    let mut options = LiveFilesStorageInfoOptions::new();
+    options.set_wal_size_for_flush(u64::MAX);
+    db.get_livefiles_storage_info(&options).at(path)
+}
+
+/// Checks that every table exists and has its full size. With a limit on open files, RocksDB would
+/// notice a missing table only when a read needs it.
+pub(crate) fn check_tables(db: &DB, path: &Path) -> Result<(), StoreError> {
+    for file in &live_files(db, path)? {
+        if file.file_type() == FileType::TableFile {
+            let path = path.join(&*file.relative_filename_lossy());
+            let (found, expected) = (fs::metadata(&path).at(&path)?.len(), file.size());
+            if found != expected {
+                return Err(StoreError::damaged(&path, format!("{found} of {expected} bytes")));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The progress that would survive a crash now.
+pub(crate) fn snapshot_progress(db: &DB, path: &Path) -> Result<Progress, StoreError> {
+    let mut options = ReadOptions::default();
+    options.set_read_tier(ReadTier::Persisted);
+    match db.get_pinned_opt(layout::PROGRESS_KEY, &options).at(path)? {
+        Some(bytes) => layout::decode_progress(&bytes)
+            .ok_or_else(|| StoreError::damaged(path, "the applied position is unreadable")),
+        None if db.live_files().at(path)?.is_empty() => Ok(Progress::default()),
+        None => Err(StoreError::damaged(path, "there are keys but no applied position")),
+    }
+}

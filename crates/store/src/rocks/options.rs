@@ -1,0 +1,117 @@
+//! Turns a [`StoreConfig`] into RocksDB's options.
+
+use rust_rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, Env, FileChecksumGenFactory,
+    LogLevel, Options,
+};
+
+use crate::config::{COMPACTION_DEBT_BYTES, KIB, LEVEL_0_FILES, MEMTABLES_MAX, MIB, StoreConfig};
+
+/// RocksDB writes and syncs its files in pieces of this size.
+const WRITE_PIECE_BYTES: u64 = 64 << 10;
+/// Level 0 is compacted once it has this many files.
+const LEVEL_0_FILES_MERGED: u64 = 8;
+
+/// The block cache gets the memory that memtables and buffered blobs leave, less a fifth of the
+/// total for open files and compactions.
+pub(crate) fn block_cache(config: &StoreConfig) -> Cache {
+    let others =
+        config.memtable_bytes() * usize::from(MEMTABLES_MAX) + config.blob_buffer_bytes_max();
+    Cache::new_lru_cache((config.memory_bytes / 5 * 4).saturating_sub(others).max(2 * MIB))
+}
+
+/// The options that are needed to read a database.
+pub(crate) fn read_options(config: &StoreConfig, cache: &Cache) -> Options {
+    let mut table = BlockBasedOptions::default();
+    table.set_block_cache(cache);
+    table.set_block_size(4 * KIB);
+    table.set_bloom_filter(10.0, false);
+    // Filters and indexes are partitioned and cached. For 2 TB, whole ones would take gigabytes.
+    table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    table.set_partition_filters(true);
+    table.set_cache_index_and_filter_blocks(true);
+    table.set_pin_top_level_index_and_filter(true);
+    table.set_pin_l0_filter_and_index_blocks_in_cache(true);
+
+    let mut options = Options::default();
+    options.set_block_based_table_factory(&table);
+    options.set_paranoid_checks(true);
+    options.set_max_open_files(int(config.open_files_max / 2));
+    options.set_table_cache_num_shard_bits(if config.open_files_max < 1024 { 0 } else { 4 });
+    options.set_max_file_opening_threads(int(config.compaction_threads));
+    options.set_skip_stats_update_on_db_open(true);
+    options.set_log_level(LogLevel::Warn);
+    options.set_max_log_file_size(MIB);
+    options.set_keep_log_file_num(2);
+    options.set_stats_dump_period_sec(0);
+    options.set_stats_persist_period_sec(0);
+    options
+}
+
+/// The options of the live database.
+pub(crate) fn write_options(
+    config: &StoreConfig,
+    cache: &Cache,
+) -> Result<Options, rust_rocksdb::Error> {
+    let mut options = read_options(config, cache);
+    set_shape(config, &mut options);
+    set_background_work(config, &mut options)?;
+    // There is one column family, so a flush is atomic anyway. This keeps it so with two.
+    options.set_atomic_flush(true);
+    // A flush at shutdown could make entries durable in the state that are not durable in the log.
+    options.set_avoid_flush_during_shutdown(true);
+    options.set_file_checksum_gen_factory(&FileChecksumGenFactory::crc32c());
+    options.set_max_manifest_file_size(4 * MIB);
+    options.set_allow_fallocate(false);
+    Ok(options)
+}
+
+fn set_shape(config: &StoreConfig, options: &mut Options) {
+    let memtable = config.memtable_bytes();
+    options.set_write_buffer_size(memtable);
+    options.set_max_write_buffer_number(MEMTABLES_MAX.into());
+    options.set_allow_concurrent_memtable_write(false);
+    // Most lookups are for keys that do not exist yet. This filter answers those without a search.
+    options.set_memtable_whole_key_filtering(true);
+    options.set_memtable_prefix_bloom_ratio(0.02);
+
+    options.set_target_file_size_base(config.table_file_bytes());
+    options.set_level_zero_file_num_compaction_trigger(int(LEVEL_0_FILES_MERGED));
+    options.set_max_bytes_for_level_base(LEVEL_0_FILES_MERGED / 2 * memtable as u64);
+    options.set_level_compaction_dynamic_level_bytes(true);
+    options.set_level_zero_slowdown_writes_trigger(int(LEVEL_0_FILES.1 + 8));
+    options.set_level_zero_stop_writes_trigger(int(LEVEL_0_FILES.1 * 2));
+    options.set_soft_pending_compaction_bytes_limit(COMPACTION_DEBT_BYTES.1 as usize * 5 / 4);
+    options.set_hard_pending_compaction_bytes_limit(COMPACTION_DEBT_BYTES.1 as usize * 2);
+    // Each time a view is dropped, RocksDB looks for files at the bottom that it could rewrite
+    // just to zero their sequence numbers. That would rewrite every run of ascending keys.
+    options.set_bottommost_file_compaction_delay(24 * 60 * 60);
+    options.set_compression_type(DBCompressionType::None);
+    options.set_bottommost_compression_type(DBCompressionType::Lz4);
+}
+
+/// Background writes reach the disk in small pieces, so that an fsync of the log never queues
+/// behind megabytes of them.
+fn set_background_work(
+    config: &StoreConfig,
+    options: &mut Options,
+) -> Result<(), rust_rocksdb::Error> {
+    let mut env = Env::new()?;
+    env.lower_thread_pool_cpu_priority();
+    options.set_env(&env);
+    // RocksDB gives a quarter of these, and at least one, to flushes.
+    options.set_max_background_jobs(int(config.compaction_threads + 1));
+    options.set_avoid_unnecessary_blocking_io(true);
+
+    // RocksDB is given the ceiling, and rests at a twentieth of it.
+    options.set_auto_tuned_ratelimiter(20 * config.write_bytes_per_sec.cast_signed(), 1_000, 10);
+    options.set_bytes_per_sync(WRITE_PIECE_BYTES);
+    options.set_strict_bytes_per_sync(true);
+    // RocksDB syncs no finer than it writes, and writes 1 MiB at a time unless told otherwise.
+    options.set_writable_file_max_buffer_size(WRITE_PIECE_BYTES);
+    Ok(())
+}
+
+fn int(value: impl TryInto<i32>) -> i32 {
+    value.try_into().unwrap_or(i32::MAX)
+}

@@ -1,0 +1,83 @@
+//! Measurements of the state, for metrics and for the server's decisions.
+
+use std::time::Duration;
+
+use tidemark_log::Position;
+
+use crate::config::Backlog;
+use crate::database::Database;
+
+/// How the state is doing, as of the last [`Store::poll`](crate::Store::poll).
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct StoreStats {
+    /// The last entry that would survive a crash. The log is needed from the next entry on.
+    pub snapshot: Position,
+    /// How long the last snapshot took, including its wait for the log.
+    pub snapshot_time: Duration,
+    /// How much to slow the clients. It is 0 while RocksDB's flushes and compactions keep up, and
+    /// rises evenly to 1 shortly before RocksDB would stall the thread that applies.
+    pub pressure: f32,
+    /// The size of the live files.
+    pub disk_bytes: u64,
+    /// The memory that the memtables, the buffered blobs and the block cache take.
+    pub memory_bytes: u64,
+    /// What compaction has yet to rewrite, by RocksDB's estimate.
+    pub compaction_debt_bytes: u64,
+    /// What compaction and garbage collection have written since this database was opened.
+    pub compacted_bytes: u64,
+    /// The blobs that a snapshot would have to copy now. It is lowest just after the log has sealed
+    /// a segment.
+    pub buffered_blob_bytes: u64,
+    /// The blobs that were replaced since the last snapshot. They stay on disk until the next one.
+    pub replaced_bytes: u64,
+    /// The free space that a snapshot would need now.
+    pub snapshot_space_bytes: u64,
+    /// The free space that the largest compaction would need.
+    pub compaction_space_bytes: u64,
+    /// Whether RocksDB will soon take a snapshot by itself, at a moment when that may cost more.
+    pub memtable_filling: bool,
+}
+
+impl StoreStats {
+    /// Measures `database`, whose last snapshot is at `snapshot`. `self` is the last measurement.
+    pub(crate) fn refreshed(
+        self,
+        database: &Database,
+        snapshot: Position,
+        cache_bytes: u64,
+    ) -> Self {
+        let Database { rocks, blobs, .. } = database;
+        let config = &blobs.context().config;
+        let backlog = Backlog {
+            memtable_bytes: rocks.property("rocksdb.cur-size-all-mem-tables"),
+            buffered_bytes: blobs.buffered_bytes(),
+            level_0_files: rocks.property("rocksdb.num-files-at-level0"),
+            debt_bytes: rocks.property("rocksdb.estimate-pending-compaction-bytes"),
+        };
+        let active_bytes = rocks.property("rocksdb.cur-size-active-mem-table");
+        let mut stats = Self {
+            snapshot,
+            snapshot_time: rocks.last_flush_time(),
+            pressure: config.pressure(backlog),
+            memory_bytes: backlog.memtable_bytes + backlog.buffered_bytes + cache_bytes,
+            compaction_debt_bytes: backlog.debt_bytes,
+            compacted_bytes: rocks.compacted_bytes(),
+            buffered_blob_bytes: backlog.buffered_bytes,
+            replaced_bytes: blobs.replaced_bytes(),
+            snapshot_space_bytes: backlog.buffered_bytes + backlog.memtable_bytes,
+            memtable_filling: active_bytes > config.memtable_bytes() as u64 / 2,
+            ..self
+        };
+        // Adding up the files takes time in proportion to the state, so it is not done every time.
+        if stats.have_files_changed_since(&self) || self.disk_bytes == 0 {
+            let table_bytes = rocks.property("rocksdb.live-sst-files-size");
+            stats.disk_bytes = table_bytes + blobs.disk_bytes();
+            stats.compaction_space_bytes = config.compaction_space_bytes(table_bytes);
+        }
+        stats
+    }
+
+    pub(crate) fn have_files_changed_since(&self, before: &Self) -> bool {
+        self.snapshot != before.snapshot || self.compacted_bytes != before.compacted_bytes
+    }
+}

@@ -1,0 +1,443 @@
+//! The public interface of the state. It knows which database is live, and can replace that.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use tidemark_kv::{Effects, Membership, Progress, View, kind};
+use tidemark_log::{Entry, Position, Reader};
+
+use crate::blobs::{BlobBuffer, BlobContext};
+use crate::checksum::FileInfo;
+use crate::config::StoreConfig;
+use crate::database::{Database, DatabaseFactory, SnapshotGuard, create_empty};
+use crate::deleter::FileDeleter;
+use crate::directory::{Generation, StateDirectory};
+use crate::durable;
+use crate::error::{At, StoreError};
+use crate::format::{FormatFileStatus, check_state_format, write_format_file};
+use crate::job::DatabaseJob;
+use crate::rocks::layout::Batch;
+use crate::rocks::options::block_cache;
+use crate::scrub::Scrub;
+use crate::snapshot::{
+    Checkpoint, CheckpointReceiver, Checkpoints, Incoming, Listing, StagedCheckpoint,
+};
+use crate::space::FreeSpace;
+use crate::stats::StoreStats;
+use crate::view::StoreView;
+
+/// A running transfer uses its checkpoint, or asks for it again, more often than this.
+const CHECKPOINT_IDLE_MAX: Duration = Duration::from_secs(10);
+
+/// A node's state. One thread applies, installs and polls. Any thread may read.
+///
+/// Dropping it takes no snapshot. To the state, that is the same as a crash.
+pub struct Store {
+    // Fields are dropped in order. The jobs come first, so that they end before the database closes.
+    blob_flusher: DatabaseJob,
+    collector: DatabaseJob,
+    compactor: DatabaseJob,
+    /// The newest view, which also owns the live database.
+    view: RwLock<StoreView>,
+    stats: Mutex<StoreStats>,
+    /// Whoever changes the state or replaces it holds this lock. The batch is reused by each write.
+    writer: Mutex<Batch>,
+    checkpoints: Checkpoints,
+    receiver: CheckpointReceiver,
+    directory: StateDirectory,
+    deleter: Arc<FileDeleter>,
+    factory: DatabaseFactory,
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        let database = self.database();
+        database.blobs.close();
+        database.rocks.db().disable_manual_compaction();
+    }
+}
+
+/// Opening and closing.
+impl Store {
+    /// Opens the state in `path`, a node's `DIR/state`. If there is none, it is empty at index 0.
+    pub fn open(
+        path: &Path,
+        config: StoreConfig,
+        guard: SnapshotGuard,
+    ) -> Result<Self, StoreError> {
+        let format_file = check_state_format(path)?;
+        let directory = StateDirectory::new(path);
+        directory.create()?;
+        if format_file != FormatFileStatus::Intact {
+            write_format_file(path)?;
+        }
+        let cache = block_cache(&config);
+        let mut generations = directory.generations()?;
+        let live =
+            generations.pop().map_or_else(|| create_empty(&directory, &config, &cache), Ok)?;
+
+        let free_space = Arc::new(FreeSpace::default());
+        let deleter = Arc::new(FileDeleter::start(&directory, free_space.clone())?);
+        let context = Arc::new(BlobContext {
+            config,
+            directory: directory.clone(),
+            free_space,
+            deleter: Arc::downgrade(&deleter),
+            log: OnceLock::new(),
+        });
+        let factory = DatabaseFactory { context, cache, guard };
+        let view = open_view(&factory, &live)?;
+        generations.iter().try_for_each(|replaced| directory.throw_away(&replaced.path))?;
+        deleter.link_tables(&live.path);
+
+        Ok(Self {
+            blob_flusher: DatabaseJob::start("state-blobs", |database| database.blobs.flush_due())
+                .at(path)?,
+            collector: DatabaseJob::start("state-collector", Database::collect_garbage).at(path)?,
+            compactor: DatabaseJob::start("state-compactor", Database::compact_deleted_rows)
+                .at(path)?,
+            stats: Mutex::new(StoreStats { snapshot: view.applied(), ..StoreStats::default() }),
+            view: RwLock::new(view),
+            writer: Mutex::default(),
+            checkpoints: Checkpoints::new(directory.clone(), deleter.clone()),
+            receiver: CheckpointReceiver::new(directory.clone(), deleter.clone()),
+            directory,
+            deleter,
+            factory,
+        })
+    }
+
+    /// Like [`Self::open`], but replaces a corrupt state by an empty one, and says what was wrong.
+    ///
+    /// The corrupt files stay in `damaged/` until the log or a peer starts to rebuild the state. If
+    /// neither can, those files are all that an operator has left.
+    pub fn open_or_discard(
+        path: &Path,
+        config: StoreConfig,
+        guard: SnapshotGuard,
+    ) -> Result<(Self, Option<StoreError>), StoreError> {
+        let damage = match Self::open(path, config.clone(), guard.clone()) {
+            Err(error) if error.is_damage() => error,
+            opened => return Ok((opened?, None)),
+        };
+        let directory = StateDirectory::new(path);
+        directory.create()?;
+        let damaged = directory.generations()?.pop();
+        create_empty(&directory, &config, &block_cache(&config))?;
+        // If `damaged/` exists already, no rebuild has made progress since it was filled. So it holds
+        // more than this database, which the open below throws away.
+        if let Some(damaged) = damaged.filter(|_| !directory.damaged().exists()) {
+            durable::rename(&**directory.disk(), &damaged.path, &directory.damaged())?;
+        }
+        Ok((Self::open(path, config, guard)?, Some(damage)))
+    }
+
+    /// The directory in which the state in `path` leaves files for the log to recycle as segments.
+    pub fn spent_dir(path: &Path) -> PathBuf {
+        StateDirectory::new(path).spent()
+    }
+
+    /// Lets the state link sealed segments of `log` as blob files, instead of copying their values.
+    pub fn share_segments_of(&self, log: Reader) {
+        self.factory.context.log.get_or_init(|| log);
+    }
+
+    /// Closes the state, and moves its last snapshot into a new directory under its own. Returns that
+    /// directory. The next open finds an empty state. A crash leaves the state in one of the two places.
+    pub fn set_aside(self) -> Result<Option<PathBuf>, StoreError> {
+        let directory = self.directory.clone();
+        drop(self);
+        // Another release may open that directory years later, so it records its own format.
+        directory.set_aside(write_format_file)
+    }
+}
+
+/// Reading, applying and snapshots.
+impl Store {
+    /// The state as of the last [`Self::apply`]. This only clones a reference.
+    pub fn view(&self) -> StoreView {
+        self.view.read().clone()
+    }
+
+    /// The last entry applied and the running hash.
+    pub fn progress(&self) -> Progress {
+        self.view.read().progress()
+    }
+
+    /// The latest membership entry applied.
+    pub fn membership(&self) -> Result<Option<Membership>, StoreError> {
+        self.view().membership()
+    }
+
+    /// The last entry that would survive a crash, as of the last [`Self::poll`].
+    pub fn snapshot_position(&self) -> Position {
+        self.stats().snapshot
+    }
+
+    /// The measurements of the last [`Self::poll`]. This never waits for the disk.
+    pub fn stats(&self) -> StoreStats {
+        *self.stats.lock()
+    }
+
+    /// Applies the entries that follow the last one applied, all or none. It reads nothing.
+    /// Returns the progress at each [milestone](Progress::is_milestone) among them.
+    pub fn apply(&self, entries: &[Entry]) -> Result<Vec<Progress>, StoreError> {
+        let mut batch = self.writer.lock();
+        self.write(&mut batch, self.progress(), entries)
+    }
+
+    /// Jumps ahead to a membership entry at `position`, as if no entries lay between, and takes a
+    /// snapshot. A cluster that is restored from a backup starts so, and never reuses a revision.
+    pub fn skip_to(&self, position: Position, membership: Bytes) -> Result<(), StoreError> {
+        let Position { term, index } = position;
+        let mut before = self.progress();
+        assert!(index > before.position.index, "the state never goes backwards");
+        before.position.index = index - 1;
+        let entry = Entry { index, term, kind: kind::MEMBERSHIP, payload: membership };
+        self.write(&mut self.writer.lock(), before, &[entry])?;
+        self.snapshot_and_wait().map(drop)
+    }
+
+    /// Starts a snapshot of everything applied. [`Self::poll`] shows when it is durable.
+    pub fn start_snapshot(&self) -> Result<(), StoreError> {
+        self.database().rocks.start_flush()
+    }
+
+    /// Takes a snapshot of everything applied, and returns its position once it is durable.
+    pub fn snapshot_and_wait(&self) -> Result<Position, StoreError> {
+        self.database().rocks.flush_and_wait()?;
+        Ok(self.poll()?.snapshot)
+    }
+
+    /// Refreshes the measurements and starts any garbage collection that is due. If any thread has
+    /// met a failure, returns the first one instead.
+    pub fn poll(&self) -> Result<StoreStats, StoreError> {
+        let _not_replaced_meanwhile = self.writer.lock();
+        let database = self.database();
+        database.rocks.check()?;
+        let before = self.stats();
+        let mut snapshot = before.snapshot;
+        if let Some(progress) = database.rocks.take_new_snapshot()? {
+            snapshot = progress.position;
+            database.blobs.horizon().note_snapshot(snapshot.index);
+            if snapshot.index.0 > 0 {
+                self.deleter.delete(&self.directory.damaged())?;
+            }
+        }
+        if database.blobs.horizon().has_moved() {
+            self.collector.request(&database);
+        }
+        let stats = before.refreshed(&database, snapshot, self.factory.cache.get_usage() as u64);
+        if stats.have_files_changed_since(&before) {
+            self.deleter.link_tables(database.path());
+        }
+        *self.stats.lock() = stats;
+        Ok(stats)
+    }
+
+    fn write(
+        &self,
+        batch: &mut Batch,
+        mut progress: Progress,
+        entries: &[Entry],
+    ) -> Result<Vec<Progress>, StoreError> {
+        let database = self.database();
+        database.rocks.check()?;
+        batch.clear();
+        let mut blobs = BlobBuffer::default();
+        let mut milestones = Vec::new();
+        for entry in entries {
+            for effect in Effects::of(entry) {
+                let effect = effect?;
+                batch.effect(entry.index, &effect);
+                blobs.add_effect(entry, effect);
+            }
+            blobs.add_entry(entry);
+            if entry.kind == kind::MEMBERSHIP {
+                batch.membership(entry.index, &entry.payload);
+            }
+            progress.advance(entry);
+            if progress.is_milestone() {
+                milestones.push(progress);
+            }
+        }
+        batch.progress(progress);
+
+        // The blobs go first, because RocksDB may start a snapshot as soon as it has the rows.
+        let is_flush_due = database.blobs.add(blobs).map_err(|error| database.rocks.fail(error))?;
+        if is_flush_due {
+            self.blob_flusher.request(&database);
+        }
+        database.rocks.write(batch, progress.position.index)?;
+        self.publish(StoreView::new(database, progress));
+        Ok(milestones)
+    }
+
+    fn publish(&self, view: StoreView) {
+        // Dropping a view takes RocksDB's mutex. That must happen outside the lock that readers need.
+        let previous = std::mem::replace(&mut *self.view.write(), view);
+        drop(previous);
+    }
+
+    fn database(&self) -> Arc<Database> {
+        self.view.read().database().clone()
+    }
+}
+
+/// Sending checkpoints.
+impl Store {
+    /// Takes a snapshot and links its files. This blocks for as long as the snapshot takes.
+    pub fn checkpoint(&self) -> Result<Checkpoint, StoreError> {
+        self.checkpoints.create(&self.database(), &self.factory)
+    }
+
+    /// A checkpoint made earlier, if it is still there and the state has not been replaced since.
+    pub fn find_checkpoint(&self, id: u64) -> Option<Checkpoint> {
+        self.checkpoints.find(id, &self.database())
+    }
+
+    /// Deletes a checkpoint's links to its files.
+    pub fn release_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), StoreError> {
+        self.checkpoints.release(checkpoint)
+    }
+
+    /// Releases the checkpoints that nobody has touched for `idle_max`, and the least recently
+    /// touched beyond `count_max`, but none that is in use. Returns how many are left.
+    pub fn expire_checkpoints(
+        &self,
+        idle_max: Duration,
+        count_max: usize,
+    ) -> Result<usize, StoreError> {
+        self.checkpoints.expire(idle_max, count_max)
+    }
+}
+
+/// Receiving checkpoints, and replacing the state.
+impl Store {
+    /// The checkpoint of a transfer that did not finish.
+    pub fn unfinished_transfer(&self) -> Option<Listing> {
+        self.receiver.unfinished_transfer()
+    }
+
+    /// Deletes what an unfinished transfer has left. It fails if a transfer is running.
+    pub fn abandon_transfer(&self) -> Result<(), StoreError> {
+        self.receiver.abandon_transfer()
+    }
+
+    /// Starts to receive the checkpoint of `listing`, keeping those of its files that are here already.
+    pub fn receive(&self, listing: Listing) -> Result<Incoming, StoreError> {
+        self.receiver.receive(listing)
+    }
+
+    /// Checks that the received files are a database, and the one that was announced. If they are
+    /// not, they are deleted, so that the next transfer starts afresh.
+    pub fn stage(&self, incoming: Incoming) -> Result<StagedCheckpoint, StoreError> {
+        self.receiver.stage(incoming, &self.factory)
+    }
+
+    /// Makes `staged` the state, unless that would go backwards. Returns whether it did.
+    pub fn install(&self, staged: StagedCheckpoint) -> Result<bool, StoreError> {
+        let _writer = self.writer.lock();
+        let is_accepted = self.may_be_replaced_by(&staged);
+        if is_accepted {
+            self.replace(self.directory.commit(&staged.files))?;
+        }
+        self.deleter.delete(&self.directory.incoming())?;
+        drop(staged);
+        Ok(is_accepted)
+    }
+
+    /// Replaces the state by an empty one at index 0. A crash leaves the old state or the empty one.
+    pub fn discard(&self) -> Result<(), StoreError> {
+        let _writer = self.writer.lock();
+        self.replace(create_empty(
+            &self.directory,
+            &self.factory.context.config,
+            &self.factory.cache,
+        ))
+    }
+
+    /// A checkpoint never takes the state backwards. One at the same index replaces only a database
+    /// that has failed.
+    ///
+    /// The log may have overtaken a slow transfer. Installing its checkpoint would then undo writes
+    /// that this node has already shown to clients.
+    fn may_be_replaced_by(&self, staged: &StagedCheckpoint) -> bool {
+        let offered = staged.progress().position.index;
+        let applied = self.progress().position.index;
+        offered > applied || (offered == applied && self.database().rocks.check().is_err())
+    }
+
+    /// Switches to a newly committed generation. If this fails, a restart may find either database,
+    /// so the old one is marked as failed and is not written again.
+    fn replace(&self, committed: Result<Generation, StoreError>) -> Result<(), StoreError> {
+        let old = self.database();
+        let opened = committed.and_then(|live| open_view(&self.factory, &live));
+        let view = opened.inspect_err(|error| drop(old.rocks.fail(error.clone())))?;
+        *self.stats.lock() = StoreStats { snapshot: view.applied(), ..StoreStats::default() };
+        self.deleter.link_tables(view.database().path());
+        self.publish(view);
+        old.blobs.close();
+        old.rocks.db().cancel_all_background_work(false);
+        self.deleter.retire(old.path().to_owned(), old);
+        Ok(())
+    }
+}
+
+/// Scrubbing, and free disk space.
+impl Store {
+    /// Checks the MANIFEST, and begins a pass over the other files.
+    pub fn scrub(&self) -> Result<Scrub, StoreError> {
+        Scrub::of_all_files(&self.database())
+    }
+
+    /// Verifies the state's own link to a `file` that a checkpoint could not read, if it still has
+    /// one. If the file is corrupt, [`Self::poll`] reports that.
+    pub fn check_file(&self, file: &FileInfo) {
+        let mut scrub = Scrub::of_files(&self.database(), vec![file.clone()]);
+        while let Ok(Some(_)) = scrub.step() {}
+    }
+
+    /// Tells the store how much of the disk is free, and whether that is so little that the store
+    /// must free all that it can. This never waits for the disk.
+    pub fn set_free_space(&self, free_bytes: u64, is_short: bool) {
+        self.factory.context.free_space.set(free_bytes, is_short);
+    }
+
+    /// Whether the last call of [`Self::set_free_space`] said that space is short.
+    pub fn is_short_of_space(&self) -> bool {
+        self.factory.context.free_space.is_short()
+    }
+
+    /// Whether this many bytes could be written, by the last call of [`Self::set_free_space`].
+    pub fn has_space_for(&self, bytes: u64) -> bool {
+        self.factory.context.free_space.fits(bytes)
+    }
+
+    /// Pauses compactions while they would not fit. If space is short, also deletes idle checkpoints
+    /// and starts to free the space of deleted keys. Call it about once a second.
+    pub fn manage_space(&self) -> Result<(), StoreError> {
+        let database = self.database();
+        database.rocks.pause_compactions(!self.has_space_for(self.stats().compaction_space_bytes));
+        if !self.is_short_of_space() {
+            return Ok(());
+        }
+        self.collector.request(&database);
+        self.compactor.request(&database);
+        self.deleter.link_tables(database.path());
+        self.expire_checkpoints(CHECKPOINT_IDLE_MAX, usize::MAX).map(drop)
+    }
+}
+
+/// Opens a database, and takes the first view of it.
+fn open_view(factory: &DatabaseFactory, generation: &Generation) -> Result<StoreView, StoreError> {
+    let database = factory.open(generation)?;
+    let progress = database.rocks.snapshot_progress()?;
+    let view = StoreView::new(Arc::new(database), progress);
+    // A corrupt membership is found now, while the caller can still discard the state.
+    view.membership()?;
+    Ok(view)
+}
