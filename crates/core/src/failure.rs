@@ -1,11 +1,11 @@
 //! The errors that clients see.
 //!
-//! Each says whether a write certainly did not happen or may have, twice over: a write that may
-//! have happened has the code `UNKNOWN` and the words "outcome unknown", and nothing else has.
+//! Each says whether a write certainly did not happen or may have happened. A write that may have
+//! happened gets the gRPC code `UNKNOWN` and the words "outcome unknown", and no other error does.
 //!
-//! The two codes that seem to fit better are both resent by stock clients. gRPC's retry policies
-//! resend on `UNAVAILABLE`. etcd's Go client takes `DEADLINE_EXCEEDED` or
-//! `CANCELLED` from a server for a timeout of one attempt, and resends even a write.
+//! Two other codes seem to fit better, but stock clients resend on both, which could apply a write
+//! twice. gRPC's retry policies resend on `UNAVAILABLE`. etcd's Go client takes `DEADLINE_EXCEEDED`
+//! or `CANCELLED` from a server for the timeout of one attempt, and resends even a write.
 
 use tidemark_etcd::Code;
 use tidemark_kv::Refusal;
@@ -13,10 +13,10 @@ use tidemark_kv::Refusal;
 /// Why a request did not succeed. Its `Display` text is the gRPC message.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
-    /// The ledger turned the request down.
+    /// The key-value store refused the request.
     #[error(transparent)]
     Refused(#[from] Refusal),
-    /// Turned away at the door, because a queue is full.
+    /// The request was not admitted, because a queue is full.
     #[error("tidemark: too many requests; not applied. Try again after a pause")]
     Overloaded,
     /// The reply would have this many bytes, which is more than was reserved for it. The client's

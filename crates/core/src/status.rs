@@ -1,4 +1,4 @@
-//! What a node knows of itself and its cluster at one moment, majority or not.
+//! What a node knows of itself and its cluster at one moment. It needs no majority to say so.
 //!
 //! The same value feeds `/status`, `/readyz`, the gauges of `/metrics`, etcd's `Status` and
 //! `MemberList`, and `tidemark status`. Scripts read its JSON, so fields are added, never renamed.
@@ -7,9 +7,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidemark_log::Mode;
-use tidemark_replica::{Member, Role as Seat};
+use tidemark_replica::{Member, Replica, Role as MemberRole};
 
-/// One node's view.
+/// One node's view of itself and its cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 #[expect(clippy::struct_excessive_bools, reason = "independent facts, which scripts read by name")]
@@ -18,21 +18,21 @@ pub struct Status {
     pub name: String,
     /// Its member id; 0 until it has one.
     pub member_id: u64,
-    /// Its cluster's id; 0 until it has founded or found one.
+    /// Its cluster's id; 0 until it has created or joined one.
     pub cluster_id: u64,
-    /// The cluster's tier.
+    /// The cluster's durability mode.
     pub tier: Mode,
     /// What it does in the cluster.
     pub role: Role,
     /// The member that it takes for the leader.
     pub leader: Option<u64>,
-    /// The highest term that it has flushed.
+    /// The highest term that it has made durable.
     pub term: u64,
     /// The oldest entry still in its log.
     pub first_index: u64,
-    /// The last entry in the page cache.
+    /// The last entry that its log has written, whether or not it has been synced.
     pub written_index: u64,
-    /// The last entry flushed on this node.
+    /// The last entry that is durable on this node.
     pub durable_index: u64,
     /// The last entry that it knows to be committed.
     pub committed_index: u64,
@@ -40,13 +40,13 @@ pub struct Status {
     pub applied_index: u64,
     /// The last committed entry that it knows to be durable on a majority.
     pub tidemark_index: u64,
-    /// The last entry in its flushed state: its snapshot.
+    /// The last entry in the latest snapshot of its state.
     pub state_flushed_index: u64,
     /// How long that snapshot took.
     pub state_flush_ms: u64,
     /// The size of its state on disk.
     pub state_bytes: u64,
-    /// The members of the latest configuration that it knows to be committed.
+    /// The members of the latest membership that it knows to be committed.
     pub members: Vec<MemberStatus>,
     /// Its log may have lost acknowledged entries, and it has not caught up since.
     pub doubt: bool,
@@ -77,6 +77,46 @@ pub struct Status {
 }
 
 impl Status {
+    /// Fills in what the replica knows. The fields that come from the command line or describe the
+    /// disk keep their defaults, for the host to set.
+    pub fn of(replica: &Replica) -> Self {
+        let (identity, progress) = (replica.identity(), replica.progress());
+        let membership = &identity.membership;
+        let me = membership.member(identity.disk);
+        let waiting = replica.waiting().map(|waiting| waiting.to_string());
+        let dispute = replica.dispute().map(|dispute| dispute.to_string());
+        let describe = |member| MemberStatus {
+            nospace_alarm: replica.space_of(member).is_some_and(|it| !it.has_room_for_puts()),
+            ..MemberStatus::of(member, replica.lag(member))
+        };
+        Self {
+            member_id: me.map_or(identity.disk, Member::public_id).0,
+            cluster_id: membership.cluster.map_or(0, |cluster| cluster.cluster_id),
+            role: Role::of(replica, me),
+            leader: replica.leader().map(|leader| leader.public_id().0),
+            term: progress.durable_term.0,
+            first_index: progress.trimmed.0 + 1,
+            written_index: progress.written.0,
+            durable_index: progress.durable.0,
+            committed_index: progress.committed.0,
+            applied_index: progress.applied.0,
+            tidemark_index: progress.tidemark.0,
+            state_flushed_index: progress.snapshot.0,
+            members: membership.members.iter().map(describe).collect(),
+            doubt: identity.doubt.ack_mark().is_some(),
+            possible_loss: (identity.loss)
+                .map(|loss| PossibleLoss { first_index: loss.from.0, last_index: loss.through.0 }),
+            recovery_disputed: dispute.is_some(),
+            // A dispute that keeps the node from serving is already reported in `waiting`.
+            warnings: dispute.filter(|it| Some(it) != waiting.as_ref()).into_iter().collect(),
+            puts_refused: replica.refuses_puts(),
+            state_stalled: replica.stall().is_some(),
+            ready: waiting.is_none(),
+            waiting,
+            ..Self::default()
+        }
+    }
+
     /// One line of JSON.
     pub fn to_json(&self) -> String {
         serde_json::to_string(self).expect("every field has a JSON form") + "\n"
@@ -98,6 +138,18 @@ pub enum Role {
     Candidate,
     /// Orders the writes.
     Leader,
+}
+
+impl Role {
+    fn of(replica: &Replica, me: Option<&Member>) -> Self {
+        match me {
+            _ if replica.is_leader() => Self::Leader,
+            _ if replica.is_candidate() => Self::Candidate,
+            Some(me) if replica.may_answer() && me.role == MemberRole::Voter => Self::Follower,
+            Some(_) if replica.may_answer() => Self::Learner,
+            _ => Self::Joining,
+        }
+    }
 }
 
 impl fmt::Display for Role {
@@ -140,7 +192,7 @@ impl MemberStatus {
             name: member.name.to_string(),
             peer_address: member.peer_address.clone(),
             client_address: member.client_address.clone(),
-            learner: member.role != Seat::Voter,
+            learner: member.role != MemberRole::Voter,
             lag_entries,
             nospace_alarm: false,
         }

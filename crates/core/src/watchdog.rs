@@ -1,7 +1,7 @@
 //! Notices work on the state that has stopped making progress.
 //!
 //! Each thread that touches the state's files marks the start and the end of every operation on a
-//! [`Lane`] of its own. The consensus thread looks at the lanes once a tick, and so learns of a hung
+//! [`Lane`] of its own. The core's thread looks at the lanes once a tick, and so learns of a hung
 //! disk without touching it. Time is counted in ticks, so a pause of the whole process is no stall.
 
 use std::sync::Arc;

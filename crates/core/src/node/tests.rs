@@ -6,6 +6,7 @@ use tidemark_kv::{Cancellation, Cost, Response};
 use tidemark_log::{Step, SteppedLog};
 
 use super::*;
+use crate::status::{Role, Status};
 use crate::testing::{LIMITS, MemoryStorage, read, replica_config, write};
 use crate::{Allowance, Answer, CALL_TICKS_MAX, Failure, Operation, Reply};
 
@@ -106,6 +107,17 @@ fn a_write_that_never_becomes_durable_ends_with_an_unknown_outcome() {
         host.run(Input::Tick);
     }
     assert!(matches!(host.answers[..], [Err(Failure::OutcomeUnknown(_))]), "{:?}", host.answers);
+}
+
+#[test]
+fn the_status_tells_a_written_entry_from_a_durable_one() {
+    let mut host = Host::leader();
+    host.is_disk_hung = true;
+    host.call(write(1).operation);
+    let status = Status::of(host.core.replica());
+    assert_eq!((status.role, status.cluster_id, status.ready), (Role::Leader, 7, true));
+    assert_eq!(status.written_index, status.durable_index + 1);
+    assert_eq!(status.committed_index, status.durable_index);
 }
 
 #[test]

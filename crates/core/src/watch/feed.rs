@@ -1,5 +1,5 @@
-//! The log as events. Recent reads are kept, so that a thousand watchers at the end of the log cost
-//! one read and not a thousand.
+//! Turns log entries into watch events. Recent reads are cached, so that a thousand watchers at the
+//! end of the log cost one read and not a thousand.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,6 +17,7 @@ use crate::failure::Failure;
 pub const BATCH_BYTES: usize = 256 << 10;
 /// Void entries have no bytes, so a read is bounded in entries too.
 const READ_ENTRIES_MAX: u64 = 4096;
+/// The number of reads that are cached.
 const KEPT_READS_MAX: usize = 256;
 
 /// The events of the entries from `first` to `last`, in order.
@@ -30,11 +31,11 @@ pub struct Changes {
 
 /// What a read of the feed found.
 pub enum Read {
-    /// They include the entry asked for, and may begin before it.
+    /// These changes include the entry that was asked for, and may begin before it.
     Changes(Arc<Changes>),
     /// The entry asked for is no longer in the log.
-    Trimmed {
-        /// The first entry that is.
+    Compacted {
+        /// The first entry that is still in the log.
         first: u64,
     },
 }
@@ -51,7 +52,7 @@ impl Feed {
         Self { kept: Mutex::default(), kept_bytes_max }
     }
 
-    /// Reads on from `from`, blocking. What is read far behind `limit` is background work: it
+    /// Reads from the index `from` on, and may block. What is read far behind `limit` is background work: it
     /// bypasses the page cache, and its size is added to `old_bytes` for the caller to throttle.
     pub fn read(
         &self,
@@ -72,7 +73,7 @@ impl Feed {
         let entries = match log.entries(Index(from), Index(through), BATCH_BYTES) {
             Ok(entries) => entries,
             Err(Error::PrefixTruncated { base, .. }) => {
-                return Ok(Read::Trimmed { first: base.index.0 + 1 });
+                return Ok(Read::Compacted { first: base.index.0 + 1 });
             }
             Err(why) => return Err(unreadable(why)),
         };

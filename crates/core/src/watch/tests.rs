@@ -67,8 +67,8 @@ fn no_event_is_skipped_or_repeated_and_no_report_of_progress_lies() {
             match rng.u32(..if step < 150 { 8 } else { 1 }) {
                 1 | 2 => applied += rng.u64(..20),
                 3 => first = (first + rng.u64(..10)).min(applied),
-                4 => watchers.owe_progress(applied),
-                5 => watchers.owe_periodic_progress(applied),
+                4 => watchers.schedule_progress(applied),
+                5 => watchers.schedule_periodic_progress(applied),
                 6 => {
                     let (key, from) = (vec![b'0' + rng.u8(..3)].into(), rng.u64(1..applied + 9));
                     seen.push(Seen { key, through: from - 1, compacted: false });
@@ -89,7 +89,7 @@ fn no_event_is_skipped_or_repeated_and_no_report_of_progress_lies() {
                         let events = (begin..=last).filter_map(event).collect();
                         let changes = Arc::new(Changes { first: begin, last, events, bytes: 0 });
                         Ok(if from < first {
-                            Read::Trimmed { first }
+                            Read::Compacted { first }
                         } else {
                             Read::Changes(changes)
                         })
@@ -122,8 +122,8 @@ fn no_progress_is_reported_below_the_revision_that_a_majority_confirmed() {
     let create = pb::WatchCreateRequest { progress_notify: true, ..Default::default() };
     let mut watchers = Watchers::default();
     watchers.create(&create, header, |_| Ok(()));
-    watchers.owe_progress(12);
-    watchers.owe_periodic_progress(12);
+    watchers.schedule_progress(12);
+    watchers.schedule_periodic_progress(12);
 
     let mut reports_at = |limit: u64| {
         let nothing = |first| Changes { first, last: limit, events: Vec::new(), bytes: 0 };

@@ -1,4 +1,7 @@
-//! The watchers of one stream. No I/O and no clock.
+//! Tracks how far each watcher of one client stream has come, and builds its responses.
+//!
+//! A *turn* is one call of [`Watchers::advance`]. It does a bounded amount of work, so that the
+//! streams which share a thread take turns.
 //!
 //! Invariant: a watcher has been sent every matching event below its `next`, in order, and none
 //! from there on. The events of one revision are never split between responses.
@@ -26,6 +29,7 @@ struct Watcher<Charge> {
     range_end: Bytes,
     no_put: bool,
     no_delete: bool,
+    /// The first revision that it has not been sent.
     next: u64,
     /// The revision before its first. No report of progress may name a lower one, or a client
     /// that resumes from the report would get events that it did not ask for.
@@ -34,13 +38,17 @@ struct Watcher<Charge> {
     _charge: Charge,
 }
 
+/// Where a watcher stands with the periodic reports of progress.
 #[derive(Clone, Copy, PartialEq)]
 enum Progress {
+    /// It has not asked for them.
     Unwanted,
-    /// It has had news in this interval.
+    /// It has been sent events in this interval.
     Busy,
+    /// It has been sent nothing in this interval.
     Quiet,
-    Owed,
+    /// It was quiet for a whole interval, and a report is due.
+    Due,
 }
 
 impl<Charge> Watcher<Charge> {
@@ -69,14 +77,21 @@ pub struct Watchers<Charge> {
     next_id: i64,
     /// Where the next turn begins, so that one far behind does not starve the others.
     turn_id: i64,
-    progress_owed: bool,
+    /// Whether the client waits for a report of progress on the whole stream.
+    is_progress_due: bool,
     /// The latest revision that a majority has confirmed for a report of progress.
     confirmed: u64,
 }
 
 impl<Charge> Default for Watchers<Charge> {
     fn default() -> Self {
-        Self { by_id: BTreeMap::new(), next_id: 0, turn_id: 0, progress_owed: false, confirmed: 0 }
+        Self {
+            by_id: BTreeMap::new(),
+            next_id: 0,
+            turn_id: 0,
+            is_progress_due: false,
+            confirmed: 0,
+        }
     }
 }
 
@@ -153,9 +168,9 @@ impl<Charge> Watchers<Charge> {
 
     /// The client asked how far the stream has come, and a linearizable read has since returned
     /// `confirmed`. The client is told once every watcher is level with that.
-    pub fn owe_progress(&mut self, confirmed: u64) {
+    pub fn schedule_progress(&mut self, confirmed: u64) {
         self.confirmed = self.confirmed.max(confirmed);
-        self.progress_owed = true;
+        self.is_progress_due = true;
     }
 
     /// Whether any watcher has asked for reports of progress at intervals.
@@ -164,14 +179,14 @@ impl<Charge> Watchers<Charge> {
     }
 
     /// An interval has passed, and a linearizable read has since returned `confirmed`. Watchers
-    /// that asked, and had no news in the interval, are owed a report.
-    pub fn owe_periodic_progress(&mut self, confirmed: u64) {
+    /// that asked, and were sent no events in the interval, will get a report.
+    pub fn schedule_periodic_progress(&mut self, confirmed: u64) {
         self.confirmed = self.confirmed.max(confirmed);
         for watcher in self.by_id.values_mut() {
             watcher.progress = match watcher.progress {
                 Progress::Unwanted => Progress::Unwanted,
                 Progress::Busy => Progress::Quiet,
-                Progress::Quiet | Progress::Owed => Progress::Owed,
+                Progress::Quiet | Progress::Due => Progress::Due,
             };
         }
     }
@@ -185,14 +200,14 @@ impl<Charge> Watchers<Charge> {
         limit >= self.confirmed
     }
 
-    /// The limit at which there is something to do.
+    /// The lowest watch limit at which a turn would have something to do.
     pub fn wanted_index(&self) -> u64 {
         let each = self.by_id.values().map(|watcher| match watcher.progress {
-            Progress::Owed => watcher.next.min(self.confirmed.max(watcher.next - 1)),
+            Progress::Due => watcher.next.min(self.confirmed.max(watcher.next - 1)),
             _ => watcher.next,
         });
         let floors = self.by_id.values().map(|watcher| watcher.floor);
-        let all = self.progress_owed.then(|| floors.fold(self.confirmed, u64::max));
+        let all = self.is_progress_due.then(|| floors.fold(self.confirmed, u64::max));
         each.chain(all).min().unwrap_or(u64::MAX)
     }
 
@@ -228,7 +243,7 @@ impl<Charge> Watchers<Charge> {
                         (!events.is_empty())
                             .then(|| WatchResponse { events, ..at(id, changes.last) })
                     }
-                    Read::Trimmed { first } => {
+                    Read::Compacted { first } => {
                         self.by_id.remove(&id);
                         let compact_revision = first.cast_signed();
                         Some(WatchResponse { canceled: true, compact_revision, ..at(id, limit) })
@@ -243,18 +258,18 @@ impl<Charge> Watchers<Charge> {
             // Under a steady load a watcher is level only here, just after its read.
             if let Some(watcher) = self.by_id.get_mut(&id)
                 && may_report
-                && watcher.progress == Progress::Owed
+                && watcher.progress == Progress::Due
                 && watcher.next == limit + 1
             {
                 watcher.progress = Progress::Quiet;
                 frames.extend_from_slice(&grpc::encode(&at(id, limit)));
             }
         }
-        if self.progress_owed
+        if self.is_progress_due
             && may_report
             && self.by_id.values().all(|it| it.floor <= limit && limit < it.next)
         {
-            self.progress_owed = false;
+            self.is_progress_due = false;
             frames.extend_from_slice(&grpc::encode(&at(NO_ID, limit)));
         }
         Ok(())

@@ -1,10 +1,10 @@
-//! Builds the node's [`Status`] from the replica's view and publishes it. It also logs changes of
-//! leader, and what the node is waiting for.
+//! Adds what the server knows of its disk to the core's [`Status`], and publishes it. It also logs
+//! changes of leader, and what the node is waiting for.
 
 use std::sync::Arc;
 
-use tidemark_core::status::{MemberStatus, PossibleLoss, Role, Status, TransferStatus};
-use tidemark_replica::{DiskId, ELECTION_TICKS, Member, Replica, Role as MemberRole};
+use tidemark_core::status::{Status, TransferStatus};
+use tidemark_replica::{DiskId, ELECTION_TICKS, Replica};
 use tidemark_store::Store;
 
 use crate::config::{Config, Durability};
@@ -97,66 +97,34 @@ impl StatusReporter {
 
     /// Publishes the status, and returns what the node is waiting for, if anything.
     pub fn publish(&self, replica: &Replica) -> Option<String> {
-        let (identity, progress) = (replica.identity(), replica.progress());
-        let (membership, state) = (&identity.membership, self.sources.store.stats());
-        let me = membership.member(identity.disk);
-        let role = match me {
-            _ if replica.is_leader() => Role::Leader,
-            _ if replica.is_candidate() => Role::Candidate,
-            Some(me) if replica.may_answer() && me.role == MemberRole::Voter => Role::Follower,
-            Some(_) if replica.may_answer() => Role::Learner,
-            _ => Role::Joining,
-        };
-        let disk = self.sources.space.latest();
-        let waiting = replica.waiting().map(|waiting| waiting.to_string());
-        let set_aside = self.sources.set_aside.latest();
-        let dispute = replica.dispute().map(|dispute| dispute.to_string());
-        let warnings = dispute.clone().filter(|_| dispute != waiting).into_iter();
-        self.status.publish(Status {
-            name: self.name.clone(),
-            member_id: me.map_or(identity.disk, Member::public_id).0,
-            cluster_id: membership.cluster.map_or(0, |cluster| cluster.cluster_id),
-            tier: self.mode.into(),
-            role,
-            leader: replica.leader().map(|leader| leader.public_id().0),
-            term: progress.durable_term.0,
-            first_index: progress.trimmed.0 + 1,
-            written_index: progress.written.0,
-            durable_index: progress.durable.0,
-            committed_index: progress.committed.0,
-            applied_index: progress.applied.0,
-            tidemark_index: progress.tidemark.0,
-            state_flushed_index: progress.snapshot.0,
-            state_flush_ms: state.snapshot_time.as_millis() as u64,
-            state_bytes: state.disk_bytes,
-            members: membership
-                .members
-                .iter()
-                .map(|it| MemberStatus {
-                    nospace_alarm: replica.space_of(it).is_some_and(|it| !it.has_room_for_puts()),
-                    ..MemberStatus::of(it, replica.lag(it))
-                })
-                .collect(),
-            doubt: identity.doubt.ack_mark().is_some(),
-            transfer: self.sources.transfer.progress().fetching.map(|fetching| TransferStatus {
-                from: (membership.member(DiskId(fetching.donor)))
-                    .map_or(fetching.donor, |it| it.public_id().0),
+        let mut status = Status::of(replica);
+        status.name.clone_from(&self.name);
+        status.tier = self.mode.into();
+
+        let state = self.sources.store.stats();
+        status.state_flush_ms = state.snapshot_time.as_millis() as u64;
+        status.state_bytes = state.disk_bytes;
+        status.transfer = self.sources.transfer.progress().fetching.map(|fetching| {
+            let donor = replica.identity().membership.member(DiskId(fetching.donor));
+            TransferStatus {
+                from: donor.map_or(fetching.donor, |member| member.public_id().0),
                 bytes_done: fetching.done_bytes,
                 bytes_total: fetching.total_bytes,
-            }),
-            possible_loss: (identity.loss)
-                .map(|loss| PossibleLoss { first_index: loss.from.0, last_index: loss.through.0 }),
-            recovery_disputed: dispute.is_some(),
-            set_aside_bytes: set_aside.bytes(),
-            warnings: warnings.chain(set_aside.warning()).chain(disk.warning()).collect(),
-            disk_free_bytes: disk.free_bytes,
-            disk_reserve_bytes: disk.reserve_bytes,
-            nospace_alarm: !disk.space.has_room_for_puts(),
-            puts_refused: replica.refuses_puts(),
-            state_stalled: replica.stall().is_some(),
-            ready: waiting.is_none(),
-            waiting: waiting.clone(),
+            }
         });
+
+        let set_aside = self.sources.set_aside.latest();
+        status.set_aside_bytes = set_aside.bytes();
+        status.warnings.extend(set_aside.warning());
+
+        let disk = self.sources.space.latest();
+        status.disk_free_bytes = disk.free_bytes;
+        status.disk_reserve_bytes = disk.reserve_bytes;
+        status.nospace_alarm = !disk.space.has_room_for_puts();
+        status.warnings.extend(disk.warning());
+
+        let waiting = status.waiting.clone();
+        self.status.publish(status);
         waiting
     }
 }

@@ -104,10 +104,10 @@ impl Stream {
                 }
                 (due, revision) = self.confirmations.next() => {
                     if due.requested {
-                        self.watchers.owe_progress(revision);
+                        self.watchers.schedule_progress(revision);
                     }
                     if due.periodic {
-                        self.watchers.owe_periodic_progress(revision);
+                        self.watchers.schedule_periodic_progress(revision);
                     }
                 }
                 _ = ticks.tick() => {
