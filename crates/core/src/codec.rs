@@ -174,3 +174,64 @@ impl WireFailure {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::at;
+
+    fn encoded(message: &PeerMessage) -> Vec<u8> {
+        let mut bytes = BytesMut::new();
+        message.encode(&mut bytes);
+        bytes.to_vec()
+    }
+
+    /// An append from disk 1 to disk 2 in term 3, of one entry after index 4.
+    fn append() -> Vec<u8> {
+        let header = [0, 1, 1, 9, 2, 0, 0, 3, 4, 3, 4, 3, 0, 0, 0];
+        let entry = [3, 0, 0, 0, 0, 0, 0, 0, 1, 2, 0, 0, 0, b'h', b'i'];
+        [header, entry].concat()
+    }
+
+    /// Nodes of different releases talk to each other during an upgrade, so these must not change.
+    #[test]
+    fn messages_keep_their_bytes() {
+        let (id, to, allowance) = (5, DiskId(6), Allowance::default());
+        let operation = Operation::MoveLeader(DiskId(7));
+        for (message, bytes) in [
+            (PeerMessage::Forward { id, to, operation, allowance }, &[3, 5, 6, 7][..]),
+            (PeerMessage::Answer { id, answer: Err(Failure::Overloaded) }, &[6, 5, 1]),
+            (PeerMessage::NotLeader { id }, &[7, 5]),
+            (PeerMessage::ReadIndexRequest { id, to }, &[8, 5, 6]),
+            (PeerMessage::ReadIndexResponse { id, position: Some(at(2, 3)) }, &[9, 5, 1, 2, 3]),
+            (PeerMessage::Cancel { id }, &[10, 5]),
+            (PeerMessage::Part { id, bytes: "ab".into() }, &[11, 5, b'a', b'b']),
+            (PeerMessage::NextPart { id }, &[12, 5]),
+        ] {
+            assert_eq!(encoded(&message), bytes, "{message:?}");
+            assert_eq!(encoded(&PeerMessage::decode(bytes.to_vec().into()).unwrap()), bytes);
+        }
+    }
+
+    #[test]
+    fn an_append_keeps_its_bytes() {
+        let message = PeerMessage::decode(append().into()).unwrap();
+        assert!(matches!(&message, PeerMessage::Replica(it) if it.payload_bytes() == 2));
+        assert!(message.is_bulk());
+        assert_eq!(encoded(&message), append());
+    }
+
+    #[test]
+    fn an_append_that_ends_within_an_entry_is_refused() {
+        for length in 16..append().len() {
+            assert!(PeerMessage::decode(append()[..length].to_vec().into()).is_err());
+        }
+    }
+
+    #[test]
+    fn an_unreadable_request_fails_only_its_own_call() {
+        let mut bytes = encoded(&PeerMessage::Unreadable { id: 5 });
+        bytes.push(0xff);
+        assert!(matches!(PeerMessage::decode(bytes.into()), Ok(PeerMessage::Unreadable { id: 5 })));
+    }
+}
