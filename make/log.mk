@@ -33,7 +33,8 @@ log-bench-open: build
 	$(LOGBENCH) plot < out/log-open.txt > out/log-open.svg
 
 # Each adapter beside what its users would pick instead, under the same Raft library.
-ADAPTERS = raft-rs-tidemark,raft-rs-raft-engine,openraft-tidemark,openraft-rocksdb
+RAFT_RS = raft-rs-tidemark,raft-rs-tidemark-one-sync,raft-rs-raft-engine
+ADAPTERS = $(RAFT_RS),openraft-tidemark,openraft-tidemark-one-sync,openraft-rocksdb
 log-bench-adapters: build
 	$(LOGBENCH) latency --contenders $(ADAPTERS)
 	$(LOGBENCH) throughput --seconds 2 --contenders $(ADAPTERS)

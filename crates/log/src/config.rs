@@ -48,6 +48,15 @@ pub struct Config {
     /// one of its own. [`Notice::Durable`](crate::Notice::Durable) waits for the mark, so only a
     /// host that acts on [`Notice::Synced`](crate::Notice::Synced) gains by this. Default: zero.
     pub mark_delay: Duration,
+    /// Whether an entry counts as durable only once the ack mark on disk covers it. Default: true.
+    ///
+    /// With `true`, an append waits for two fsyncs, and the next open notices damage to any entry
+    /// that was reported durable. With `false`, it waits for one fsync, as in most write-ahead
+    /// logs, and the ack mark follows with the next fsync or about 5 ms later. A power loss alone
+    /// still loses nothing. But if the power fails before the ack mark has followed, and the entries
+    /// of that last fsync are damaged too, the next open takes them for a torn write and drops them
+    /// without reporting a loss.
+    pub wait_for_ack_mark: bool,
     /// Relaxed: how long an entry may stay unsynced. A sync begins at half of this, and of the
     /// next two, so that a healthy disk has finished before any is reached. Default: 100 ms.
     pub unsynced_time_max: Duration,
@@ -84,6 +93,7 @@ impl Config {
             batch_bytes_max: 4 << 20,
             queue_bytes_max: 1 << 30,
             mark_delay: Duration::ZERO,
+            wait_for_ack_mark: true,
             unsynced_time_max: Duration::from_millis(100),
             unsynced_entries_max: 4096,
             unsynced_bytes_max: 8 << 20,

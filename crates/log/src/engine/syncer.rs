@@ -81,7 +81,7 @@ impl Syncer {
                 self.sync_entries(engine, batch, newest)?;
                 self.report_marked(engine);
             }
-            if has_entries || self.unmarked.is_some() {
+            if engine.config.wait_for_ack_mark && (has_entries || self.unmarked.is_some()) {
                 self.unmarked = Some(batch.ticket);
                 self.is_urgent |= batch.is_urgent || engine.config.mark_delay.is_zero();
                 engine.notify(Notice::Synced { ticket: batch.ticket });

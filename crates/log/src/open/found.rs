@@ -133,12 +133,16 @@ impl Found {
             .filter(|_| rolled_back)
             .and_then(|copy| verdict::judge_rollback(&list.terms, copy.mark))
             .unwrap_or(verdict);
+        // The runtime copy covers every completed fsync, so it leaves nothing open.
+        let intent = survey.unmet_intent().filter(|_| trusted.is_none());
+        let verdict = match intent {
+            Some(intent) if !config.wait_for_ack_mark => verdict::extend_loss_to(verdict, intent),
+            _ => verdict,
+        };
         let exact_mark = match verdict {
             Verdict::PossiblyLost { exact_mark, .. } => exact_mark,
             Verdict::Clean | Verdict::Torn { .. } => Some(list.terms.last()),
         };
-        // The runtime copy covers every completed fsync, so it leaves nothing open.
-        let intent = survey.unmet_intent().filter(|_| trusted.is_none());
         let damaged = matches!(&verdict,
             Verdict::PossiblyLost { reason, .. } if *reason != verdict::Loss::CacheLost);
         let (meta, terms) = (record.meta.clone(), list.terms.clone());

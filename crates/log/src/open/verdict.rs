@@ -145,6 +145,18 @@ pub(super) fn judge_rollback(terms: &Terms, mark: Position) -> Option<Verdict> {
     })
 }
 
+/// A log that does not wait for its ack mark may have acknowledged entries up to its intent, so a
+/// reported loss must reach that far.
+///
+/// Suppose that the ack mark is 10, entry 11 was synced and acknowledged, and entry 9 is damaged. If
+/// the host were told 10, it would vote again as soon as it had fetched entry 10, while lacking 11.
+pub(super) fn extend_loss_to(mut verdict: Verdict, intent: Position) -> Verdict {
+    if let Verdict::PossiblyLost { exact_mark: Some(mark), .. } = &mut verdict {
+        *mark = higher(*mark, intent);
+    }
+    verdict
+}
+
 /// The further of two marks. A reset can pair a higher term with a lower index, so terms are no guide.
 pub(super) fn higher(a: Position, b: Position) -> Position {
     if a.index > b.index { a } else { b }

@@ -12,7 +12,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tidemark_log::{Config, Entry, Index, Log, Meta, Mode, Notice, Op, RealDisk, Ticket};
 
-use super::adapters::{open_raft, raft_rs};
+use super::adapters::{AckAfter, open_raft, raft_rs};
 use super::traffic::payload_bytes;
 use super::{bare, peers};
 
@@ -26,6 +26,8 @@ const LINGER: Duration = Duration::from_micros(100);
 pub enum Contender {
     /// Our log in strict mode. It is trimmed as it goes, so it soon runs on recycled segments.
     Tidemark,
+    /// As `tidemark`, but it does not wait for the ack mark, so an append waits for one fsync.
+    TidemarkOneSync,
     /// Our log without trimming, as at the start of a node's life. Every segment is pre-written.
     TidemarkFresh,
     /// Our log without trimming, and without pre-written segments.
@@ -45,11 +47,13 @@ pub enum Contender {
     BareMarkApart,
     RaftEngine,
     Okaywal,
-    /// A sole voter of raft-rs on our adapter. This and the next three are timed until an entry is
+    /// A sole voter of raft-rs on our adapter. This and all below are timed until an entry is
     /// applied.
     RaftRsTidemark,
+    RaftRsTidemarkOneSync,
     RaftRsRaftEngine,
     OpenraftTidemark,
+    OpenraftTidemarkOneSync,
     OpenraftRocksdb,
 }
 
@@ -107,10 +111,12 @@ pub fn config(dir: &Path) -> Config {
 
 impl Contender {
     pub fn recycles(self) -> bool {
-        let ours = matches!(self, Self::Tidemark | Self::TidemarkRelaxed);
+        let ours = matches!(self, Self::Tidemark | Self::TidemarkOneSync | Self::TidemarkRelaxed);
         let under_raft = matches!(
             self,
             Self::RaftRsTidemark
+                | Self::RaftRsTidemarkOneSync
+                | Self::OpenraftTidemarkOneSync
                 | Self::RaftRsRaftEngine
                 | Self::OpenraftTidemark
                 | Self::OpenraftRocksdb
@@ -122,6 +128,10 @@ impl Contender {
         let mut config = config(dir);
         let commit = match self {
             Self::Tidemark => return Running::tidemark(config, true),
+            Self::TidemarkOneSync => {
+                config.wait_for_ack_mark = false;
+                return Running::tidemark(config, true);
+            }
             Self::TidemarkFresh => return Running::tidemark(config, false),
             Self::TidemarkGrowing => {
                 config.prepare_bytes_per_second = 0;
@@ -133,9 +143,11 @@ impl Contender {
             }
             Self::RaftEngine => peers::raft_engine(peers::open_raft_engine(dir, true)?),
             Self::Okaywal => peers::okaywal(dir)?,
-            Self::RaftRsTidemark => raft_rs::on_tidemark(dir)?,
+            Self::RaftRsTidemark => raft_rs::on_tidemark(dir, AckAfter::Mark)?,
+            Self::RaftRsTidemarkOneSync => raft_rs::on_tidemark(dir, AckAfter::FirstSync)?,
             Self::RaftRsRaftEngine => raft_rs::on_raft_engine(dir)?,
-            Self::OpenraftTidemark => open_raft::on_tidemark(dir)?,
+            Self::OpenraftTidemark => open_raft::on_tidemark(dir, AckAfter::Mark)?,
+            Self::OpenraftTidemarkOneSync => open_raft::on_tidemark(dir, AckAfter::FirstSync)?,
             Self::OpenraftRocksdb => open_raft::on_rocksdb(dir)?,
             variant => bare::open(dir, variant)?,
         };

@@ -44,7 +44,11 @@ enum Scenario {
     Latency {
         #[arg(long, value_delimiter = ',', default_value = "200b,1k,harbor,64k")]
         sizes: Vec<Sizes>,
-        #[arg(long, value_delimiter = ',', default_value = "bare,tidemark,raft-engine,okaywal")]
+        #[arg(
+            long,
+            value_delimiter = ',',
+            default_value = "bare,tidemark,tidemark-one-sync,raft-engine,okaywal"
+        )]
         contenders: Vec<Contender>,
         /// Entries a second. The default is 40,000, or 10,000 at 64 KB.
         #[arg(long)]
@@ -57,7 +61,11 @@ enum Scenario {
     Throughput {
         #[arg(long, value_delimiter = ',', default_value = "200b,64k")]
         sizes: Vec<Sizes>,
-        #[arg(long, value_delimiter = ',', default_value = "bare,tidemark,raft-engine,okaywal")]
+        #[arg(
+            long,
+            value_delimiter = ',',
+            default_value = "bare,tidemark,tidemark-one-sync,raft-engine,okaywal"
+        )]
         contenders: Vec<Contender>,
     },
     /// Time to durable while old segments are streamed to a reader, and then while they are trimmed.

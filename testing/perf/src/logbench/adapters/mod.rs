@@ -13,10 +13,21 @@ use anyhow::Result;
 use tempfile::TempDir;
 use tidemark_log::Config;
 
+/// What an append to our log waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum AckAfter {
+    /// The fsync of the ack mark, which is the default.
+    Mark,
+    /// The fsync of the entries, as with the other stores.
+    FirstSync,
+}
+
 /// The default settings, with a runtime directory on tmpfs that lasts as long as the `TempDir`.
-fn tidemark_config(dir: &Path) -> Result<(Config, TempDir)> {
+fn tidemark_config(dir: &Path, ack_after: AckAfter) -> Result<(Config, TempDir)> {
     let runtime_dir = tempfile::tempdir_in("/dev/shm")?;
-    Ok((Config::new(dir.join("log"), runtime_dir.path()), runtime_dir))
+    let mut config = Config::new(dir.join("log"), runtime_dir.path());
+    config.wait_for_ack_mark = ack_after == AckAfter::Mark;
+    Ok((config, runtime_dir))
 }
 
 #[cfg(test)]
@@ -29,6 +40,8 @@ mod tests {
     fn every_contender_commits_what_it_is_given() {
         let contenders = [
             Contender::RaftRsTidemark,
+            Contender::RaftRsTidemarkOneSync,
+            Contender::OpenraftTidemarkOneSync,
             Contender::RaftRsRaftEngine,
             Contender::OpenraftTidemark,
             Contender::OpenraftRocksdb,

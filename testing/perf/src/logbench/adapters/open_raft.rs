@@ -34,8 +34,8 @@ const ENTRIES_PER_SNAPSHOT: u64 = 20_000;
 
 openraft::declare_raft_types!(pub Types: D = Payload, R = ());
 
-pub fn on_tidemark(dir: &Path) -> Result<Commit> {
-    let (config, runtime_dir) = super::tidemark_config(dir)?;
+pub fn on_tidemark(dir: &Path, ack_after: super::AckAfter) -> Result<Commit> {
+    let (config, runtime_dir) = super::tidemark_config(dir, ack_after)?;
     let Opened::Sound(store) = LogStore::open(Arc::new(RealDisk), config, Start::New)? else {
         bail!("a new store is in doubt");
     };

@@ -19,8 +19,8 @@ fn settings() -> (raft::Config, ConfState, slog::Logger) {
     (raft::Config::new(1), ConfState::from(([1], [])), logger)
 }
 
-pub fn on_tidemark(dir: &Path) -> Result<Commit> {
-    let (config, runtime_dir) = super::tidemark_config(dir)?;
+pub fn on_tidemark(dir: &Path, ack_after: super::AckAfter) -> Result<Commit> {
+    let (config, runtime_dir) = super::tidemark_config(dir, ack_after)?;
     let (raft_config, voters, logger) = settings();
     let (sender, woken) = mpsc::channel();
     let (settings, wake) = (Settings::new(raft_config, voters), move || _ = sender.send(()));
