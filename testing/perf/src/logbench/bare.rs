@@ -17,6 +17,8 @@ use super::contender::{BATCH_BYTES_MAX, Commit, Contender};
 const RING_BYTES: u64 = 256 << 20;
 /// This is more than any run writes at the rates for which these variants are meant.
 const FALLOCATED_BYTES: u64 = 4 << 30;
+/// The file is evicted only once, so it must outlast a run: 5.5 s of 64 KB entries at 10,000/s.
+const UNCACHED_RING_BYTES: u64 = 3500 << 20;
 const START: u64 = 2 * BLOCK as u64;
 
 fn create(path: &Path, prewritten: u64, direct: bool) -> Result<File> {
@@ -34,7 +36,12 @@ fn create(path: &Path, prewritten: u64, direct: bool) -> Result<File> {
 pub fn open(dir: &Path, variant: Contender) -> Result<Commit> {
     use Contender::{BareDirect, BareFallocated, BareGrowing, BareMarkApart, BareMarkWithin};
     let ring = !matches!(variant, BareGrowing | BareFallocated);
-    let file = create(&dir.join("log"), if ring { RING_BYTES } else { 0 }, variant == BareDirect)?;
+    let is_uncached = variant == Contender::BareUncached;
+    let ring_bytes = if is_uncached { UNCACHED_RING_BYTES } else { RING_BYTES };
+    let file = create(&dir.join("log"), if ring { ring_bytes } else { 0 }, variant == BareDirect)?;
+    if is_uncached {
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    }
     if variant == BareFallocated {
         rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, FALLOCATED_BYTES)?;
         file.sync_all()?;
@@ -49,7 +56,7 @@ pub fn open(dir: &Path, variant: Contender) -> Result<Commit> {
             len += entry.payload.len();
         }
         let batch = &buffer[..len.next_multiple_of(BLOCK)];
-        if ring && offset + batch.len() as u64 > RING_BYTES {
+        if ring && offset + batch.len() as u64 > ring_bytes {
             offset = START;
         }
         file.write_all_at(batch, offset)?;

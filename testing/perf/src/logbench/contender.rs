@@ -39,6 +39,8 @@ pub enum Contender {
     BareGrowing,
     BareFallocated,
     BareDirect,
+    /// As `bare`, but the file is not in the page cache, like a recycled segment.
+    BareUncached,
     /// A bare file that waits 100 µs for more entries before each write.
     BareLinger,
     /// A bare file that also writes an ack mark at its start.
