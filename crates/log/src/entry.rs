@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 
-use crate::format::record;
 use crate::{Index, Position, Term};
 
 /// One entry of the log.
@@ -22,10 +21,5 @@ impl Entry {
     /// Its term and index.
     pub fn position(&self) -> Position {
         Position { term: self.term, index: self.index }
-    }
-
-    /// A CRC-32C of all four fields, which is the same on every node.
-    pub fn checksum(&self) -> u32 {
-        record::checksum(self)
     }
 }

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use crate::log::Shared;
 use crate::progress::Stage;
 use crate::wait::Goal;
+use crate::workers::Shared;
 use crate::{Config, Entry, Index, Meta, Op, Position, Reader, Result, Stats, Ticket, Wait};
 
 /// Submits to a running [`Log`](crate::Log), and waits for it. Clones are cheap.

@@ -1,6 +1,9 @@
 //! The names in a log's directory.
 
+use std::io;
 use std::path::{Path, PathBuf};
+
+use tidemark_disk::Disk;
 
 /// The two copies of the term, the vote and the host's record.
 pub(crate) const META: [&str; 2] = ["meta.a", "meta.b"];
@@ -56,4 +59,12 @@ pub(crate) fn is_harmless(name: &str) -> bool {
     [ASIDE_UNFINISHED, TEMPORARY, "lost+found"].contains(&name)
         || aside_number(name).is_some()
         || name.starts_with('.')
+}
+
+/// Whether a segment's file has another name. If that cannot be told, it is taken to have one.
+pub(crate) fn is_shared(disk: &dyn Disk, path: &Path) -> bool {
+    match disk.stat(path) {
+        Ok(stat) => stat.links > 1,
+        Err(error) => error.kind() != io::ErrorKind::NotFound,
+    }
 }

@@ -19,6 +19,7 @@
 //! queue and the three workers, without threads: [`Log`] runs them on threads, and `SteppedLog` when
 //! it is told to. `salvage` reads behind damage.
 
+mod catalog;
 mod config;
 mod engine;
 mod entry;
@@ -28,6 +29,7 @@ mod handle;
 mod layout;
 mod log;
 mod mirrored;
+mod mode;
 mod mutex;
 mod notify;
 mod op;
@@ -39,19 +41,22 @@ mod runtime;
 mod salvage;
 mod scanner;
 mod shared_segment;
+mod spare;
 mod stall;
 mod stats;
 #[cfg(feature = "test-util")]
 mod stepped;
 mod terms;
 mod wait;
+mod workers;
 
 pub use bytes::Bytes;
-pub use config::{Config, Mode};
+pub use config::Config;
 pub use entry::Entry;
 pub use error::{Error, Result};
 pub use handle::Handle;
 pub use log::Log;
+pub use mode::Mode;
 pub use op::{Meta, Notice, Op, Ticket};
 pub use open::{Copied, Found, Inspection, Loss, Tail, Verdict};
 pub use position::{Index, Position, Term};

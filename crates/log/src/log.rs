@@ -1,40 +1,15 @@
-//! The log on its four threads, which sleep when there is nothing to do.
-//!
-//! In the strict mode the writer's thread syncs too, which saves a hand-off on every batch: what
-//! arrives during one sync is the next batch. The syncer's thread takes over when writes must go
-//! on beside a sync, which is in the relaxed mode and under a backlog.
+//! An open log: it owns the worker threads and the lock on the directory.
 
-use std::cell::Cell;
 use std::ops::Deref;
-use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
 
-use tidemark_disk::{Disk, Lock};
+use tidemark_disk::Lock;
 
-use crate::engine::{Engine, NextStep, Writer};
+use crate::engine::{Engine, Writer};
 use crate::error::Context;
-use crate::mutex::Mutex;
-use crate::notify::Notify;
-use crate::progress::{Progress, Stage};
-use crate::stall::StallDetector;
-use crate::{Config, Error, Found, Handle, Inspection, Mode, Notice, Op, Result, Ticket};
-
-/// How long the mark waits for a sync to ride on, when no notice waits for the mark.
-const MARK_DELAY: Duration = Duration::from_millis(5);
-/// With this much queued, writing it beside the sync saves more than the hand-off costs.
-const BACKLOG_BYTES: u64 = 256 << 10;
-
-/// How soon background work is tried again after a shortage of space or file descriptors.
-const POSTPONED_WORK_PAUSE: Duration = Duration::from_millis(100);
-
-thread_local! {
-    /// The log that this thread works for, if it is one of a log's own. It is only ever compared.
-    static SERVED_LOG: Cell<*const Shared> = const { Cell::new(std::ptr::null()) };
-}
+use crate::workers::Shared;
+use crate::{Error, Handle, Notice, Result};
 
 /// An open log. It dereferences to a [`Handle`], which has the methods for submitting and waiting.
 /// See the [crate's documentation](crate) for an example.
@@ -48,46 +23,7 @@ pub struct Log {
     guard: Option<Arc<DirectoryGuard>>,
 }
 
-#[derive(Debug)]
-pub(crate) struct Shared {
-    pub engine: Engine,
-    pub progress: Arc<Progress>,
-    closing: AtomicBool,
-    /// The highest ticket that has been given out.
-    submitted: AtomicU64,
-    watchdog_is_idle: AtomicBool,
-    syncer_has_work: AtomicBool,
-    /// When the mark gets a sync of its own. It changes only under the syncer's lock.
-    mark_at: Mutex<Option<Instant>>,
-    writer_wakeup: Notify,
-    syncer_wakeup: Notify,
-    allocator_wakeup: Notify,
-    watchdog_wakeup: Notify,
-}
-
 impl Log {
-    /// The first half of opening: locks the directory, and finds out what it holds.
-    ///
-    /// It changes nothing, except that it creates a missing directory and syncs what a killed
-    /// process left. Of all damage, only [`Error::MetaLost`] makes it fail.
-    pub fn examine(disk: Arc<dyn Disk>, config: Config) -> Result<Found> {
-        Found::examine(disk, config)
-    }
-
-    /// Describes the log in `dir` without locking or changing it, however damaged it is.
-    pub fn inspect(disk: Arc<dyn Disk>, dir: &Path) -> Result<Inspection> {
-        Inspection::take(disk, dir)
-    }
-
-    /// Moves everything in the log's directory into `aside` within it, or into `aside.2`, `aside.3`
-    /// and so on if earlier calls left those. The log never deletes them.
-    ///
-    /// The next [`examine`](Self::examine) finds a fresh log that had a predecessor.
-    #[expect(clippy::needless_pass_by_value, reason = "it takes what `examine` does")]
-    pub fn set_aside(disk: Arc<dyn Disk>, config: Config) -> Result<()> {
-        crate::open::set_aside(&*disk, &config)
-    }
-
     /// A handle that can be cloned and sent to other threads. It does not keep the log open.
     pub fn handle(&self) -> Handle {
         self.handle.clone()
@@ -109,29 +45,9 @@ impl Log {
         engine: Engine,
         mut writer: Writer,
         lock: Box<dyn Lock>,
-        mut on_notice: impl FnMut(Notice) + Send + 'static,
+        on_notice: impl FnMut(Notice) + Send + 'static,
     ) -> Result<Self> {
-        let progress = Arc::new(Progress::default());
-        let observer = progress.clone();
-        engine.set_listener(Box::new(move |notice| {
-            if observer.observe(&notice) {
-                on_notice(notice);
-            }
-        }));
-        engine.shortage.set_writer_may_wait(true);
-        let shared = Arc::new(Shared {
-            engine,
-            progress,
-            closing: AtomicBool::new(false),
-            submitted: AtomicU64::new(0),
-            watchdog_is_idle: AtomicBool::new(false),
-            syncer_has_work: AtomicBool::new(false),
-            mark_at: Mutex::new(None),
-            writer_wakeup: Notify::default(),
-            syncer_wakeup: Notify::default(),
-            allocator_wakeup: Notify::default(),
-            watchdog_wakeup: Notify::default(),
-        });
+        let shared = Arc::new(Shared::new(engine, on_notice));
         let guard = Arc::new(DirectoryGuard { lock: Some(lock), shared: shared.clone() });
         let handle = Handle { shared };
         let mut log = Self { handle, threads: Vec::new(), guard: Some(guard) };
@@ -148,23 +64,14 @@ impl Log {
         run: impl FnOnce(&Shared) -> Result<()> + Send + 'static,
     ) -> Result<()> {
         let guard = self.guard.clone().expect("the log has not been stopped");
-        let spawned = thread::Builder::new().name(name.into()).spawn(move || {
-            let shared = &*guard.shared;
-            SERVED_LOG.set(shared);
-            let outcome = catch_unwind(AssertUnwindSafe(|| run(shared)));
-            if let Err(error) = outcome.unwrap_or(Err(Error::Panicked { thread: name })) {
-                shared.engine.fail(error);
-                shared.wake_all();
-            }
-        });
+        let work = move || guard.shared.run_thread(name, run);
+        let spawned = thread::Builder::new().name(name.into()).spawn(work);
         self.threads.push(spawned.context("start a thread for", &self.config().dir)?);
         Ok(())
     }
 
     fn stop(&mut self) {
-        self.shared.closing.store(true, Ordering::SeqCst);
-        self.shared.engine.shortage.set_writer_may_wait(false);
-        self.shared.wake_all();
+        self.shared.begin_closing();
         // A thread cannot wait for itself, and the others may be waiting for its callback to end.
         if !self.shared.is_own_thread() {
             for thread in self.threads.drain(..) {
@@ -205,183 +112,5 @@ impl Drop for DirectoryGuard {
         self.shared.progress.end(&Error::Closed);
         // The host's callback may own a handle, which would keep both alive for ever.
         self.shared.engine.set_listener(Box::new(drop));
-    }
-}
-
-impl Shared {
-    pub fn submit(&self, op: Op) -> Result<Ticket> {
-        if self.is_closing()? {
-            return Err(Error::Closed);
-        }
-        let ticket = self.engine.submit(op)?;
-        self.writer_wakeup.notify();
-        self.submitted.fetch_max(ticket.0, Ordering::SeqCst);
-        if self.watchdog_is_idle.swap(false, Ordering::SeqCst) {
-            self.watchdog_wakeup.notify();
-        }
-        Ok(ticket)
-    }
-
-    pub fn set_short_of_space(&self, short: bool) {
-        self.engine.shortage.set_host_needs_space(short);
-        self.allocator_wakeup.notify();
-    }
-
-    pub fn is_own_thread(&self) -> bool {
-        std::ptr::eq(SERVED_LOG.get(), self)
-    }
-
-    /// Watches for stalls. It does no I/O, so it runs when the other threads hang.
-    fn run_watchdog(&self) -> Result<()> {
-        let config = &self.engine.config;
-        let batching = match config.mode {
-            Mode::Strict => Duration::ZERO,
-            Mode::Relaxed => config.unsynced_time_max / 2,
-        };
-        let mut detector = StallDetector::new(config.stall_threshold.saturating_add(batching));
-        let mut seen_before = Ticket(0);
-        while !self.is_closing()? {
-            // This is set before the look at `submitted`, so that no submission goes unnoticed.
-            self.watchdog_is_idle.store(true, Ordering::SeqCst);
-            let submitted = Ticket(self.submitted.load(Ordering::SeqCst));
-            let durable = self.progress.reached(Stage::Durable);
-            if let Some(stall) = detector.check(submitted, durable, Instant::now()) {
-                self.engine.notify(stall);
-            }
-            // It sleeps for good only after a whole interval without work, so that a busy log does
-            // not pay for waking it.
-            if submitted == seen_before && submitted <= durable {
-                self.watchdog_wakeup.wait(None);
-            } else {
-                self.watchdog_is_idle.store(false, Ordering::SeqCst);
-                self.watchdog_wakeup.wait(Some(Instant::now() + detector.interval()));
-            }
-            seen_before = submitted;
-        }
-        Ok(())
-    }
-
-    fn wake_all(&self) {
-        for wakeup in [
-            &self.writer_wakeup,
-            &self.syncer_wakeup,
-            &self.allocator_wakeup,
-            &self.watchdog_wakeup,
-        ] {
-            wakeup.notify();
-        }
-    }
-
-    fn is_closing(&self) -> Result<bool> {
-        self.engine.check_running()?;
-        Ok(self.closing.load(Ordering::SeqCst))
-    }
-
-    fn run_writer(&self, writer: &mut Writer) -> Result<()> {
-        let (engine, config) = (&self.engine, &self.engine.config);
-        let strict = config.mode == Mode::Strict;
-        let mut sync_at = None;
-        loop {
-            let closing = self.is_closing()?;
-            if engine.has_queued() {
-                writer.step(engine)?;
-            } else if closing {
-                return writer.close(engine);
-            } else {
-                self.writer_wakeup.wait(sync_at);
-            }
-
-            if sync_at.is_some_and(|at| at <= Instant::now()) {
-                writer.hand_over(engine);
-            }
-            let due = || sync_at.unwrap_or_else(|| Instant::now() + config.unsynced_time_max / 2);
-            sync_at = writer.has_unsynced().then(due);
-
-            if engine.has_handed_over() {
-                if closing || (strict && engine.queued_bytes() < BACKLOG_BYTES) {
-                    self.sync()?;
-                } else {
-                    self.syncer_has_work.store(true, Ordering::SeqCst);
-                    self.syncer_wakeup.notify();
-                }
-            }
-            writer.release();
-            self.wake_allocator();
-            // One batch may wait behind the sync in progress. More would only hide the backlog.
-            while strict
-                && engine.handed_over_bytes() >= config.batch_bytes_max
-                && !self.is_closing()?
-            {
-                self.writer_wakeup.wait(None);
-            }
-        }
-    }
-
-    fn run_syncer(&self) -> Result<()> {
-        while !self.is_closing()? {
-            let mark_at = *self.mark_at.lock();
-            if self.syncer_has_work.swap(false, Ordering::SeqCst) {
-                self.sync()?;
-                self.wake_allocator();
-            } else if mark_at.is_some_and(|at| at <= Instant::now()) {
-                let mut syncer = self.engine.syncer.lock();
-                // A sync that held the lock meanwhile has carried the mark.
-                if *self.mark_at.lock() == mark_at {
-                    syncer.sync_mark(&self.engine)?;
-                    *self.mark_at.lock() =
-                        syncer.mark_is_stale().then(|| Instant::now() + MARK_DELAY);
-                }
-            } else {
-                self.syncer_wakeup.wait(mark_at);
-            }
-        }
-        Ok(())
-    }
-
-    fn run_allocator(&self) -> Result<()> {
-        while !self.is_closing()? {
-            let next_step = self.engine.allocator.lock().step(&self.engine)?;
-            self.allocator_wakeup.wait(match next_step {
-                NextStep::Idle => None,
-                NextStep::Postponed => Some(Instant::now() + POSTPONED_WORK_PAUSE),
-                NextStep::After(pause) => Some(Instant::now() + pause),
-            });
-        }
-        Ok(())
-    }
-
-    fn sync(&self) -> Result<()> {
-        let mut syncer = self.engine.syncer.lock();
-        let Some(batch) = syncer.take(&self.engine) else { return Ok(()) };
-        self.writer_wakeup.notify();
-        let Config { mode, mark_delay, .. } = &self.engine.config;
-        let started = Instant::now();
-        if syncer.sync_batch(&self.engine, &batch)? {
-            let now = Instant::now();
-            self.engine.stats.lock().sync_micros.record((now - started).as_micros() as u64);
-            // With no delay the mark is urgent, and the timer is left with the second block.
-            self.plan_mark(now + if mark_delay.is_zero() { MARK_DELAY } else { *mark_delay });
-        }
-        // Another batch will pass through here at once, and its sync carries the mark for free.
-        let sync_follows =
-            self.engine.has_handed_over() || (*mode == Mode::Strict && self.engine.has_queued());
-        if syncer.mark_is_urgent() && !sync_follows {
-            syncer.sync_mark(&self.engine)?;
-            self.plan_mark(Instant::now() + MARK_DELAY);
-        }
-        Ok(())
-    }
-
-    /// Sets the mark's timer. The syncer's thread is woken only if it would sleep past it.
-    fn plan_mark(&self, at: Instant) {
-        if self.mark_at.lock().replace(at).is_none_or(|planned| planned > at) {
-            self.syncer_wakeup.notify();
-        }
-    }
-
-    fn wake_allocator(&self) {
-        if self.engine.take_allocator_work() {
-            self.allocator_wakeup.notify();
-        }
     }
 }

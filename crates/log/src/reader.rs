@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tidemark_disk::{AlignedBuf, Disk, File, OpenMode};
 
-use crate::engine::Catalog;
+use crate::catalog::Catalog;
 use crate::format::head::{self, Point, Points};
 use crate::format::list::{Segment, SegmentId};
 use crate::format::{BLOCK, record};

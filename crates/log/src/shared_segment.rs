@@ -6,7 +6,7 @@
 use std::io;
 use std::path::Path;
 
-use tidemark_disk::{Disk, OpenMode};
+use tidemark_disk::OpenMode;
 
 use crate::error::Context;
 use crate::format::head::{self, Point};
@@ -77,13 +77,5 @@ impl Reader {
             io::Result::Ok(offsets)
         };
         scan().context("read", &from)
-    }
-}
-
-/// Whether a segment's file has another name. If that cannot be told, it is taken to have one.
-pub(crate) fn is_shared(disk: &dyn Disk, path: &Path) -> bool {
-    match disk.stat(path) {
-        Ok(stat) => stat.links > 1,
-        Err(error) => error.kind() != io::ErrorKind::NotFound,
     }
 }

@@ -6,8 +6,8 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use crate::log::Shared;
 use crate::progress::{Stage, WaiterKey};
+use crate::workers::Shared;
 use crate::{Error, Result, Ticket};
 
 /// Something that the log will reach. Await it on any runtime, or block on it with

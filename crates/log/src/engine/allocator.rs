@@ -15,12 +15,12 @@ use std::time::Duration;
 use tidemark_disk::{AlignedBuf, Disk, OpenMode};
 
 use super::Engine;
-use super::spare::Spare;
 use crate::error::{Context, unless_shortage};
 use crate::format::list::Segment;
 use crate::format::{BLOCK, head};
+use crate::layout::is_shared;
 use crate::mirrored::MirroredFile;
-use crate::shared_segment::is_shared;
+use crate::spare::Spare;
 use crate::{Config, Error, Notice, Result, Terms, layout};
 
 /// One to move on to, and one more for while the list is being changed.

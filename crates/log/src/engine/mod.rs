@@ -8,10 +8,8 @@
 //! statistics are never held across I/O or a notice.
 
 mod allocator;
-mod catalog;
 mod queue;
 mod shortage;
-mod spare;
 mod syncer;
 mod tail;
 mod writer;
@@ -22,10 +20,10 @@ use std::sync::{Arc, OnceLock};
 use tidemark_disk::Disk;
 
 pub(crate) use allocator::{NextStep, SegmentAllocator, shorten};
-pub(crate) use catalog::Catalog;
 pub(crate) use syncer::Syncer;
 pub(crate) use writer::Writer;
 
+use crate::catalog::Catalog;
 use crate::mutex::Mutex;
 use crate::runtime::RuntimeFile;
 use crate::{Config, Error, Notice, Op, Reader, Result, Stats, Ticket};

@@ -11,8 +11,8 @@
 use std::sync::Arc;
 
 use super::Engine;
-use super::spare::SegmentFile;
 use crate::format::head::{self, MarkBlock};
+use crate::spare::SegmentFile;
 use crate::{Mode, Notice, Position, Result, Ticket};
 
 /// What one sync makes durable.

@@ -6,11 +6,11 @@
 
 use tidemark_disk::AlignedBuf;
 
-use super::catalog::OpenSegment;
-use super::spare::Spare;
+use crate::catalog::OpenSegment;
 use crate::format::head::{self, Point, Points};
 use crate::format::list::Segment;
 use crate::format::{BLOCK, record};
+use crate::spare::Spare;
 use crate::{Entry, Index, Result};
 
 #[derive(Debug)]

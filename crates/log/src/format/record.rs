@@ -37,16 +37,6 @@ fn check(record: &[u8], salt: Salt) -> [u8; 4] {
     (crc_fast::crc32_iscsi(&record[CHECKED_FROM..]) ^ salt.0 as u32).to_le_bytes()
 }
 
-/// The CRC in `check`, before it is salted.
-pub(crate) fn checksum(entry: &Entry) -> u32 {
-    let mut header = [0; HEADER];
-    put_fields(entry, &mut header);
-    let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
-    digest.update(&header[CHECKED_FROM..]);
-    digest.update(&entry.payload);
-    digest.finalize() as u32
-}
-
 /// Fills `record`, which has exactly the entry's [`len`].
 pub(crate) fn encode(entry: &Entry, salt: Salt, record: &mut [u8]) {
     record[4..7].copy_from_slice(&stamp(salt));
@@ -87,5 +77,18 @@ impl Header {
         let term = Term(u64::from_le_bytes(*bytes[20..].first_chunk()?));
         let len = HEADER + u32::from_le_bytes(*bytes[8..].first_chunk()?) as usize;
         Some(Self { position: Position { term, index }, kind: bytes[7], len })
+    }
+}
+
+impl Entry {
+    /// Returns a CRC-32C of all four fields, which is the same on every node. It is the checksum
+    /// that the entry's record has before the segment's salt is mixed in.
+    pub fn checksum(&self) -> u32 {
+        let mut header = [0; HEADER];
+        put_fields(self, &mut header);
+        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+        digest.update(&header[CHECKED_FROM..]);
+        digest.update(&self.payload);
+        digest.finalize() as u32
     }
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use tidemark_disk::Disk;
 
-use super::survey::{Survey, Tail};
-use super::verdict::{self, Evidence, Verdict};
-use crate::engine::Catalog;
+use super::survey::Survey;
+use super::verdict::{self, Evidence, Tail, Verdict};
+use crate::catalog::Catalog;
 use crate::error::Context;
 use crate::format::meta::{self, MetaRecord};
 use crate::mirrored::{Access, MirroredFile};

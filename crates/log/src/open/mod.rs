@@ -7,19 +7,18 @@ mod repair;
 mod survey;
 mod verdict;
 
-pub(crate) use aside::set_aside;
 pub use found::{Copied, Found};
 pub use inspection::Inspection;
-pub use survey::Tail;
-pub use verdict::{Loss, Verdict};
+pub use verdict::{Loss, Tail, Verdict};
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use tidemark_disk::{Disk, Lock};
 
 use crate::error::Context;
-use crate::{Error, Result};
+use crate::{Config, Error, Log, Result};
 
 /// Locks the directory itself, so that there is no lock file to create, damage or copy.
 pub(crate) fn lock(disk: &dyn Disk, dir: &Path) -> Result<Box<dyn Lock>> {
@@ -29,5 +28,29 @@ pub(crate) fn lock(disk: &dyn Disk, dir: &Path) -> Result<Box<dyn Lock>> {
             Err(Error::Locked { dir: dir.to_owned() })
         }
         locked => locked.context("lock", dir),
+    }
+}
+
+impl Log {
+    /// The first half of opening: locks the directory, and finds out what it holds.
+    ///
+    /// It changes nothing, except that it creates a missing directory and syncs what a killed
+    /// process left. Of all damage, only [`Error::MetaLost`] makes it fail.
+    pub fn examine(disk: Arc<dyn Disk>, config: Config) -> Result<Found> {
+        Found::examine(disk, config)
+    }
+
+    /// Describes the log in `dir` without locking or changing it, however damaged it is.
+    pub fn inspect(disk: Arc<dyn Disk>, dir: &Path) -> Result<Inspection> {
+        Inspection::take(disk, dir)
+    }
+
+    /// Moves everything in the log's directory into `aside` within it, or into `aside.2`, `aside.3`
+    /// and so on if earlier calls left those. The log never deletes them.
+    ///
+    /// The next [`examine`](Self::examine) finds a fresh log that had a predecessor.
+    #[expect(clippy::needless_pass_by_value, reason = "it takes what `examine` does")]
+    pub fn set_aside(disk: Arc<dyn Disk>, config: Config) -> Result<()> {
+        aside::set_aside(&*disk, &config)
     }
 }

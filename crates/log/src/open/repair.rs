@@ -19,12 +19,13 @@ use super::aside;
 use super::found::RepairPlan;
 use super::survey::Survey;
 use super::verdict::Loss;
-use crate::engine::{self, Catalog, Engine, Listener, SegmentAllocator, Writer};
+use crate::catalog::Catalog;
+use crate::engine::{self, Engine, Listener, SegmentAllocator, Writer};
 use crate::error::{Context, unless_shortage};
 use crate::format::head;
 use crate::format::meta::MetaRecord;
+use crate::layout::is_shared;
 use crate::runtime::{RuntimeCopy, RuntimeFile};
-use crate::shared_segment::is_shared;
 use crate::{Meta, Result, layout};
 
 /// How much is kept from behind the damage in the last good segment.

@@ -3,27 +3,18 @@
 //! The tail is the open segments. If they hold no entry it is the last sealed one, so that the last
 //! entry of a log has always just been read.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use tidemark_disk::{Disk, File};
 
-use super::verdict::{Loss, higher};
+use super::verdict::{Loss, Tail, higher};
 use crate::format::head::{self, Point, Points};
 use crate::format::list::{self, List, Segment, SegmentId};
 use crate::format::meta::MetaRecord;
 use crate::mirrored::{Access, MirroredFile};
 use crate::scanner::Scanner;
 use crate::{Index, Mode, Position, Result, layout};
-
-/// Where a log's bytes end.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Tail {
-    /// The segment.
-    pub path: PathBuf,
-    /// The first byte past the last valid record.
-    pub end_offset: u64,
-}
 
 #[derive(Debug)]
 pub(super) struct Survey {

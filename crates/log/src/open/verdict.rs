@@ -16,8 +16,16 @@
 use std::fmt;
 use std::path::PathBuf;
 
-use super::Tail;
 use crate::{Index, Mode, Position, Terms};
+
+/// Where a log's bytes end.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tail {
+    /// The segment.
+    pub path: PathBuf,
+    /// The first byte past the last valid record.
+    pub end_offset: u64,
+}
 
 /// What an open found.
 ///

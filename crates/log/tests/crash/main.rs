@@ -64,9 +64,9 @@ fn taking_out_any_one_sync_is_caught() {
     }
     let mut sites: Vec<String> = std::mem::take(&mut *sites.lock().unwrap()).into_iter().collect();
     // The sync that ends a segment's preparation is there for speed alone, and says so.
-    let source = include_str!("../../src/engine/spare.rs");
+    let source = include_str!("../../src/spare.rs");
     let line = source.lines().position(|line| line.contains("For speed alone")).unwrap() + 2;
-    sites.retain(|site| *site != format!("engine/spare.rs:{line} on .seg"));
+    sites.retain(|site| *site != format!("spare.rs:{line} on .seg"));
     assert!(sites.len() >= 15, "too few syncs were seen: {sites:#?}");
 
     let sites = Mutex::new(sites);

@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::spare::{SegmentFile, Spare};
 use crate::format::head::{Point, Points};
 use crate::format::list::{List, Segment};
+use crate::spare::{SegmentFile, Spare};
 use crate::{Error, Index, Mode, Position, Result, Stats, Terms};
 
 #[derive(Debug)]
@@ -19,18 +19,18 @@ pub(crate) struct Catalog {
     pub durable: Position,
     pub sealed: VecDeque<Segment>,
     /// Segments with written entries, the last of which may still grow.
-    pub(super) open: VecDeque<OpenSegment>,
+    pub open: VecDeque<OpenSegment>,
     /// Listed on disk, and still empty.
-    pub(super) spares: VecDeque<Arc<Spare>>,
+    pub spares: VecDeque<Arc<Spare>>,
     /// The latest wish to trim: through which entry, and how many bytes to retain.
-    pub(super) trim: Option<(Index, u64)>,
+    pub trim: Option<(Index, u64)>,
     /// The size of the files that are in no list.
-    pub(super) free_bytes: u64,
-    pub(super) allocator_has_work: bool,
+    pub free_bytes: u64,
+    pub allocator_has_work: bool,
 }
 
 #[derive(Clone, Debug)]
-pub(super) struct OpenSegment {
+pub(crate) struct OpenSegment {
     pub segment: Segment,
     pub points: Points,
     pub file: Arc<SegmentFile>,
@@ -71,7 +71,7 @@ impl Catalog {
         }
     }
 
-    pub(super) fn to_list(&self, mode: Mode) -> List {
+    pub fn to_list(&self, mode: Mode) -> List {
         let mut terms = self.terms.clone();
         terms.truncate_suffix(
             self.sealed.back().map_or(terms.base().index, |segment| segment.last) + 1,
@@ -89,19 +89,19 @@ impl Catalog {
     }
 
     /// The length of the list if every segment were sealed, and one more were added.
-    pub(super) fn list_len_max(&self) -> usize {
+    pub fn list_len_max(&self) -> usize {
         let segments = self.sealed.len() + self.open.len() + self.spares.len() + 1;
         List::len_max(self.terms.ends().len(), segments)
     }
 
     /// How many open segments can be sealed. A later entry must be durable, and not only their
     /// own: then the syncer has moved its mark on, and will never touch these files again.
-    pub(super) fn sealable(&self) -> usize {
+    pub fn sealable(&self) -> usize {
         self.open.iter().take_while(|open| open.segment.last < self.durable.index).count()
     }
 
     /// How many sealed segments the wish to trim lets go.
-    pub(super) fn trimmable(&self) -> usize {
+    pub fn trimmable(&self) -> usize {
         let Some((through, retain_bytes)) = self.trim else { return 0 };
         let mut count = self.sealed.partition_point(|segment| segment.last <= through);
         let mut retained = 0;
@@ -112,7 +112,7 @@ impl Catalog {
         count
     }
 
-    pub(super) fn measure(&self, stats: &mut Stats, file_len: u64) {
+    pub fn measure(&self, stats: &mut Stats, file_len: u64) {
         let sealed_bytes: u64 = self.sealed.iter().map(|segment| segment.end).sum();
         let open_bytes: u64 = self.open.iter().map(|open| open.segment.end).sum();
         let unsealed = (self.open.len() + self.spares.len()) as u64;

@@ -18,7 +18,7 @@ use crate::{Config, Result, layout};
 
 /// An open segment's file.
 #[derive(Debug)]
-pub(super) struct SegmentFile {
+pub(crate) struct SegmentFile {
     pub id: SegmentId,
     pub path: PathBuf,
     pub handle: Arc<dyn File>,
@@ -36,7 +36,7 @@ impl SegmentFile {
 }
 
 #[derive(Debug)]
-pub(super) struct Spare {
+pub(crate) struct Spare {
     pub file: Arc<SegmentFile>,
     prepared: AtomicU64,
     /// For the zeroes. It is gone once the writer has the file, so none can land on an entry.
