@@ -304,7 +304,10 @@ impl SegmentAllocator {
     /// needs no sync: one that a power loss takes is rebuilt.
     fn seal(&mut self, engine: &Engine, count: usize) -> Result<()> {
         for _ in 0..count {
-            let open = engine.catalog.lock().open[0].clone();
+            let catalog = engine.catalog.lock();
+            let open = catalog.open[0].clone();
+            assert!(open.segment.last <= catalog.durable.index, "only a synced segment is sealed");
+            drop(catalog);
             open.file.write(head::INDEX_OFFSET, &open.points.encode(open.file.id.salt))?;
             self.cached.push_back((open.file.id.number, open.segment.end));
             let mut catalog = engine.catalog.lock();

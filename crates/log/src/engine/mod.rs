@@ -8,6 +8,7 @@
 //! statistics are never held across I/O or a notice.
 
 mod allocator;
+mod order;
 mod queue;
 mod shortage;
 mod syncer;
@@ -37,6 +38,7 @@ pub(crate) struct Engine {
     pub allocator: Mutex<SegmentAllocator>,
     runtime: Mutex<RuntimeFile>,
     listener: Mutex<Listener>,
+    notice_order: Mutex<order::NoticeOrder>,
     /// What the writer has handed over and the syncer has not yet taken.
     handed_over: Mutex<Option<syncer::Batch>>,
     queue: Mutex<queue::Queue>,
@@ -71,6 +73,7 @@ impl Engine {
             allocator: Mutex::new(allocator),
             runtime: Mutex::new(runtime),
             listener: Mutex::new(listener),
+            notice_order: Mutex::default(),
             handed_over: Mutex::default(),
             queue: Mutex::new(queue),
             catalog,
@@ -147,6 +150,7 @@ impl Engine {
     pub fn notify(&self, notice: Notice) {
         let mut listener = self.listener.lock();
         if self.failure.get().is_none() {
+            self.notice_order.lock().check(&notice);
             listener(notice);
         }
     }

@@ -141,6 +141,7 @@ impl Syncer {
             self.blocks = Default::default();
             self.older = 0;
         }
+        assert!(batch.last.index > self.durable.index, "a synced entry is never written again");
         self.write_mark(newest, batch.last)?;
         for file in &batch.files {
             file.sync()?;
