@@ -101,3 +101,36 @@ fn a_sync_does_not_wait_for_the_marks_delay() {
     let sync = log.sync().unwrap();
     assert!(notices.iter().any(|it| matches!(it, Notice::Durable { ticket } if ticket == sync)));
 }
+
+/// Appends entries 1 to 11 to a log that does not wait for its ack mark, and stops as soon as entry
+/// 11 has had its fsync.
+fn durable_to_11_after_one_fsync() -> Rig {
+    let mut rig = Rig::new();
+    rig.config.wait_for_ack_mark = false;
+    let mut log = rig.open();
+    fill(&mut log, 1..=10);
+    let ticket = log.submit(Op::Append(entries(11..=11))).unwrap();
+    log.step(Step::Write);
+    let notices = log.step(Step::Sync);
+    assert!(matches!(notices[..], [Notice::Durable { ticket: it }] if it == ticket), "{notices:?}");
+    rig
+}
+
+#[test]
+fn without_the_wait_for_the_ack_mark_an_entry_survives_a_power_loss_after_one_fsync() {
+    let rig = durable_to_11_after_one_fsync();
+    rig.disk.power_loss();
+    let found = rig.examine().unwrap();
+    assert_eq!((found.verdict, found.terms.last()), (Verdict::Clean, entry(11).position()));
+}
+
+#[test]
+fn without_the_wait_for_the_ack_mark_a_reported_loss_reaches_the_last_fsync() {
+    let rig = durable_to_11_after_one_fsync();
+    rig.disk.power_loss();
+    let first_record = 3 * 4096;
+    rig.disk.flip_bit(&rig.inspect().tail.unwrap().path, first_record).unwrap();
+    let found = rig.examine().unwrap();
+    let Verdict::PossiblyLost { exact_mark, .. } = found.verdict else { panic!("{found:?}") };
+    assert_eq!(exact_mark, Some(entry(11).position()));
+}
