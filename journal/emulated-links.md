@@ -35,7 +35,8 @@ each connection, and the fault tests' timing was left as it was.
 | 2 ms | 2,083 | 2,182 | 23 |
 
 From one node to four others, a cap of 300 Mbit/s carried 301, a cap of 1,500 carried 1,501, and no
-cap carried 47,000. The accuracy of the delay was not measured while a link was carrying a load.
+cap carried 47,000. A cluster at 40,000 writes/s and 2 ms sent 2,124 Mbit/s out of its leader through
+the links, and served the rate. The accuracy of the delay was not measured while a link was carrying a load.
 
 ## Limits
 

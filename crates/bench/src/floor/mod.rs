@@ -1,8 +1,8 @@
 //! `tidemark floor` measures the least that a replicated, durable write can take on this hardware.
 //!
 //! The floor is the sum of two measurements, neither of which runs any of the server's code.
-//! [`quorum`] sends the load's bytes to five processes and waits until three have synced them.
-//! [`call`] makes empty gRPC calls at the load's rate. The same five [`peer`] processes answer
+//! `quorum` sends the load's bytes to five processes and waits until three have synced them.
+//! `call` makes empty gRPC calls at the load's rate. The same five `peer` processes answer
 //! both.
 
 mod call;

@@ -3,12 +3,12 @@
 //! Every answer names a revision, so the server itself proposes the order of operations. Checking
 //! that one order takes a sort, and not a search.
 //!
-//! - [`order`] checks that revisions agree with real time, and that no node answers without a
+//! - `order` checks that revisions agree with real time, and that no node answers without a
 //!   majority.
-//! - [`replay`] checks that every answer shows exactly what the writes up to its revision left.
-//! - [`watch`] checks that a watch misses no write, and repeats none.
-//! - [`blackout`] first sets aside what a relaxed cluster is allowed to lose, and nothing else.
-//! - [`registers`] has the porcupine library search for a linearizable order on some keys, ignoring
+//! - `replay` checks that every answer shows exactly what the writes up to its revision left.
+//! - `watch` checks that a watch misses no write, and repeats none.
+//! - `blackout` first sets aside what a relaxed cluster is allowed to lose, and nothing else.
+//! - `registers` has the porcupine library search for a linearizable order on some keys, ignoring
 //!   revisions. It is a second opinion that shares no code with the first.
 
 mod blackout;
