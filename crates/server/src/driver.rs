@@ -27,7 +27,7 @@ use crate::peer::{Links, PeerEvent, RosterPublisher};
 use crate::workers::apply::{Applier, Report};
 use crate::workers::readers::{ReaderEvent, Readers};
 use crate::workers::snapshot_barrier::SnapshotBarrier;
-use crate::workers::space::SpaceMonitor;
+use crate::workers::space::{SpaceEvent, SpaceMonitor};
 use crate::workers::throttle::LatencyFeedback;
 
 /// Under overload, the most events that one round takes before it sends what they caused.
@@ -159,7 +159,11 @@ impl Driver {
                 self.stepped_down = Some(done);
                 self.core.handle(Input::StepDown);
             }
-            Event::RoomFound => {
+            Event::Space(SpaceEvent::Changed) => {
+                let stall = self.core.replica().stall();
+                self.core.handle(Input::Health { space: self.space.latest().space, stall });
+            }
+            Event::Space(SpaceEvent::RoomFound) => {
                 tracing::warn!("there is room again; reopening the log and the state");
                 return Break(Ok(Exit::Restart));
             }

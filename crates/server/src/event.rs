@@ -14,6 +14,7 @@ use crate::peer::PeerEvent;
 use crate::peer::catch_up::CatchUpEvent;
 use crate::workers::apply::Report;
 use crate::workers::readers::ReaderEvent;
+use crate::workers::space::SpaceEvent;
 
 pub(crate) enum Event {
     /// A client has made a call.
@@ -32,8 +33,7 @@ pub(crate) enum Event {
     LogCorrupted(Index),
     /// A snapshot of the state is waiting for the log to be durable.
     SyncWanted,
-    /// The node was exhausted, and now has the space and the file descriptors to start again.
-    RoomFound,
+    Space(SpaceEvent),
     /// The node is about to stop. The sender is dropped once its leadership has been passed on.
     StepDown(oneshot::Sender<()>),
     /// The driver must end.

@@ -63,7 +63,7 @@ impl Node {
         let (storage, store, core) = Storage::open(config, &inbox, &throttle, &watchdog)?;
         let replica = core.replica();
         let Storage { log, applier, barrier, .. } = &storage;
-        let space = SpaceMonitor::start(config, log, &store, inbox.mailbox(|()| Event::RoomFound))?;
+        let space = SpaceMonitor::start(config, log, &store, inbox.mailbox(Event::Space))?;
         let metrics = Arc::new(Metrics::new(Arc::downgrade(log)));
         let transfer =
             Arc::new(Transfer::new(store.clone(), throttle.clone(), TransferConfig::default()));

@@ -35,6 +35,7 @@ use crate::mailbox::Mailbox;
 
 /// The disk is measured again before writes at this rate could reach the reserve, within limits.
 const FILL_BYTES_PER_SEC: f64 = 2e9;
+const PAUSE_MIN_WHILE_FILLING: Duration = Duration::from_millis(2);
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(200);
 /// How often the state is asked to give space back.
@@ -47,6 +48,15 @@ const WORKING_BYTES: u64 = 1 << 20;
 /// An exhausted node restarts no sooner than this after its last start.
 const UPTIME_MIN: Duration = Duration::from_secs(2);
 
+/// What the measuring thread reports to the driver.
+pub(crate) enum SpaceEvent {
+    /// The level of free space has changed. The driver must act on this at once, because a fast
+    /// disk can fill a small reserve in less than one tick.
+    Changed,
+    /// The node was exhausted, and now has the space and the file descriptors to start again.
+    RoomFound,
+}
+
 /// One measurement of the disk.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Reading {
@@ -56,6 +66,20 @@ pub(crate) struct Reading {
 }
 
 impl Reading {
+    /// Returns how long to wait before the next measurement, given the one before this.
+    ///
+    /// Whatever is written during the pause can come out of the reserve. So a disk that is filling
+    /// up is measured more and more often as it nears its reserve.
+    fn pause_after(self, previous: Self) -> Duration {
+        if self.space == Space::Critical {
+            return PAUSE_MAX / 2;
+        }
+        let is_filling = self.space.has_room_for_puts() && self.free_bytes < previous.free_bytes;
+        let pause_min = if is_filling { PAUSE_MIN_WHILE_FILLING } else { PAUSE_MIN };
+        let headroom = self.free_bytes.saturating_sub(self.reserve_bytes);
+        Duration::from_secs_f64(headroom as f64 / FILL_BYTES_PER_SEC).clamp(pause_min, PAUSE_MAX)
+    }
+
     /// What the operator should know, if the disk is nearly full.
     pub fn warning(self) -> Option<String> {
         let (free, reserve) = (self.free_bytes >> 20, self.reserve_bytes >> 20);
@@ -84,7 +108,7 @@ impl SpaceMonitor {
         config: &Config,
         log: &Arc<Log>,
         store: &Arc<Store>,
-        room_found: Mailbox<()>,
+        events: Mailbox<SpaceEvent>,
     ) -> io::Result<Arc<Self>> {
         let monitor = Arc::new(Self::default());
         let mut worker = Worker {
@@ -92,7 +116,7 @@ impl SpaceMonitor {
             ballast: Ballast::in_dir(&config.data_dir),
             log: Arc::downgrade(log),
             store: Arc::downgrade(store),
-            room_found,
+            events,
             started: Instant::now(),
             reclaim_at: Instant::now(),
             short_until: Instant::now(),
@@ -114,7 +138,7 @@ impl SpaceMonitor {
     }
 
     /// Notes that the log or the state has stopped for lack of space or of file descriptors.
-    /// The `room_found` mailbox is told once a restart would succeed.
+    /// [`SpaceEvent::RoomFound`] follows once a restart would succeed.
     pub fn note_exhausted(&self) {
         self.is_exhausted.store(true, Relaxed);
     }
@@ -129,7 +153,7 @@ struct Worker {
     ballast: Ballast,
     log: Weak<Log>,
     store: Weak<Store>,
-    room_found: Mailbox<()>,
+    events: Mailbox<SpaceEvent>,
     started: Instant,
     reclaim_at: Instant,
     /// The store is told that space is short until this time.
@@ -139,6 +163,7 @@ struct Worker {
 impl Worker {
     /// Measures the disk, acts on the result, and returns how long to pause before the next step.
     fn step(&mut self, monitor: &SpaceMonitor) -> Duration {
+        let previous = monitor.latest();
         self.measure(monitor);
         let reading = monitor.latest();
         if monitor.is_exhausted() {
@@ -150,11 +175,7 @@ impl Worker {
                 tracing::debug!(%error, "cannot give space back yet");
             }
         }
-        if reading.space == Space::Critical {
-            return PAUSE_MAX / 2;
-        }
-        let headroom = reading.free_bytes.saturating_sub(reading.reserve_bytes);
-        Duration::from_secs_f64(headroom as f64 / FILL_BYTES_PER_SEC).clamp(PAUSE_MIN, PAUSE_MAX)
+        reading.pause_after(previous)
     }
 
     fn measure(&mut self, monitor: &SpaceMonitor) {
@@ -188,6 +209,7 @@ impl Worker {
         *monitor.latest.lock() = reading;
         if space != before {
             self.log.upgrade().inspect(|log| log.set_short_of_space(space != Space::Ample));
+            self.events.post(SpaceEvent::Changed);
             log_change(reading, before, was_short);
         }
     }
@@ -210,7 +232,9 @@ impl Worker {
             try_write(&self.config.data_dir).and_then(|()| try_write(&self.config.state_dir()))
         };
         match tried.map_err(|error| error.kind()) {
-            Ok(()) if self.started.elapsed() >= UPTIME_MIN => self.room_found.post(()),
+            Ok(()) if self.started.elapsed() >= UPTIME_MIN => {
+                self.events.post(SpaceEvent::RoomFound);
+            }
             Err(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
                 self.ballast.release_half();
             }
@@ -250,5 +274,19 @@ fn log_change(
             "the disk is near its reserve; dropping retained log and collecting garbage"
         ),
         _ => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_near_its_reserve_is_measured_often_only_while_it_fills() {
+        let with_free =
+            |free_bytes| Reading { space: Space::Tight, free_bytes, reserve_bytes: 100 };
+        assert_eq!(with_free(200).pause_after(with_free(300)), PAUSE_MIN_WHILE_FILLING);
+        assert_eq!(with_free(200).pause_after(with_free(200)), PAUSE_MIN);
+        assert_eq!(with_free(1 << 40).pause_after(with_free(2 << 40)), PAUSE_MAX);
     }
 }

@@ -1,0 +1,25 @@
+# How quickly the NOSPACE alarm must act
+
+**Problem.** The end-to-end test `large_values_fill_the_disks_and_deletes_give_the_space_back` failed
+in a run of the whole suite. A node ran out of space and restarted in place, which the reserve is
+meant to prevent. Eight copies of the test at once reproduce it.
+
+The disk was measured at most every 20 ms, and the driver read the result on its next tick, up to
+30 ms later. The test's tmpfs fills at 300 to 450 MB/s, so its reserve of 16 MiB lasts 35 to 55 ms.
+
+**Options.** Each row is the unchanged test, run eight at a time on a busy machine whose load varied.
+
+| Build | Failures |
+|---|---|
+| Before the server was restructured | 11 of 32 |
+| After it was restructured | 20 of 32 |
+| A filling disk is measured every 2 ms near its reserve, and the driver is told at once | 2 of 32 |
+| The same, and the values that the state holds in memory are added to the reserve | 5 of 64 |
+
+**Decision.** The third row is kept. The fourth was a wrong guess: it raised the alarm about 4 MiB
+earlier and changed nothing, so it was not landed.
+
+**Still open.** In the failures that remain the alarm is on time, and the node then uses the whole
+reserve anyway, within 60 ms or, once, two seconds later. The write that fails is always to a blob
+file. The likely cause, which has not been confirmed, is that the state copies values out of the log
+without first checking that the copy fits. The default reserve is 768 MiB, 48 times that of the test.
