@@ -1,17 +1,33 @@
-.PHONY: build test lint
+.PHONY: build check test lint
 
 build:
 	scripts/setup build
 	cargo build --release
 
 # The crates whose modules are free of import cycles so far.
-ACYCLIC := $(addprefix crates/,cli core disk etcd formats kv mutant store task)
+ACYCLIC := $(addprefix crates/,cli core disk etcd formats kv mutant server store task bench cluster)
 
 lint:
 	scripts/setup test
 	scripts/check-cycles $(ACYCLIC)
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets --locked -- -D warnings
+
+# The crates that do not depend on RocksDB: all of the logic that has no I/O, the simulator and the
+# model that test it, and the log.
+QUICK := $(addprefix -p tidemark-,kv replica core sim model mutant formats task \
+	disk log log-member log-raft-rs log-openraft)
+
+# Lints and tests those crates, with every mutant, in about a minute. It does not replace `make test`.
+check:
+	scripts/setup test
+	scripts/check-cycles $(ACYCLIC)
+	cargo fmt --all --check
+	@if cargo tree --locked $(QUICK) --prefix none | grep rocksdb; then \
+		echo "A crate in QUICK depends on RocksDB, which takes 40 CPU-minutes to compile."; exit 1; \
+	fi
+	cargo clippy --release --locked $(QUICK) --all-targets -- -D warnings
+	cargo test --release --locked $(QUICK) --features tidemark-sim/mutants,tidemark-kv/mutants
 
 # The fault tests in testing/faults run the `tidemark` binary, which is built for its own tests.
 # Tests that need FUSE pass where it cannot be mounted, and are listed last. With
