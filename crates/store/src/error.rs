@@ -18,7 +18,7 @@ pub enum StoreError {
     )]
     Damaged { path: PathBuf, detail: String },
     /// The disk is full. The last snapshot is intact.
-    #[error("there is no room for the state in {path} ({detail}); free some space")]
+    #[error("there is no space for the state in {path} ({detail}); free some space")]
     Full { path: PathBuf, detail: String },
     /// The disk or the system refused. Discarding the state would not help.
     #[error("the state in {path} cannot be read or written ({detail}); check the disk and restart")]

@@ -21,7 +21,7 @@ fn open_log(dir: &Path) -> Log {
     found.accept(meta, |_| {}).unwrap()
 }
 
-/// A log with `logged`, and a state that borrows from it and has flushed `applied`.
+/// A log with `logged`, and a state that shares its segments and has a snapshot of `applied`.
 fn node(dir: &Path, logged: &[Entry], applied: &[Entry]) -> (Log, Store) {
     let (log, store) = (open_log(dir), open(&dir.join("state")));
     store.share_segments_of(log.reader());
@@ -35,7 +35,7 @@ fn node(dir: &Path, logged: &[Entry], applied: &[Entry]) -> (Log, Store) {
     (log, store)
 }
 
-fn shelves(state: &Path) -> Vec<PathBuf> {
+fn blob_files(state: &Path) -> Vec<PathBuf> {
     let in_use = |path: &PathBuf| path.to_str().unwrap().contains("/db-");
     files_named(state, ".values").into_iter().filter(in_use).collect()
 }
@@ -50,7 +50,7 @@ fn the_values_of_sealed_segments_are_not_written_again_and_outlive_the_log() {
     let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
     model.fill(&mut Rng::with_seed(1), 1500);
     let (log, store) = node(dir.path(), &model.log, &model.log);
-    let files = shelves(dir.path());
+    let files = blob_files(dir.path());
     assert!(bytes(&files, 2) > 2 * bytes(&files, 1), "{files:?}");
     assert_eq!(model.assert_prefix(&store), 1500);
 
@@ -76,13 +76,13 @@ fn a_range_reads_values_that_were_written_together_together() {
 }
 
 #[test]
-fn a_segment_that_differs_from_what_was_applied_is_not_borrowed() {
+fn a_segment_that_differs_from_what_was_applied_is_not_shared() {
     let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
     model.fill(&mut Rng::with_seed(2), 1500);
     let other = |entry: &Entry| Entry { payload: vec![7; entry.payload.len()].into(), ..*entry };
     let logged: Vec<_> = model.log.iter().map(other).collect();
     let (_log, store) = node(dir.path(), &logged, &model.log);
-    assert_eq!((bytes(&shelves(dir.path()), 2), model.assert_prefix(&store)), (0, 1500));
+    assert_eq!((bytes(&blob_files(dir.path()), 2), model.assert_prefix(&store)), (0, 1500));
 }
 
 #[test]
@@ -97,7 +97,7 @@ fn the_values_of_a_log_on_another_file_system_are_copied() {
 }
 
 #[test]
-fn rot_in_a_borrowed_segment_is_damage_to_the_state() {
+fn corruption_in_a_shared_segment_is_damage_to_the_state() {
     let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
     model.fill(&mut Rng::with_seed(3), 1000);
     drop(node(dir.path(), &model.log, &model.log));
@@ -118,7 +118,7 @@ fn space_and_files_level_off_and_all_is_given_back() {
         store.snapshot_and_wait().unwrap();
     }
     eventually("collection", || {
-        let files = shelves(dir.path());
+        let files = blob_files(dir.path());
         files.len() < 24 && bytes(&files, 1) < 3_300_000
     });
     model.assert_prefix(&store);
@@ -127,35 +127,35 @@ fn space_and_files_level_off_and_all_is_given_back() {
     model.run(&Request::DeleteRange(all)).unwrap();
     store.apply(&model.log[model.log.len() - 1..]).unwrap();
     store.snapshot_and_wait().unwrap();
-    eventually("the last file", || shelves(dir.path()).is_empty());
+    eventually("the last file", || blob_files(dir.path()).is_empty());
 }
 
 #[test]
-fn a_value_stays_while_a_view_or_the_flushed_rows_name_it() {
+fn a_value_stays_while_a_view_or_the_last_snapshot_refers_to_it() {
     let dir = tempfile::tempdir().unwrap();
     let (mut model, mut rng, store) = (Serial::default(), Rng::with_seed(5), open(dir.path()));
     store.apply(&model.fill(&mut rng, 300)).unwrap();
     store.snapshot_and_wait().unwrap();
-    let (view, expected, first) = (store.view(), contents(&model.state), shelves(dir.path()));
+    let (view, expected, first) = (store.view(), contents(&model.state), blob_files(dir.path()));
     for _ in 0..10 {
         store.apply(&model.fill(&mut rng, 1000)).unwrap();
         store.snapshot_and_wait().unwrap();
     }
     assert!(contents(&view) == expected);
 
-    // Collection now runs while the flushed values are replaced in memory only.
+    // Collection now runs while the snapshot's values are replaced in memory only.
     drop(view);
     store.apply(&model.fill(&mut rng, 1)).unwrap();
     store.start_snapshot().unwrap();
     store.apply(&model.fill(&mut rng, 4500)).unwrap();
-    let is_flushed = || store.poll().unwrap().snapshot.index.0 >= 10_301;
-    eventually("collection", || is_flushed() && !first[0].exists());
+    let has_snapshot = || store.poll().unwrap().snapshot.index.0 >= 10_301;
+    eventually("collection", || has_snapshot() && !first[0].exists());
     drop(store);
     assert!(model.assert_prefix(&open(dir.path())) >= 10_301);
 }
 
 #[test]
-fn garbage_that_a_view_or_a_restart_put_off_goes_without_another_flush() {
+fn garbage_that_a_view_or_a_restart_postponed_goes_without_another_snapshot() {
     for restart in [false, true] {
         let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
         let mut store = open(dir.path());
@@ -168,14 +168,14 @@ fn garbage_that_a_view_or_a_restart_put_off_goes_without_another_flush() {
         // Long enough for the collector to find that it may take nothing.
         std::thread::sleep(std::time::Duration::from_millis(100));
         store.poll().unwrap();
-        assert!(!shelves(dir.path()).is_empty());
+        assert!(!blob_files(dir.path()).is_empty());
         if restart {
             drop((store, view));
             store = open(dir.path());
         } else {
             drop(view);
         }
-        eventually("collection", || store.poll().is_ok() && shelves(dir.path()).is_empty());
+        eventually("collection", || store.poll().is_ok() && blob_files(dir.path()).is_empty());
     }
 }
 
@@ -186,7 +186,7 @@ fn rows_and_values_of_different_ages_are_damage() {
     store.apply(&model.fill(&mut rng, 10)).unwrap();
     store.snapshot_and_wait().unwrap();
     copy(new.path(), old.path());
-    let first = shelves(new.path());
+    let first = blob_files(new.path());
     store.apply(&model.fill(&mut rng, 8000)).unwrap();
     store.snapshot_and_wait().unwrap();
     eventually("collection", || !first[0].exists());

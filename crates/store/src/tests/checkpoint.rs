@@ -27,7 +27,7 @@ pub(super) fn receive(checkpoint: &Checkpoint, store: &Store) -> StagedCheckpoin
 }
 
 #[test]
-fn a_checkpoint_holds_unflushed_writes_and_never_takes_a_state_back() {
+fn a_checkpoint_holds_the_latest_writes_and_never_takes_a_state_back() {
     let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let (donor, receiver) = (open(dirs[0].path()), open(dirs[1].path()));
     let (mut model, mut rng) = (Serial::default(), Rng::with_seed(1));
@@ -85,7 +85,7 @@ fn files_are_kept_for_the_same_database_only() {
     donor.apply(&model.fill(&mut rng, 100)).unwrap();
     let newer = donor.checkpoint().unwrap();
     let missing = |listing| receiver.receive(listing).unwrap().missing().len();
-    // The second flush's table, values and slots, and the longer MANIFEST and list of values.
+    // The second snapshot's table, values and slots, and the longer MANIFEST and blob list.
     assert_eq!((missing(newer.listing().clone()), newer.listing().files.len()), (5, 9));
     assert_eq!(missing(Listing { source: 7, ..newer.listing().clone() }), 9);
 
@@ -150,9 +150,9 @@ fn a_checkpoint_outlives_a_restart_but_not_its_expiry() {
     eventually("its links go", || files(&dir.path().join("trash")).is_empty());
 }
 
-/// `/dev/null` takes every write and refuses every flush, so the first error is the first flush.
+/// `/dev/null` takes every write and refuses every fsync, so the first error is the first fsync.
 #[test]
-fn a_file_that_is_received_is_first_flushed_after_8_mib() {
+fn a_file_that_is_received_is_first_synced_after_8_mib() {
     let dir = tempfile::tempdir().unwrap();
     let store = open(dir.path());
     let files = vec![FileInfo { name: "1.values".into(), size: 16 << 20, crc: 0 }];
@@ -161,6 +161,6 @@ fn a_file_that_is_received_is_first_flushed_after_8_mib() {
     std::os::unix::fs::symlink("/dev/null", dir.path().join("incoming/part")).unwrap();
 
     let (mut file, piece) = (incoming.create(0).unwrap(), vec![0; PIECE_BYTES]);
-    let flushed_at = (1..=64).find(|_| file.write(&piece).is_err());
-    assert_eq!(flushed_at, Some((8 << 20) / PIECE_BYTES));
+    let synced_at = (1..=64).find(|_| file.write(&piece).is_err());
+    assert_eq!(synced_at, Some((8 << 20) / PIECE_BYTES));
 }

@@ -12,7 +12,7 @@ use tidemark_kv::{Refusal, Request, prefetch, read};
 use super::{History, Serial, contents, copy, everything, files, files_named, flip, open, put};
 use crate::{Store, StoreConfig, StoreError, verify_state};
 
-/// A stopped state of three flushes, too few for a compaction.
+/// A stopped state of three snapshots, too few for a compaction.
 fn stopped_state() -> (Serial, TempDir) {
     let dir = tempfile::tempdir().unwrap();
     let (mut model, mut rng, store) = (Serial::default(), Rng::with_seed(1), open(dir.path()));
@@ -31,11 +31,11 @@ fn scrub(store: &Store) -> Result<u64, StoreError> {
     Ok(total)
 }
 
-/// The index at which a harmed copy of the state is sound, or `None` if the harm is reported.
-fn after(model: &Serial, state: &Path, file: &Path, harm: impl FnOnce(&Path)) -> Option<u64> {
+/// The index at which a damaged copy of the state is intact, or `None` if the damage is reported.
+fn after(model: &Serial, state: &Path, file: &Path, damage: impl FnOnce(&Path)) -> Option<u64> {
     let dir = tempfile::tempdir().unwrap();
     copy(state, dir.path());
-    harm(&dir.path().join(file.strip_prefix(state).unwrap()));
+    damage(&dir.path().join(file.strip_prefix(state).unwrap()));
     let (store, damage) =
         Store::open_or_discard(dir.path(), StoreConfig::small(), Arc::new(|_| true)).unwrap();
     if damage.is_some() {
@@ -73,7 +73,7 @@ fn cut(file: &Path, length: u64) {
 }
 
 #[test]
-fn a_missing_short_or_rotten_file_is_reported() {
+fn a_missing_short_or_corrupt_file_is_reported() {
     let (model, dir) = stopped_state();
     let mut rng = Rng::with_seed(2);
     for file in files(dir.path()) {
@@ -95,7 +95,7 @@ fn a_missing_short_or_rotten_file_is_reported() {
 }
 
 #[test]
-fn a_state_that_lost_its_newest_flushes_is_sound_at_an_older_position() {
+fn a_state_that_lost_its_newest_snapshots_is_intact_at_an_older_position() {
     let (model, dir) = stopped_state();
     let [manifest] = &files_named(dir.path(), "MANIFEST")[..] else { panic!() };
     let lengths = (0..manifest.metadata().unwrap().len()).step_by(13);
@@ -103,12 +103,12 @@ fn a_state_that_lost_its_newest_flushes_is_sound_at_an_older_position() {
         .map(|length| after(&model, dir.path(), manifest, |file| cut(file, length)))
         .collect();
     outcomes.dedup();
-    // The last record is RocksDB's own bookkeeping, so a cut within it loses no flush.
+    // The last record is RocksDB's own bookkeeping, so a cut within it loses no snapshot.
     assert_eq!(outcomes, [None, Some(0), Some(100), Some(200), Some(300)]);
 }
 
 #[test]
-fn a_lost_sector_in_the_manifests_last_write_costs_that_flush_and_an_earlier_one_is_damage() {
+fn a_lost_sector_in_the_manifests_last_write_costs_that_snapshot_and_an_earlier_one_is_damage() {
     let (model, dir) = stopped_state();
     let [manifest] = &files_named(dir.path(), "MANIFEST")[..] else { panic!() };
     let length = manifest.metadata().unwrap().len() as usize;
@@ -126,7 +126,7 @@ fn a_lost_sector_in_the_manifests_last_write_costs_that_flush_and_an_earlier_one
 }
 
 #[test]
-fn verifying_a_stopped_state_finds_rot_and_changes_nothing() {
+fn verifying_a_stopped_state_finds_corruption_and_changes_nothing() {
     let (model, dir) = stopped_state();
     let read_all = || files(dir.path()).into_iter().map(|file| (fs::read(&file).unwrap(), file));
     let before: Vec<_> = read_all().collect();
@@ -159,13 +159,13 @@ fn puts_and_counts_never_read_a_large_value() {
 }
 
 #[test]
-fn the_scrub_reads_every_byte_and_blames_nobody_for_compaction() {
+fn the_scrub_reads_every_byte_and_ignores_files_that_compaction_replaced() {
     let (mut model, dir) = stopped_state();
     let (store, mut rng) = (open(dir.path()), Rng::with_seed(3));
     let data = [".sst", ".values", ".slots"].map(|kind| files_named(dir.path(), kind)).concat();
     assert_eq!(scrub(&store), Ok(data.iter().map(|file| file.metadata().unwrap().len()).sum()));
 
-    // Enough flushes for the MANIFEST's records to cross its 32 KiB blocks.
+    // Enough snapshots for the MANIFEST's records to cross its 32 KiB blocks.
     let mut pass = store.scrub().unwrap();
     for _ in 0..250 {
         store.apply(&model.fill(&mut rng, 50)).unwrap();

@@ -8,7 +8,7 @@ use tidemark_kv::{Cost, Meter, Refusal, Request, read, read_within};
 use super::{History, Serial, contents, everything, open, put};
 
 #[test]
-fn a_rationed_read_gives_the_whole_answer_or_none() {
+fn a_metered_read_gives_the_whole_answer_or_none() {
     let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
     let store = open(dir.path());
     store.apply(&model.fill(&mut fastrand::Rng::with_seed(1), 2000)).unwrap();

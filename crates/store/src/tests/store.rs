@@ -14,7 +14,7 @@ use super::{History, Serial, contents, eventually, files_named, open};
 use crate::{Store, StoreConfig, StoreError};
 
 #[test]
-fn rocksdb_and_memory_give_the_same_answers_across_flushes_and_restarts() {
+fn rocksdb_and_memory_give_the_same_answers_across_snapshots_and_restarts() {
     let dir = tempfile::tempdir().unwrap();
     let (mut model, mut requests, mut store) =
         (Serial::default(), Requests::new(4), open(dir.path()));
@@ -42,7 +42,7 @@ fn rocksdb_and_memory_give_the_same_answers_across_flushes_and_restarts() {
         }
     }
     model.assert_prefix(&store);
-    assert!(store.snapshot_position().index > Index(0), "nothing was ever flushed");
+    assert!(store.snapshot_position().index > Index(0), "no snapshot was ever taken");
     assert!(milestones.len() >= 2);
     for milestone in milestones {
         assert_eq!(milestone.position.index.0 % HASH_INTERVAL, 0);
@@ -83,7 +83,7 @@ fn the_hash_tells_any_difference_in_what_was_applied() {
 }
 
 /// Runs itself as a child, which applies the history from wherever its state is and prints what
-/// it believes flushed.
+/// it believes durable.
 #[test]
 fn a_killed_process_leaves_a_consistent_state_no_older_than_it_said() {
     const CHILD: &str = "TIDEMARK_TEST_STATE";
@@ -97,7 +97,7 @@ fn a_killed_process_leaves_a_consistent_state_no_older_than_it_said() {
             if batch[0].index.0 % 700 < 20 {
                 store.start_snapshot().unwrap();
             }
-            println!("flushed {}", store.poll().unwrap().snapshot.index.0);
+            println!("durable {}", store.poll().unwrap().snapshot.index.0);
         }
         return;
     }
@@ -110,17 +110,17 @@ fn a_killed_process_leaves_a_consistent_state_no_older_than_it_said() {
         child.args(["--exact", &name, "--nocapture"]).env(CHILD, dir.path()).stdout(Stdio::piped());
         let mut child = child.spawn().unwrap();
         let lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
-        let mut said = lines.filter_map(|line| line.strip_prefix("flushed ")?.parse::<u64>().ok());
-        let flushed = said.nth(rng.usize(..200)).unwrap_or(0);
+        let mut said = lines.filter_map(|line| line.strip_prefix("durable ")?.parse::<u64>().ok());
+        let durable = said.nth(rng.usize(..200)).unwrap_or(0);
         child.kill().and_then(|()| child.wait()).unwrap();
         reached = model.assert_prefix(&open(dir.path()));
-        assert!(reached >= flushed, "{flushed} was flushed, and {reached} came back");
+        assert!(reached >= durable, "{durable} was durable, and {reached} came back");
     }
-    assert!(reached > 0, "the child never flushed");
+    assert!(reached > 0, "the child never took a snapshot");
 }
 
 #[test]
-fn a_flush_that_rocksdb_starts_by_itself_has_its_values() {
+fn a_snapshot_that_rocksdb_starts_by_itself_has_its_values() {
     let dir = tempfile::tempdir().unwrap();
     let (mut model, mut rng, store) = (Serial::default(), Rng::with_seed(11), open(dir.path()));
     eventually("a full memtable", || {
@@ -132,12 +132,12 @@ fn a_flush_that_rocksdb_starts_by_itself_has_its_values() {
 }
 
 #[test]
-fn the_gate_holds_a_flush_while_applying_goes_on() {
+fn the_guard_holds_a_snapshot_while_applying_goes_on() {
     let dir = tempfile::tempdir().unwrap();
     let ((ask, asked), (answer, answers)) = (mpsc::channel(), mpsc::channel());
     let answers = Mutex::new(answers);
-    let gate = move |index| ask.send(index).is_ok() && answers.lock().recv().unwrap_or(false);
-    let store = Store::open(dir.path(), StoreConfig::small(), Arc::new(gate)).unwrap();
+    let guard = move |index| ask.send(index).is_ok() && answers.lock().recv().unwrap_or(false);
+    let store = Store::open(dir.path(), StoreConfig::small(), Arc::new(guard)).unwrap();
     let (mut model, mut rng) = (Serial::default(), Rng::with_seed(7));
 
     store.apply(&model.fill(&mut rng, 10)).unwrap();
@@ -147,11 +147,11 @@ fn the_gate_holds_a_flush_while_applying_goes_on() {
     assert_eq!(store.poll().unwrap().snapshot.index, Index(0));
     assert!(files_named(dir.path(), ".sst").is_empty());
 
-    // Sealed while the gate is shut, this memtable must not slip through with the first.
+    // Sealed while the guard blocks, this memtable must not slip through with the first.
     store.start_snapshot().unwrap();
     answer.send(true).unwrap();
     assert_eq!(asked.recv(), Ok(Index(20)));
-    eventually("the first flush", || store.poll().unwrap().snapshot.index == Index(10));
+    eventually("the first snapshot", || store.poll().unwrap().snapshot.index == Index(10));
 
     answer.send(false).unwrap();
     eventually("the refusal", || store.poll().is_err());
@@ -162,12 +162,12 @@ fn the_gate_holds_a_flush_while_applying_goes_on() {
 
 /// RocksDB lists its files only once it has purged old ones, on the thread that flushes.
 #[test]
-fn listing_the_files_never_keeps_a_flush_from_its_values() {
+fn listing_the_files_never_keeps_a_snapshot_from_its_values() {
     let dir = tempfile::tempdir().unwrap();
     let ((ask, asked), (answer, answers)) = (mpsc::channel(), mpsc::channel());
     let answers = Mutex::new(answers);
-    let gate = move |index| ask.send(index).is_ok() && answers.lock().recv().unwrap_or(false);
-    let store = Store::open(dir.path(), StoreConfig::small(), Arc::new(gate)).unwrap();
+    let guard = move |index| ask.send(index).is_ok() && answers.lock().recv().unwrap_or(false);
+    let store = Store::open(dir.path(), StoreConfig::small(), Arc::new(guard)).unwrap();
     store.apply(&Serial::default().fill(&mut Rng::with_seed(12), 1)).unwrap();
     // A scan that outlives its memtable leaves a purge, which waits behind the flush.
     let scanned = store.view().scan(Span::From(b"\0"), &mut |_| {
@@ -188,22 +188,22 @@ fn listing_the_files_never_keeps_a_flush_from_its_values() {
 fn pressure_rises_in_steps_and_before_applying_blocks() {
     let dir = tempfile::tempdir().unwrap();
     let hold = Arc::new(Mutex::new(()));
-    let gate = hold.clone();
-    let gate = move |_| {
-        drop(gate.lock());
+    let guard = hold.clone();
+    let guard = move |_| {
+        drop(guard.lock());
         true
     };
-    let store = Store::open(dir.path(), StoreConfig::small(), Arc::new(gate)).unwrap();
+    let store = Store::open(dir.path(), StoreConfig::small(), Arc::new(guard)).unwrap();
     let (mut model, mut rng, mut pressure) = (Serial::default(), Rng::with_seed(8), 0.0);
 
-    let shut = hold.lock();
+    let blocked = hold.lock();
     while pressure < 0.9 {
-        // Values that stay in their rows, since the gate holds back nothing else.
+        // Values that stay in their rows, since the guard holds back nothing else.
         store.apply(&model.fill_below(128, &mut rng, 100)).unwrap();
         let before = std::mem::replace(&mut pressure, store.poll().unwrap().pressure);
         assert!((0.0..0.2).contains(&(pressure - before)), "from {before} to {pressure}");
     }
-    drop(shut);
+    drop(blocked);
     eventually("relief", || store.poll().unwrap().pressure == 0.0);
 }
 
