@@ -21,7 +21,7 @@ use crate::trace::{At, note};
 use crate::violation::{Checked, Violation, broken};
 use crate::world::{Event, World};
 
-/// Several rounds of reports, as in the server.
+/// Several rounds of status exchange, as in the server.
 const LISTEN_TICKS: u64 = 12;
 
 /// Why a boot did not succeed.
@@ -219,7 +219,7 @@ impl World {
         }
     }
 
-    /// For a process that ends by itself: its supervisor starts another.
+    /// Stops a process that has ended by itself. Its supervisor soon starts another.
     pub fn stop_and_restart(&mut self, machine: usize, how: Stop) -> Checked {
         self.stop(machine, how)?;
         let delay = self.rng.u64(1..if how == Stop::Clean { TICK } else { 8 * TICK });
@@ -233,15 +233,15 @@ impl World {
         if let Some(process) = process.as_mut().filter(|_| how == Stop::PowerLoss)
             && process.log.sync_is_due()
         {
-            // The power fails in the middle of that flush, with the mark's block written as well.
+            // The power fails in the middle of that sync, with the ack mark's block written as well.
             self.disks[machine].files().halt_after(1);
             process.log.step(Step::Sync);
         }
         let progress = process.as_ref().map(|it| it.core.replica().progress());
-        let unflushed = progress.is_some_and(|it| it.written > it.durable);
+        let has_unsynced = progress.is_some_and(|it| it.written > it.durable);
         if let Some(process) = process.filter(|_| how == Stop::Clean) {
             let Process { core, log, applier, last, .. } = *process;
-            if let Some(state) = applier.last_flush() {
+            if let Some(state) = applier.final_snapshot() {
                 self.disks[machine].snapshot = state;
             }
             match log.close() {
@@ -252,12 +252,14 @@ impl World {
         note!("n{machine} is down: {how:?}");
         let now = self.now();
         if how == Stop::PowerLoss {
-            let may_lose_acknowledged = unflushed && self.plan.mode == tidemark_log::Mode::Relaxed;
+            let may_lose_acknowledged =
+                has_unsynced && self.plan.mode == tidemark_log::Mode::Relaxed;
             let worst_of = may_lose_acknowledged.then_some(self.plan.power_losses_tried);
             self.disks[machine].lose_power(worst_of, &mut self.rng);
         }
         let it = &mut self.machines[machine];
-        (it.incarnation, it.paused_until) = (it.incarnation + 1, 0);
+        it.incarnation += 1;
+        it.paused_until = 0;
         if how == Stop::PowerLoss {
             self.history.note_possible_loss(machine, now);
             self.coverage.hit(machine, CoverageMark::PowerLost);

@@ -1,4 +1,4 @@
-//! The log's threads, played by events, and what the checks learn from them.
+//! Plays the log's threads with events, and tells the checks what really is on the disk.
 
 use std::collections::VecDeque;
 
@@ -27,20 +27,17 @@ enum Submitted {
 #[derive(Default)]
 pub struct LogThreads {
     submitted: VecDeque<(Ticket, Submitted)>,
-    /// On their way to the replica, in order.
+    /// The notices that are on their way to the core, in order.
     pub notices: VecDeque<Notice>,
-    /// Which steps are on the agenda, and whether the relaxed mode's timer is.
+    /// Which steps are on the agenda.
     pub stepping: [bool; STEPS.len()],
-    pub timing: bool,
+    /// Whether the relaxed mode's sync timer is on the agenda.
+    pub is_sync_timer_set: bool,
 }
 
 impl World {
-    pub fn submit(
-        &mut self,
-        process: &mut Process,
-        op: Op,
-        expected: tidemark_log::Ticket,
-    ) -> Checked {
+    /// Tells the checks of an operation, and submits it to the log.
+    pub fn submit(&mut self, process: &mut Process, op: Op, expected: Ticket) -> Checked {
         let machine = process.machine;
         let mut outcome = None;
         match &op {
@@ -57,7 +54,7 @@ impl World {
                 outcome = Some(Submitted::Entries(process.last));
             }
             Op::TruncateSuffix { from } => {
-                note!("cuts its log from {from} on; it ended at {}", At(process.last));
+                note!("truncates its log from {from} on; it ended at {}", At(process.last));
                 process.last = self.history.ancestor(process.last, *from - 1);
                 self.coverage.hit(machine, CoverageMark::SuffixTruncated);
             }
@@ -79,7 +76,7 @@ impl World {
         }
         match process.log.submit(op) {
             Ok(ticket) => {
-                assert_eq!(ticket, expected, "only the replica may submit to the log");
+                assert_eq!(ticket, expected, "only the core may submit to the log");
                 process.log_threads.submitted.extend(outcome.map(|outcome| (ticket, outcome)));
             }
             Err(error) => {
@@ -89,6 +86,7 @@ impl World {
         Ok(())
     }
 
+    /// Schedules every step that the log wants and that is not on the agenda yet.
     pub fn plan_log_steps(&mut self, process: &mut Process) {
         let machine = process.machine;
         for step in STEPS {
@@ -99,12 +97,12 @@ impl World {
             let delay = slowness + self.latency.disk.draw(&mut self.rng);
             if step != Step::Sync || process.log.sync_is_due() {
                 process.log_threads.stepping[step as usize] = true;
-                // The mark waits for a lull.
+                // The ack mark is written by itself only once the log has been idle for a while.
                 let waits = step == Step::Mark && !process.log.mark_is_due();
                 let delay = if waits { delay + TICK / 2 } else { delay };
                 self.schedule(machine, delay, Work::Log(step));
-            } else if !std::mem::replace(&mut process.log_threads.timing, true) {
-                self.schedule(machine, delay + self.latency.unsynced_max, Work::FlushTimer);
+            } else if !std::mem::replace(&mut process.log_threads.is_sync_timer_set, true) {
+                self.schedule(machine, delay + self.latency.unsynced_max, Work::SyncTimer);
             }
         }
     }
@@ -120,7 +118,7 @@ impl World {
                 Notice::Synced { ticket } => self.note_synced(process, *ticket),
                 Notice::Durable { ticket } => self.note_done(process, *ticket, true),
                 Notice::PrefixTruncated { base } => {
-                    detail!("trims its log through {}", At(*base));
+                    detail!("truncates its log through {}", At(*base));
                     self.coverage.hit(machine, CoverageMark::PrefixTruncated);
                 }
                 Notice::Failed(error) => {
@@ -137,7 +135,7 @@ impl World {
         Ok(())
     }
 
-    /// How a process ends whose log has failed. Only a fault of the disk may be the cause.
+    /// Returns how a process ends when its log has failed. Only a fault of the disk may be the cause.
     pub fn stop_after_failure(&mut self, machine: usize, error: &Error) -> Checked<Stop> {
         let now = self.now();
         let disk = &mut self.disks[machine];
@@ -150,7 +148,7 @@ impl World {
             "n{machine}'s log failed on a sound disk: {error}"
         );
         if self.plan.mode == Mode::Relaxed {
-            // A failed flush may have dropped what was acknowledged.
+            // A failed sync may have dropped what was acknowledged.
             disk.mark_damaged();
             self.history.note_possible_loss(machine, now);
         }
@@ -201,33 +199,33 @@ impl World {
         let bytes_max = self.rng.usize(1..8 << 10);
         let read = process.log.reader().bulk().entries(from, through, bytes_max);
         if let Err(Error::Damaged { through, .. }) = read {
-            self.report_rot(process, through);
+            self.report_log_corruption(process, through);
         }
         self.coverage.hit(process.machine, CoverageMark::OldEntriesRead);
         let work = Work::Input(Input::LogRead { from, entries: read.unwrap_or_default() });
         self.schedule_with(process.machine, self.latency.read, work);
     }
 
-    pub fn report_rot(&mut self, process: &mut Process, through: Index) {
+    pub fn report_log_corruption(&mut self, process: &mut Process, through: Index) {
         self.coverage.hit(process.machine, CoverageMark::LogCorruptionFound);
         process.core.handle(Input::LogCorrupt(through));
     }
 
-    /// Now and then makes a whole pass over a log or a state that may be rotten.
+    /// Now and then makes a whole pass over a log or a state that may be corrupt.
     pub fn scrub(&mut self, process: &mut Process) {
         let machine = process.machine;
-        let rotten = self.disks[machine].log_may_be_corrupt();
-        if !(rotten || process.applier.is_corrupt()) || self.rng.u8(..24) != 0 {
+        let may_be_corrupt = self.disks[machine].log_may_be_corrupt();
+        if !(may_be_corrupt || process.applier.is_corrupt()) || self.rng.u8(..24) != 0 {
             return;
         }
         self.scrub_state(process);
         let (reader, mut next, mut found) = (process.log.reader(), Some(Index(0)), false);
-        while let Some(from) = next.filter(|_| rotten) {
+        while let Some(from) = next.filter(|_| may_be_corrupt) {
             next = match reader.scrub(from, 1 << 20) {
                 Ok(next) => next,
                 Err(Error::Damaged { through, .. }) => {
                     found = true;
-                    self.report_rot(process, through);
+                    self.report_log_corruption(process, through);
                     Some(through + 1)
                 }
                 Err(_) => return,

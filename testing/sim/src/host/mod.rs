@@ -1,4 +1,5 @@
-//! Runs the real code of a node, as the server's driver and threads do.
+//! The simulator's host for the core. It makes the same calls as the server's driver, and plays the
+//! server's other threads with events on the agenda.
 
 pub mod boot;
 pub mod log;

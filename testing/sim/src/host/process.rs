@@ -1,7 +1,7 @@
 //! A running node: the real core, replica and log, with the server's threads played by events.
 //!
-//! This is the simulator's counterpart of the server's driver. Whatever another thread would do is
-//! a [`Work`] that comes due later, so it can be overtaken, and dies with its process.
+//! Whatever another thread would do is a [`Work`] that comes due later. So other work can overtake
+//! it, and it is lost if its process stops first.
 
 use std::collections::BTreeMap;
 
@@ -20,7 +20,7 @@ use crate::clients::CallId;
 use crate::coverage::CoverageMark;
 use crate::faults::Stop;
 use crate::host::log::LogThreads;
-use crate::host::state::{Applier, Chore};
+use crate::host::state::{Applier, StateWork};
 use crate::latency::Latency;
 use crate::machine::{Io, MachineSet, number_of};
 use crate::trace::detail;
@@ -30,6 +30,7 @@ use crate::world::{Event, World};
 /// The core's deadline does not run while a call is with a reader, which can stall several times.
 const ANSWER_TICKS_MAX: u64 = 2 * CALL_TICKS_MAX;
 
+/// Something that happens inside one process.
 pub enum Work {
     Tick,
     Poll,
@@ -38,11 +39,11 @@ pub enum Work {
     /// The connection to that machine may have come up or gone down.
     Link(usize),
     Log(Step),
-    /// The relaxed mode's timer.
-    FlushTimer,
+    /// The relaxed mode's timer fires, and the log is synced.
+    SyncTimer,
     /// The oldest of the log's notices arrives.
     Notice,
-    State(Chore),
+    State(StateWork),
     Prefetch(Evaluation<CallId>),
     Draft(Drafting<CallId>),
     Read(Read<CallId>),
@@ -72,14 +73,15 @@ impl Lanes {
 
     fn note(&self, work: &Work, hangs: bool) {
         match work {
-            Work::State(Chore::Apply) => self.applying.set_busy(hangs),
-            Work::State(Chore::Flushed(_)) => self.snapshotting.set_busy(hangs),
+            Work::State(StateWork::Apply) => self.applying.set_busy(hangs),
+            Work::State(StateWork::SaveSnapshot(_)) => self.snapshotting.set_busy(hangs),
             Work::Prefetch(_) | Work::Draft(_) | Work::Read(_) => self.reading.set_busy(hangs),
             _ => {}
         }
     }
 }
 
+/// One run of a node, from its boot to its stop.
 pub struct Process {
     pub machine: usize,
     pub core: Core<CallId>,
@@ -87,13 +89,15 @@ pub struct Process {
     pub applier: Applier,
     pub watcher: Watcher,
     pub seen: ReplicaSummary,
-    /// Why it is over, once it is.
+    /// Set once the process has to stop.
     pub ended: Option<Stop>,
     /// The end of the log, with all that was submitted.
     pub last: Position,
     pub log_threads: LogThreads,
     lanes: Lanes,
+    /// Whether a [`Work::Poll`] is on the agenda.
     polling: bool,
+    /// The machines that the core has been told are connected.
     links: MachineSet,
     ticks: u64,
     /// The tick at which each open call arrived.
@@ -134,12 +138,13 @@ impl World {
 
     pub fn run(&mut self, machine: usize, mut work: Work) -> Checked {
         let io = match work {
-            Work::Log(Step::Sync) | Work::FlushTimer => Some(Io::LogSync),
+            Work::Log(Step::Sync) | Work::SyncTimer => Some(Io::LogSync),
             Work::Log(_) => Some(Io::Log),
-            Work::State(Chore::Apply) => Some(Io::Apply),
-            Work::State(Chore::Flushed(_)) | Work::Prefetch(_) | Work::Draft(_) | Work::Read(_) => {
-                Some(Io::State)
-            }
+            Work::State(StateWork::Apply) => Some(Io::Apply),
+            Work::State(StateWork::SaveSnapshot(_))
+            | Work::Prefetch(_)
+            | Work::Draft(_)
+            | Work::Read(_) => Some(Io::State),
             _ => None,
         };
         let hangs = io.is_some_and(|io| self.machines[machine].io.is_hung(io, self.now()));
@@ -200,8 +205,8 @@ impl World {
                 process.log_threads.stepping[step as usize] = false;
                 return self.step_log(process, step);
             }
-            Work::FlushTimer => {
-                process.log_threads.timing = false;
+            Work::SyncTimer => {
+                process.log_threads.is_sync_timer_set = false;
                 return self.step_log(process, Step::Sync);
             }
             Work::Notice => {
@@ -209,8 +214,8 @@ impl World {
                     process.log_threads.notices.pop_front().expect("one event for each notice");
                 process.core.handle(Input::Log(notice));
             }
-            Work::State(chore) => {
-                if !self.do_chore(process, chore)? {
+            Work::State(work) => {
+                if !self.do_state_work(process, work)? {
                     return Ok(());
                 }
             }
@@ -239,7 +244,7 @@ impl World {
             Work::ReadLog(from, through) => self.read_log(process, from, through),
             Work::Input(input) => process.core.handle(input),
         }
-        // The driver takes all the events that are waiting before it polls.
+        // The server handles every waiting event before it polls, so some polls are delayed here.
         if process.polling {
             Ok(())
         } else if self.rng.u8(..8) == 0 {
@@ -305,7 +310,7 @@ impl World {
         for output in outputs {
             self.perform(process, output)?;
         }
-        self.plan_chores(process);
+        self.plan_state_work(process);
         Ok(())
     }
 
@@ -344,8 +349,8 @@ impl World {
             Output::ReadLog { from, through } => {
                 self.schedule_with(machine, latency.read, Work::ReadLog(from, through));
             }
-            Output::Snapshot => process.applier.want_flush(),
-            Output::SnapshotLimit(index) => process.applier.open_gate(index),
+            Output::Snapshot => process.applier.request_snapshot(),
+            Output::SnapshotLimit(index) => process.applier.raise_snapshot_limit(index),
             Output::WatchLimit(limit) => process.watcher.publish(limit),
             Output::InstallCheckpoint => self.begin_install(process),
             Output::DiscardCheckpoint => self.discard_checkpoint(process),

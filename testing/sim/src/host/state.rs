@@ -1,17 +1,19 @@
-//! The state: the ledger's `MemoryState`, with the server's apply thread, flushes and transfers.
+//! A node's state in memory, with the server's threads that apply, snapshot and transfer it.
 //!
-//! As on RocksDB, a crash leaves the state as it was last flushed, a flush waits at the gate until
-//! the log under it is settled, and installing a checkpoint has one commit point.
+//! It behaves as RocksDB does in the server. A crash leaves the state as of its last snapshot, a
+//! snapshot waits until the log below it is committed and durable, and installing a checkpoint is
+//! atomic.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tidemark_core::Input;
-use tidemark_kv::{Keys, MemoryState, Meta, Progress, Refusal, Span, View, Visitor};
+use tidemark_kv::{Keys, MemoryState, Meta, Refusal, Span, View, Visitor};
 use tidemark_log::{Entry, Error, Index, Position};
 use tidemark_replica::{DiskId, Kind};
 
 use crate::agenda::{TICK, Time};
+use crate::clients::CallId;
 use crate::coverage::CoverageMark;
 use crate::host::process::{Process, Work};
 use crate::latency::Latency;
@@ -21,9 +23,10 @@ use crate::world::World;
 
 /// The server compares hashes every 4,096 entries, which no run would reach.
 const HASH_INTERVAL: u64 = 8;
-/// How long a donor may take to have flushed the index that is asked for.
+/// How long the sender of a checkpoint may take to snapshot the index that is asked for.
 const DONOR_WAIT: Time = 40 * TICK;
 
+/// The key-value state, with the faults that have been done to it.
 #[derive(Clone, Debug, Default)]
 pub struct State {
     pub memory: MemoryState,
@@ -44,50 +47,53 @@ impl State {
 pub struct Fetch {
     donor: (usize, DiskId),
     at_least: Index,
-    flushing: bool,
+    /// Whether the donor has been asked for a snapshot.
+    is_snapshot_requested: bool,
     until: Time,
 }
 
-pub enum Chore {
+/// A step of one of the threads that work on the state.
+pub enum StateWork {
+    /// Apply a batch of committed entries.
     Apply,
-    Flushed(State),
+    /// Make this snapshot durable.
+    SaveSnapshot(State),
+    /// Ask the donor for a checkpoint.
     Fetch(Fetch),
+    /// This checkpoint arrives from the donor.
     Fetched(State),
+    /// Replace the state by this checkpoint.
     Install(State),
-    /// The oldest of the reports arrives.
+    /// The oldest of the reports reaches the core.
     Report,
 }
 
-enum Report {
-    Applied(Progress),
-    Hash(Progress),
-    Flushed(Index),
-    Blocked { need: Index, rot: bool },
-    Installed(Position, Option<Bytes>),
-    FetchFailed,
-    Damaged,
-}
-
+/// The state of a running process, and how far each thread has come with it.
 #[derive(Default)]
 #[expect(clippy::struct_excessive_bools, reason = "one for each thread that the server has")]
 pub struct Applier {
     pub state: State,
-    /// Rot has been found. Nothing is read or applied until the state is replaced.
+    /// Corruption has been found. Nothing is read or applied until the state is replaced.
     halted: bool,
     /// The next entry will be applied wrongly.
     pub will_misapply: bool,
+    /// The last index that the core has asked to be applied.
     through: Index,
+    /// The entries that came with those requests. Any others are read from the log.
     queue: VecDeque<Entry>,
+    /// Whether a [`StateWork::Apply`] is on the agenda.
     applying: bool,
-    gate: Index,
-    flush_wanted: bool,
-    /// A flush that waits at the gate, and whether one is past it.
-    gated: Option<State>,
-    flushing: bool,
+    /// The highest `Output::SnapshotLimit` so far.
+    snapshot_limit: Index,
+    is_snapshot_wanted: bool,
+    /// A snapshot that waits for a higher limit.
+    blocked_snapshot: Option<State>,
+    is_saving_snapshot: bool,
     fetching: bool,
     /// A checkpoint that has arrived, until the core says whether to install it.
     fetched: Option<State>,
-    reports: VecDeque<Report>,
+    /// What is on its way to the core, in order.
+    reports: VecDeque<Input<'static, CallId>>,
 }
 
 impl Applier {
@@ -100,21 +106,22 @@ impl Applier {
         self.queue.extend(entries);
     }
 
-    pub fn open_gate(&mut self, through: Index) {
-        self.gate = self.gate.max(through);
+    pub fn raise_snapshot_limit(&mut self, through: Index) {
+        self.snapshot_limit = self.snapshot_limit.max(through);
     }
 
-    pub fn want_flush(&mut self) {
-        self.flush_wanted = true;
+    pub fn request_snapshot(&mut self) {
+        self.is_snapshot_wanted = true;
     }
 
     pub fn is_corrupt(&self) -> bool {
         self.state.is_corrupt
     }
 
-    /// What a clean stop leaves on the disk, if the gate lets it.
-    pub fn last_flush(&self) -> Option<State> {
-        (!self.halted && self.state.position().index <= self.gate).then(|| self.state.clone())
+    /// What a clean stop leaves on the disk, if the snapshot limit allows it.
+    pub fn final_snapshot(&self) -> Option<State> {
+        (!self.halted && self.state.position().index <= self.snapshot_limit)
+            .then(|| self.state.clone())
     }
 
     fn readable(&self) -> Result<&MemoryState, Refusal> {
@@ -139,53 +146,65 @@ impl View for Applier {
 }
 
 impl World {
-    /// Sets going whatever the state has to do.
-    pub fn plan_chores(&mut self, process: &mut Process) {
+    /// Schedules the next batch to apply and the next snapshot, if either is due.
+    pub fn plan_state_work(&mut self, process: &mut Process) {
         let (machine, applier) = (process.machine, &mut process.applier);
         let (applied, stored) = (applier.applied().index, self.disks[machine].snapshot.position());
         if applier.halted {
             return;
         }
         if applier.through > applied && !std::mem::replace(&mut applier.applying, true) {
-            self.schedule_with(machine, self.latency.apply, Work::State(Chore::Apply));
+            self.schedule_with(machine, self.latency.apply, Work::State(StateWork::Apply));
         }
-        let due = applier.flush_wanted || applied >= stored.index + self.plan.snapshot_entries;
-        if due && applied > stored.index && applier.gated.is_none() && !applier.flushing {
-            (applier.gated, applier.flush_wanted) = (Some(applier.state.clone()), false);
-            if applied > applier.gate {
+        let due =
+            applier.is_snapshot_wanted || applied >= stored.index + self.plan.snapshot_entries;
+        if due
+            && applied > stored.index
+            && applier.blocked_snapshot.is_none()
+            && !applier.is_saving_snapshot
+        {
+            applier.blocked_snapshot = Some(applier.state.clone());
+            applier.is_snapshot_wanted = false;
+            if applied > applier.snapshot_limit {
                 process.core.handle(Input::SnapshotBlocked);
             }
         }
-        let gate = applier.gate;
-        if let Some(state) = applier.gated.take_if(|state| state.position().index <= gate) {
-            applier.flushing = true;
-            self.schedule_with(machine, self.latency.apply, Work::State(Chore::Flushed(state)));
+        let snapshot_limit = applier.snapshot_limit;
+        if let Some(state) =
+            applier.blocked_snapshot.take_if(|state| state.position().index <= snapshot_limit)
+        {
+            applier.is_saving_snapshot = true;
+            self.schedule_with(
+                machine,
+                self.latency.apply,
+                Work::State(StateWork::SaveSnapshot(state)),
+            );
         }
     }
 
-    /// Returns whether the replica has been told something.
-    pub fn do_chore(&mut self, process: &mut Process, chore: Chore) -> Checked<bool> {
-        match chore {
-            Chore::Apply => self.apply(process)?,
-            Chore::Flushed(state) => {
-                process.applier.flushing = false;
+    /// Carries out one step, and returns whether it has given the core an input.
+    pub fn do_state_work(&mut self, process: &mut Process, work: StateWork) -> Checked<bool> {
+        match work {
+            StateWork::Apply => self.apply(process)?,
+            StateWork::SaveSnapshot(state) => {
+                process.applier.is_saving_snapshot = false;
                 let (stored, index) =
                     (&mut self.disks[process.machine].snapshot, state.position().index);
                 // An install may have overtaken it.
                 if index > stored.position().index {
-                    detail!("has flushed its state at {}", At(state.position()));
+                    detail!("has saved a snapshot at {}", At(state.position()));
                     *stored = State { is_corrupt: process.applier.state.is_corrupt, ..state };
-                    self.report(process, Report::Flushed(index));
+                    self.report(process, Input::SnapshotSaved(index));
                 }
             }
-            Chore::Fetch(fetch) => self.ask_donor(process, fetch),
-            Chore::Fetched(state) => {
+            StateWork::Fetch(fetch) => self.ask_donor(process, fetch),
+            StateWork::Fetched(state) => {
                 process.core.handle(Input::CheckpointFetched(state.position().index));
                 process.applier.fetched = Some(state);
                 return Ok(true);
             }
-            Chore::Install(state) => self.install(process, state),
-            Chore::Report => {
+            StateWork::Install(state) => self.install(process, state),
+            StateWork::Report => {
                 self.take_report(process);
                 return Ok(true);
             }
@@ -193,35 +212,25 @@ impl World {
         Ok(false)
     }
 
-    fn report(&mut self, process: &mut Process, report: Report) {
+    fn report(&mut self, process: &mut Process, report: Input<'static, CallId>) {
         process.applier.reports.push_back(report);
-        self.schedule_with(process.machine, Latency::QUICK, Work::State(Chore::Report));
+        self.schedule_with(process.machine, Latency::QUICK, Work::State(StateWork::Report));
     }
 
     fn take_report(&mut self, process: &mut Process) {
         let report = process.applier.reports.pop_front().expect("one event for each report");
-        let core = &mut process.core;
         match report {
-            Report::Applied(it) => core.handle(Input::Applied(it)),
-            Report::Hash(it) => core.handle(Input::Hash(it)),
-            Report::Flushed(index) => core.handle(Input::SnapshotSaved(index)),
-            Report::Blocked { need, rot } => {
-                core.handle(Input::ApplyBlocked { need, is_corrupt: rot });
-                if rot {
-                    self.coverage.hit(process.machine, CoverageMark::LogCorruptionFound);
-                }
+            Input::ApplyBlocked { is_corrupt: true, .. } => {
+                self.coverage.hit(process.machine, CoverageMark::LogCorruptionFound);
             }
-            Report::Installed(position, membership) => {
-                core.handle(Input::CheckpointInstalled { position, membership });
-                process.applier.fetching = false;
-            }
-            Report::FetchFailed => {
-                core.handle(Input::CheckpointFailed);
+            Input::CheckpointInstalled { .. } => process.applier.fetching = false,
+            Input::CheckpointFailed => {
                 process.applier.fetching = false;
                 self.coverage.hit(process.machine, CoverageMark::FetchFailed);
             }
-            Report::Damaged => core.handle(Input::StateCorrupt),
+            _ => {}
         }
+        process.core.handle(report);
     }
 
     fn apply(&mut self, process: &mut Process) -> Checked {
@@ -257,16 +266,19 @@ impl World {
             self.apply_entry(process, entry)?;
         }
         detail!("has applied {}", At(process.applier.applied()));
-        self.report(process, Report::Applied(process.applier.state.memory.progress()));
+        self.report(process, Input::Applied(process.applier.state.memory.progress()));
         Ok(())
     }
 
+    /// The log could not supply the next entry. The core is told if only a checkpoint can help.
     fn retry_apply(&mut self, process: &mut Process, error: &Error) {
         let blocked = match *error {
             Error::PrefixTruncated { base, .. } => {
-                Some(Report::Blocked { need: base.index, rot: false })
+                Some(Input::ApplyBlocked { need: base.index, is_corrupt: false })
             }
-            Error::Damaged { through, .. } => Some(Report::Blocked { need: through, rot: true }),
+            Error::Damaged { through, .. } => {
+                Some(Input::ApplyBlocked { need: through, is_corrupt: true })
+            }
             _ => None,
         };
         let delay = if blocked.is_some() { 4 * TICK } else { TICK / 2 };
@@ -274,7 +286,7 @@ impl World {
             self.report(process, report);
         }
         process.applier.applying = true;
-        self.schedule(process.machine, delay, Work::State(Chore::Apply));
+        self.schedule(process.machine, delay, Work::State(StateWork::Apply));
     }
 
     fn apply_entry(&mut self, process: &mut Process, mut entry: Entry) -> Checked {
@@ -283,7 +295,7 @@ impl World {
         let (record, before) = (self.history.record(position)?, applier.applied());
         let right = record.ever_committed && record.entry == entry && record.parent == before;
         require!(right, OneHistory, "n{machine} applied {} after {}", At(position), At(before));
-        // The first key's length in two bytes leaves the keys right, so that only the hash can tell.
+        // Encoding the first key's length in two bytes changes no key, so only the hash can tell.
         if entry.kind == Kind::Effects as u8 && std::mem::take(&mut applier.will_misapply) {
             note!("applies {} wrongly", At(position));
             let [tag, key_len, rest @ ..] = &entry.payload[..] else {
@@ -295,7 +307,7 @@ impl World {
         applier.state.memory.apply(&[entry]).map_err(crash)?;
         if position.index.0.is_multiple_of(HASH_INTERVAL) {
             let progress = applier.state.memory.progress();
-            self.report(process, Report::Hash(progress));
+            self.report(process, Input::Hash(progress));
         }
         Ok(())
     }
@@ -303,9 +315,9 @@ impl World {
     pub fn scrub_state(&mut self, process: &mut Process) {
         if process.applier.state.is_corrupt && !std::mem::replace(&mut process.applier.halted, true)
         {
-            note!("finds rot in its state");
+            note!("finds corruption in its state");
             self.coverage.hit(process.machine, CoverageMark::StateCorruptionFound);
-            self.report(process, Report::Damaged);
+            self.report(process, Input::StateCorrupt);
         }
     }
 
@@ -319,10 +331,10 @@ impl World {
         note!("asks n{} for its state, at {at_least} or later", donor.0);
         let idle = !std::mem::replace(&mut process.applier.fetching, true);
         require!(idle, NoCrash, "n{machine} began two fetches at once");
-        let fetch = Chore::Fetch(Fetch {
+        let fetch = StateWork::Fetch(Fetch {
             donor,
             at_least,
-            flushing: false,
+            is_snapshot_requested: false,
             until: self.now() + DONOR_WAIT,
         });
         self.schedule_with(machine, self.latency.network, Work::State(fetch));
@@ -330,36 +342,37 @@ impl World {
     }
 
     fn ask_donor(&mut self, process: &mut Process, fetch: Fetch) {
-        let Fetch { donor, mut at_least, mut flushing, until } = fetch;
+        let Fetch { donor, mut at_least, mut is_snapshot_requested, until } = fetch;
         let machine = process.machine;
         let reachable = !self.network.is_cut(machine, donor.0, self.now())
             && !self.network.is_cut(donor.0, machine, self.now());
         let in_time = self.now() < until;
-        let giver = &mut self.machines[donor.0];
-        let serving = giver
+        let donor_machine = &mut self.machines[donor.0];
+        let serving = donor_machine
             .process
             .as_mut()
             .filter(|it| it.core.replica().identity().disk == donor.1 && !it.applier.is_corrupt());
         let Some(serving) = serving.filter(|_| reachable && in_time) else {
-            return self.report(process, Report::FetchFailed);
+            return self.report(process, Input::CheckpointFailed);
         };
-        // It flushes first, so what it gives is at least what it has applied now.
+        // The donor takes a snapshot first, so it sends at least what it has applied by now.
         let applied = serving.applier.applied().index;
-        if !flushing && applied >= at_least {
-            (at_least, flushing) = (applied, true);
-            serving.applier.want_flush();
+        if !is_snapshot_requested && applied >= at_least {
+            at_least = applied;
+            is_snapshot_requested = true;
+            serving.applier.request_snapshot();
         }
-        if flushing && self.disks[donor.0].snapshot.position().index >= at_least {
-            let fetched = Chore::Fetched(self.disks[donor.0].snapshot.clone());
+        if is_snapshot_requested && self.disks[donor.0].snapshot.position().index >= at_least {
+            let fetched = StateWork::Fetched(self.disks[donor.0].snapshot.clone());
             return self.schedule_with(machine, self.latency.fetch, Work::State(fetched));
         }
-        let fetch = Fetch { donor, at_least, flushing, until };
-        self.schedule(machine, TICK, Work::State(Chore::Fetch(fetch)));
+        let fetch = Fetch { donor, at_least, is_snapshot_requested, until };
+        self.schedule(machine, TICK, Work::State(StateWork::Fetch(fetch)));
     }
 
     pub fn begin_install(&mut self, process: &mut Process) {
         let state = process.applier.fetched.take().expect("a checkpoint has been fetched");
-        self.schedule_with(process.machine, Latency::QUICK, Work::State(Chore::Install(state)));
+        self.schedule_with(process.machine, Latency::QUICK, Work::State(StateWork::Install(state)));
     }
 
     pub fn discard_checkpoint(&mut self, process: &mut Process) {
@@ -372,7 +385,7 @@ impl World {
         let (machine, applier, offered) = (process.machine, &mut process.applier, state.position());
         let applied = applier.applied().index;
         if offered.index < applied || (offered.index == applied && !applier.halted) {
-            return self.report(process, Report::FetchFailed);
+            return self.report(process, Input::CheckpointFailed);
         }
         note!("installs a checkpoint at {}", At(offered));
         let (progress, membership) = (state.memory.progress(), state.memory.membership());
@@ -380,9 +393,12 @@ impl World {
             self.disks[machine].mark_damaged();
         }
         self.disks[machine].snapshot = state.clone();
-        (applier.state, applier.halted, applier.gated) = (state, false, None);
+        applier.state = state;
+        applier.halted = false;
+        applier.blocked_snapshot = None;
         self.coverage.hit(machine, CoverageMark::Installed);
-        self.report(process, Report::Installed(offered, membership.map(|it| it.payload)));
-        self.report(process, Report::Applied(progress));
+        let membership = membership.map(|it| it.payload);
+        self.report(process, Input::CheckpointInstalled { position: offered, membership });
+        self.report(process, Input::Applied(progress));
     }
 }
