@@ -128,8 +128,9 @@ fn without_the_wait_for_the_ack_mark_an_entry_survives_a_power_loss_after_one_fs
 fn without_the_wait_for_the_ack_mark_a_reported_loss_reaches_the_last_fsync() {
     let rig = durable_to_11_after_one_fsync();
     rig.disk.power_loss();
+    // Damage entry 1, which the ack mark covers. Entry 11 is in the second segment.
     let first_record = 3 * 4096;
-    rig.disk.flip_bit(&rig.inspect().tail.unwrap().path, first_record).unwrap();
+    rig.disk.flip_bit(&rig.segment_files()[0], first_record).unwrap();
     let found = rig.examine().unwrap();
     let Verdict::PossiblyLost { exact_mark, .. } = found.verdict else { panic!("{found:?}") };
     assert_eq!(exact_mark, Some(entry(11).position()));
