@@ -30,7 +30,7 @@ pub enum Action {
         /// The last index wanted. Fewer entries will do.
         through: Index,
     },
-    /// Flush the state, so that the log under it can go.
+    /// Take a snapshot of the state, so that the entries in it can leave the log.
     SnapshotState,
     /// Pull a checkpoint from a peer, and install it if `Replica::handle_fetched` says so. After that,
     /// or a failure, call `Replica::handle_fetch_ended`.

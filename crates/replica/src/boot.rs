@@ -1,5 +1,5 @@
-//! What a starting node makes of its disk. A pure function, between examining the log and
-//! accepting it, so that a doubt is flushed before any repair hides its cause (rule 1).
+//! Decides what a starting node makes of its disk. It runs between examining the log and accepting
+//! it, so that a doubt is durable before any repair hides its cause.
 //!
 //! | The disk | Its id | In doubt |
 //! |---|---|---|
@@ -10,12 +10,13 @@
 //! | Was in doubt when it stopped | the same | still |
 //! | Has a clean or torn log | the same | no |
 //!
-//! Whatever the row, an intent that the log does not reach is recorded too (rule 10).
+//! Whatever the row, an intent that the log does not reach is recorded too.
 
 use bytes::Bytes;
-use tidemark_log::{Found, Meta, Mode, Position, Term, Verdict};
+use tidemark_log::{Copied, Found, Meta, Mode, Position, Term, Verdict};
+use tidemark_mutant::mutant;
 
-use crate::{Config, DiskId, Identity, Membership, Mutant, Name, Rejoin};
+use crate::{Config, DiskId, Doubt, Identity, Membership, Name, Rejoin};
 
 /// What the host found in the state directory.
 #[derive(Clone, Debug, Default)]
@@ -79,7 +80,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     } else {
         Identity::decode(host)?
     };
-    let copied = found.copied.as_ref().filter(|_| crate::lacks(Mutant::IgnoreCopiedFiles));
+    let copied = sign_of_copy(found);
 
     if identity.name != config.name && copied.is_none() {
         return Err(BootError::OtherName(identity.name));
@@ -113,32 +114,33 @@ fn belongs_elsewhere(state: &StateFound, ours: &Membership) -> bool {
     ours.cluster.is_some() && theirs.is_some_and(|it| !ours.shares_history_with(&it))
 }
 
+/// Records what the log may have lost.
 fn note_verdict(config: &Config, found: &Found, identity: &mut Identity) {
-    if !crate::lacks(Mutant::ForgetDoubt) {
-        identity.doubt.ack_mark = None;
-    }
-    if !crate::lacks(Mutant::ForgetIntent) {
-        identity.doubt.intent = None;
-    }
-    // It stays under a new id too, because `recover --adopt` may give the old one back.
-    identity.doubt.intent = identity.doubt.intent.max(found.intent);
-    let mut mark = crate::Doubt::ack_mark_for(found, config.tier);
     match &found.verdict {
         Verdict::Clean => {}
         Verdict::Torn { path, offset } => {
             tracing::info!("cutting an unfinished write from {} at {offset}", path.display());
         }
-        Verdict::PossiblyLost { reason, synced_mark, .. } => {
+        Verdict::PossiblyLost { reason, .. } => {
             tracing::warn!("in doubt: {reason}. This node's vote is limited until it catches up");
-            if !crate::lacks(Mutant::TrustStaleMark) {
-                mark = Some(*synced_mark);
-            }
         }
     }
+    let ack_mark = Doubt::ack_mark_for(found, config.tier);
+    identity.doubt = identity.doubt.after_restart();
+    identity.doubt.note_intent(found.intent);
     // An id that has never been a member has acknowledged nothing, but the one before it may have.
-    if identity.has_joined && crate::lacks(Mutant::NeverDoubt) {
-        identity.doubt.ack_mark = identity.doubt.ack_mark.max(mark);
+    if identity.has_joined {
+        identity.doubt.enter(ack_mark);
     } else if let Some(former) = &mut identity.former {
-        former.ack_mark = former.ack_mark.max(mark);
+        former.ack_mark = former.ack_mark.max(ack_mark);
     }
+}
+
+/// A disk whose files show that it is a copy takes a new id.
+///
+/// C votes in term 5, and its directory is then restored from a backup of term 4. If it kept its
+/// id, it could vote in term 5 a second time.
+fn sign_of_copy(found: &Found) -> Option<&Copied> {
+    mutant!(IgnoreCopiedFiles => return None);
+    found.copied.as_ref()
 }

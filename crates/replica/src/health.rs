@@ -1,6 +1,6 @@
 //! Whether a node can do its work: whether its state answers, and whether its disk has room.
 //!
-//! The host measures both, and every report carries them. So each member knows which of the others
+//! The host measures both, and every status carries them. So each member knows which of the others
 //! could take over from it, and whether a majority still has room for puts.
 
 use serde::{Deserialize, Serialize};

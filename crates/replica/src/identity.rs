@@ -1,43 +1,20 @@
-//! What a disk knows about itself. It is saved with the term and vote, as `Meta::host`.
+//! What a disk knows about itself. The log saves it with the term and vote, as `Meta::host`.
+//!
+//! The names in the JSON are a stored format, and do not follow the names in the code.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::Path;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_formats::{ENTRY, IDENTITY, UnknownFormat};
 use tidemark_log::{Index, Mode, Position, Term};
 
-use crate::Membership;
-use crate::report::Standing;
-
-/// A seat in the cluster: it stays with the address, while disks come and go.
-pub type Name = Arc<str>;
-
-/// A member's id. It belongs to the disk (rule 7), is random, and is never zero.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct DiskId(pub u64);
-
-impl DiskId {
-    /// An id that no other disk has.
-    pub fn random(rng: &mut fastrand::Rng) -> Self {
-        Self(rng.u64(1..))
-    }
-}
-
-impl fmt::Display for DiskId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:x}", self.0)
-    }
-}
-
-impl fmt::Debug for DiskId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, f)
-    }
-}
+use crate::doubt::Doubt;
+use crate::ids::{DiskId, Name};
+use crate::membership::Membership;
+use crate::progress::DurableProgress;
 
 /// What the next boot must do before the node can take part again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,12 +57,12 @@ pub struct FormerIdentity {
     pub disk: DiskId,
     /// Its vote, in the term that is still on the disk.
     pub vote: Option<u64>,
-    /// Its doubt.
+    /// Its ack mark, if it was in doubt.
     #[serde(rename = "doubt")]
     pub ack_mark: Option<Position>,
 }
 
-/// A disk's record of who it is, whom it belongs with, and what it doubts.
+/// A disk's record of who it is, which cluster it belongs to, and what it may have lost.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     /// The seat that this disk was started for.
@@ -96,13 +73,13 @@ pub struct Identity {
     pub former: Option<FormerIdentity>,
     /// How often it has been opened. Peers ignore what an earlier open sent.
     pub opens: u64,
-    /// Whether it has ever held anything. A used disk never founds a cluster.
+    /// Whether it has ever held anything. A used disk never helps to create a cluster.
     #[serde(rename = "used")]
     pub ever_used: bool,
     /// Whether this id has ever been a member. An id joins only once.
     #[serde(rename = "seated")]
     pub has_joined: bool,
-    /// The newest membership known to be committed; empty until the cluster is found.
+    /// The newest membership known to be committed; it is empty until there is a cluster.
     pub membership: Membership,
     /// Memberships in the log that are not yet known to be committed. With them here, a restart
     /// never has to search the log.
@@ -113,15 +90,15 @@ pub struct Identity {
     pub(crate) known_names: BTreeSet<Name>,
     /// What it may have lost.
     #[serde(flatten)]
-    pub doubt: crate::Doubt,
-    /// How far along each other member has been seen (rule 8).
-    pub(crate) witnessed: BTreeMap<DiskId, Standing>,
+    pub doubt: Doubt,
+    /// How far along each other member has been seen.
+    pub(crate) witnessed: BTreeMap<DiskId, DurableProgress>,
     /// The latest loss that the cluster has reported.
     pub loss: Option<Loss>,
     /// Whom the state is being fetched from, so that a restart resumes with the same donor.
     pub donor: Option<Name>,
     /// The [id](crate::RecoveryEpoch::id) of a recovery that ran while this node's cluster was working. This
-    /// node never joins that recovery by itself (rule 9).
+    /// node never joins that recovery by itself.
     #[serde(default)]
     pub outlived: Option<DiskId>,
     /// What the next boot must do.
@@ -158,7 +135,7 @@ impl Identity {
             membership: Membership::default(),
             pending: Vec::new(),
             known_names: BTreeSet::new(),
-            doubt: crate::Doubt::default(),
+            doubt: Doubt::default(),
             witnessed: BTreeMap::new(),
             loss: None,
             donor: None,
@@ -167,21 +144,24 @@ impl Identity {
         }
     }
 
-    /// Becomes a disk that has promised nothing, with the same data (rule 8).
+    /// Becomes a disk that has promised nothing, with the same data.
     pub(crate) fn take_new_id(&mut self, name: Name, disk: DiskId, vote: Option<u64>) {
-        let ack_mark = self.doubt.ack_mark.take();
+        let ack_mark = self.doubt.give_up_ack_mark();
         if name != self.name {
             self.former = None;
         } else if self.has_joined {
             self.former = Some(FormerIdentity { disk: self.disk, vote, ack_mark });
         }
-        (self.name, self.disk) = (name, disk);
-        (self.ever_used, self.has_joined, self.rejoin) = (true, false, None);
+        self.name = name;
+        self.disk = disk;
+        self.ever_used = true;
+        self.has_joined = false;
+        self.rejoin = None;
     }
 
     /// The highest index that another member has been seen to hold as committed.
     pub fn seen_committed(&self, member: DiskId) -> Option<Index> {
-        self.witnessed.get(&member).map(|standing| standing.settled)
+        self.witnessed.get(&member).map(|progress| progress.durable_commit)
     }
 
     /// Whether this disk may hold writes of its own epoch. They follow the membership that establishes
@@ -190,12 +170,12 @@ impl Identity {
         self.membership.is_established() || self.pending.iter().any(Membership::is_established)
     }
 
-    /// The cluster's tier, once there is a cluster.
+    /// The cluster's durability mode, once there is a cluster.
     pub fn tier(&self) -> Option<Mode> {
         self.membership.cluster.map(|cluster| cluster.tier)
     }
 
-    /// JSON, so that a person can read it and a later version can add to it.
+    /// Encodes it as JSON, so that a person can read it and a later version can add to it.
     pub fn encode(&self) -> Bytes {
         #[derive(Serialize)]
         struct Record<'a> {
@@ -223,5 +203,26 @@ impl Identity {
     /// The reverse of [`Identity::encode`]. Call [`Identity::check_format`] first.
     pub fn decode(bytes: &[u8]) -> Result<Self, serde_json::Error> {
         serde_json::from_slice(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_stored_form_keeps_its_names() {
+        let stored = concat!(
+            r#"{"name":"n0","disk":7,"former":{"disk":6,"vote":null,"doubt":{"term":1,"index":2}},"#,
+            r#""opens":3,"used":true,"seated":true,"membership":{"charter":{"cluster_id":1,"#,
+            r#""tier":"strict","window":8},"era":{"number":0,"origin":null,"parent":null},"#,
+            r#""position":{"term":0,"index":0},"voters_min":0,"members":[]},"pending":[],"#,
+            r#""known_names":[],"doubt":{"term":4,"index":18446744073709551615},"#,
+            r#""intent":{"term":4,"index":9},"#,
+            r#""witnessed":{"8":{"boot":1,"opens":2,"ballot":[3,true],"settled":4}},"#,
+            r#""loss":null,"donor":null,"outlived":null,"renewal":"NewId"}"#,
+        );
+        let identity = Identity::decode(stored.as_bytes()).unwrap();
+        assert_eq!(serde_json::to_string(&identity).unwrap(), stored);
     }
 }

@@ -1,69 +1,103 @@
-//! One member of a Tidemark cluster: raft-rs, plus the rules for a disk that forgot.
+//! One member of a Tidemark cluster: raft-rs, with the rules that keep it safe when a disk has lost
+//! entries, has been replaced, or has been rolled back.
 //!
-//! The replica does no I/O and reads no clock. Its host calls `handle_*` and [`Replica::tick`],
-//! then [`Replica::poll`], and carries out the [`Action`]s in order. The rules are numbered as in
-//! `docs/doubt.md`.
-//!
-//! | Module | What it holds |
-//! |---|---|
-//! | `boot` | What a starting node makes of its disk (rules 1, 7 and 8) |
-//! | `identity`, `membership` | What is kept beside the term and vote |
-//! | `init` | What it takes to create a cluster (rule 7) |
-//! | `election` | Whose votes count (rules 3 and 4) |
-//! | `durability` | What may be acknowledged (rule 5) |
-//! | `early_commit` | Committing after one fsync, and what elections owe to that (rule 10) |
-//! | `report`, `peers` | What members keep telling each other, and what they have heard |
-//! | `succession` | Whether a node gives up its history for a recovered one (rule 9) |
-//! | `audit` | The comparison of running hashes |
-//! | `storage` | The log as raft-rs sees it |
-//! | `message`, `wire` | What goes between members, and its bytes |
-//! | `replica` | The state machine that ties them together |
+//! The replica does no I/O and reads no clock. Its host calls [`boot`] and [`Replica::new`], and from
+//! then on calls `handle_*` and [`Replica::tick`], then [`Replica::poll`], and carries out the
+//! [`Action`]s in order. `docs/doubt.md` describes the rules as a whole.
 //!
 //! # The host's duties
 //!
-//! - Submit every [`Action::Log`] to the log, in order, and nothing else: the replica counts
-//!   tickets as the log does.
-//! - Make the log durable up to an index before the state at that index is flushed.
+//! - Submit every [`Action::Log`] to the log, in order, and assert that it gets the expected ticket.
+//! - Take a snapshot of the state only up to [`Replica::durable_commit`].
 //! - Send to a name only at that name's address. Messages may be lost, repeated or reordered.
 //! - On [`Action::Restart`], close everything and go through [`boot`] again.
+//!
+//! # Where things are
+//!
+//! `replica` coordinates the components below, which share a `context`. Start with `doubt`.
+//!
+//! | Module | What it decides or holds |
+//! |---|---|
+//! | `boot` | What a starting node makes of its disk |
+//! | `doubt` | What a node does when its log may have lost acknowledged entries |
+//! | `election` | When to campaign, and whose votes count |
+//! | `early_commit` | When an entry commits after one fsync, and how elections allow for that |
+//! | `consensus`, `log_view` | raft-rs, and the log as it sees it |
+//! | `log_writer` | In which order changes go to the log, and when it syncs |
+//! | `durability` | How far the log has got, and so what may be acknowledged |
+//! | `outbox` | When a Raft message may leave |
+//! | `replication`, `read_index` | The leader's work for writes and for reads |
+//! | `bootstrap` | When a cluster may be created |
+//! | `seats`, `adoption` | How the membership changes, and when a change takes effect |
+//! | `status_exchange`, `trust`, `peers` | Who is answered, who is believed, and what they have said |
+//! | `rollback` | Whether this disk is an old copy |
+//! | `succession`, `rivals` | Whether to give up this history for one that an operator recovered |
+//! | `catch_up`, `fetch` | What to apply, what to drop from the log, and where to get a checkpoint |
+//! | `audit` | Whether this node's state differs from a majority's |
+//! | `health`, `fitness` | What a node does about a stalled state or a full disk |
+//! | `watch_limit` | How far watchers may read the log |
+//! | `diagnosis`, `waiting` | Why a node cannot serve |
+//! | `identity`, `membership` | What is saved beside the term and vote |
+//! | `message`, `status`, `wire` | What goes between nodes, and its bytes |
 
 mod action;
+mod adoption;
 mod audit;
 mod boot;
+mod bootstrap;
+mod catch_up;
 mod config;
+mod consensus;
+mod context;
+mod diagnosis;
 mod doubt;
 mod durability;
 mod early_commit;
 mod election;
+mod fetch;
+mod fitness;
 mod health;
 mod identity;
-mod init;
+mod ids;
+mod log_view;
+mod log_writer;
 mod membership;
 mod message;
+mod outbox;
 mod peers;
+mod progress;
+mod read_index;
 mod replica;
-mod report;
-mod storage;
+mod replication;
+mod rivals;
+mod rollback;
+mod seats;
+mod status;
+mod status_exchange;
 mod succession;
+#[cfg(test)]
+mod testing;
+mod trust;
 mod waiting;
+mod watch_limit;
 mod wire;
 
 pub use action::Action;
 pub use boot::{Boot, BootError, Start, StateFound, boot};
+pub use bootstrap::InitError;
 pub use config::{Config, ELECTION_TICKS, WINDOW_DEFAULT};
 pub use doubt::Doubt;
 pub use health::{Space, Stall};
-pub use identity::{DiskId, FormerIdentity, Identity, Loss, Name, Rejoin};
-pub use init::InitError;
+pub use identity::{FormerIdentity, Identity, Loss, Rejoin};
+pub use ids::{DiskId, Name};
 pub use membership::{ClusterConfig, Member, Membership, RecoveryEpoch, Role};
 pub use message::{Message, Pledge};
-pub use replica::{
-    Change, ChangeError, CommitStatus, Progress, Replica, Round, WatchLimit, WatchRefusal,
-};
+pub use progress::{CommitStatus, Progress};
+pub use read_index::Round;
+pub use replica::Replica;
+pub use seats::{Change, ChangeError};
 pub use succession::Refusal;
 pub use tidemark_kv::kind::Kind;
 pub use waiting::{Dispute, Waiting};
+pub use watch_limit::{WatchLimit, WatchRefusal};
 pub use wire::WireError;
-
-use config::lacks;
-use tidemark_mutant::Mutant;

@@ -1,4 +1,4 @@
-//! Who is in the cluster.
+//! The members of a cluster, and the history that they belong to.
 //!
 //! - A membership is a whole value, not a change, and it takes effect when it is committed. A
 //!   committed one is a fact, so a node may take it from any peer, or from its state.
@@ -12,14 +12,14 @@ use tidemark_log::{Mode, Position};
 
 use crate::{DiskId, Name};
 
-/// What is fixed when a cluster is founded.
+/// What is fixed when a cluster is created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterConfig {
     /// Random, so that two clusters never take each other's messages.
     pub cluster_id: u64,
     /// When a node may acknowledge an entry.
     pub tier: Mode,
-    /// The W of rule 5.
+    /// The *ack window*: in relaxed mode, how many entries a node may acknowledge past its durable log.
     pub window: u64,
 }
 
@@ -27,7 +27,7 @@ pub struct ClusterConfig {
 /// from a single disk. Every other disk must set its data aside to join it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RecoveryEpoch {
-    /// Zero for a cluster as it was founded.
+    /// Zero for a cluster as it was created.
     pub number: u64,
     /// What that disk held, and its id. If two disks start the same epoch, the fuller one wins.
     pub origin: Option<(Position, DiskId)>,
@@ -37,7 +37,7 @@ pub struct RecoveryEpoch {
 }
 
 impl RecoveryEpoch {
-    /// Tells this epoch from a rival with the same number. `None` for a cluster as it was founded.
+    /// Tells this epoch from a rival with the same number. `None` for a cluster as it was created.
     pub fn id(&self) -> Option<DiskId> {
         self.origin.map(|(_, disk)| disk)
     }
@@ -105,11 +105,11 @@ pub struct Membership {
     /// The history that `position` belongs to.
     #[serde(rename = "era")]
     pub epoch: RecoveryEpoch,
-    /// Where this membership is in the log; zero for the founding one.
+    /// Where this membership is in the log; zero for the first one.
     pub position: Position,
     /// A new epoch takes no writes until it has this many voters, and then this is zero.
     pub voters_min: usize,
-    /// Everyone.
+    /// The voters, the learners and the vacant seats.
     pub members: Vec<Member>,
 }
 
@@ -127,6 +127,11 @@ impl Membership {
     /// Whether this disk votes.
     pub fn is_voter(&self, disk: DiskId) -> bool {
         self.voters().any(|member| member.disk == disk)
+    }
+
+    /// Whether a seat has this name.
+    pub(crate) fn has_name(&self, name: &str) -> bool {
+        !name.is_empty() && self.members.iter().any(|member| *member.name == *name)
     }
 
     /// How many voters make a majority.

@@ -1,12 +1,19 @@
-//! What goes between replicas.
+//! The messages that replicas send to each other.
 
 use std::fmt;
 
-use raft::eraftpb::{self, MessageType};
+use raft::eraftpb::MessageType;
 use tidemark_log::{Index, Position, Term};
 
 use crate::DiskId;
-use crate::report::Report;
+use crate::status::PeerStatus;
+
+pub(crate) type RaftMessage = raft::eraftpb::Message;
+
+/// The position that a term and an index in a Raft message stand for.
+pub(crate) fn position(term: u64, index: u64) -> Position {
+    Position { term: Term(term), index: Index(index) }
+}
 
 /// A message from one replica to another. Hosts carry it, and need not look inside.
 #[derive(Clone, Debug)]
@@ -16,35 +23,27 @@ pub struct Message(pub(crate) Body);
 #[expect(clippy::large_enum_variant, reason = "nearly every message is the large one")]
 pub(crate) enum Body {
     /// For whoever is at the address.
-    Report(Box<Report>),
+    Status(Box<PeerStatus>),
     /// For one disk only: its successor at the same address made none of its promises.
     Addressed { from: DiskId, opens: u64, to: DiskId, content: Content },
 }
 
 #[derive(Clone, Debug)]
 pub(crate) enum Content {
-    /// A vote comes with the sender's mark or intent, if it has one, whichever is further.
-    Raft(eraftpb::Message, Option<Position>),
+    /// A vote comes with the sender's ack mark or intent, if it has one, whichever is further.
+    Raft(RaftMessage, Option<Position>),
     /// A follower in `term` has synced its leader's log as far as `last`, which is not yet durable.
-    Synced {
-        term: Term,
-        last: Position,
-    },
+    Synced { term: Term, last: Position },
     /// The leader asks whether it still leads.
-    Confirm {
-        term: Term,
-        round: u64,
-    },
-    Confirmed {
-        term: Term,
-        round: u64,
-    },
+    Confirm { term: Term, round: u64 },
+    /// A voter answers that it has seen no later term.
+    Confirmed { term: Term, round: u64 },
 }
 
 /// What a message commits its sender to, for a simulator that holds the sender to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pledge {
-    /// Nothing: a node reports whether or not it takes part.
+    /// Nothing: a node sends its status whether or not it takes part.
     Nothing,
     /// Only that it takes part: a pre-vote or a confirmation.
     Part,
@@ -52,7 +51,7 @@ pub enum Pledge {
     Term(Term),
     /// That its vote in this term is for that disk, which may be its own.
     Vote(Term, DiskId),
-    /// That it is in this term, and holds the log up to there as its tier demands.
+    /// That it is in this term, and holds the log up to there as its durability mode demands.
     Entries(Term, Position),
     /// That it is in this term, and has synced the log up to there.
     Synced(Term, Position),
@@ -82,14 +81,14 @@ impl Message {
 
     /// The peer address that the sender gives as its own, if this kind of message has one.
     pub fn claimed_address(&self) -> Option<&str> {
-        let Body::Report(report) = &self.0 else { return None };
-        Some(&report.peer_address)
+        let Body::Status(status) = &self.0 else { return None };
+        Some(&status.peer_address)
     }
 
     /// The disk that it says it comes from.
     pub(crate) fn claimed_disk(&self) -> DiskId {
         match &self.0 {
-            Body::Report(report) => report.stamp.disk,
+            Body::Status(status) => status.stamp.disk,
             Body::Addressed { from, .. } => *from,
         }
     }
@@ -111,12 +110,14 @@ impl Message {
 /// One line, for a trace. A position is written `term/index`.
 impl fmt::Display for Message {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (raft, doubt) = match &self.0 {
-            Body::Report(report) => {
-                write!(f, "Report")?;
-                return report.orders.map_or(Ok(()), |orders| write!(f, " with {orders:?}"));
+        let (raft, furthest_lost) = match &self.0 {
+            Body::Status(status) => {
+                write!(f, "Status")?;
+                return status.directive.map_or(Ok(()), |it| write!(f, " with {it:?}"));
             }
-            Body::Addressed { content: Content::Raft(raft, doubt), .. } => (raft, doubt),
+            Body::Addressed { content: Content::Raft(raft, furthest_lost), .. } => {
+                (raft, furthest_lost)
+            }
             Body::Addressed { content, .. } => return write!(f, "{content:?}"),
         };
         write!(f, "{:?} in term {} at {}/{}", raft.msg_type, raft.term, raft.log_term, raft.index)?;
@@ -129,6 +130,7 @@ impl fmt::Display for Message {
         if raft.reject {
             write!(f, ", refused")?;
         }
-        doubt.map_or(Ok(()), |mark| write!(f, ", in doubt up to {}/{}", mark.term, mark.index))
+        furthest_lost
+            .map_or(Ok(()), |mark| write!(f, ", in doubt up to {}/{}", mark.term, mark.index))
     }
 }

@@ -1,85 +1,128 @@
-//! What this node has heard from each address.
+//! Remembers what this node has last heard from each peer.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use crate::config::{ELECTION_TICKS, REPORT_TICKS};
-use crate::report::{Report, Stamp};
-use crate::{Member, Name};
+use crate::config::{ELECTION_TICKS, STATUS_TICKS};
+use crate::ids::{DiskId, Name};
+use crate::membership::Member;
+use crate::status::{PeerStatus, Stamp};
 
 /// An echo older than this shows nothing about who is at an address now.
-const ANSWER_TICKS_MAX: u64 = ELECTION_TICKS + 2 * REPORT_TICKS;
+const ANSWER_TICKS_MAX: u64 = ELECTION_TICKS + 2 * STATUS_TICKS;
 
 #[derive(Default)]
 struct Peer {
-    /// From the last report that claimed this name, whoever sent it.
+    /// From the last status that claimed this name, whoever sent it.
     stamp: Option<Stamp>,
-    /// The latest report that echoed this process, with the tick that it echoed.
-    answer: Option<(u64, Box<Report>)>,
+    /// The latest status that echoed this process, with the tick that it echoed.
+    answer: Option<(u64, Box<PeerStatus>)>,
 }
 
-/// The latest report from each name.
+/// The latest status from each name, and the latest open of each member's disk.
 #[derive(Default)]
 pub(crate) struct Peers {
     by_name: BTreeMap<Name, Peer>,
+    opens: BTreeMap<DiskId, u64>,
 }
 
 impl Peers {
     /// Notes a stamp to echo, and returns whether it is from a process that is new to us.
     pub fn note_stamp(&mut self, name: &Name, stamp: Stamp) -> bool {
         let previous = self.by_name.entry(name.clone()).or_default().stamp.replace(stamp);
-        previous.is_none_or(|previous| previous.boot != stamp.boot)
+        previous.is_none_or(|previous| previous.process != stamp.process)
     }
 
     pub fn stamp(&self, name: &str) -> Option<Stamp> {
         self.by_name.get(name)?.stamp
     }
 
-    /// Keeps a report that echoes our tick `echoed`, unless a later one overtook it. Returns
+    /// Notes which open of a disk has sent a message, and compares it with the latest one before.
+    pub fn note_opens(&mut self, disk: DiskId, opens: u64) -> Ordering {
+        let latest = self.opens.entry(disk).or_default();
+        let ordering = opens.cmp(latest);
+        *latest = opens.max(*latest);
+        ordering
+    }
+
+    pub fn opens(&self, disk: DiskId) -> Option<u64> {
+        self.opens.get(&disk).copied()
+    }
+
+    /// Keeps a status that echoes our tick `echoed`, unless a later one overtook it. Returns
     /// whether it is the first answer from that process.
-    pub fn note_answer(&mut self, name: &Name, echoed: u64, report: Box<Report>) -> bool {
+    pub fn note_answer(&mut self, name: &Name, echoed: u64, status: Box<PeerStatus>) -> bool {
         let answer = &mut self.by_name.entry(name.clone()).or_default().answer;
-        let (first, overtaken) = match answer {
-            Some((_, kept)) if kept.stamp.boot == report.stamp.boot => {
-                (false, report.stamp.tick < kept.stamp.tick)
+        let (is_first, is_overtaken) = match answer {
+            Some((_, kept)) if kept.stamp.process == status.stamp.process => {
+                (false, status.stamp.tick < kept.stamp.tick)
             }
             Some((kept_echoed, _)) => (true, echoed < *kept_echoed),
             None => (true, false),
         };
-        if !overtaken {
-            *answer = Some((echoed, report));
+        if !is_overtaken {
+            *answer = Some((echoed, status));
         }
-        first && !overtaken
+        is_first && !is_overtaken
     }
 
-    /// The report of whoever answers at this name's address now.
-    pub fn occupant(&self, name: &str, now: u64) -> Option<&Report> {
-        let (echoed, report) = self.by_name.get(name)?.answer.as_ref()?;
-        (now <= echoed + ANSWER_TICKS_MAX).then_some(report)
+    /// The status of whichever disk answers at this name's address now.
+    pub fn occupant(&self, name: &str, now: u64) -> Option<&PeerStatus> {
+        let (echoed, status) = self.by_name.get(name)?.answer.as_ref()?;
+        (now <= echoed + ANSWER_TICKS_MAX).then_some(status)
     }
 
-    /// Whether the latest report from this name was written after it had seen our tick `since`.
+    /// Whether the latest status from this name was written after it had seen our tick `since`.
     pub fn has_echoed(&self, name: &str, since: u64) -> bool {
         let answer = self.by_name.get(name).and_then(|peer| peer.answer.as_ref());
         answer.is_some_and(|(echoed, _)| *echoed >= since)
     }
 
-    pub fn occupants(&self, now: u64) -> impl Iterator<Item = (&Name, &Report)> {
+    pub fn occupants(&self, now: u64) -> impl Iterator<Item = (&Name, &PeerStatus)> {
         self.by_name.keys().filter_map(move |name| Some((name, self.occupant(name, now)?)))
     }
 
-    /// The member's report, if it answers now.
-    pub fn present(&self, member: &Member, now: u64) -> Option<&Report> {
-        self.occupant(&member.name, now).filter(|report| report.stamp.disk == member.disk)
+    /// The member's status, if its own disk answers now.
+    pub fn present(&self, member: &Member, now: u64) -> Option<&PeerStatus> {
+        self.occupant(&member.name, now).filter(|status| status.stamp.disk == member.disk)
     }
 
-    /// The member's latest report, however old.
-    pub fn latest(&self, member: &Member) -> Option<&Report> {
-        let (_, report) = self.by_name.get(&member.name)?.answer.as_ref()?;
-        (report.stamp.disk == member.disk).then_some(report)
+    /// The member's latest status, however old.
+    pub fn latest(&self, member: &Member) -> Option<&PeerStatus> {
+        let (_, status) = self.by_name.get(&member.name)?.answer.as_ref()?;
+        (status.stamp.disk == member.disk).then_some(status)
     }
 
-    /// Whether the member's address answers with another disk's id. Silence never counts.
+    /// A member's disk is *gone* if its address answers with another disk's id.
     pub fn is_gone(&self, member: &Member, now: u64) -> bool {
-        self.occupant(&member.name, now).is_some_and(|report| report.stamp.disk != member.disk)
+        self.occupant(&member.name, now).is_some_and(|status| status.stamp.disk != member.disk)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::Mode;
+
+    use super::*;
+    use crate::testing::{context, disk, hear};
+
+    #[test]
+    fn a_disk_is_gone_only_while_another_answers_in_its_place() {
+        let mut cx = context(Mode::Strict, 3);
+        let member = cx.membership().members[1].clone();
+        assert!(!cx.peers.is_gone(&member, 0));
+        hear(&mut cx, 1, |status| status.stamp.disk = disk(9));
+        assert!(cx.peers.is_gone(&member, ANSWER_TICKS_MAX));
+        assert!(!cx.peers.is_gone(&member, ANSWER_TICKS_MAX + 1));
+    }
+
+    #[test]
+    fn an_earlier_open_is_recognised_after_a_later_one() {
+        let mut peers = Peers::default();
+        let orderings = [3, 3, 2, 3].map(|opens| peers.note_opens(disk(1), opens));
+        assert_eq!(
+            orderings,
+            [Ordering::Greater, Ordering::Equal, Ordering::Less, Ordering::Equal]
+        );
     }
 }

@@ -30,13 +30,13 @@ use tidemark_log::Position;
 
 use crate::{DiskId, Membership, RecoveryEpoch, Role};
 
-/// What one node stands to lose by joining another history. It is part of every report.
+/// What one node stands to lose by joining another history. It is part of every status.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Stake {
     /// The end of its log.
     pub last: Position,
     /// Whether its log may hold writes of its own epoch. An epoch takes none before it is established.
-    pub era_took_writes: bool,
+    pub epoch_took_writes: bool,
     /// Whether it has a leader that can take writes, or had one recently.
     pub has_leader: bool,
     /// The [id](RecoveryEpoch::id) of a recovery that it has seen running while it had such a leader.
@@ -174,7 +174,7 @@ impl Survey<'_> {
             stake.last <= recovered.held()
         } else {
             let have_one_parent = epoch.parent == recovered.parent;
-            !stake.era_took_writes && have_one_parent && epoch.held() <= recovered.held()
+            !stake.epoch_took_writes && have_one_parent && epoch.held() <= recovered.held()
         }
     }
 
@@ -183,7 +183,7 @@ impl Survey<'_> {
     /// B, C and D sell slots and are shut down. B starts first, and hears only the recovered A.
     /// A rival recovery that has taken no writes is never worth waiting for.
     fn can_go_on(&self) -> bool {
-        !self.is_stuck && self.stakes.iter().any(|stake| stake.era_took_writes)
+        !self.is_stuck && self.stakes.iter().any(|stake| stake.epoch_took_writes)
     }
 
     /// The operator accepted the loss of the writes that the recovered disk missed. Entries of a
@@ -221,7 +221,7 @@ pub(crate) fn should_return(ours: &Survey<'_>, disk: DiskId, speaker: &str, thei
     theirs.has_leader
         && has_voters_seat(ours.membership, speaker)
         && ours.membership.epoch.id() != Some(disk)
-        && !ours.stakes.iter().any(|stake| stake.era_took_writes)
+        && !ours.stakes.iter().any(|stake| stake.epoch_took_writes)
 }
 
 impl fmt::Display for Refusal {

@@ -1,19 +1,20 @@
-//! The bytes of a message. They are our own, so that no protobuf parser ever reads a peer's.
+//! Encodes and decodes messages. The format is our own, so that no protobuf parser reads what a peer
+//! has sent.
 //!
-//! A tag byte, then a postcard value. An append is followed by its entries, each a term (8 bytes),
-//! a kind (1), a length (4) and a payload, which is sliced from the buffer rather than copied.
+//! A message is a tag byte and then a postcard value. An append is followed by its entries. Each has
+//! a term (8 bytes), a kind (1), a length (4) and a payload, which is decoded without a copy.
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use raft::eraftpb::{self, MessageType};
+use raft::eraftpb::MessageType;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Position, Term};
 
-use crate::message::{Body, Content};
-use crate::storage::{kind_of, raft_entry};
+use crate::log_view::{kind_of, raft_entry};
+use crate::message::{Body, Content, RaftMessage};
 use crate::{DiskId, Message};
 
-const REPORT: u8 = 0;
+const STATUS: u8 = 0;
 const ADDRESSED: u8 = 1;
 
 /// No index or term comes near this, so arithmetic on what a peer sent cannot overflow.
@@ -63,19 +64,19 @@ struct RaftHeader {
     commit_term: u64,
     reject_hint: Option<u64>,
     transfer: bool,
-    doubt: Option<Position>,
+    furthest_lost: Option<Position>,
 }
 
 impl Message {
     /// Appends this message's bytes to `out`.
     pub fn encode(&self, out: &mut BytesMut) {
         let (from, opens, to, content) = match &self.0 {
-            Body::Report(report) => return put(REPORT, report, out),
+            Body::Status(status) => return put(STATUS, status, out),
             Body::Addressed { from, opens, to, content } => (*from, *opens, *to, content),
         };
         let (content, entries) = match *content {
-            Content::Raft(ref raft, doubt) => {
-                (ContentHeader::Raft(RaftHeader::of(raft, doubt)), raft.entries.as_slice())
+            Content::Raft(ref raft, furthest_lost) => {
+                (ContentHeader::Raft(RaftHeader::of(raft, furthest_lost)), raft.entries.as_slice())
             }
             Content::Synced { term, last } => (ContentHeader::Synced { term, last }, &[][..]),
             Content::Confirm { term, round } => (ContentHeader::Confirm { term, round }, &[][..]),
@@ -95,14 +96,14 @@ impl Message {
     /// Reads one message, which must fill `bytes`.
     pub fn decode(mut bytes: Bytes) -> Result<Self, WireError> {
         match bytes.try_get_u8() {
-            Ok(REPORT) => return Ok(Self(Body::Report(take(&mut bytes)?))),
+            Ok(STATUS) => return Ok(Self(Body::Status(take(&mut bytes)?))),
             Ok(ADDRESSED) => {}
             _ => return Err(WireError("unknown tag")),
         }
         let Header { from, opens, to, content } = take(&mut bytes)?;
         let content = match content {
             ContentHeader::Raft(header) => {
-                Content::Raft(header.message(from, to, bytes)?, header.doubt)
+                Content::Raft(header.message(from, to, bytes)?, header.furthest_lost)
             }
             ContentHeader::Synced { term, last } => Content::Synced { term, last },
             ContentHeader::Confirm { term, round } => Content::Confirm { term, round },
@@ -113,7 +114,7 @@ impl Message {
 }
 
 impl RaftHeader {
-    fn of(raft: &eraftpb::Message, doubt: Option<Position>) -> Self {
+    fn of(raft: &RaftMessage, furthest_lost: Option<Position>) -> Self {
         let raft_type = RAFT_TYPES.iter().position(|known| *known == raft.msg_type);
         Self {
             raft_type: raft_type.expect("the replica gives raft-rs no cause to send any other"),
@@ -124,16 +125,11 @@ impl RaftHeader {
             commit_term: raft.commit_term,
             reject_hint: raft.reject.then_some(raft.reject_hint),
             transfer: !raft.context.is_empty(),
-            doubt,
+            furthest_lost,
         }
     }
 
-    fn message(
-        &self,
-        from: DiskId,
-        to: DiskId,
-        mut rest: Bytes,
-    ) -> Result<eraftpb::Message, WireError> {
+    fn message(&self, from: DiskId, to: DiskId, mut rest: Bytes) -> Result<RaftMessage, WireError> {
         let reject_hint = self.reject_hint.unwrap_or_default();
         // To raft-rs, term zero marks a message from its own host.
         if self.term == 0 || self.term.max(self.index).max(reject_hint) > NUMBER_MAX {
@@ -149,7 +145,7 @@ impl RaftHeader {
             last = Position { term, index: last.index + 1 };
             entries.push(raft_entry(last, kind, payload));
         }
-        Ok(eraftpb::Message {
+        Ok(RaftMessage {
             msg_type: *RAFT_TYPES.get(self.raft_type).ok_or(WireError("unknown Raft type"))?,
             from: from.0,
             to: to.0,

@@ -1,347 +1,480 @@
-//! The replica's state, and the calls that its host makes.
+//! The coordinator. It owns the components, passes each of the host's calls to the ones that it
+//! concerns, and fixes the order in which they run. The rules themselves are in the components.
 //!
-//! | File | Its part of `Replica` |
-//! |---|---|
-//! | `persist` | From raft-rs to the log, and the log's notices back |
-//! | `consensus` | Raft messages in and out |
-//! | `voting` | When to campaign, and the votes held back |
-//! | `leading` | Proposals, old entries for followers, giving way |
-//! | `confirm` | ReadIndex: rounds that confirm leadership |
-//! | `synced` | Early commits: what followers have synced |
-//! | `init` | Creating a cluster, when the operator asks |
-//! | `gossip` | Reports: vetting, witnesses, the leader's orders |
-//! | `seats` | Membership: adopting it, and changing it |
-//! | `rivals` | Hearing of an operator's recovery, and joining or refusing it |
-//! | `senders` | Whose messages count |
-//! | `state` | Applying, trimming, and fetching a checkpoint |
-//! | `watching` | How far watchers may read the log |
-//! | `fitness` | Stepping aside when the state stalls or the disk fills |
-//! | `diagnosis` | Why the node is waiting |
-//!
-//! We drive `raft::Raft` rather than `RawNode`. Its `Ready` holds every message of a follower
-//! until the entries are flushed, and reads every committed entry back; we need neither.
+//! This file has the life cycle, the queries and the clients' requests. `messages` has what arrives
+//! from peers, and `storage` has what arrives from the log and the state.
 
-mod confirm;
-mod consensus;
-mod diagnosis;
-mod fitness;
-mod gossip;
-mod init;
-mod leading;
-mod persist;
-mod rivals;
-mod seats;
-mod senders;
-mod state;
-mod synced;
-mod voting;
-mod watching;
+mod messages;
+mod storage;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use raft::Raft;
+use bytes::Bytes;
+use fastrand::Rng;
+use tidemark_kv::kind::Kind;
 use tidemark_log::{Index, Position, Term, Terms};
+use tidemark_mutant::mutant;
 
-pub use self::confirm::Round;
-use self::consensus::Outbox;
-use self::gossip::Gossip;
-use self::leading::Leading;
-use self::persist::Saved;
-use self::rivals::Rivals;
-pub use self::seats::{Change, ChangeError};
-use self::state::State;
-use self::voting::Voting;
-pub use self::watching::{WatchLimit, WatchRefusal};
-use crate::config::{ELECTION_TICKS, HEARTBEAT_TICKS, REPORT_TICKS};
-use crate::durability::Durability;
-use crate::health::{Space, StallHistory};
-use crate::init::RollCall;
-use crate::message::Body;
-use crate::peers::Peers;
-use crate::storage::Storage;
-use crate::{Action, Config, DiskId, Identity, Member, Membership, Message, Name, Start};
-
-/// The most that one append carries.
-const APPEND_BYTES_MAX: u64 = 512 << 10;
-/// The most appends that a follower may have yet to acknowledge. Its log takes them a flush at a
-/// time anyway, so more would only be more system calls.
-const APPENDS_IN_FLIGHT_MAX: usize = 8;
+use crate::audit::Audit;
+use crate::bootstrap::{self, InitError, RollCall};
+use crate::catch_up::StateTracker;
+use crate::config::STATUS_TICKS;
+use crate::consensus::RaftRole;
+use crate::context::Context;
+use crate::doubt::CatchUpTarget;
+use crate::election::Election;
+use crate::fetch::Fetch;
+use crate::fitness::Fitness;
+use crate::log_writer::{LogWriter, NewEntries};
+use crate::outbox::Outbox;
+use crate::replication::Leadership;
+use crate::rivals::Rivals;
+use crate::rollback::RollbackDetector;
+use crate::seats::ChangePlanner;
+use crate::status_exchange::StatusExchange;
+use crate::{
+    Action, Change, ChangeError, CommitStatus, Config, DiskId, Dispute, Identity, Member,
+    Membership, Name, Progress, Rejoin, Role, Round, Space, Stall, Start, Waiting, WatchLimit,
+    WatchRefusal, adoption, diagnosis, trust,
+};
 
 /// One member of a cluster. See the crate's documentation for what its host must do.
 pub struct Replica {
-    config: Config,
-    identity: Identity,
-    raft: Raft<Storage>,
-    rng: fastrand::Rng,
-    /// Ticks since this boot.
-    now: u64,
-    durability: Durability,
-    saved: Saved,
+    cx: Context,
+    rng: Rng,
+    log_writer: LogWriter,
     outbox: Outbox,
-    voting: Voting,
-    leading: Option<Leading>,
-    peers: Peers,
-    gossip: Gossip,
-    rivals: Rivals,
+    election: Election,
+    /// Present while this node leads.
+    leadership: Option<Leadership>,
+    /// The last target that a leader has named for this process.
+    target: Option<CatchUpTarget>,
+    exchange: StatusExchange,
+    rollback: RollbackDetector,
     roll_call: RollCall,
-    state: State,
-    stalls: StallHistory,
-    space: Space,
-    actions: Vec<Action>,
+    rivals: Rivals,
+    state: StateTracker,
+    fetch: Fetch,
+    audit: Audit,
+    fitness: Fitness,
 }
 
-/// What became of an entry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CommitStatus {
-    /// It is committed.
-    Committed,
-    /// It can never commit.
-    Overwritten,
-    /// This node does not know.
-    Unknown,
-}
-
-/// Where a node stands. Each index is the last for which its word holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[expect(missing_docs, reason = "the words are defined once, in the architecture document")]
-pub struct Progress {
-    pub durable_term: Term,
-    pub trimmed: Index,
-    pub last: Index,
-    pub written: Index,
-    pub durable: Index,
-    pub committed: Index,
-    pub applied: Index,
-    pub snapshot: Index,
-    pub tidemark: Index,
-}
-
+/// The life cycle.
 impl Replica {
     /// Starts on a log that was accepted with `start.meta()`, and has these terms.
     pub fn new(config: Config, start: Start, terms: Terms) -> Self {
-        let raft_config = raft::Config {
-            id: start.identity.disk.0,
-            election_tick: ELECTION_TICKS as usize,
-            heartbeat_tick: HEARTBEAT_TICKS as usize,
-            max_size_per_msg: APPEND_BYTES_MAX,
-            max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
-            check_quorum: true,
-            pre_vote: true,
-            // A follower hears of a commit with the next append or heartbeat. A message of its
-            // own would double their number, and no client waits for it.
-            skip_bcast_commit: true,
-            ..Default::default()
-        };
-        let last = terms.last();
-        let logger = slog::Logger::root(slog::Discard, slog::o!());
-        let mut raft = Raft::new(&raft_config, Storage::new(terms), &logger)
-            .expect("the configuration is fixed and valid");
-        raft.term = start.term.0;
-        raft.vote = start.vote.unwrap_or(raft::INVALID_ID);
-
-        let mut rng = fastrand::Rng::with_seed(config.seed);
+        let Start { identity, term, vote, state } = start;
+        let mut rng = Rng::with_seed(config.seed);
+        let mut cx = Context::new(config, identity, term, vote, terms);
+        adoption::resume(&mut cx);
         let mut replica = Self {
-            durability: Durability::new(last.index, (start.term, start.vote.is_some())),
-            saved: Saved::new(start.term, start.vote),
+            log_writer: LogWriter::new(&cx),
             outbox: Outbox::default(),
-            voting: Voting::new(&mut rng),
-            leading: None,
-            peers: Peers::default(),
-            gossip: Gossip::new(rng.u64(..), &start, last),
+            election: Election::new(&mut rng),
+            leadership: None,
+            target: None,
+            exchange: StatusExchange::default(),
+            rollback: RollbackDetector::new(&cx, rng.u64(..)),
             roll_call: RollCall::default(),
             rivals: Rivals::default(),
-            state: State::new(start.state.applied.index),
-            stalls: StallHistory::default(),
-            space: Space::Ample,
-            actions: Vec::new(),
-            identity: start.identity,
-            now: 0,
-            config,
-            raft,
+            state: StateTracker::new(state.applied.index),
+            fetch: Fetch::default(),
+            audit: Audit::default(),
+            fitness: Fitness::default(),
             rng,
+            cx,
         };
-        replica.reconfigure_raft(&Membership::default());
-        if replica.identity.membership.cluster.is_some() {
-            // An earlier release, or a recovery, has recorded none.
-            if replica.identity.known_names.is_empty() {
-                replica.remember_names();
-            }
-            replica.take_up_state(start.state.applied, start.state.membership.as_deref());
+        if replica.cx.has_cluster() {
+            replica.take_up_state(state.applied, state.membership.as_deref());
         }
-        replica.tick_gossip();
+        replica.tick_status_exchange();
         replica
     }
 
     /// Marks the passing of one tick. After a pause, call it once, not once for each tick missed:
     /// the node should hear what has arrived before it takes the leader for dead.
     pub fn tick(&mut self) {
-        self.now += 1;
-        self.tick_persist();
+        self.cx.now += 1;
+        self.log_writer.tick(&mut self.cx);
         if self.takes_part() {
-            if self.leading.is_some() {
-                self.tick_leading();
+            if self.is_leader() {
+                self.tick_leader();
             } else {
-                self.tick_voting();
+                self.election.tick(&mut self.cx, &mut self.rng, |cx, voter| {
+                    self.state.is_far_behind(cx, voter) || self.fitness.is_healthier(cx, voter)
+                });
             }
-            self.settle();
+            self.reconcile();
         }
-        if self.now.is_multiple_of(REPORT_TICKS) {
-            self.tick_gossip();
+        if self.cx.now.is_multiple_of(STATUS_TICKS) {
+            self.tick_status_exchange();
             self.tick_state();
         }
     }
 
-    /// Takes a message from the node that calls itself `from`.
-    pub fn handle_message(&mut self, from: &Name, message: Message) {
-        if self.is_impersonation(from, message.claimed_disk()) {
-            return;
-        }
-        match message.0 {
-            Body::Report(report) => self.handle_report(from, report),
-            Body::Addressed { from, opens, to, content } if to == self.identity.disk => {
-                self.handle_addressed(from, opens, content);
-            }
-            Body::Addressed { .. } => {}
-        }
-        self.settle();
-    }
-
     /// Moves everything that the host must now do to the end of `actions`.
     pub fn poll(&mut self, actions: &mut Vec<Action>) {
-        self.settle();
-        self.poll_gossip();
-        self.poll_leading();
-        self.poll_outbox();
-        self.poll_state();
-        actions.append(&mut self.actions);
+        self.reconcile();
+        if self.exchange.take_broadcast_request() {
+            for name in self.addresses().keys() {
+                self.send_status(name, None);
+            }
+        }
+        if let Some(leadership) = &mut self.leadership {
+            let floor = self.state.readable_floor(&self.cx).index;
+            leadership.poll(&mut self.cx, floor);
+        }
+        self.outbox.poll(&mut self.cx);
+        self.state.poll(&mut self.cx, self.target);
+        self.assert_invariants();
+        actions.append(&mut self.cx.actions);
     }
 
+    /// Brings our view of the role, the membership and the log into line with raft-rs. It follows
+    /// every step of raft-rs, before anything relies on one of them.
+    fn reconcile(&mut self) {
+        self.follow_role();
+        let entries = NewEntries::take(&mut self.cx);
+        adoption::commit_superseded_memberships(&mut self.cx);
+        while let Some(membership) = adoption::take_committed(&mut self.cx) {
+            self.adopt(membership);
+        }
+        self.log_writer.write(&mut self.cx, entries);
+    }
+
+    /// Takes up or lays down the leader's duties, if raft-rs has changed roles.
+    fn follow_role(&mut self) {
+        let (leads, term) = (self.cx.raft.role() == RaftRole::Leader, self.term());
+        self.leadership.take_if(|leadership| !leads || leadership.term() != term);
+        if leads && self.leadership.is_none() {
+            let leadership = Leadership::begin(&mut self.cx, self.election.won_in_doubt());
+            let opening = Position { term, index: leadership.opening() };
+            self.target = Some(CatchUpTarget::new(term, opening));
+            self.leadership = Some(leadership);
+        }
+    }
+
+    fn tick_leader(&mut self) {
+        self.cx.raft.tick_as_leader();
+        self.follow_role();
+        let Some(leadership) = &mut self.leadership else {
+            return tracing::warn!("no longer leading: a majority has stopped answering");
+        };
+        leadership.tick(&mut self.cx);
+        if let Some(index) = leadership.entry_that_cannot_commit(&self.cx) {
+            return self.truncate_corrupt_tail(index);
+        }
+        if self.cx.raft.is_transferring_leadership() {
+            return;
+        }
+        leadership.give_way_if_unfit(&mut self.cx, &self.state, &self.fitness);
+        if self.cx.now.is_multiple_of(STATUS_TICKS)
+            && let Some(planner) = ChangePlanner::new(&self.cx, leadership.opening())
+            && let Some(next) = planner.next_automatic_change()
+        {
+            self.propose_membership(next);
+        }
+    }
+
+    fn step_down(&mut self) {
+        self.cx.raft.become_follower(self.term());
+        self.leadership = None;
+    }
+
+    /// Stops taking part, and restarts once the disk says what the next boot must do.
+    fn rejoin(&mut self, rejoin: Rejoin, why: &str) {
+        if self.cx.is_rejoining() {
+            return;
+        }
+        if rejoin == Rejoin::Wipe {
+            tracing::error!("{why}; setting the log and state aside to rejoin");
+        } else {
+            tracing::warn!("{why}; rejoining as a learner under a new id");
+        }
+        self.cx.identity.rejoin = Some(rejoin);
+        self.step_down();
+        self.log_writer.save_and_restart(&mut self.cx);
+    }
+
+    /// Whether this node may send or act on anything but statuses.
+    fn takes_part(&self) -> bool {
+        self.rollback.is_verified() && !self.cx.is_rejoining() && self.cx.me().is_some()
+    }
+
+    /// [`Durability`](crate::durability::Durability) asserts the order of durable, synced and written.
+    fn assert_invariants(&self) {
+        let cx = &self.cx;
+        let (committed, last) = (cx.raft.commit_index(), cx.last());
+        assert!(cx.log().base().index <= committed, "the log starts after a committed entry");
+        assert!(committed <= last.index, "every committed entry has been in the log");
+        assert!(cx.durability.ballot().0 <= self.term(), "a durable term is never forgotten");
+        assert_eq!(self.is_leader(), cx.raft.role() == RaftRole::Leader);
+        assert!(!self.is_leader() || cx.is_voter(), "only a voter leads");
+        // The simulator's own checks must notice this mutant.
+        mutant!(IgnoreStateAhead => return);
+        // A state that belongs to no cluster, or that is about to be wiped, says nothing of this log.
+        if cx.has_cluster() && !cx.is_rejoining() {
+            assert!(self.applied() <= committed, "only committed entries are applied");
+        }
+    }
+}
+
+/// The requests of clients and operators.
+impl Replica {
+    /// Whether this node leads, and has applied everything from before its term. Only then does
+    /// its state, with what it has proposed since, show every write that can ever commit.
+    pub fn may_evaluate(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|it| it.may_evaluate(&self.cx, &self.state))
+    }
+
+    /// Whether a proposal is welcome now.
+    pub fn has_room(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|it| !it.is_backlogged(&self.cx))
+            && !self.is_handing_over()
+            && !self.is_sitting_out()
+            && self.cx.membership().is_established()
+    }
+
+    /// The index that the next proposal will have.
+    pub fn next_index(&self) -> Index {
+        self.cx.raft.next_index()
+    }
+
+    /// Appends the effects of a write. This is only for a leader that [has room](Self::has_room).
+    pub fn propose(&mut self, effects: Bytes) -> Position {
+        let leadership = self.leadership.as_mut().expect("only a leader proposes");
+        leadership.propose(&mut self.cx, Kind::Effects, effects)
+    }
+
+    /// What became of the entry at `position`.
+    pub fn commit_status(&self, position: Position) -> CommitStatus {
+        self.cx.raft.commit_status(position)
+    }
+
+    /// The index that a read must see, and the round that must be confirmed before it may. `None`
+    /// unless this node leads and has committed in its term: until then it may not know of every
+    /// commit.
+    pub fn read_index(&mut self) -> Option<(Position, Round)> {
+        let committed = self.committed();
+        let leadership = self.leadership.as_mut().filter(|it| committed.index >= it.opening())?;
+        // Until a recovery is established, a rival may displace it.
+        let is_established = self.cx.membership().is_established();
+        is_established.then(|| (committed, leadership.read_index_mut().request()))
+    }
+
+    /// The last round confirmed in the current term.
+    pub fn confirmed(&self) -> Round {
+        self.leadership.as_ref().map(|it| it.read_index().confirmed()).unwrap_or_default()
+    }
+
+    /// Passes leadership to `successor`, or to the fittest voter. Returns whether there is one.
+    pub fn hand_over(&mut self, successor: Option<DiskId>) -> bool {
+        let is_chosen =
+            |_: &Context, voter: &Member| successor.is_none_or(|id| id == voter.public_id());
+        let has_successor = (self.leadership.as_mut())
+            .is_some_and(|it| it.hand_over(&mut self.cx, &self.fitness, is_chosen));
+        self.reconcile();
+        has_successor
+    }
+
+    /// Proposes a change, and returns the membership that it makes, with its position in the log.
+    pub fn change_membership(&mut self, change: Change) -> Result<Membership, ChangeError> {
+        let planner = (self.leadership.as_ref())
+            .and_then(|leadership| ChangePlanner::new(&self.cx, leadership.opening()))
+            .ok_or(ChangeError::Busy)?;
+        let next = planner.apply(change, &self.state, &mut self.rng)?;
+        Ok(self.propose_membership(next))
+    }
+
+    fn propose_membership(&mut self, mut next: Membership) -> Membership {
+        let current = self.cx.membership();
+        let changed_voters = next.voters().filter(|it| !current.is_voter(it.disk)).count()
+            + current.voters().filter(|it| !next.is_voter(it.disk)).count();
+        assert!(changed_voters <= 1, "the majorities of successive memberships must overlap");
+        next.position = Position { term: self.term(), index: self.next_index() };
+        let leadership = self.leadership.as_mut().expect("only a leader proposes");
+        leadership.propose(&mut self.cx, Kind::Membership, next.encode());
+        self.reconcile();
+        next
+    }
+
+    /// Takes one repetition of the operator's request to create a cluster with this id, which is
+    /// not zero. Succeeds once this node durably belongs to that cluster.
+    pub fn request_init(&mut self, cluster_id: u64) -> Result<(), InitError> {
+        if !self.cx.has_cluster() {
+            if !bootstrap::is_creator(&self.cx) {
+                bootstrap::check_all_new(&self.cx, &self.exchange)?;
+                let creator = bootstrap::creator(&self.cx).clone();
+                self.send_status(&creator, Some(cluster_id));
+                return Err(InitError::RollCall(creator));
+            }
+            self.roll_call.check(&self.cx, &self.exchange, None)?;
+            self.create_cluster(cluster_id);
+            self.reconcile();
+        }
+        bootstrap::outcome(&self.cx, cluster_id)
+    }
+
+    fn create_cluster(&mut self, cluster_id: u64) {
+        tracing::info!("creating cluster {cluster_id:x}");
+        self.learn_membership(&bootstrap::first_membership(&self.cx, cluster_id));
+    }
+}
+
+/// Queries.
+impl Replica {
     /// This disk's identity, with the membership and any doubt.
     pub fn identity(&self) -> &Identity {
-        &self.identity
+        &self.cx.identity
     }
 
-    /// The current term, which may not be flushed yet.
+    /// The current term, which may not be durable yet.
     pub fn term(&self) -> Term {
-        Term(self.raft.term)
+        self.cx.raft.term()
     }
 
     /// The leader of the current term, if it is known and believed alive.
     pub fn leader(&self) -> Option<&Member> {
-        self.membership().member(DiskId(self.raft.leader_id))
+        self.cx.leader()
     }
 
     /// Whether this node is the leader.
     pub fn is_leader(&self) -> bool {
-        self.leading.is_some()
+        self.leadership.is_some()
     }
 
     /// Whether this node is asking for votes, past the pre-vote.
     pub fn is_candidate(&self) -> bool {
-        self.raft.state == raft::StateRole::Candidate
+        self.cx.raft.role() == RaftRole::Candidate
+    }
+
+    /// Whether this node is passing leadership on.
+    pub fn is_handing_over(&self) -> bool {
+        self.is_leader() && self.cx.raft.is_transferring_leadership()
     }
 
     /// The last index that the state has applied.
     pub fn applied(&self) -> Index {
-        self.state.applied
+        self.state.applied()
     }
 
     /// The last entry known to be committed.
     pub fn committed(&self) -> Position {
-        let index = Index(self.raft.raft_log.committed);
-        self.storage().position(index).expect("the commit index is never behind the log's start")
+        self.cx.raft.committed()
     }
 
-    /// Whether the entry at `position` was committed, once that is known. It never is if the log
-    /// was restarted past it.
-    pub fn commit_status(&self, position: Position) -> CommitStatus {
-        match self.fate(position) {
-            Some(true) => CommitStatus::Committed,
-            Some(false) => CommitStatus::Overwritten,
-            None => CommitStatus::Unknown,
-        }
-    }
-
-    fn fate(&self, position: Position) -> Option<bool> {
-        let committed = self.committed();
-        if position.index > committed.index {
-            // Terms never fall along a log, so no entry of an earlier term can follow.
-            return (committed.term > position.term).then_some(false);
-        }
-        if committed.term == position.term {
-            return Some(true);
-        }
-        Some(self.storage().terms.term(position.index)? == position.term)
+    /// The highest index that is committed and durable here. A snapshot may include it.
+    pub fn durable_commit(&self) -> Index {
+        self.cx.durable_commit()
     }
 
     /// This node's positions.
     pub fn progress(&self) -> Progress {
+        let cx = &self.cx;
         Progress {
-            durable_term: self.durability.ballot().0,
-            trimmed: self.storage().terms.base().index,
-            last: self.last().index,
-            written: self.durability.written(),
-            durable: self.durability.durable(),
-            committed: self.committed().index,
-            applied: self.state.applied,
-            snapshot: self.state.flushed,
-            tidemark: self.tidemark(),
+            durable_term: cx.durability.ballot().0,
+            trimmed: cx.log().base().index,
+            last: cx.last().index,
+            written: cx.durability.written(),
+            durable: cx.durability.durable(),
+            committed: cx.raft.commit_index(),
+            applied: self.state.applied(),
+            snapshot: self.state.snapshot(),
+            tidemark: cx.tidemark(),
         }
     }
 
-    /// The highest index that is committed and durable here. State up to it may be flushed.
-    pub fn durable_commit(&self) -> Index {
-        self.durability.durable().min(Index(self.raft.raft_log.committed))
+    /// How many entries a member was behind this node's commit index when it was last heard from.
+    pub fn lag(&self, member: &Member) -> Option<u64> {
+        let held = match self.cx.raft.matched(member.disk) {
+            Some(matched) if self.is_leader() => matched,
+            _ if member.disk == self.cx.disk() => self.cx.last().index,
+            _ => self.cx.peers.latest(member)?.last.index,
+        };
+        Some(self.cx.raft.commit_index().0.saturating_sub(held.0))
     }
 
-    /// How many entries a member was behind this node's commit index when last heard from.
-    pub fn lag(&self, member: &Member) -> Option<u64> {
-        let held = match self.raft.prs().get(member.disk.0) {
-            Some(progress) if self.is_leader() => Index(progress.matched),
-            _ if member.disk == self.identity.disk => self.last().index,
-            _ => self.peers.latest(member)?.last.index,
-        };
-        Some(self.raft.raft_log.committed.saturating_sub(held.0))
+    /// Whether the log takes up where the state ends.
+    pub fn has_complete_state(&self) -> bool {
+        self.state.is_complete(&self.cx)
+    }
+
+    /// Whether the state has caught up with a leader since this process started. Until then it may
+    /// be far older than what the last process showed, or empty.
+    pub fn has_replayed(&self) -> bool {
+        self.state.has_replayed()
+    }
+
+    /// Whether clients are better served by the leader's state than by waiting for this one.
+    pub fn is_far_behind(&self) -> bool {
+        !self.has_complete_state()
+            || self.stall().is_some()
+            || self.is_sitting_out()
+            || self.state.lags(&self.cx)
+    }
+
+    /// Whether this node may answer clients at all. It may not before a majority has verified that
+    /// its disk is no old copy, nor while that disk replaces another and has yet to be promoted.
+    pub fn may_answer(&self) -> bool {
+        self.takes_part() && self.cx.me().is_some_and(|me| me.role == Role::Voter || !me.promote)
+    }
+
+    /// What stands between this node and serving from its own state, if anything.
+    pub fn waiting(&self) -> Option<Waiting> {
+        let Self { cx, state, fitness, exchange, rivals, .. } = self;
+        diagnosis::waiting(cx, state, fitness, exchange, rivals, self.may_answer())
+    }
+
+    /// The disagreement about a recovery that this node is part of, on either side, if any.
+    pub fn dispute(&self) -> Option<Dispute> {
+        self.rivals.dispute(&self.cx)
+    }
+
+    /// How far watchers may read the log now, or why they may not. The host passes this on to its
+    /// watchers after each poll.
+    pub fn watch_limit(&self) -> Result<WatchLimit, WatchRefusal> {
+        WatchLimit::new(&self.cx, &self.state, &self.fitness, self.may_answer(), self.is_leader())
+    }
+
+    /// The work on this node's disk that has stopped making progress, if any.
+    pub fn stall(&self) -> Option<Stall> {
+        self.fitness.stall()
+    }
+
+    /// How much room a member's disk has, if that member is this node or answers now.
+    pub fn space_of(&self, member: &Member) -> Option<Space> {
+        self.fitness.space_of(&self.cx, member)
+    }
+
+    /// Whether puts must be refused, because no majority has room for them.
+    pub fn refuses_puts(&self) -> bool {
+        self.fitness.refuses_puts(&self.cx)
+    }
+
+    /// Whether this node takes no new entries, because its disk is nearly full and the others do
+    /// not need it.
+    pub fn is_sitting_out(&self) -> bool {
+        self.fitness.is_sitting_out(&self.cx)
+    }
+
+    /// Whether this name has a seat in the newest membership that this node knows to be committed.
+    pub fn is_member(&self, name: &str) -> bool {
+        self.cx.membership().has_name(name)
     }
 
     /// The address of every name that this node sends to.
     pub fn addresses(&self) -> BTreeMap<Name, String> {
-        let members = self.membership().members.iter().filter(|member| !member.name.is_empty());
-        let mut addresses: BTreeMap<Name, String> = self.gossip.callers().collect();
-        addresses.extend(members.map(|member| (member.name.clone(), member.peer_address.clone())));
-        addresses.extend(self.config.initial_cluster.clone());
-        addresses.remove(&self.config.name);
-        addresses
+        self.exchange.addresses(&self.cx)
     }
 
-    /// Whether this node may send or act on anything but reports (rules 7 and 8).
-    fn takes_part(&self) -> bool {
-        self.gossip.vetted && self.identity.rejoin.is_none() && self.me().is_some()
+    /// The peer address of each member, and of each name on the command line. Unlike
+    /// [`Replica::addresses`], it includes this node, and none that rests on a peer's own word.
+    pub fn listed_addresses(&self) -> BTreeMap<Name, String> {
+        trust::listed_addresses(&self.cx)
     }
 
-    fn me(&self) -> Option<&Member> {
-        self.membership().member(self.identity.disk)
-    }
-
-    fn membership(&self) -> &Membership {
-        &self.identity.membership
-    }
-
-    fn storage(&self) -> &Storage {
-        self.raft.store()
-    }
-
-    fn last(&self) -> Position {
-        self.storage().terms.last()
-    }
-
-    fn tidemark(&self) -> Index {
-        let settled = |member: &Member| {
-            if member.disk == self.identity.disk {
-                return Some(self.durable_commit());
-            }
-            Some(self.peers.latest(member)?.standing.settled)
-        };
-        self.membership().majority_reached(settled).unwrap_or_default()
+    /// Every name that this disk has known, including those of members that were removed.
+    pub fn known_names(&self) -> BTreeSet<Name> {
+        trust::known_names(&self.cx)
     }
 }

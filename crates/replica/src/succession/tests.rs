@@ -37,8 +37,8 @@ fn established() -> Membership {
 
 /// Nodes with these logs, which have listened, have no leader, and are not stuck.
 fn survey<'a>(membership: &'a Membership, logs: &[Position]) -> Survey<'a> {
-    let era_took_writes = membership.is_established();
-    let stake = |last: &Position| Stake { last: *last, era_took_writes, ..Stake::default() };
+    let epoch_took_writes = membership.is_established();
+    let stake = |last: &Position| Stake { last: *last, epoch_took_writes, ..Stake::default() };
     Survey {
         membership,
         stakes: logs.iter().map(stake).collect(),
@@ -146,7 +146,7 @@ fn a_recovery_gives_way_to_a_fuller_one_only_until_it_has_taken_writes() {
     assert_eq!(decide(&rival, "n1", &fuller), Decision::Join);
     let emptier = recovery_of(at(3, 40), DiskId(101));
     assert_eq!(decide(&rival, "n1", &emptier), Decision::Refuse(Refusal::HoldsMore));
-    rival.stakes[0].era_took_writes = true;
+    rival.stakes[0].epoch_took_writes = true;
     assert_eq!(decide(&rival, "n1", &fuller), Decision::Refuse(Refusal::CanGoOn));
 }
 
@@ -167,6 +167,6 @@ fn a_node_that_joined_a_recovery_returns_to_a_working_cluster_unless_the_recover
     assert!(!should_return(&joined, joiner, "n2", Stake::default()));
     assert!(!should_return(&joined, joiner, "n9", working));
     assert!(!should_return(&joined, RECOVERED_DISK, "n2", working));
-    joined.stakes[0].era_took_writes = true;
+    joined.stakes[0].epoch_took_writes = true;
     assert!(!should_return(&joined, joiner, "n2", working));
 }

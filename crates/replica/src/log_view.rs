@@ -9,8 +9,7 @@ use bytes::Bytes;
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 use tidemark_log::{Entry, Index, Position, Term, Terms};
 
-/// What an entry costs in memory beyond its payload.
-const ENTRY_OVERHEAD_BYTES: usize = 64;
+use crate::durability::weight;
 
 /// Every value of a byte, so that an entry's kind can ride in a `Bytes` without an allocation.
 static KINDS: [u8; 256] = {
@@ -23,6 +22,7 @@ static KINDS: [u8; 256] = {
     kinds
 };
 
+/// An entry in raft-rs's form, which carries the kind as its context.
 pub(crate) fn raft_entry(position: Position, kind: u8, payload: Bytes) -> eraftpb::Entry {
     eraftpb::Entry {
         term: position.term.0,
@@ -37,6 +37,7 @@ pub(crate) fn kind_of(entry: &eraftpb::Entry) -> u8 {
     entry.context.first().copied().unwrap_or_default()
 }
 
+/// The reverse of [`raft_entry`].
 pub(crate) fn log_entry(entry: &eraftpb::Entry) -> Entry {
     Entry {
         index: Index(entry.index),
@@ -46,22 +47,37 @@ pub(crate) fn log_entry(entry: &eraftpb::Entry) -> Entry {
     }
 }
 
-pub(crate) fn weight(entry: &Entry) -> usize {
-    entry.payload.len() + ENTRY_OVERHEAD_BYTES
-}
-
-pub(crate) struct Storage {
-    pub terms: Terms,
+/// The term of every entry in the log, and the newest entries themselves.
+pub(crate) struct LogView {
+    terms: Terms,
     /// The end of the log, without gaps. It always holds what is not yet written.
     recent: VecDeque<Entry>,
     recent_bytes: usize,
-    /// Older entries, lent for the one call that sends them.
-    pub lent: Vec<Entry>,
+    /// Older entries, which are here only for the one call that sends them.
+    old: Vec<Entry>,
 }
 
-impl Storage {
+impl LogView {
     pub fn new(terms: Terms) -> Self {
-        Self { terms, recent: VecDeque::new(), recent_bytes: 0, lent: Vec::new() }
+        Self { terms, recent: VecDeque::new(), recent_bytes: 0, old: Vec::new() }
+    }
+
+    pub fn terms(&self) -> &Terms {
+        &self.terms
+    }
+
+    /// The position after which the log starts. It is committed.
+    pub fn base(&self) -> Position {
+        self.terms.base()
+    }
+
+    pub fn last(&self) -> Position {
+        self.terms.last()
+    }
+
+    /// Offers raft-rs entries that were read back from the log, in place of any offered before.
+    pub fn offer_old_entries(&mut self, entries: Vec<Entry>) {
+        self.old = entries;
     }
 
     /// Whether the log has this entry, or starts just after it.
@@ -73,6 +89,7 @@ impl Storage {
         Some(Position { term: self.terms.term(index)?, index })
     }
 
+    /// The first index that is still in memory.
     pub fn first_recent(&self) -> Index {
         self.terms.last().index + 1 - self.recent.len() as u64
     }
@@ -90,14 +107,14 @@ impl Storage {
         self.recent.push_back(entry);
     }
 
-    pub fn cut(&mut self, from: Index) {
+    pub fn truncate_suffix(&mut self, from: Index) {
         self.terms.truncate_suffix(from);
         while let Some(entry) = self.recent.pop_back_if(|entry| entry.index >= from) {
             self.recent_bytes -= weight(&entry);
         }
     }
 
-    pub fn trim(&mut self, base: Index) {
+    pub fn truncate_prefix(&mut self, base: Index) {
         self.terms.truncate_prefix(base);
         self.evict(base, 0);
     }
@@ -126,7 +143,7 @@ fn take_fitting<'a>(
     fitting.map(|entry| raft_entry(entry.position(), entry.kind, entry.payload.clone())).collect()
 }
 
-impl raft::Storage for Storage {
+impl raft::Storage for LogView {
     /// Empty: the replica sets the term, vote, commit index and members itself.
     fn initial_state(&self) -> raft::Result<RaftState> {
         Ok(RaftState::default())
@@ -144,8 +161,8 @@ impl raft::Storage for Storage {
         let bytes_max = max_size.into().unwrap_or(u64::MAX);
         if Index(low) >= self.first_recent() {
             Ok(take_fitting(self.recent(Index(low), Index(high - 1)), bytes_max))
-        } else if self.lent.first().is_some_and(|entry| entry.index.0 == low) {
-            Ok(take_fitting(self.lent.iter(), bytes_max))
+        } else if self.old.first().is_some_and(|entry| entry.index.0 == low) {
+            Ok(take_fitting(self.old.iter(), bytes_max))
         } else {
             Err(StorageError::LogTemporarilyUnavailable.into())
         }

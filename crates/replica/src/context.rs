@@ -1,0 +1,190 @@
+//! What every component of the replica works on: the node's identity, Raft, the log's progress, and
+//! what the peers have said. The components keep their own state to themselves, and take a
+//! [`Context`] as an argument, which is called `cx` throughout.
+
+use tidemark_log::{Index, Mode, Position, Term, Terms};
+
+use crate::action::Action;
+use crate::config::Config;
+use crate::consensus::Consensus;
+use crate::durability::Durability;
+use crate::identity::{Identity, Loss};
+use crate::ids::DiskId;
+use crate::log_view::LogView;
+use crate::membership::{Member, Membership};
+use crate::message::{Body, Content, Message};
+use crate::peers::Peers;
+use crate::status::PeerStatus;
+
+/// How soon a change to the [`Identity`] must be saved, from least to most urgent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Urgency {
+    /// Within a few seconds.
+    Lazy,
+    /// Before anything else is written to the log.
+    Prompt,
+    /// Likewise, and no Raft message is sent until the save is durable.
+    Binding,
+}
+
+pub(crate) struct Context {
+    pub config: Config,
+    /// The ticks since this process started.
+    pub now: u64,
+    /// Whoever changes it calls [`Self::request_save`].
+    pub identity: Identity,
+    pub raft: Consensus,
+    pub durability: Durability,
+    pub peers: Peers,
+    /// What the host must do after the next poll.
+    pub actions: Vec<Action>,
+    requested_save: Option<Urgency>,
+}
+
+impl Context {
+    pub fn new(
+        config: Config,
+        identity: Identity,
+        term: Term,
+        vote: Option<u64>,
+        terms: Terms,
+    ) -> Self {
+        Self {
+            durability: Durability::new(terms.last().index, (term, vote.is_some())),
+            raft: Consensus::new(identity.disk, term, vote, terms),
+            peers: Peers::default(),
+            actions: Vec::new(),
+            requested_save: None,
+            now: 0,
+            config,
+            identity,
+        }
+    }
+
+    pub fn disk(&self) -> DiskId {
+        self.identity.disk
+    }
+
+    pub fn mode(&self) -> Mode {
+        self.config.tier
+    }
+
+    pub fn peer_address(&self) -> &str {
+        self.config.initial_cluster.get(&self.config.name).map_or("", String::as_str)
+    }
+
+    /// Whether this node has stopped taking part, and is about to restart under a new id.
+    pub fn is_rejoining(&self) -> bool {
+        self.identity.rejoin.is_some()
+    }
+
+    /// The newest membership that this node knows to be committed.
+    pub fn membership(&self) -> &Membership {
+        &self.identity.membership
+    }
+
+    pub fn has_cluster(&self) -> bool {
+        self.membership().cluster.is_some()
+    }
+
+    /// This disk's place in the membership, if it has one.
+    pub fn me(&self) -> Option<&Member> {
+        self.membership().member(self.disk())
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.membership().is_voter(self.disk())
+    }
+
+    /// Whether this node's name or address has a seat there, whichever disk is in it.
+    pub fn has_seat_in(&self, membership: &Membership) -> bool {
+        membership.members.iter().any(|it| it.is_seat_of(&self.config.name, self.peer_address()))
+    }
+
+    /// Where the log holds memberships that are not known to be committed.
+    pub fn pending_memberships(&self) -> impl Iterator<Item = Position> {
+        let positions = self.identity.pending.iter().map(|pending| pending.position);
+        positions.filter(|position| self.log().holds(*position))
+    }
+
+    pub fn leader(&self) -> Option<&Member> {
+        self.membership().member(self.raft.leader()?)
+    }
+
+    /// The cluster's [ack window](crate::ClusterConfig::window).
+    pub fn ack_window(&self) -> u64 {
+        self.membership().cluster.map_or(0, |cluster| cluster.window)
+    }
+
+    pub fn log(&self) -> &LogView {
+        self.raft.log()
+    }
+
+    /// The end of this node's log.
+    pub fn last(&self) -> Position {
+        self.log().last()
+    }
+
+    /// The highest index that is both committed and durable on this node.
+    pub fn durable_commit(&self) -> Index {
+        self.durability.durable().min(self.raft.commit_index())
+    }
+
+    /// The highest index that is known to be committed and durable on a majority of the voters.
+    pub fn tidemark(&self) -> Index {
+        let durable_commit = |member: &Member| {
+            if member.disk == self.disk() {
+                return Some(self.durable_commit());
+            }
+            Some(self.peers.latest(member)?.progress.durable_commit)
+        };
+        self.membership().majority_reached(durable_commit).unwrap_or_default()
+    }
+
+    /// The status of another member, if its own disk answers now.
+    pub fn status_of(&self, member: &Member) -> Option<&PeerStatus> {
+        self.peers.present(member, self.now)
+    }
+
+    /// The status of whichever disk answers at this name's address now.
+    pub fn occupant(&self, name: &str) -> Option<&PeerStatus> {
+        self.peers.occupant(name, self.now)
+    }
+
+    /// Whether a member is this node, or answers now.
+    pub fn is_up(&self, member: &Member) -> bool {
+        member.disk == self.disk() || self.status_of(member).is_some()
+    }
+
+    /// Sends a message to one member's disk, without waiting for any save.
+    pub fn send(&mut self, to: DiskId, content: Content) {
+        let Some(member) = self.membership().member(to) else { return };
+        let (from, opens) = (self.disk(), self.identity.opens);
+        let message = Message(Body::Addressed { from, opens, to, content });
+        self.actions.push(Action::Send(member.name.clone(), message));
+    }
+
+    /// Records a loss that the cluster has reported, unless a later one is known.
+    pub fn note_loss(&mut self, loss: Loss) {
+        if Some(loss) > self.identity.loss {
+            tracing::error!("{loss}");
+            self.identity.loss = Some(loss);
+            self.request_save(Urgency::Prompt);
+        }
+    }
+
+    /// Says that the identity has changed.
+    pub fn request_save(&mut self, urgency: Urgency) {
+        self.requested_save = self.requested_save.max(Some(urgency));
+    }
+
+    /// The most urgent request since the last save.
+    pub fn requested_save(&self) -> Option<Urgency> {
+        self.requested_save
+    }
+
+    /// Like [`Self::requested_save`], for the caller that makes the save.
+    pub fn take_requested_save(&mut self) -> Option<Urgency> {
+        self.requested_save.take()
+    }
+}

@@ -1,0 +1,121 @@
+//! Predicts an election from the voters' statuses, to tell the operator why there is no leader.
+
+use tidemark_log::{Mode, Position, Term};
+
+use super::tally::{Ballot, Outcome, judge};
+use crate::context::Context;
+use crate::doubt::end_of;
+use crate::early_commit::{self, Testimony};
+use crate::ids::Name;
+use crate::membership::Member;
+use crate::waiting::Waiting;
+
+/// How the voters that answer would vote for the one among them with the longest log.
+pub(crate) struct Forecast {
+    /// One ballot for each voter.
+    ballots: Vec<Ballot>,
+    /// The end of the longest log among the voters' own disks.
+    longest: Position,
+    /// The node that answers with the longest log, on whichever disk.
+    best: Name,
+    silent: Vec<Name>,
+    /// The seats that have another disk now.
+    gone: Vec<Name>,
+}
+
+impl Forecast {
+    pub fn new(cx: &Context) -> Self {
+        let mut best = (cx.last(), cx.config.name.clone());
+        let mut longest = Position::default();
+        let (mut ballots, mut silent, mut gone) = (Vec::new(), Vec::new(), Vec::new());
+        for voter in cx.membership().voters() {
+            let status = cx.occupant(&voter.name);
+            let (disk, last, ack_mark) = match status {
+                Some(status) => (status.stamp.disk, status.last, status.ack_mark),
+                None if voter.name == cx.config.name => {
+                    (cx.disk(), cx.last(), cx.identity.doubt.ack_mark())
+                }
+                None => {
+                    silent.push(voter.name.clone());
+                    ballots.push(Ballot::Missing);
+                    continue;
+                }
+            };
+            // A recovered disk's position is high only because the recovery skipped ahead.
+            if status.is_none_or(|status| status.membership.epoch == cx.membership().epoch) {
+                best = best.max((last, voter.name.clone()));
+            }
+            if disk == voter.disk {
+                longest = longest.max(last);
+                ballots.push(Ballot::granted(ack_mark));
+            } else {
+                gone.push(voter.name.clone());
+                ballots.push(Ballot::Gone);
+            }
+        }
+        Self { ballots, longest, best: best.1, silent, gone }
+    }
+
+    /// Whether an election would fail even if every silent voter returned with a complete log.
+    pub fn is_hopeless(&self, mode: Mode) -> bool {
+        let returned =
+            |ballot: &Ballot| if *ballot == Ballot::Missing { Ballot::Sure } else { *ballot };
+        let ballots: Vec<Ballot> = self.ballots.iter().map(returned).collect();
+        let longest = if self.silent.is_empty() { self.longest } else { end_of(Term(u64::MAX)) };
+        judge(mode, longest, &ballots) == Outcome::NotWon
+    }
+
+    pub fn why_no_leader(self, cx: &Context) -> Waiting {
+        let Self { ballots, longest, best, silent, gone } = self;
+        let majority = cx.membership().majority();
+        let disks_left = ballots.len() - gone.len();
+        if judge(cx.mode(), longest, &ballots) != Outcome::NotWon
+            && !may_lack_early_commit(cx, longest)
+        {
+            Waiting::Election
+        } else if disks_left < majority {
+            Waiting::DisksGone { gone, best }
+        } else if disks_left - silent.len() < majority {
+            Waiting::NoMajority { silent }
+        } else if silent.is_empty() {
+            Waiting::PossibleLoss { best }
+        } else {
+            Waiting::DoubtNeedsOthers { silent, best }
+        }
+    }
+}
+
+/// Whether the voters' intents would hold up a candidate whose log ends at `longest`.
+fn may_lack_early_commit(cx: &Context, longest: Position) -> bool {
+    let testimony = |voter: &Member| match cx.status_of(voter) {
+        Some(status) => Testimony::of(status.ack_mark.max(status.intent), longest),
+        None if voter.disk == cx.disk() => {
+            Testimony::of(cx.identity.doubt.furthest_lost(), longest)
+        }
+        None => Testimony::without_vote(cx, voter, longest),
+    };
+    let testimonies: Vec<Testimony> = cx.membership().voters().map(testimony).collect();
+    cx.mode() == Mode::Strict && early_commit::must_wait(&testimonies)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{at, context, hear, name};
+
+    #[test]
+    fn the_reason_changes_as_voters_in_doubt_return() {
+        let mut cx = context(Mode::Strict, 3);
+        let forecast = |cx: &Context| {
+            (Forecast::new(cx).why_no_leader(cx), Forecast::new(cx).is_hopeless(cx.mode()))
+        };
+        assert_eq!(forecast(&cx), (Waiting::NoMajority { silent: vec![name(1), name(2)] }, false));
+        hear(&mut cx, 1, |status| status.ack_mark = Some(at(1, 11)));
+        let needs_others = Waiting::DoubtNeedsOthers { silent: vec![name(2)], best: name(1) };
+        assert_eq!(forecast(&cx), (needs_others, false));
+        hear(&mut cx, 2, |status| status.ack_mark = Some(at(1, 11)));
+        assert_eq!(forecast(&cx), (Waiting::PossibleLoss { best: name(2) }, true));
+        hear(&mut cx, 2, |status| status.last = at(1, 11));
+        assert_eq!(forecast(&cx), (Waiting::Election, false));
+    }
+}

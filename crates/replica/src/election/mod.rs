@@ -1,0 +1,318 @@
+//! Decides when to campaign, whom to refuse a vote, and when the votes received are enough.
+//!
+//! raft-rs counts every vote alike, the candidate's own included, but a vote from a node in doubt
+//! is worth less. So the grants are held back from raft-rs until [`tally`] says that they win.
+//!
+//! raft-rs draws its election timeouts from the thread's random generator. To stay deterministic we
+//! never tick it as a follower. We count the ticks, and tell it when to campaign.
+//!
+//! The first voter campaigns after 13 to 18 ticks of silence, once the others' leases of 12 have
+//! run out. A campaign that fails must not cost that long again, so two kinds are repeated early:
+//! a pre-vote, which a voter whose lease still ran will have ignored, and a vote that was split.
+
+mod forecast;
+mod tally;
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use raft::eraftpb::MessageType;
+use tidemark_log::{Mode, Position, Term};
+use tidemark_mutant::mutant;
+
+pub(crate) use self::forecast::Forecast;
+use self::tally::{Ballot, Outcome, judge};
+use crate::config::ELECTION_TICKS;
+use crate::consensus::RaftRole;
+use crate::context::Context;
+use crate::early_commit::{self, Testimony};
+use crate::ids::DiskId;
+use crate::membership::Member;
+use crate::message::{RaftMessage, position};
+
+/// On disks so slow that a vote outlasts the timeout, each failure doubles it, up to this often.
+const BACKOFFS_MAX: u32 = 4;
+/// When a campaign is repeated early. It leaves time for a round trip and an fsync, after which a
+/// rival that has won after all will have said so.
+const RETRY_TICKS: u64 = 3;
+/// How much longer a node waits if another voter would make a better leader.
+const EXTRA_DELAY_TICKS: u64 = 2 * ELECTION_TICKS;
+
+/// A vote for this node that raft-rs has not seen yet.
+struct Grant {
+    message: RaftMessage,
+    /// The furthest that the voter may have synced entries which it has lost since.
+    furthest_lost: Option<Position>,
+}
+
+pub(crate) struct Election {
+    /// The ticks of silence after which this node campaigns.
+    timeout: u64,
+    /// The candidacies that have timed out since a leader was last known.
+    failures: u32,
+    /// The campaign that `grants` belong to.
+    campaign: (RaftRole, Term),
+    grants: BTreeMap<DiskId, Grant>,
+    /// The best other candidate since this node last campaigned: its term, its log and its id.
+    rival: Option<(Term, Position, DiskId)>,
+    won_in_doubt: bool,
+}
+
+impl Election {
+    pub fn new(rng: &mut Rng) -> Self {
+        Self {
+            // There is no leader to wait for yet, and a pre-vote cannot disturb one.
+            timeout: rng.u64(1..=ELECTION_TICKS / 2),
+            failures: 0,
+            campaign: (RaftRole::Follower, Term(0)),
+            grants: BTreeMap::new(),
+            rival: None,
+            won_in_doubt: false,
+        }
+    }
+
+    /// Whether the last election that this node won needed votes in doubt.
+    pub fn won_in_doubt(&self) -> bool {
+        self.won_in_doubt
+    }
+
+    /// Counts a tick on a node that does not lead, and campaigns if it is time.
+    ///
+    /// A voter that `would_lead_better` only delays the campaign. This node may have the only log
+    /// that can win, and then it must lead for long enough to pass that log on.
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        rng: &mut Rng,
+        would_lead_better: impl Fn(&Context, &Member) -> bool,
+    ) {
+        if cx.raft.leader().is_some() && (self.failures > 0 || self.timeout < ELECTION_TICKS) {
+            self.failures = 0;
+            self.draw_timeout(rng);
+        }
+        // Time spent on our own disk is not the others' silence.
+        if cx.durability.is_saving() {
+            return;
+        }
+        let silence = cx.raft.silent_ticks() + 1;
+        cx.raft.set_silent_ticks(silence);
+        let is_retry = cx.raft.role() == RaftRole::PreCandidate || self.is_best_of_split_vote(cx);
+        let timeout = if is_retry { RETRY_TICKS } else { self.timeout };
+        if silence < timeout {
+            return;
+        }
+        cx.raft.forget_leader();
+        let defers = cx.membership().voters().any(|voter| would_lead_better(cx, voter));
+        if (defers && silence < timeout + EXTRA_DELAY_TICKS) || !self.may_campaign(cx) {
+            return;
+        }
+        if cx.raft.role() == RaftRole::Candidate {
+            self.failures = BACKOFFS_MAX.min(self.failures + 1);
+        }
+        self.draw_timeout(rng);
+        self.grants.clear();
+        self.rival = None;
+        cx.raft.set_silent_ticks(0);
+        cx.raft.campaign();
+    }
+
+    /// The leader is known to be gone. The voters campaign a tick apart, in the order of their
+    /// ids, rather than wait out the timeout.
+    pub fn handle_leader_lost(&self, cx: &mut Context) {
+        let leader = cx.raft.leader();
+        let is_ahead = |voter: &&Member| voter.disk < cx.disk() && Some(voter.disk) != leader;
+        let turn = cx.membership().voters().filter(is_ahead).count() as u64 + 1;
+        cx.raft.forget_leader();
+        cx.raft.set_silent_ticks(self.timeout.saturating_sub(turn));
+    }
+
+    /// Takes a request for a vote or a pre-vote.
+    pub fn handle_request(&mut self, cx: &mut Context, request: RaftMessage) {
+        let last = position(request.log_term, request.index);
+        if request.msg_type == MessageType::MsgRequestVote {
+            self.rival = self.rival.max(Some((Term(request.term), last, DiskId(request.from))));
+        }
+        if cx.identity.doubt.allows_vote_for(last, cx.mode()) {
+            cx.raft.step(request);
+        }
+    }
+
+    /// Takes the leader's request that this node succeed it at once.
+    pub fn handle_transfer(&mut self, cx: &mut Context, request: RaftMessage) {
+        if self.may_campaign(cx) {
+            cx.raft.step(request);
+        }
+    }
+
+    /// Takes the answer to a request for a vote or a pre-vote.
+    pub fn handle_response(
+        &mut self,
+        cx: &mut Context,
+        message: RaftMessage,
+        furthest_lost: Option<Position>,
+    ) {
+        if message.reject {
+            return cx.raft.step(message);
+        }
+        let (role, term) = (cx.raft.role(), cx.raft.term());
+        let expected = match role {
+            RaftRole::PreCandidate => (MessageType::MsgRequestPreVoteResponse, term.0 + 1),
+            RaftRole::Candidate => (MessageType::MsgRequestVoteResponse, term.0),
+            RaftRole::Follower | RaftRole::Leader => return,
+        };
+        if (message.msg_type, message.term) != expected {
+            return;
+        }
+        if self.campaign != (role, term) {
+            self.campaign = (role, term);
+            self.grants.clear();
+        }
+        self.grants.insert(DiskId(message.from), Grant { message, furthest_lost });
+
+        let outcome = self.tally(cx);
+        if outcome == Outcome::NotWon {
+            return;
+        }
+        self.won_in_doubt = outcome == Outcome::WonInDoubt;
+        for grant in std::mem::take(&mut self.grants).into_values() {
+            if (cx.raft.role(), cx.raft.term()) == self.campaign {
+                cx.raft.step(grant.message);
+            }
+        }
+    }
+
+    fn draw_timeout(&mut self, rng: &mut Rng) {
+        self.timeout = rng.u64(ELECTION_TICKS + 1..=ELECTION_TICKS * 3 / 2) << self.failures;
+    }
+
+    /// Of the candidates of one term only the best tries again early, or they would split again.
+    /// It has the longest log, so the others can all vote for it.
+    fn is_best_of_split_vote(&self, cx: &Context) -> bool {
+        cx.raft.leader().is_none()
+            && cx.raft.vote() == Some(cx.disk().0)
+            && self.rival.is_some_and(|(term, last, disk)| {
+                term == cx.raft.term() && (last, disk) < (cx.last(), cx.disk())
+            })
+    }
+
+    fn may_campaign(&mut self, cx: &Context) -> bool {
+        if !cx.is_voter() || cx.durability.stuck_ticks() >= ELECTION_TICKS {
+            return false;
+        }
+        if cx.membership().majority() > 1 {
+            return true;
+        }
+        // A sole voter wins inside raft-rs at once, so it is judged beforehand.
+        let outcome = self.tally(cx);
+        self.won_in_doubt = outcome == Outcome::WonInDoubt;
+        outcome != Outcome::NotWon && cx.durability.acknowledgeable().index() == cx.last().index
+    }
+
+    fn tally(&self, cx: &Context) -> Outcome {
+        if cx.mode() == Mode::Strict && self.may_lack_early_commit(cx) {
+            return Outcome::NotWon;
+        }
+        let ballots: Vec<Ballot> =
+            cx.membership().voters().map(|voter| self.ballot_of(cx, voter)).collect();
+        judge(cx.mode(), cx.last(), &ballots)
+    }
+
+    fn ballot_of(&self, cx: &Context, voter: &Member) -> Ballot {
+        match self.grants.get(&voter.disk).map(|grant| grant.furthest_lost) {
+            Some(Some(_)) if !has_heard_since_restart(cx, voter) => Ballot::Missing,
+            // A strict voter has itself compared our log with its ack mark.
+            Some(_) if cx.mode() == Mode::Strict => Ballot::Sure,
+            Some(ack_mark) => Ballot::granted(ack_mark),
+            None if voter.disk == cx.disk() => {
+                Ballot::granted(cx.identity.doubt.ack_mark_of_own_vote())
+            }
+            None if is_gone(cx, voter) => Ballot::Gone,
+            None => Ballot::Missing,
+        }
+    }
+
+    /// Whether the votes so far leave open that an entry beyond our log was committed early.
+    fn may_lack_early_commit(&self, cx: &Context) -> bool {
+        let last = cx.last();
+        let testimony = |voter: &Member| match self.grants.get(&voter.disk) {
+            Some(grant) => Testimony::of(grant.furthest_lost, last),
+            None if voter.disk == cx.disk() => {
+                Testimony::of(cx.identity.doubt.furthest_lost(), last)
+            }
+            None => Testimony::without_vote(cx, voter, last),
+        };
+        early_commit::must_wait(&cx.membership().voters().map(testimony).collect::<Vec<_>>())
+    }
+}
+
+/// The vote of a node that has lost entries counts only once we have its status from this open.
+///
+/// That status would tell us of a membership that we have missed, and so of a new voter that may
+/// hold what this one has lost.
+fn has_heard_since_restart(cx: &Context, voter: &Member) -> bool {
+    cx.peers.latest(voter).map(|status| status.progress.opens) == cx.peers.opens(voter.disk)
+}
+
+/// An election goes on without a voter only if another disk answers in its place.
+///
+/// A holds the only copy of entry 10 that survived a power cut, and is slow to boot. If its silence
+/// counted as a lost disk, the others would elect a leader without that entry.
+fn is_gone(cx: &Context, voter: &Member) -> bool {
+    mutant!(SilenceIsGone => return cx.status_of(voter).is_none());
+    cx.peers.is_gone(voter, cx.now)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{at, context, hear, message_from};
+
+    /// Ticks until the node campaigns, and returns how many that took.
+    fn campaign(cx: &mut Context, defers: bool) -> (Election, u64) {
+        let mut rng = Rng::with_seed(1);
+        let mut election = Election::new(&mut rng);
+        let ticks = (1..100).find(|_| {
+            election.tick(cx, &mut rng, |_, _| defers);
+            cx.raft.role() != RaftRole::Follower
+        });
+        (election, ticks.expect("it campaigns"))
+    }
+
+    /// Whether the pre-vote has been won after this grant.
+    fn wins_with(
+        cx: &mut Context,
+        election: &mut Election,
+        node: u64,
+        lost: Option<Position>,
+    ) -> bool {
+        hear(cx, node, |_| {});
+        let grant = message_from(node, MessageType::MsgRequestPreVoteResponse, 2);
+        election.handle_response(cx, grant, lost);
+        cx.raft.role() == RaftRole::Candidate
+    }
+
+    #[test]
+    fn a_strict_candidate_below_its_own_ack_mark_needs_a_majority_of_others() {
+        let mut cx = context(Mode::Strict, 3);
+        cx.identity.doubt.enter(Some(at(1, 11)));
+        let (mut election, _) = campaign(&mut cx, false);
+        assert!(!wins_with(&mut cx, &mut election, 1, None));
+        assert!(wins_with(&mut cx, &mut election, 2, None));
+        assert!(!election.won_in_doubt());
+    }
+
+    #[test]
+    fn a_relaxed_vote_in_doubt_waits_for_a_silent_voter() {
+        let mut cx = context(Mode::Relaxed, 3);
+        let (mut election, _) = campaign(&mut cx, false);
+        assert!(!wins_with(&mut cx, &mut election, 1, Some(at(1, 5))));
+        assert!(wins_with(&mut cx, &mut election, 2, Some(at(1, 5))));
+        assert!(election.won_in_doubt());
+    }
+
+    #[test]
+    fn a_better_voter_delays_a_campaign_but_does_not_prevent_it() {
+        let ticks = |defers| campaign(&mut context(Mode::Strict, 3), defers).1;
+        assert_eq!(ticks(true), ticks(false) + EXTRA_DELAY_TICKS);
+    }
+}

@@ -1,0 +1,381 @@
+//! Routes what arrives from peers: Raft messages, statuses, and the memberships in them.
+
+use std::cmp::Ordering;
+
+use raft::eraftpb::MessageType;
+use tidemark_log::{Position, Term};
+use tidemark_mutant::mutant;
+
+use super::Replica;
+use crate::consensus::RaftRole;
+use crate::doubt::CatchUpTarget;
+use crate::message::{Body, Content, RaftMessage, position};
+use crate::status::{LeaderDirective, PeerStatus, Stamp};
+use crate::{
+    Action, DiskId, Membership, Message, Name, Rejoin, adoption, bootstrap, rivals, rollback, trust,
+};
+
+/// Connections and Raft messages.
+impl Replica {
+    /// Takes a message from the node that calls itself `from`.
+    pub fn handle_message(&mut self, from: &Name, message: Message) {
+        if trust::is_impersonation(&self.cx, from, message.claimed_disk()) {
+            return;
+        }
+        match message.0 {
+            Body::Status(status) => self.handle_status(from, status),
+            Body::Addressed { from, opens, to, content } => {
+                if to == self.cx.disk() && self.takes_part() && self.note_opens(from, opens) {
+                    self.handle_addressed(from, content);
+                }
+            }
+        }
+        self.reconcile();
+    }
+
+    /// Tells the replica that a connection to this name is up, so that it need not wait a tick.
+    pub fn handle_link_up(&mut self, name: &Name) {
+        self.send_status(name, None);
+    }
+
+    /// Tells the replica that a connection to or from this name has broken. It is only a hint:
+    /// a wrong one costs a pre-vote.
+    pub fn handle_link_lost(&mut self, name: &Name) {
+        if self.is_leader() {
+            let raft = &mut self.cx.raft;
+            for member in self.cx.identity.membership.members.iter().filter(|it| it.name == *name) {
+                if raft.progress(member.disk).is_some_and(|progress| !progress.is_probing) {
+                    raft.probe(member.disk);
+                }
+            }
+        } else if self.leader().is_some_and(|leader| leader.name == *name) {
+            self.election.handle_leader_lost(&mut self.cx);
+        }
+    }
+
+    /// Returns whether a message is from another member, and from the latest open of its disk. What
+    /// an earlier process acknowledged may have been lost since.
+    fn note_opens(&mut self, disk: DiskId, opens: u64) -> bool {
+        if disk == self.cx.disk() || self.cx.membership().member(disk).is_none() {
+            return false;
+        }
+        let ordering = self.cx.peers.note_opens(disk, opens);
+        if ordering == Ordering::Greater
+            && let Some(leadership) = &mut self.leadership
+        {
+            leadership.rewind(&mut self.cx, disk);
+        }
+        ordering != Ordering::Less
+    }
+
+    fn handle_addressed(&mut self, from: DiskId, content: Content) {
+        match content {
+            Content::Raft(message, furthest_lost) => self.handle_raft(message, furthest_lost),
+            Content::Confirm { term, round } if term >= self.term() => {
+                self.cx.send(from, Content::Confirmed { term, round });
+            }
+            Content::Confirmed { term, round } if term == self.term() => {
+                if let Some(leadership) = &mut self.leadership {
+                    leadership.read_index_mut().handle_answer(&self.cx, from, round);
+                }
+            }
+            Content::Synced { term, last } if term == self.term() => {
+                self.reconcile();
+                if let Some(leadership) = &mut self.leadership {
+                    leadership.handle_synced(&mut self.cx, from, last);
+                }
+            }
+            Content::Confirm { .. } | Content::Confirmed { .. } | Content::Synced { .. } => {}
+        }
+    }
+
+    fn handle_raft(&mut self, message: RaftMessage, furthest_lost: Option<Position>) {
+        match message.msg_type {
+            MessageType::MsgAppend if !message.entries.is_empty() && !self.takes_entries() => {}
+            MessageType::MsgAppendResponse => self.handle_append_response(message),
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
+                self.election.handle_request(&mut self.cx, message);
+            }
+            MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
+                self.election.handle_response(&mut self.cx, message, furthest_lost);
+            }
+            MessageType::MsgTimeoutNow => self.election.handle_transfer(&mut self.cx, message),
+            _ => self.cx.raft.step(message),
+        }
+    }
+
+    fn takes_entries(&self) -> bool {
+        self.cx.durability.unwritten_bytes() <= self.cx.config.backlog_bytes_max
+            && !self.is_sitting_out()
+    }
+
+    fn handle_append_response(&mut self, response: RaftMessage) {
+        if self.contradicts_log(&response) {
+            if let Some(leadership) = &mut self.leadership {
+                leadership.note_diverged(DiskId(response.from));
+            }
+            return;
+        }
+        self.cx.raft.step(response);
+        if let Some(leadership) = &self.leadership {
+            leadership.commit_early(&mut self.cx);
+        }
+    }
+
+    /// A follower acknowledges what it holds as committed without comparing terms, so we compare.
+    ///
+    /// A relaxed cluster has lost entry 10 and voided its index, but C still holds the old entry as
+    /// committed. If its acknowledgement counted, it would stand for an entry that C does not have.
+    fn contradicts_log(&self, response: &RaftMessage) -> bool {
+        let claimed = position(response.log_term, response.index);
+        !response.reject
+            && Term(response.term) == self.term()
+            && claimed.index >= self.cx.log().base().index
+            && !self.cx.log().holds(claimed)
+    }
+}
+
+/// Statuses.
+impl Replica {
+    pub(super) fn tick_status_exchange(&mut self) {
+        self.exchange.expire(self.cx.now);
+        mutant!(InitUnasked => if bootstrap::is_creator(&self.cx)
+            && bootstrap::check_all_new(&self.cx, &self.exchange).is_ok()
+        {
+            let cluster_id = self.rng.u64(1..);
+            self.create_cluster(cluster_id);
+        });
+        self.tick_rivals();
+        self.rollback.verify(&self.cx);
+        self.exchange.request_broadcast();
+    }
+
+    pub(super) fn send_status(&mut self, to: &Name, init_request: Option<u64>) {
+        if self.cx.is_rejoining() {
+            return;
+        }
+        // A catch-up target must lie past everything that has been proposed so far.
+        self.reconcile();
+        let Self { cx, state, rollback, leadership, .. } = self;
+        let echo = cx.peers.stamp(to);
+        let status = PeerStatus {
+            stamp: Stamp { disk: cx.disk(), process: rollback.process(), tick: cx.now },
+            echo,
+            witnessed: echo.and_then(|echo| cx.identity.witnessed.get(&echo.disk).copied()),
+            mode: cx.mode(),
+            peer_address: cx.peer_address().to_owned(),
+            client_address: cx.config.client_address.clone(),
+            bootstrap: bootstrap::offer(cx, &self.exchange),
+            init_request,
+            wants_to_join: !cx.identity.has_joined,
+            membership: if bootstrap::is_saving_new_cluster(cx) {
+                Membership::default()
+            } else {
+                cx.membership().clone()
+            },
+            progress: rollback.progress(cx),
+            at_start: rollback.at_start(),
+            is_verified: rollback.is_verified(),
+            term: cx.raft.term(),
+            base: cx.log().base(),
+            last: cx.last(),
+            ack_mark: cx.identity.doubt.ack_mark(),
+            intent: cx.identity.doubt.intent(),
+            applied: state.offered(),
+            has_complete_state: state.is_complete(cx),
+            health: self.fitness.health(cx.now),
+            hashes: self.audit.recent_hashes(),
+            loss: cx.identity.loss,
+            directive: echo
+                .and_then(|echo| leadership.as_mut()?.directive_for(cx, state, echo.disk)),
+            stake: self.rivals.stake(cx, state),
+            refusal: self.rivals.refusal(),
+        };
+        cx.actions.push(Action::Send(to.clone(), Message(Body::Status(Box::new(status)))));
+    }
+
+    fn handle_status(&mut self, from: &Name, status: Box<PeerStatus>) {
+        if self.cx.is_rejoining()
+            || *from == self.cx.config.name
+            || !self.exchange.admit(&mut self.cx, from, &status)
+        {
+            return;
+        }
+        let mut replies_at_once = self.cx.peers.note_stamp(from, status.stamp);
+        let echo = status.echo.filter(|echo| echo.process == self.rollback.process());
+        let echoed = echo.map(|echo| echo.tick);
+        if trust::believes(&self.cx, from)
+            || (echoed.is_some() && trust::may_be_claimed_by(&self.cx, from, &status))
+        {
+            if echoed.is_some() && status.witnessed.is_some_and(|it| self.rollback.is_old_copy(it))
+            {
+                let why = format!("this disk is an old copy: {from} remembers it further along");
+                return self.rejoin(Rejoin::NewId, &why);
+            }
+            // An empty disk joins a cluster only on the word of a node that it has itself dialled.
+            if echoed.is_some() || self.cx.has_cluster() {
+                self.learn_membership(&status.membership);
+            }
+            if self.cx.membership().shares_history_with(&status.membership) {
+                self.learn_from_member(&status, echoed.is_some());
+            }
+            if let Some(echoed) = echoed {
+                replies_at_once |= self.note_answer(from, echoed, status);
+            }
+        } else {
+            self.exchange.handle_outsider(&mut self.cx, from, status, echoed);
+        }
+        if replies_at_once {
+            self.send_status(from, None);
+        }
+    }
+
+    /// Takes a status that echoes our tick `echoed`. Returns whether it is that process's first.
+    fn note_answer(&mut self, from: &Name, echoed: u64, status: Box<PeerStatus>) -> bool {
+        let init_request = status.init_request;
+        let is_first = self.cx.peers.note_answer(from, echoed, status);
+        // The member that passed the request on learns the outcome from our status.
+        if let Some(cluster_id) = init_request
+            && !self.cx.has_cluster()
+            && bootstrap::is_creator(&self.cx)
+            && self.roll_call.check(&self.cx, &self.exchange, Some(echoed)).is_ok()
+        {
+            self.create_cluster(cluster_id);
+        }
+        if self.rollback.verify(&self.cx) {
+            self.exchange.request_broadcast();
+        }
+        is_first
+    }
+
+    fn learn_from_member(&mut self, status: &PeerStatus, echoes_this_process: bool) {
+        let disk = status.stamp.disk;
+        if !self.note_opens(disk, status.progress.opens) {
+            return;
+        }
+        rollback::witness(&mut self.cx, status);
+        let previous = self.cx.membership().member(disk).and_then(|it| self.cx.peers.latest(it));
+        let was_verified =
+            previous.is_some_and(|it| it.is_verified && it.stamp.process == status.stamp.process);
+        if status.is_verified && !was_verified && self.is_leader() {
+            // It has ignored us until now, and its clients wait for it to learn who leads.
+            self.cx.raft.send_heartbeats();
+        }
+        // That voter may need our state as of the start of its log, and no leader may know any more
+        // that our log agrees so far.
+        if self.takes_part() && self.cx.membership().is_voter(disk) {
+            self.handle_commit(status.base);
+        }
+        if let Some(loss) = status.loss {
+            self.cx.note_loss(loss);
+        }
+        self.audit.note_claims(disk, status.term, &status.hashes);
+        if let Some(directive) = status.directive
+            && echoes_this_process
+            && self.takes_part()
+            && (status.term, Some(disk)) == (self.term(), self.cx.raft.leader())
+            && directive.opens == self.cx.identity.opens
+        {
+            self.follow_directive(directive);
+        }
+    }
+
+    fn follow_directive(&mut self, directive: LeaderDirective) {
+        if must_discard_history(directive) {
+            let why = "what this node holds as committed contradicts the leader's log";
+            return self.rejoin(Rejoin::Wipe, why);
+        }
+        self.target = Some(CatchUpTarget::new(self.term(), directive.target));
+        self.end_doubt_if_caught_up();
+        match directive.behind {
+            Some(floor) => self.handle_behind(floor, directive.skip_to),
+            None => self.state.set_behind(&self.cx, None),
+        }
+    }
+}
+
+/// A node that holds as committed what the leader's log contradicts gives up its data.
+///
+/// Its state includes writes that a relaxed cluster has lost, and Raft never replaces a committed
+/// entry. If it stayed as it is, it could never follow this leader.
+fn must_discard_history(directive: LeaderDirective) -> bool {
+    mutant!(KeepDiverged => return false);
+    directive.diverged
+}
+
+/// Memberships, and other histories of the cluster.
+impl Replica {
+    /// Takes a committed membership from a peer or from the state. Whether to join a recovery is
+    /// not decided here, but by [`Self::tick_rivals`].
+    pub(super) fn learn_membership(&mut self, membership: &Membership) {
+        if membership.cluster.is_none() || self.cx.is_rejoining() {
+            return;
+        }
+        let known = self.cx.membership();
+        if !self.cx.has_cluster() {
+            if membership.is_established() {
+                self.join_first_history(membership.clone());
+            }
+        } else if membership.epoch == known.epoch && membership.supersedes(known) {
+            if !self.cx.raft.commit_if_held(membership.position) && self.is_leader() {
+                self.step_down();
+            }
+            self.adopt(membership.clone());
+        }
+    }
+
+    pub(super) fn adopt(&mut self, membership: Membership) {
+        let goes_on_leading = self.is_leader() && membership.is_voter(self.cx.disk());
+        if self.cx.raft.role() != RaftRole::Follower && !goes_on_leading {
+            self.step_down();
+        }
+        let had_leader = self.leader().is_some();
+        adoption::adopt(&mut self.cx, membership);
+        if had_leader && self.leader().is_none() {
+            self.election.handle_leader_lost(&mut self.cx);
+        }
+        let cx = &self.cx;
+        if cx.me().is_none() && cx.identity.has_joined && cx.has_seat_in(cx.membership()) {
+            self.rejoin(Rejoin::NewId, "this disk's seat has been given to another");
+        }
+        self.exchange.request_broadcast();
+    }
+
+    fn tick_rivals(&mut self) {
+        self.rivals.tick(&self.cx, &self.state);
+        if let Some(history) =
+            self.rivals.history_to_return_to(&self.cx, &self.state, &self.exchange)
+        {
+            let why = "the cluster works without the recovery that this node joined";
+            self.change_history(history, why);
+        }
+        match self.rivals.history_to_join(&mut self.cx, &self.state, &self.exchange) {
+            Some(history) if self.cx.has_cluster() => {
+                self.change_history(history, "the cluster was recovered from another node's disk");
+            }
+            Some(history) => self.join_first_history(history),
+            None => {}
+        }
+    }
+
+    /// Joins a cluster, as a disk that belongs to none.
+    fn join_first_history(&mut self, history: Membership) {
+        if self.applied().0 > 0 {
+            self.rejoin(Rejoin::Wipe, "the state has lost the log that it belongs to");
+        } else {
+            self.adopt(history);
+        }
+    }
+
+    fn change_history(&mut self, history: Membership, why: &str) {
+        if rivals::holds_nothing(&self.cx, &self.state) {
+            // A wipe would leave an empty disk, which could take up the old history again from
+            // another node that has yet to give it up.
+            tracing::info!("{why}; this disk holds nothing to set aside");
+            self.rollback.require_verification();
+            self.adopt(history);
+        } else {
+            self.rejoin(Rejoin::Wipe, why);
+        }
+    }
+}

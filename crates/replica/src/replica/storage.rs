@@ -1,0 +1,226 @@
+//! Routes what arrives from this node's own disk: the log's notices, the state's progress, damage
+//! to either, and checkpoints.
+
+use tidemark_log::{Entry, Index, Notice, Position};
+use tidemark_mutant::mutant;
+
+use super::Replica;
+use crate::consensus::RaftRole;
+use crate::context::Urgency;
+use crate::{Membership, Rejoin, Space, Stall};
+
+/// The log.
+impl Replica {
+    /// Takes a notice from the log. A failure is the host's to deal with: the node must stop.
+    pub fn handle_notice(&mut self, notice: &Notice) {
+        self.reconcile();
+        let cx = &mut self.cx;
+        if !self.log_writer.handle_notice(cx, notice) {
+            return;
+        }
+        cx.raft.acknowledge_own_log(cx.durability.acknowledgeable());
+        if let Some(leadership) = &self.leadership {
+            leadership.commit_early(cx);
+        }
+        cx.raft.evict(cx.durability.written(), cx.config.recent_bytes_max);
+        self.end_doubt_if_caught_up();
+        self.reconcile();
+    }
+
+    /// Asks the log to sync now, for a host that waits to take a snapshot of the state.
+    pub fn sync_log(&mut self) {
+        self.reconcile();
+        self.log_writer.sync(&mut self.cx);
+    }
+
+    /// Takes the entries that [`Action::ReadLog`](crate::Action::ReadLog) asked for, or none if
+    /// they could not be read.
+    pub fn handle_log_read(&mut self, from: Index, entries: Vec<Entry>) {
+        self.reconcile();
+        if let Some(leadership) = &mut self.leadership {
+            leadership.handle_log_read(&mut self.cx, &self.state, from, entries);
+        }
+    }
+
+    /// Part of the log, ending at `through`, fails its checksums or is missing.
+    pub fn handle_log_corruption(&mut self, through: Index) {
+        self.state.note_log_corruption(&self.cx, through);
+    }
+
+    /// The leader has said that `position` is committed. Returns whether this log has it.
+    pub fn handle_commit(&mut self, position: Position) -> bool {
+        self.cx.raft.commit_if_held(position) || position.index < self.cx.log().base().index
+    }
+
+    pub(super) fn end_doubt_if_caught_up(&mut self) {
+        let cx = &mut self.cx;
+        let Some(target) = self.target.and_then(|it| it.position_in(cx.raft.term())) else {
+            return;
+        };
+        let (log, durable) = (cx.raft.log().terms(), cx.durability.durable());
+        if cx.identity.doubt.end_if_caught_up(target, log, durable) {
+            tracing::info!("no longer in doubt: the log has caught up with the leader's");
+            cx.request_save(Urgency::Prompt);
+        }
+    }
+
+    /// Stops leading, and removes the entries from a corrupt one on. The doubt is saved first.
+    pub(super) fn truncate_corrupt_tail(&mut self, from: Index) {
+        tracing::error!("in doubt: entry {from} is damaged, and too few other members have it");
+        let last = self.cx.last();
+        self.step_down();
+        self.target = None;
+        self.state.note_corruption_removed(from);
+        self.cx.identity.doubt.enter_for_corruption(last);
+        self.cx.request_save(Urgency::Binding);
+        self.reconcile();
+        self.cx.durability.truncate_suffix(from, &mut self.cx.actions);
+        self.cx.raft.truncate_suffix(from);
+    }
+
+    /// Empties the log, to go on after `base`, which is committed and not in it.
+    fn reset_log(&mut self, base: Position) {
+        let committed = self.cx.raft.commit_index();
+        if self.term() < base.term {
+            self.cx.raft.become_follower(base.term);
+        } else if self.cx.raft.role() != RaftRole::Follower {
+            self.step_down();
+        }
+        self.reconcile();
+        self.cx.durability.reset(base, committed, &mut self.cx.actions);
+        self.cx.raft.reset_log(base);
+    }
+
+    /// The leader's log starts after `floor`, and it has no sign that ours reaches that far.
+    pub(super) fn handle_behind(&mut self, floor: Position, skip_to: Option<Position>) {
+        if !self.handle_commit(floor) && floor.index > self.cx.raft.commit_index() {
+            let Some(skip_to) = skip_to else {
+                // The log must stay until a checkpoint replaces it.
+                return self.state.set_behind(&self.cx, Some(floor.index));
+            };
+            // A node that follows the live log while its checkpoint comes catches up however long
+            // the transfer takes.
+            tracing::info!(index = skip_to.index.0, "behind the leader's log; following from here");
+            self.reset_log(skip_to);
+        }
+        self.state.set_behind(&self.cx, None);
+        self.acknowledge_commit_index();
+    }
+
+    /// Tells the leader where to go on, after the commit index has moved without any append.
+    fn acknowledge_commit_index(&mut self) {
+        if let Some(leader) = self.cx.raft.leader().filter(|_| !self.is_leader()) {
+            self.outbox.queue_ack(leader, self.term(), self.cx.raft.commit_index());
+        }
+    }
+}
+
+/// The state, and the disk's health.
+impl Replica {
+    /// The state has been applied up to `index`, where its running hash is `hash`.
+    pub fn handle_applied(&mut self, index: Index, hash: u64) {
+        self.state.note_applied(index);
+        self.audit.note_current(index, hash);
+    }
+
+    /// The running hash at one of the regular indexes at which every replica records it.
+    pub fn handle_hash(&mut self, index: Index, hash: u64) {
+        self.audit.note_regular(index, hash);
+    }
+
+    /// A snapshot has made the state durable up to `index`.
+    pub fn handle_snapshot_saved(&mut self, index: Index) {
+        self.state.note_snapshot(index);
+    }
+
+    /// Applying cannot go on from this node's log: it needs a checkpoint that reaches `needed`.
+    pub fn handle_apply_blocked(&mut self, needed: Index) {
+        self.state.note_apply_blocked(&self.cx, needed);
+    }
+
+    /// The state has failed a checksum. It stays where it is until a checkpoint replaces it.
+    pub fn handle_state_damaged(&mut self) {
+        self.state.note_damaged();
+    }
+
+    /// A checkpoint at `index` has arrived. Returns whether to install it. If not, that fetch is over.
+    ///
+    /// The log may have restarted past it meanwhile. Its files are then worth more where they are,
+    /// since a newer checkpoint from the same donor has most of them in common with it.
+    pub fn handle_fetched(&mut self, index: Index) -> bool {
+        let is_stale = index < self.state.needed(&self.cx);
+        if is_stale {
+            tracing::info!(
+                index = index.0,
+                "the checkpoint is too old by now; fetching what is newer"
+            );
+            self.handle_fetch_ended(true);
+        }
+        !is_stale
+    }
+
+    /// A checkpoint has been installed, with the last membership entry that it had applied.
+    pub fn handle_installed(&mut self, position: Position, membership: Option<&[u8]>) {
+        self.reconcile();
+        tracing::info!(index = position.index.0, "installed a checkpoint");
+        self.state.note_installed(position.index);
+        self.audit.forget_own();
+        self.take_up_state(position, membership);
+        self.acknowledge_commit_index();
+    }
+
+    /// The fetch that [`Action::FetchState`](crate::Action::FetchState) asked for is over.
+    pub fn handle_fetch_ended(&mut self, succeeded: bool) {
+        self.fetch.handle_ended(succeeded, self.cx.now);
+    }
+
+    /// Says which work on the disk has stopped making progress, if any. Call it before each tick.
+    pub fn set_stall(&mut self, stall: Option<Stall>) {
+        if self.fitness.set_stall(stall, self.cx.now) {
+            self.exchange.request_broadcast();
+        }
+    }
+
+    /// Says how much room the disk has.
+    pub fn set_space(&mut self, space: Space) {
+        if self.fitness.set_space(space) {
+            self.exchange.request_broadcast();
+        }
+    }
+
+    /// What the state has applied is committed, whatever the log says. So a state that is ahead of
+    /// the log counts as a Raft snapshot, also in a vote.
+    ///
+    /// C has applied entry 10, and loses it from its log. If C went by its log, it could help to
+    /// elect a leader that puts another entry at index 10, which C's state would never apply.
+    pub(super) fn take_up_state(&mut self, applied: Position, membership: Option<&[u8]>) {
+        // The memberships in the part of the log that is skipped must not be missed.
+        if let Some(membership) = membership.and_then(|bytes| Membership::decode(bytes).ok())
+            && self.cx.membership().shares_history_with(&membership)
+        {
+            self.learn_membership(&membership);
+        }
+        if self.handle_commit(applied) {
+            return;
+        }
+        mutant!(IgnoreStateAhead => return);
+        if applied.index > self.cx.raft.commit_index() {
+            self.reset_log(applied);
+        } else {
+            self.rejoin(Rejoin::Wipe, "the state contradicts what the log holds as committed");
+        }
+    }
+
+    pub(super) fn tick_state(&mut self) {
+        if self.cx.me().is_none() || self.cx.is_rejoining() {
+            return;
+        }
+        if let Some(index) = self.audit.outvoted_at(self.cx.membership(), self.cx.log().terms()) {
+            let why = format!("this node's state differs from a majority's at index {index}");
+            return self.rejoin(Rejoin::Wipe, &why);
+        }
+        let is_leader = self.is_leader();
+        self.state.truncate_log(&mut self.cx, self.fitness.space(), is_leader);
+        self.fetch.tick(&mut self.cx, &self.state);
+    }
+}

@@ -1,0 +1,432 @@
+//! What only a leader does: it proposes entries, sends them to each follower, reads old ones back
+//! for those that lag, counts early commits, and chooses a successor.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use tidemark_kv::kind::Kind;
+use tidemark_log::{Entry, Index, Mode, Position, Term};
+use tidemark_mutant::mutant;
+
+use crate::action::Action;
+use crate::catch_up::StateTracker;
+use crate::config::ELECTION_TICKS;
+use crate::consensus::{FollowerProgress, RaftRole};
+use crate::context::Context;
+use crate::early_commit;
+use crate::fitness::Fitness;
+use crate::identity::Loss;
+use crate::ids::DiskId;
+use crate::membership::Member;
+use crate::read_index::ReadIndex;
+use crate::status::LeaderDirective;
+
+/// How many appends of old entries one follower may have yet to acknowledge. They are large.
+const OLD_APPENDS_IN_FLIGHT_MAX: usize = 4;
+/// How long a corrupt entry is given to commit through the followers that already have it.
+const CORRUPT_ENTRY_TICKS_MAX: u64 = 2 * ELECTION_TICKS;
+
+/// What the leader knows about a follower beyond what raft-rs knows. It is forgotten when that
+/// follower restarts.
+#[derive(Default)]
+struct Follower {
+    /// Its [catch-up target](crate::doubt::CatchUpTarget), once it has been given one.
+    target: Option<Position>,
+    /// Whether it holds as committed something that contradicts this log.
+    diverged: bool,
+    /// The first index of the read of old entries that is under way for it.
+    reading: Option<Index>,
+    /// What it had acknowledged when it was last checked for a stall.
+    matched_before: Index,
+    /// How far it has said that it has synced.
+    synced: Index,
+    /// How often it has been asked to take over, and has not.
+    offers: u32,
+}
+
+/// The state of a leader. It is dropped with the term.
+pub(crate) struct Leadership {
+    term: Term,
+    opening: Index,
+    /// The end of the log at the last poll. No message has carried anything later.
+    announced: Index,
+    read_index: ReadIndex,
+    followers: BTreeMap<DiskId, Follower>,
+    /// The sizes of the proposals that are not yet committed.
+    uncommitted: VecDeque<(Index, usize)>,
+    uncommitted_bytes: usize,
+    /// The last corrupt entry that a follower needs before it can commit, and since which tick.
+    unreadable: Option<(Index, u64)>,
+}
+
+impl Leadership {
+    /// Takes up the duties of a leader that raft-rs has just elected.
+    pub fn begin(cx: &mut Context, won_in_doubt: bool) -> Self {
+        assert_eq!(cx.raft.role(), RaftRole::Leader);
+        // raft-rs has just appended the term's first entry.
+        let (term, first) = (cx.raft.term(), cx.raft.next_index() - 1);
+        let mut leadership = Self {
+            term,
+            opening: first,
+            announced: first,
+            read_index: ReadIndex::default(),
+            followers: BTreeMap::new(),
+            uncommitted: VecDeque::new(),
+            uncommitted_bytes: 0,
+            unreadable: None,
+        };
+        tracing::info!(term = term.0, "elected leader");
+        if won_in_doubt {
+            assert_eq!(cx.mode(), Mode::Relaxed, "a strict cluster never goes on after a loss");
+            leadership.void_lost_indexes(cx);
+            cx.note_loss(Loss { term, from: first, through: leadership.opening });
+        }
+        leadership
+    }
+
+    /// An index whose write may have been lost is never given to another write.
+    ///
+    /// A client was told that its booking has revision 10, which a power cut then took. If another
+    /// booking got revision 10, a comparison against that revision would succeed for both. Every
+    /// lost write was within the ack window of some voter's durable log, and ours is the longest,
+    /// so that many *void entries* fill every index that a lost write can have had.
+    fn void_lost_indexes(&mut self, cx: &mut Context) {
+        mutant!(NoVoidEntries => return);
+        for _ in 0..cx.ack_window() {
+            self.opening = self.propose(cx, Kind::Void, Bytes::new()).index;
+        }
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    /// The last of the entries that open the term: its first entry, and any void entries.
+    pub fn opening(&self) -> Index {
+        self.opening
+    }
+
+    pub fn read_index(&self) -> &ReadIndex {
+        &self.read_index
+    }
+
+    pub fn read_index_mut(&mut self) -> &mut ReadIndex {
+        &mut self.read_index
+    }
+
+    pub fn propose(&mut self, cx: &mut Context, kind: Kind, payload: Bytes) -> Position {
+        let bytes = payload.len();
+        let position = cx.raft.append_as_leader(kind as u8, payload);
+        assert_eq!(position.term, self.term, "a leader proposes only in its own term");
+        self.uncommitted.push_back((position.index, bytes));
+        self.uncommitted_bytes += bytes;
+        position
+    }
+
+    /// Whether too much waits for a majority, or for this node's own disk.
+    pub fn is_backlogged(&self, cx: &Context) -> bool {
+        self.uncommitted_bytes.max(cx.durability.unwritten_bytes()) >= cx.config.backlog_bytes_max
+    }
+
+    /// Sends whatever is new. `floor` is the index after which the log can be read.
+    pub fn poll(&mut self, cx: &mut Context, floor: Index) {
+        let (last, committed) = (cx.last().index, cx.raft.commit_index());
+        assert!(self.announced <= last, "a leader's log only grows");
+        while let Some((_, bytes)) = self.uncommitted.pop_front_if(|it| it.0 <= committed) {
+            self.uncommitted_bytes -= bytes;
+        }
+        let has_new_entries = self.announced < last;
+        self.announced = last;
+        if has_new_entries {
+            self.send_to_quorum_first(cx);
+        }
+        self.read_index.poll(cx, has_new_entries);
+        self.read_old_entries(cx, floor);
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.read_index.tick(cx);
+        if cx.now.is_multiple_of(ELECTION_TICKS) {
+            self.probe_stalled_followers(cx);
+        }
+    }
+
+    /// The followers that are furthest along get every entry at once, as many as a commit needs. The
+    /// rest get theirs when they have acknowledged the last, and so in fewer and larger batches.
+    fn send_to_quorum_first(&self, cx: &mut Context) {
+        let mut followers: Vec<_> = (cx.raft.followers())
+            .map(|(disk, progress)| (self.synced_on(cx, disk), disk, progress.in_flight))
+            .collect();
+        followers.sort_unstable();
+        let voters = cx.membership().voters().count();
+        let needed = match early_commit::quorum(voters) {
+            quorum if cx.mode() == Mode::Strict && quorum <= voters => quorum - 1,
+            _ => voters / 2,
+        };
+        for (place, (_, disk, in_flight)) in followers.into_iter().rev().enumerate() {
+            if place < needed || in_flight == 0 {
+                cx.raft.send_append(disk);
+            }
+        }
+    }
+
+    /// A follower that has restarted may hold less than it acknowledged, so the leader forgets it.
+    ///
+    /// C acknowledges entry 10 and loses it. raft-rs never sends what it takes for acknowledged, so
+    /// C would never catch up, and would stay in doubt for ever.
+    pub fn rewind(&mut self, cx: &mut Context, follower: DiskId) {
+        self.followers.remove(&follower);
+        mutant!(NoRewind => return);
+        cx.raft.rewind(follower);
+    }
+
+    /// Notes that a follower has acknowledged an entry which is not in this log.
+    pub fn note_diverged(&mut self, follower: DiskId) {
+        self.followers.entry(follower).or_default().diverged = true;
+    }
+
+    /// What this leader has to tell a member.
+    pub fn directive_for(
+        &mut self,
+        cx: &Context,
+        state: &StateTracker,
+        disk: DiskId,
+    ) -> Option<LeaderDirective> {
+        let opens = cx.peers.opens(disk)?;
+        let floor = state.readable_floor(cx);
+        let behind = (cx.raft.progress(disk)?.next <= floor.index).then_some(floor);
+        let skip_to = behind.and_then(|floor| safe_to_skip(cx, state).filter(|to| *to >= floor));
+        let follower = self.followers.entry(disk).or_default();
+        let target = *follower.target.get_or_insert(cx.last());
+        Some(LeaderDirective { opens, target, behind, skip_to, diverged: follower.diverged })
+    }
+
+    // Early commits. raft-rs hears only of durable entries, so whatever it commits itself is safe.
+
+    /// A follower has synced the log as far as `last`.
+    pub fn handle_synced(&mut self, cx: &mut Context, from: DiskId, last: Position) {
+        if !cx.log().holds(last) {
+            return;
+        }
+        let follower = self.followers.entry(from).or_default();
+        follower.synced = follower.synced.max(last.index);
+        self.commit_early(cx);
+        cx.raft.release_in_flight(from, last.index);
+    }
+
+    /// Commits what enough voters have synced.
+    pub fn commit_early(&self, cx: &mut Context) {
+        if cx.mode() != Mode::Strict {
+            return;
+        }
+        let synced = cx.membership().voters().map(|voter| self.synced_on(cx, voter.disk)).collect();
+        if let Some(index) = early_commit::synced_by_quorum(synced) {
+            let limit = early_commit::limit(cx);
+            cx.raft.commit_early(index.min(limit));
+        }
+    }
+
+    fn synced_on(&self, cx: &Context, disk: DiskId) -> Index {
+        if disk == cx.disk() {
+            return cx.durability.synced().index();
+        }
+        let synced = self.followers.get(&disk).map(|follower| follower.synced);
+        synced.max(cx.raft.matched(disk)).unwrap_or_default()
+    }
+
+    // Entries that are no longer in memory.
+
+    fn read_old_entries(&mut self, cx: &mut Context, floor: Index) {
+        let first_recent = cx.log().first_recent();
+        for (disk, progress) in cx.raft.followers() {
+            let from = progress.next;
+            let has_room = progress.is_probing || progress.in_flight < OLD_APPENDS_IN_FLIGHT_MAX;
+            if from <= floor || from >= first_recent || progress.is_paused || !has_room {
+                continue;
+            }
+            let follower = self.followers.entry(disk).or_default();
+            if follower.reading.is_none() {
+                follower.reading = Some(from);
+                cx.actions.push(Action::ReadLog { from, through: first_recent - 1 });
+            }
+        }
+    }
+
+    /// Takes the entries that were read for followers, or none if they could not be read.
+    pub fn handle_log_read(
+        &mut self,
+        cx: &mut Context,
+        state: &StateTracker,
+        from: Index,
+        entries: Vec<Entry>,
+    ) {
+        let waiting: Vec<DiskId> = (self.followers.iter_mut())
+            .filter_map(|(disk, it)| it.reading.take_if(|first| *first == from).map(|_| *disk))
+            .collect();
+        let blocks_commit = cx.raft.commit_index() < from && from <= state.corrupt_through();
+        if entries.is_empty()
+            && !waiting.is_empty()
+            && blocks_commit
+            && self.unreadable.is_none_or(|(known, _)| from > known)
+        {
+            self.unreadable = Some((from, cx.now));
+        }
+        // The read may be from an earlier term of ours. If its last entry stands, they all do.
+        if entries.last().is_some_and(|last| cx.log().holds(last.position())) {
+            cx.raft.send_old_entries(&waiting, from, entries);
+        } else {
+            for follower in waiting {
+                cx.raft.probe_after_heartbeat(follower);
+            }
+        }
+    }
+
+    /// raft-rs recovers from lost appends by sending the next one, which draws a refusal. It cannot
+    /// do so if the next one is old, because we read none while so many seem to be in flight.
+    fn probe_stalled_followers(&mut self, cx: &mut Context) {
+        let first_recent = cx.log().first_recent();
+        let followers: Vec<(DiskId, FollowerProgress)> = cx.raft.followers().collect();
+        for (disk, progress) in followers {
+            let follower = self.followers.entry(disk).or_default();
+            let is_stalled = follower.matched_before == progress.matched
+                && progress.next < first_recent
+                && progress.in_flight >= OLD_APPENDS_IN_FLIGHT_MAX;
+            follower.matched_before = progress.matched;
+            if is_stalled {
+                cx.raft.probe(disk);
+            }
+        }
+    }
+
+    /// A corrupt entry that has failed to commit for too long. It can be sent to nobody, and no
+    /// state covers it until it commits, so this node must cut it off like any damaged tail.
+    pub fn entry_that_cannot_commit(&mut self, cx: &Context) -> Option<Index> {
+        self.unreadable.take_if(|(index, _)| *index <= cx.raft.commit_index());
+        let (index, since) = self.unreadable?;
+        (cx.now >= since + CORRUPT_ENTRY_TICKS_MAX).then_some(index)
+    }
+
+    // Passing leadership on.
+
+    /// Hands over if another voter could do the work that this node cannot.
+    pub fn give_way_if_unfit(&mut self, cx: &mut Context, state: &StateTracker, fitness: &Fitness) {
+        if cx.durability.stuck_ticks() >= 2 * ELECTION_TICKS {
+            // If every disk is as slow, an election would only make it worse.
+            let still_syncs = |cx: &Context, voter: &Member| {
+                let status = cx.peers.latest(voter);
+                status.is_some_and(|it| it.progress.durable_commit > cx.durability.durable())
+            };
+            if self.hand_over(cx, fitness, still_syncs) {
+                tracing::warn!("giving way: this node's disk has stopped syncing");
+            }
+        } else if self.hand_over(cx, fitness, |cx, voter| fitness.is_healthier(cx, voter)) {
+            let why =
+                if fitness.stall().is_some() { "state has stalled" } else { "disk is nearly full" };
+            tracing::warn!("giving way: this node's {why}");
+        } else if !self.may_evaluate(cx, state)
+            && self.hand_over(cx, fitness, |cx, voter| state.is_far_behind(cx, voter))
+        {
+            tracing::info!("giving way to a node whose state is further along");
+        }
+    }
+
+    /// Whether the state has applied everything from before this term.
+    pub fn may_evaluate(&self, cx: &Context, state: &StateTracker) -> bool {
+        state.applied() >= self.opening && state.is_complete(cx)
+    }
+
+    /// Asks the best voter that `is_eligible` to take over, and returns whether there is one. The
+    /// voters take turns, since one may have hung after its last status.
+    pub fn hand_over(
+        &mut self,
+        cx: &mut Context,
+        fitness: &Fitness,
+        is_eligible: impl Fn(&Context, &Member) -> bool,
+    ) -> bool {
+        let is_near = |index: Index| index + cx.config.lag_entries_max >= cx.raft.commit_index();
+        let rank = |voter: &Member| {
+            let status = cx.status_of(voter)?;
+            let matched = cx.raft.matched(voter.disk)?;
+            let is_ready =
+                status.is_intact() && fitness.can_take_over(cx, status.health) && is_near(matched);
+            let offers = self.followers.get(&voter.disk).map_or(0, |follower| follower.offers);
+            (is_ready && is_eligible(cx, voter)).then_some((
+                Reverse(offers),
+                is_near(status.applied),
+                matched,
+                voter.disk,
+            ))
+        };
+        let Some((.., successor)) = cx.membership().voters().filter_map(rank).max() else {
+            return false;
+        };
+        self.followers.entry(successor).or_default().offers += 1;
+        cx.raft.transfer_leadership(successor);
+        true
+    }
+}
+
+/// The position up to which a majority has both state and log. A follower that restarts its log
+/// there gives up nothing that the cluster could come to need.
+fn safe_to_skip(cx: &Context, state: &StateTracker) -> Option<Position> {
+    let held = cx.membership().majority_reached(|voter| {
+        if voter.disk == cx.disk() {
+            return state.is_complete(cx).then(|| cx.durable_commit());
+        }
+        let status = cx.status_of(voter)?;
+        status.is_intact().then_some(status.progress.durable_commit)
+    })?;
+    cx.log().position(held.min(cx.raft.commit_index()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log_writer::{LogWriter, NewEntries};
+    use crate::testing::{ACK_WINDOW, at, disk, hear, leader_context, store_new_entries};
+
+    #[test]
+    fn a_leader_elected_in_doubt_voids_a_whole_ack_window_and_reports_the_loss() {
+        let mut cx = leader_context(Mode::Relaxed, 3);
+        let leadership = Leadership::begin(&mut cx, true);
+        let through = Index(11 + ACK_WINDOW);
+        assert_eq!((leadership.opening(), cx.raft.next_index()), (through, through + 1));
+        assert_eq!(cx.identity.loss, Some(Loss { term: Term(2), from: Index(11), through }));
+    }
+
+    #[test]
+    fn what_a_follower_synced_before_it_restarted_does_not_count() {
+        let mut cx = leader_context(Mode::Strict, 3);
+        let mut leadership = Leadership::begin(&mut cx, false);
+        let entries = NewEntries::take(&mut cx);
+        LogWriter::new(&cx).write(&mut cx, entries);
+        cx.durability.handle_synced(tidemark_log::Ticket(1));
+
+        leadership.handle_synced(&mut cx, disk(1), at(2, 11));
+        leadership.rewind(&mut cx, disk(1));
+        leadership.handle_synced(&mut cx, disk(2), at(2, 11));
+        leadership.handle_synced(&mut cx, disk(1), at(1, 11));
+        assert_eq!(cx.raft.commit_index(), Index(0));
+        leadership.handle_synced(&mut cx, disk(1), at(2, 11));
+        assert_eq!(cx.raft.commit_index(), Index(11));
+    }
+
+    #[test]
+    fn a_target_stays_where_it_is_until_the_follower_restarts() {
+        let mut cx = leader_context(Mode::Strict, 3);
+        let mut leadership = Leadership::begin(&mut cx, false);
+        let state = StateTracker::new(Index(0));
+        hear(&mut cx, 1, |_| {});
+        let mut target = |leadership: &mut Leadership, restarts| {
+            if restarts {
+                leadership.rewind(&mut cx, disk(1));
+            }
+            leadership.propose(&mut cx, Kind::Effects, Bytes::new());
+            store_new_entries(&mut cx);
+            leadership.directive_for(&cx, &state, disk(1)).unwrap().target
+        };
+        let targets = [false, false, true].map(|restarts| target(&mut leadership, restarts));
+        assert_eq!(targets, [at(2, 12), at(2, 12), at(2, 14)]);
+    }
+}

@@ -1,0 +1,159 @@
+//! Detects that this disk is an old copy of itself, such as a volume restored from a snapshot.
+//!
+//! Such a disk looks sound, but has forgotten votes and acknowledgements. So every member *witnesses*
+//! how far along each other has been, and tells it. A node that is remembered further along than its
+//! disk was at the start rejoins under a new id. [`crate::boot`] checks the signs that are on the disk.
+
+use tidemark_log::Index;
+use tidemark_mutant::mutant;
+
+use crate::context::{Context, Urgency};
+use crate::membership::Member;
+use crate::progress::DurableProgress;
+use crate::status::PeerStatus;
+
+pub(crate) struct RollbackDetector {
+    /// The furthest that an earlier process can have been, if this disk is the one that it left.
+    at_start: DurableProgress,
+    is_verified: bool,
+}
+
+impl RollbackDetector {
+    /// For a node that has just started. `process` is a random number that identifies this start.
+    pub fn new(cx: &Context, process: u64) -> Self {
+        // A doubt already covers whatever lay between the end of the log and the ack mark.
+        let ack_mark = cx.identity.doubt.ack_mark().map_or(Index(0), |mark| mark.index);
+        let at_start = DurableProgress {
+            process,
+            opens: cx.identity.opens - 1,
+            ballot: cx.durability.ballot(),
+            durable_commit: cx.last().index.max(ack_mark),
+        };
+        Self { at_start, is_verified: false }
+    }
+
+    pub fn process(&self) -> u64 {
+        self.at_start.process
+    }
+
+    pub fn at_start(&self) -> DurableProgress {
+        self.at_start
+    }
+
+    /// How far along this disk is now, for the others to witness.
+    pub fn progress(&self, cx: &Context) -> DurableProgress {
+        DurableProgress {
+            process: self.process(),
+            opens: cx.identity.opens,
+            ballot: cx.durability.ballot(),
+            durable_commit: cx.durable_commit(),
+        }
+    }
+
+    /// A disk that a peer remembers further along is an old copy.
+    ///
+    /// C votes for A in term 5, and is then restored from a snapshot of term 4. If it kept its id,
+    /// it could vote for B in term 5 too.
+    pub fn is_old_copy(&self, witnessed: DurableProgress) -> bool {
+        mutant!(IgnoreWitness => return false);
+        witnessed.process != self.process() && !self.at_start.covers(&witnessed)
+    }
+
+    /// Whether a majority has been heard, none of which remembers this disk further along.
+    pub fn is_verified(&self) -> bool {
+        self.is_verified
+    }
+
+    /// Returns whether this node has become verified just now.
+    pub fn verify(&mut self, cx: &Context) -> bool {
+        let succeeds = !self.is_verified && cx.has_cluster() && has_heard_majority(cx);
+        self.is_verified |= succeeds;
+        succeeds
+    }
+
+    /// The voters of another history have to be heard afresh.
+    pub fn require_verification(&mut self) {
+        self.is_verified = false;
+    }
+}
+
+/// A starting node hears from a majority, itself included, before it votes or answers.
+///
+/// In the example above, C could otherwise vote for B before any witness had had time to object.
+fn has_heard_majority(cx: &Context) -> bool {
+    mutant!(SkipVerification => return true);
+    let is_heard = |voter: &&Member| voter.disk == cx.disk() || cx.peers.latest(voter).is_some();
+    cx.membership().voters().filter(is_heard).count() >= cx.membership().majority()
+}
+
+/// Remembers how far along a member is. What shows a disk to be an old copy is kept, however far
+/// that copy has got since.
+pub(crate) fn witness(cx: &mut Context, status: &PeerStatus) {
+    let advances = |known: &DurableProgress| {
+        let is_same_disk =
+            known.process == status.progress.process || status.at_start.covers(known);
+        is_same_disk && *known != status.progress && status.progress.covers(known)
+    };
+    if cx.identity.witnessed.get(&status.stamp.disk).is_none_or(advances) {
+        cx.identity.witnessed.insert(status.stamp.disk, status.progress);
+        cx.request_save(Urgency::Lazy);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::{Mode, Term};
+
+    use super::*;
+    use crate::testing::{at, context, disk, hear, status};
+
+    fn progress(process: u64, index: u64) -> DurableProgress {
+        DurableProgress {
+            process,
+            opens: 1,
+            ballot: (Term(1), false),
+            durable_commit: Index(index),
+        }
+    }
+
+    #[test]
+    fn a_disk_that_is_remembered_further_along_in_any_respect_is_an_old_copy() {
+        let detector = RollbackDetector::new(&context(Mode::Strict, 3), 7);
+        assert!(!detector.is_old_copy(progress(6, 10)));
+        assert!(!detector.is_old_copy(progress(7, 11)), "that is this very process");
+        assert!(detector.is_old_copy(progress(6, 11)));
+        assert!(detector.is_old_copy(DurableProgress { opens: 2, ..progress(6, 10) }));
+        assert!(
+            detector.is_old_copy(DurableProgress { ballot: (Term(1), true), ..progress(6, 10) })
+        );
+    }
+
+    #[test]
+    fn a_loss_that_the_ack_mark_covers_is_not_a_rollback() {
+        let mut cx = context(Mode::Strict, 3);
+        cx.identity.doubt.enter(Some(at(1, 12)));
+        assert!(!RollbackDetector::new(&cx, 7).is_old_copy(progress(6, 12)));
+    }
+
+    #[test]
+    fn a_node_is_verified_once_it_has_heard_a_majority() {
+        let mut cx = context(Mode::Strict, 5);
+        let mut detector = RollbackDetector::new(&cx, 7);
+        let results = [1, 2, 3].map(|node| {
+            hear(&mut cx, node, |_| {});
+            detector.verify(&cx)
+        });
+        assert_eq!((results, detector.is_verified()), ([false, true, false], true));
+    }
+
+    #[test]
+    fn a_witness_keeps_its_evidence_when_the_copy_overtakes_it() {
+        let mut cx = context(Mode::Strict, 3);
+        let original = PeerStatus { progress: progress(1, 8), ..status(&cx, 1) };
+        let copy =
+            PeerStatus { progress: progress(2, 9), at_start: progress(2, 5), ..status(&cx, 1) };
+        witness(&mut cx, &original);
+        witness(&mut cx, &copy);
+        assert_eq!(cx.identity.witnessed[&disk(1)], original.progress);
+    }
+}

@@ -1,0 +1,207 @@
+//! Decides which nodes are sent this node's [status](crate::status), and when.
+//!
+//! Besides the members and the names on the command line, a node answers *callers*: nodes that claim
+//! a vacant seat, that have yet to learn of their removal, or whose cluster has a seat for this
+//! empty disk. It refuses *strangers*: nodes of another cluster or another durability mode.
+
+use std::collections::BTreeMap;
+
+use crate::action::Action;
+use crate::config::ELECTION_TICKS;
+use crate::context::Context;
+use crate::ids::Name;
+use crate::membership::Membership;
+use crate::status::PeerStatus;
+use crate::trust;
+
+const CALLERS_MAX: usize = 16;
+/// How long a caller, or a stranger, is remembered after its last status.
+const MEMORY_TICKS: u64 = 10 * ELECTION_TICKS;
+/// An outsider calls ten times a second, and is mentioned in the log about twice a minute.
+const WARNING_GAP_TICKS: u64 = 100 * ELECTION_TICKS;
+
+struct Caller {
+    address: String,
+    called_at: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct StatusExchange {
+    /// Whether everybody is sent our status at the next poll.
+    is_broadcast_due: bool,
+    callers: BTreeMap<Name, Caller>,
+    /// Why the last stranger was refused, and at which tick.
+    stranger: Option<(String, u64)>,
+    warned_of_outsider_at: Option<u64>,
+}
+
+impl StatusExchange {
+    pub fn request_broadcast(&mut self) {
+        self.is_broadcast_due = true;
+    }
+
+    pub fn take_broadcast_request(&mut self) -> bool {
+        std::mem::take(&mut self.is_broadcast_due)
+    }
+
+    /// Forgets the callers and the stranger that have fallen silent.
+    pub fn expire(&mut self, now: u64) {
+        self.callers.retain(|_, caller| now < caller.called_at + MEMORY_TICKS);
+        self.stranger.take_if(|(_, heard_at)| now >= *heard_at + MEMORY_TICKS);
+    }
+
+    /// The address of every name that this node sends to.
+    pub fn addresses(&self, cx: &Context) -> BTreeMap<Name, String> {
+        let callers = self.callers.iter().map(|(name, it)| (name.clone(), it.address.clone()));
+        let mut addresses: BTreeMap<Name, String> = callers.collect();
+        addresses.extend(trust::listed_addresses(cx));
+        addresses.remove(&cx.config.name);
+        addresses
+    }
+
+    /// While this node has no cluster: a member of one that has called, and has a seat for it.
+    pub fn claimant(&self) -> Option<Name> {
+        self.callers.keys().next().cloned()
+    }
+
+    /// Why a stranger was refused lately, if one was.
+    pub fn stranger(&self) -> Option<String> {
+        self.stranger.as_ref().map(|(why, _)| why.clone())
+    }
+
+    /// Returns whether to answer the sender of this status at all.
+    pub fn admit(&mut self, cx: &mut Context, from: &Name, status: &PeerStatus) -> bool {
+        if let Some(why) = why_stranger(cx, from, status) {
+            if self.stranger.is_none() {
+                tracing::error!("{why}");
+            }
+            self.stranger = Some((why, cx.now));
+            return false;
+        }
+        cx.config.initial_cluster.contains_key(from)
+            || cx.membership().members.iter().any(|member| member.name == *from)
+            || self.admit_caller(cx, from, status)
+    }
+
+    fn admit_caller(&mut self, cx: &Context, from: &Name, status: &PeerStatus) -> bool {
+        let claims_seat = claims_seat(cx, from, status);
+        let address = if cx.has_cluster() {
+            let is_welcome = claims_seat || status.membership.cluster.is_some();
+            is_welcome.then(|| status.peer_address.clone())
+        } else {
+            address_of_claimant(cx, from, &status.membership)
+        };
+        if claims_seat && !self.has_room_for(from) {
+            self.forget_quietest_caller();
+        }
+        let Some(address) = address.filter(|_| self.has_room_for(from)) else { return false };
+        self.callers.insert(from.clone(), Caller { address, called_at: cx.now });
+        true
+    }
+
+    fn has_room_for(&self, name: &Name) -> bool {
+        self.callers.len() < CALLERS_MAX || self.callers.contains_key(name)
+    }
+
+    /// Without this, a removed member could call under many names, and keep every new member out.
+    fn forget_quietest_caller(&mut self) {
+        if let Some((name, _)) = self.callers.iter().min_by_key(|(_, caller)| caller.called_at) {
+            self.callers.remove(&name.clone());
+        }
+    }
+
+    /// Takes from an [outsider](crate::trust) only that it answers at the address of a vacant seat,
+    /// if it does. The leader may then give it that seat. `echoed` is the tick of ours that it echoes.
+    pub fn handle_outsider(
+        &mut self,
+        cx: &mut Context,
+        from: &Name,
+        status: Box<PeerStatus>,
+        echoed: Option<u64>,
+    ) {
+        if claims_seat(cx, from, &status) {
+            if let Some(tick) = echoed {
+                cx.peers.note_answer(from, tick, status);
+            }
+        } else if self.warned_of_outsider_at.is_none_or(|at| cx.now >= at + WARNING_GAP_TICKS) {
+            self.warned_of_outsider_at = Some(cx.now);
+            tracing::warn!(
+                "{from} is not a member as far as this node knows, so it is ignored. If it was \
+                 removed, stop it. If it is a member and this node cannot catch up, add it to this \
+                 node's --initial-cluster"
+            );
+        }
+    }
+}
+
+fn claims_seat(cx: &Context, from: &Name, status: &PeerStatus) -> bool {
+    cx.membership().members.iter().any(|seat| seat.is_seat_of(from, &status.peer_address))
+}
+
+/// An empty disk answers a caller that is not on its command line only at the address that the
+/// caller's cluster has on record for it, never at the one that the caller gives.
+///
+/// A copy of B's directory is served on other ports, for a rehearsal, and dials A, whose disk has
+/// just been replaced. If A called the copy back, it would join the rehearsal.
+fn address_of_claimant(cx: &Context, caller: &Name, theirs: &Membership) -> Option<String> {
+    let seat = theirs.members.iter().find(|member| member.name == *caller)?;
+    cx.has_seat_in(theirs).then(|| seat.peer_address.clone())
+}
+
+/// Why this peer is not one of ours, if it is not. If it is our own command line that is wrong,
+/// this node quits.
+fn why_stranger(cx: &mut Context, from: &Name, status: &PeerStatus) -> Option<String> {
+    if let (Some(ours), Some(theirs)) = (cx.membership().cluster, status.membership.cluster)
+        && ours.cluster_id != theirs.cluster_id
+    {
+        return Some(format!(
+            "refusing {from}: it belongs to cluster {:x} and this node to {:x}. Check \
+             --initial-cluster, or empty the data directory that is in the wrong cluster",
+            theirs.cluster_id, ours.cluster_id
+        ));
+    }
+    let (ours, theirs) = (cx.mode(), status.mode);
+    if ours == theirs {
+        return None;
+    }
+    if !cx.has_cluster()
+        && cx.config.initial_cluster.contains_key(from)
+        && cx.has_seat_in(&status.membership)
+    {
+        cx.actions.push(Action::Quit(format!(
+            "this node was started as {ours} but its cluster is {theirs}: start it with \
+             --durability {theirs}"
+        )));
+    }
+    Some(format!(
+        "refusing {from}: its durability is {theirs} and this node's is {ours}. Start every node \
+         with the same --durability"
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::Mode;
+
+    use super::*;
+    use crate::testing::{blank_context, context, name, status};
+
+    #[test]
+    fn a_node_of_another_mode_is_refused_and_then_forgotten() {
+        let (mut cx, mut exchange) = (context(Mode::Strict, 3), StatusExchange::default());
+        let relaxed = PeerStatus { mode: Mode::Relaxed, ..status(&cx, 1) };
+        assert!(!exchange.admit(&mut cx, &name(1), &relaxed));
+        assert!(exchange.stranger().is_some() && cx.actions.is_empty());
+        exchange.expire(MEMORY_TICKS);
+        assert_eq!(exchange.stranger(), None);
+    }
+
+    #[test]
+    fn an_empty_disk_calls_back_at_the_recorded_address_and_not_at_the_claimed_one() {
+        let (mut cx, mut exchange) = (blank_context(1), StatusExchange::default());
+        let peer_address = "rehearsal:1".to_owned();
+        let copy = PeerStatus { peer_address, ..status(&context(Mode::Strict, 3), 2) };
+        assert!(exchange.admit(&mut cx, &name(2), &copy));
+        assert_eq!(exchange.addresses(&cx), [(name(2), "n2:1".to_owned())].into());
+    }
+}
