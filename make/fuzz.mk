@@ -3,6 +3,6 @@
 FUZZ_SECONDS ?= 600
 
 # Requests from a client's bytes through a follower to the leader and back. Needs
-# `cargo install cargo-fuzz`, and compiles RocksDB once more.
+# `cargo install cargo-fuzz`.
 request-fuzz:
 	cd crates/server && cargo fuzz run --sanitizer none request -- -max_len=600 -timeout=5 -max_total_time=$(FUZZ_SECONDS)

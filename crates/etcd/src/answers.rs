@@ -1,4 +1,4 @@
-//! The answers to a call that has many.
+//! Receives the answers to a streaming call.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ pub struct Answers {
 }
 
 impl Answers {
-    /// The next one, or `None` if the server has ended the call without an error.
+    /// Returns the next answer, or `None` if the server has ended the call without an error.
     pub async fn next<Answer: Message + Default>(&mut self) -> Result<Option<Answer>, CallError> {
         loop {
             if let Some(message) = self.deframer.pop()? {

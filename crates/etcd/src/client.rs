@@ -30,7 +30,8 @@ struct Node {
     address: String,
     tls: Option<Tls>,
     connection: Mutex<Option<Arc<Connection>>>,
-    /// Held while dialling. It remembers the last failure.
+    /// This lock is held while dialling, so that only one call dials. It remembers the last
+    /// failure.
     dialler: tokio::sync::Mutex<Option<(Instant, CallError)>>,
 }
 
@@ -40,7 +41,7 @@ impl Client {
         Self::with_tls(endpoint, None)
     }
 
-    /// Like [`Client::new`], over TLS if settings are given.
+    /// Creates a client as [`Client::new`] does, which uses TLS if settings are given.
     pub fn with_tls(endpoint: &str, tls: Option<Tls>) -> Self {
         let address = endpoint.split_once("://").map_or(endpoint, |(_scheme, address)| address);
         let node = Node {
@@ -152,7 +153,7 @@ impl Node {
         if let Some(connection) = self.usable() {
             return Ok(connection);
         }
-        // Boxed, or every call's future would carry the kilobytes of a TLS handshake.
+        // The future is boxed, or every call's future would be as large as that of a TLS handshake.
         Box::pin(timeout_at(deadline, self.dial())).await.unwrap_or_else(|_| {
             Err(CallError::NotSent(format!("connecting to {} timed out", self.address)))
         })

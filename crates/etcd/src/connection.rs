@@ -17,7 +17,7 @@ use crate::answers::broken;
 use crate::grpc::{self, Deframer};
 use crate::{Answers, CallError, Code, Status, Tls};
 
-/// Wide enough that flow control never delays an answer.
+/// The HTTP/2 window, which is wide enough that flow control never delays an answer.
 const WINDOW_BYTES: u32 = 64 << 20;
 const ANSWER_BYTES_MAX: usize = 256 << 20;
 
@@ -28,7 +28,7 @@ pub(crate) struct Connection {
     streams: SendRequest<Bytes>,
     scheme: Scheme,
     authority: Authority,
-    /// Takes no new calls. Those under way may still finish.
+    /// Stops the connection from taking new calls. Those under way may still finish.
     retired: Arc<AtomicBool>,
     answers: AtomicU64,
 }

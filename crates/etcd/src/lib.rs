@@ -1,4 +1,4 @@
-//! The subset of etcd's v3 API that Tidemark serves, shared by the node and by the tools.
+//! The subset of etcd's v3 API that Tidemark serves, shared by the server and by the tools.
 //!
 //! - [`pb`]: the messages. [`method`]: the paths that they are sent to.
 //! - [`grpc`]: how a message is framed on an HTTP/2 stream. [`Status`]: how a call ends.

@@ -23,7 +23,6 @@ use tidemark_kv::{
 };
 use tidemark_log::{Entry, Term};
 use tidemark_replica::DiskId;
-use tidemark_server::failure;
 
 const ENTRY_BYTES_MAX: usize = 2 << 20;
 

@@ -5,8 +5,8 @@
 //! two batches at most, and one that falls behind the retained log is told "compacted".
 //!
 //! The replica decides how far the log may be read, and whether this node serves watchers at all:
-//! see [`WatchLimit`]. [`Feed`] and [`Watchers`] use no socket and no clock, and the simulator
-//! runs them too.
+//! see [`WatchLimit`]. The feed and the [`Watchers`] use no socket and no clock, so they live in
+//! `tidemark-core`, where the simulator runs them too.
 //!
 //! Every stream runs on one thread, which bounds the CPU and the disk that watchers can take.
 

@@ -265,7 +265,7 @@ async fn a_removed_member_leaves_nothing_on_the_senders_thread() {
     peer.read_to_end(&pair).await;
 }
 
-/// Only the first message in a queue calls the writer, so a lost call would silence the lane.
+/// Only the first message in a queue wakes the writer, so a lost wake-up would silence the lane.
 #[tokio::test]
 async fn the_writer_of_an_old_connection_passes_on_a_call_for_the_new_one() {
     let peer = TcpListener::bind("127.0.0.1:0").await.unwrap();

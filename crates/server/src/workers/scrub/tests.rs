@@ -33,7 +33,8 @@ fn corruption_that_no_read_would_touch_is_found_in_the_log_and_the_state() {
     eventually("the state's corruption", || store.poll().is_err_and(|error| error.is_damage()));
 }
 
-/// Each step once counted as a whole piece, so a pass over many files fell far short of its rate.
+/// If every step counted as a full piece, a pass over many small files would fall far short of its
+/// rate.
 #[test]
 fn a_pass_over_the_state_counts_the_bytes_that_it_reads() {
     let home = Home::new();
@@ -51,7 +52,7 @@ fn a_pass_over_the_state_counts_the_bytes_that_it_reads() {
     assert_eq!(counted as u64, bytes);
 }
 
-/// Under load the log's pass never ends. The two once shared a rate, and reading came on top.
+/// Under load the pass over the log never ends. That must not slow the pass over the state.
 #[test]
 fn the_state_gets_its_whole_rate_beside_an_endless_log_on_a_slow_disk() {
     const PIECE: usize = 256 << 10;
