@@ -4,12 +4,9 @@ build:
 	scripts/setup build
 	cargo build --release
 
-# The crates whose modules are free of import cycles so far.
-ACYCLIC := $(addprefix crates/,cli core disk etcd formats kv mutant server store task bench cluster)
-
 lint:
 	scripts/setup test
-	scripts/check-cycles $(ACYCLIC)
+	scripts/check-cycles
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets --locked -- -D warnings
 
@@ -21,7 +18,7 @@ QUICK := $(addprefix -p tidemark-,kv replica core sim model mutant formats task 
 # Lints and tests those crates, with every mutant, in about a minute. It does not replace `make test`.
 check:
 	scripts/setup test
-	scripts/check-cycles $(ACYCLIC)
+	scripts/check-cycles
 	cargo fmt --all --check
 	@if cargo tree --locked $(QUICK) --prefix none | grep rocksdb; then \
 		echo "A crate in QUICK depends on RocksDB, which takes 40 CPU-minutes to compile."; exit 1; \
