@@ -69,7 +69,7 @@ pub fn replica_config(seed: u64) -> Config {
         name: "n0".into(),
         initial_cluster: [("n0".into(), "n0:2380".to_owned())].into(),
         client_address: String::new(),
-        tier: Mode::Strict,
+        mode: Mode::Strict,
         join: false,
         listen_ticks: 0,
         window: 64,

@@ -62,7 +62,7 @@ pub enum BootError {
     #[error("this data directory belongs to {0}: start it with --name {0}, or change --data-dir")]
     OtherName(Name),
     #[error("this data directory belongs to a {0} cluster: start it with --durability {0}")]
-    OtherTier(Mode),
+    OtherMode(Mode),
     #[error("a recovery or restore of this data directory was interrupted: run it again")]
     Recovering,
     #[error("this node's identity was written by a later version ({0}): upgrade the program")]
@@ -85,8 +85,8 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     if identity.name != config.name && copied.is_none() {
         return Err(BootError::OtherName(identity.name));
     }
-    if let Some(tier) = identity.tier().filter(|tier| *tier != config.tier) {
-        return Err(BootError::OtherTier(tier));
+    if let Some(mode) = identity.mode().filter(|mode| *mode != config.mode) {
+        return Err(BootError::OtherMode(mode));
     }
     match identity.rejoin {
         Some(Rejoin::Wipe) => return Ok(Boot::Wipe),
@@ -125,7 +125,7 @@ fn note_verdict(config: &Config, found: &Found, identity: &mut Identity) {
             tracing::warn!("in doubt: {reason}. This node's vote is limited until it catches up");
         }
     }
-    let ack_mark = Doubt::ack_mark_for(found, config.tier);
+    let ack_mark = Doubt::ack_mark_for(found, config.mode);
     identity.doubt = identity.doubt.after_restart();
     identity.doubt.note_intent(found.intent);
     // An id that has never been a member has acknowledged nothing, but the one before it may have.

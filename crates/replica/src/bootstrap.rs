@@ -193,7 +193,7 @@ pub(crate) fn first_membership(cx: &Context, cluster_id: u64) -> Membership {
         })
     };
     Membership {
-        cluster: Some(ClusterConfig { cluster_id, tier: cx.mode(), window: cx.config.window }),
+        cluster: Some(ClusterConfig { cluster_id, mode: cx.mode(), window: cx.config.window }),
         members: cx.config.initial_cluster.iter().filter_map(seat).collect(),
         ..Membership::default()
     }

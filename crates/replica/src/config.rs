@@ -27,7 +27,7 @@ pub struct Config {
     /// Where clients reach this node.
     pub client_address: String,
     /// The durability mode that the cluster must have.
-    pub tier: Mode,
+    pub mode: Mode,
     /// Whether this node only joins a cluster that exists, and never helps to create one.
     pub join: bool,
     /// How long an empty disk listens for a cluster that counts on it, before `init` may use it.

@@ -66,7 +66,7 @@ impl Context {
     }
 
     pub fn mode(&self) -> Mode {
-        self.config.tier
+        self.config.mode
     }
 
     pub fn peer_address(&self) -> &str {

@@ -171,8 +171,8 @@ impl Identity {
     }
 
     /// The cluster's durability mode, once there is a cluster.
-    pub fn tier(&self) -> Option<Mode> {
-        self.membership.cluster.map(|cluster| cluster.tier)
+    pub fn mode(&self) -> Option<Mode> {
+        self.membership.cluster.map(|cluster| cluster.mode)
     }
 
     /// Encodes it as JSON, so that a person can read it and a later version can add to it.

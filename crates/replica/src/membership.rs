@@ -18,7 +18,8 @@ pub struct ClusterConfig {
     /// Random, so that two clusters never take each other's messages.
     pub cluster_id: u64,
     /// When a node may acknowledge an entry.
-    pub tier: Mode,
+    #[serde(rename = "tier")]
+    pub mode: Mode,
     /// The *ack window*: in relaxed mode, how many entries a node may acknowledge past its durable log.
     pub window: u64,
 }

@@ -43,7 +43,7 @@ fn config(mode: Mode, nodes: u64) -> Config {
         name: name(0),
         initial_cluster: (0..nodes).map(|node| (name(node), format!("n{node}:1"))).collect(),
         client_address: String::new(),
-        tier: mode,
+        mode,
         join: false,
         listen_ticks: 5,
         window: ACK_WINDOW,
@@ -72,7 +72,7 @@ pub fn context(mode: Mode, voters: u64) -> Context {
     identity.has_joined = true;
     identity.opens = 2;
     identity.membership = Membership {
-        cluster: Some(ClusterConfig { cluster_id: 1, tier: mode, window: ACK_WINDOW }),
+        cluster: Some(ClusterConfig { cluster_id: 1, mode, window: ACK_WINDOW }),
         position: at(1, 1),
         members: (0..voters).map(voter).collect(),
         ..Membership::default()

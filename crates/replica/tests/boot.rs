@@ -17,12 +17,12 @@ fn at(term: u64, index: u64) -> Position {
     Position { term: Term(term), index: Index(index) }
 }
 
-fn config(tier: Mode) -> Config {
+fn config(mode: Mode) -> Config {
     Config {
         name: "n0".into(),
         initial_cluster: [].into(),
         client_address: String::new(),
-        tier,
+        mode,
         join: false,
         listen_ticks: 0,
         window: 8,
@@ -40,10 +40,10 @@ fn empty() -> Found {
 }
 
 /// The disk of a member that has voted in term 5.
-fn member(tier: Mode, change: impl FnOnce(&mut Identity)) -> Found {
+fn member(mode: Mode, change: impl FnOnce(&mut Identity)) -> Found {
     let mut identity = Identity::blank("n0".into(), ID, true);
     (identity.has_joined, identity.opens) = (true, 3);
-    identity.membership.cluster = Some(ClusterConfig { cluster_id: 1, tier, window: 8 });
+    identity.membership.cluster = Some(ClusterConfig { cluster_id: 1, mode, window: 8 });
     change(&mut identity);
     let mut found = empty();
     found.meta = Meta { term: Term(5), vote: VOTE, host: identity.encode() };
@@ -56,8 +56,8 @@ fn lost(exact_mark: Option<Position>, ended_below_synced_mark: bool) -> Verdict 
     Verdict::PossiblyLost { reason, exact_mark, synced_mark, ended_below_synced_mark }
 }
 
-fn start(tier: Mode, found: &Found, state: StateFound) -> Start {
-    match boot(&config(tier), found, state) {
+fn start(mode: Mode, found: &Found, state: StateFound) -> Start {
+    match boot(&config(mode), found, state) {
         Ok(Boot::Start(start)) => *start,
         other => panic!("{other:?}"),
     }
@@ -90,7 +90,7 @@ fn a_clean_or_torn_log_keeps_its_id_and_its_vote() {
 }
 
 #[test]
-fn a_log_that_is_possibly_lost_saves_a_mark_that_covers_what_its_tier_promises() {
+fn a_log_that_is_possibly_lost_saves_a_mark_that_covers_what_its_mode_promises() {
     let (exact, unknown) = (at(4, 23), at(5, u64::MAX));
     let rows = [
         (Mode::Strict, lost(Some(exact), true), exact),
@@ -100,15 +100,15 @@ fn a_log_that_is_possibly_lost_saves_a_mark_that_covers_what_its_tier_promises()
         (Mode::Relaxed, lost(None, true), unknown),
         (Mode::Relaxed, lost(Some(exact), false), exact),
     ];
-    for (tier, verdict, mark) in rows {
-        let mut found = member(tier, |_| {});
+    for (mode, verdict, mark) in rows {
+        let mut found = member(mode, |_| {});
         found.verdict = verdict;
         let saved =
-            Identity::decode(&start(tier, &found, StateFound::default()).meta().host).unwrap();
+            Identity::decode(&start(mode, &found, StateFound::default()).meta().host).unwrap();
         assert_eq!(
             (saved.disk, saved.doubt.ack_mark()),
             (ID, Some(mark)),
-            "{tier}: {:?}",
+            "{mode}: {:?}",
             found.verdict
         );
     }
@@ -151,7 +151,7 @@ fn a_wrong_history_is_wiped_and_a_foreign_state_discarded() {
     let wrong = member(Mode::Strict, |identity| identity.rejoin = Some(Rejoin::Wipe));
     assert!(matches!(boot(&config, &wrong, StateFound::default()), Ok(Boot::Wipe)));
 
-    let cluster = Some(ClusterConfig { cluster_id: 2, tier: Mode::Strict, window: 8 });
+    let cluster = Some(ClusterConfig { cluster_id: 2, mode: Mode::Strict, window: 8 });
     let membership = Some(Membership { cluster, ..Membership::default() }.encode());
     let foreign = StateFound { applied: at(1, 2), membership };
     assert!(matches!(
@@ -163,7 +163,7 @@ fn a_wrong_history_is_wiped_and_a_foreign_state_discarded() {
 #[test]
 fn a_command_line_that_contradicts_the_disk_is_refused() {
     let refusal = |found| boot(&config(Mode::Strict), &found, StateFound::default()).unwrap_err();
-    assert!(matches!(refusal(member(Mode::Relaxed, |_| {})), BootError::OtherTier(Mode::Relaxed)));
+    assert!(matches!(refusal(member(Mode::Relaxed, |_| {})), BootError::OtherMode(Mode::Relaxed)));
     let renamed = member(Mode::Strict, |identity| identity.name = "n1".into());
     assert!(matches!(refusal(renamed), BootError::OtherName(_)));
     let interrupted = member(Mode::Strict, |identity| identity.rejoin = Some(Rejoin::Recovering));

@@ -108,7 +108,7 @@ impl Config {
             name: self.name.as_str().into(),
             initial_cluster: initial_cluster.collect(),
             client_address: self.advertise_client.to_string(),
-            tier: self.durability.into(),
+            mode: self.durability.into(),
             join: self.join,
             listen_ticks: (LISTEN_BEFORE_INIT * ELECTION_TICKS as u32)
                 .div_duration_f64(self.election_timeout)

@@ -52,7 +52,7 @@ impl Machine {
         (identity.has_joined, identity.opens) = (true, 1);
         identity.membership.members = (1..=3).map(voter).collect();
         identity.membership.cluster =
-            Some(ClusterConfig { cluster_id: 7, tier: Mode::Strict, window: WINDOW_DEFAULT });
+            Some(ClusterConfig { cluster_id: 7, mode: Mode::Strict, window: WINDOW_DEFAULT });
         let meta = Meta { term: TERM, vote: VOTE, host: identity.encode() };
         let mut log = machine.examine().accept_stepped(meta).unwrap();
         log.submit(Op::Append(entries.clone())).unwrap();
@@ -130,7 +130,7 @@ impl Machine {
             name: "n1".into(),
             initial_cluster: BTreeMap::new(),
             client_address: String::new(),
-            tier: Mode::Strict,
+            mode: Mode::Strict,
             join: false,
             listen_ticks: 0,
             window: WINDOW_DEFAULT,

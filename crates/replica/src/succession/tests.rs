@@ -12,7 +12,7 @@ fn at(term: u64, index: u64) -> Position {
     Position { term: Term(term), index: Index(index) }
 }
 
-fn founded() -> Membership {
+fn original() -> Membership {
     let member = |name: &str, role| Member {
         role,
         ..Member::vacant(DiskId(1), name.into(), String::new(), false)
@@ -24,7 +24,7 @@ fn founded() -> Membership {
 
 fn recovery_of(held: Position, disk: DiskId) -> Membership {
     let epoch = RecoveryEpoch { number: 1, origin: Some((held, disk)), parent: None };
-    Membership { epoch, voters_min: 3, ..founded() }
+    Membership { epoch, voters_min: 3, ..original() }
 }
 
 fn recovery() -> Membership {
@@ -52,7 +52,7 @@ fn survey<'a>(membership: &'a Membership, logs: &[Position]) -> Survey<'a> {
 
 #[test]
 fn only_a_node_in_a_voters_seat_is_believed() {
-    let ours = founded();
+    let ours = original();
     let covered = survey(&ours, &[at(3, 50)]);
     assert_eq!(decide(&covered, "n1", &recovery()), Decision::Join);
     for speaker in ["n3", "n9"] {
@@ -62,7 +62,7 @@ fn only_a_node_in_a_voters_seat_is_believed() {
 
 #[test]
 fn a_leader_that_any_of_us_knows_refuses_every_recovery() {
-    let ours = founded();
+    let ours = original();
     let mut working = Survey { holds_nothing: true, ..survey(&ours, &[at(0, 0), at(3, 50)]) };
     working.stakes[1].has_leader = true;
     assert_eq!(decide(&working, "n1", &established()), Decision::Refuse(Refusal::Working));
@@ -70,7 +70,7 @@ fn a_leader_that_any_of_us_knows_refuses_every_recovery() {
 
 #[test]
 fn a_recovery_that_was_outlived_is_joined_only_by_an_empty_disk_and_once_it_is_established() {
-    let ours = founded();
+    let ours = original();
     let mut stuck = Survey { is_stuck: true, ..survey(&ours, &[at(0, 0), at(3, 90)]) };
     stuck.stakes[1].outlived = Some(RECOVERED_DISK);
     assert_eq!(decide(&stuck, "n1", &established()), Decision::Refuse(Refusal::Outlived));
@@ -83,7 +83,7 @@ fn a_recovery_that_was_outlived_is_joined_only_by_an_empty_disk_and_once_it_is_e
 
 #[test]
 fn a_node_listens_first_unless_everyone_answers_and_the_cluster_is_stuck() {
-    let ours = founded();
+    let ours = original();
     for (all_answer, is_stuck, decision) in [
         (false, false, Decision::Listen),
         (true, false, Decision::Listen),
@@ -98,14 +98,14 @@ fn a_node_listens_first_unless_everyone_answers_and_the_cluster_is_stuck() {
 
 #[test]
 fn a_recovery_that_has_lost_its_data_is_refused() {
-    let ours = founded();
+    let ours = original();
     let ours = Survey { recovery_is_intact: false, ..survey(&ours, &[at(3, 50)]) };
     assert_eq!(decide(&ours, "n1", &recovery()), Decision::Refuse(Refusal::Damaged));
 }
 
 #[test]
 fn one_entry_more_on_any_disk_keeps_a_history_that_can_go_on() {
-    let ours = founded();
+    let ours = original();
     assert_eq!(decide(&survey(&ours, &[at(2, 70), at(3, 50)]), "n1", &recovery()), Decision::Join);
     let ahead = survey(&ours, &[at(2, 70), at(3, 51)]);
     for recovered in [recovery(), established()] {
@@ -115,7 +115,7 @@ fn one_entry_more_on_any_disk_keeps_a_history_that_can_go_on() {
 
 #[test]
 fn a_stuck_history_keeps_a_later_term_even_from_an_established_recovery() {
-    let ours = founded();
+    let ours = original();
     let stuck = |last| Survey { is_stuck: true, ..survey(&ours, &[at(3, 50), last]) };
     assert_eq!(decide(&stuck(at(3, 90)), "n1", &recovery()), Decision::Join);
     assert_eq!(decide(&stuck(at(4, 51)), "n1", &recovery()), Decision::Refuse(Refusal::HoldsMore));
@@ -127,7 +127,7 @@ fn a_stuck_history_keeps_a_later_term_even_from_an_established_recovery() {
 
 #[test]
 fn a_high_position_in_another_era_covers_nothing() {
-    let ours = founded();
+    let ours = original();
     let mut twice = recovery_of(at(ERA_1 + 1, 1 << 50), DiskId(101));
     twice.epoch.parent = Some(RECOVERED_DISK);
     let ahead = survey(&ours, &[at(3, 90)]);

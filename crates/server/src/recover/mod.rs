@@ -66,7 +66,7 @@ impl Recovery {
             ));
         };
         let identity = Identity::decode(&meta.host).map_err(tidemark_replica::BootError::from)?;
-        if identity.tier().is_none() {
+        if identity.mode().is_none() {
             return Err(refused("this node never joined a cluster: recover one that did"));
         }
         let mut config = tidemark_log::Config::new(data_dir.join("log"), runtime_dir);
@@ -92,7 +92,7 @@ impl Recovery {
         }
         // Opening the log repairs its tail, so the next start would not see the damage. The doubt
         // is therefore saved now.
-        identity.doubt.note_found(&found, identity.tier().unwrap_or_default());
+        identity.doubt.note_found(&found, identity.mode().unwrap_or_default());
         found.accept(Meta { term, vote, host: identity.encode() }, drop)?.close()?;
         Ok(identity.disk)
     }
@@ -103,7 +103,7 @@ impl Recovery {
         let Self { found, mut identity, .. } = self;
         identity.rejoin = Some(Rejoin::Wipe);
         // What is set aside may be recovered later, and accepting the log repairs it.
-        identity.doubt.note_found(&found, identity.tier().unwrap_or_default());
+        identity.doubt.note_found(&found, identity.mode().unwrap_or_default());
         let meta = Meta { host: identity.encode(), ..found.meta.clone() };
         Ok(found.accept(meta, drop)?.close()?)
     }
@@ -211,7 +211,7 @@ impl Preview {
         let Recovery { found, identity, .. } = &self.recovery;
         let doubt =
             identity.doubt.ack_mark().or(identity.former.and_then(|former| former.ack_mark));
-        let doubt = doubt.max(Doubt::ack_mark_for(found, identity.tier().unwrap_or_default()));
+        let doubt = doubt.max(Doubt::ack_mark_for(found, identity.mode().unwrap_or_default()));
         let furthest = doubt.max(self.origin.or(Some(self.claimed)));
         furthest.filter(|furthest| *furthest > self.origin.unwrap_or(self.kept))
     }

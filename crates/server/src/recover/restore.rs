@@ -99,7 +99,7 @@ fn install(
 /// the configured members. The others start empty. Returns the cluster's first revision.
 fn reseed(config: &Config) -> Result<Index, NodeError> {
     let found = examine_log(&mut LogFiles(config.for_log()))?;
-    let seeding = Identity::decode(&found.meta.host).is_ok_and(|it| it.tier().is_none());
+    let seeding = Identity::decode(&found.meta.host).is_ok_and(|it| it.mode().is_none());
     if !found.fresh && !seeding {
         return Err(refused("this directory holds a log: restore into an empty one"));
     }
@@ -107,7 +107,7 @@ fn reseed(config: &Config) -> Result<Index, NodeError> {
     let identity = Identity::blank(replica.name, DiskId(1), true);
     let cluster = ClusterConfig {
         cluster_id: fastrand::u64(1..),
-        tier: replica.tier,
+        mode: replica.mode,
         window: WINDOW_DEFAULT,
     };
     let seats = Seats::around(&identity.name, replica.initial_cluster)?;

@@ -206,7 +206,7 @@ impl World {
             name: name_of(machine),
             initial_cluster: listed.map(|it| (name_of(it), address_of(it))).collect(),
             client_address: String::new(),
-            tier: plan.mode,
+            mode: plan.mode,
             join,
             listen_ticks: LISTEN_TICKS,
             window: plan.window,
