@@ -1,7 +1,7 @@
 //! One member of a Tidemark cluster: raft-rs, with the rules that keep it safe when a disk has lost
 //! entries, has been replaced, or has been rolled back.
 //!
-//! The replica does no I/O and reads no clock. Its host calls [`boot`] and [`Replica::new`], and from
+//! The replica does no I/O and reads no clock. Its host calls [`boot()`] and [`Replica::new`], and from
 //! then on calls `handle_*` and [`Replica::tick`], then [`Replica::poll`], and carries out the
 //! [`Action`]s in order. `docs/doubt.md` describes the rules as a whole.
 //!
@@ -10,7 +10,7 @@
 //! - Submit every [`Action::Log`] to the log, in order, and assert that it gets the expected ticket.
 //! - Take a snapshot of the state only up to [`Replica::durable_commit`].
 //! - Send to a name only at that name's address. Messages may be lost, repeated or reordered.
-//! - On [`Action::Restart`], close everything and go through [`boot`] again.
+//! - On [`Action::Restart`], close everything and go through [`boot()`] again.
 //!
 //! # Where things are
 //!

@@ -2,7 +2,7 @@
 //!
 //! Such a disk looks sound, but has forgotten votes and acknowledgements. So every member *witnesses*
 //! how far along each other has been, and tells it. A node that is remembered further along than its
-//! disk was at the start rejoins under a new id. [`crate::boot`] checks the signs that are on the disk.
+//! disk was at the start rejoins under a new id. [`crate::boot()`] checks the signs that are on the disk.
 
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
