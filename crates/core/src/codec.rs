@@ -1,16 +1,23 @@
-//! The bytes of a [`PeerMessage`].
+//! The bytes of a [`PeerMessage`]. This is the only place where peer messages are encoded.
 //!
-//! A message is a [`Header`] in postcard's encoding, followed by a body if it has one. A call or an
-//! answer that cannot be understood fails that call alone. If it closed the connection instead, any
-//! client could depose the leader.
+//! A message is a [`Header`] in postcard's encoding, followed by a body if it has one:
+//!
+//! | Message | Body |
+//! |---|---|
+//! | An append | Its entries, each a term (8 bytes), a kind (1), a length (4) and a payload |
+//! | A forwarded `KV` call | The request |
+//! | An answer to one, or a part of it | The response, or that part |
+//!
+//! A call or an answer that cannot be understood fails that call alone. If it closed the connection
+//! instead, any client could depose the leader.
 
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use tidemark_kv::{EncodedResponse, Refusal, Request};
-use tidemark_log::Position;
-use tidemark_replica::{Change, DiskId, Membership, Message, WireError};
+use tidemark_log::{Position, Term};
+use tidemark_replica::{Change, DiskId, Membership, Message, MessageHeader, WireEntry, WireError};
 
 use crate::call::{Allowance, Operation, Reply};
 use crate::failure::Failure;
@@ -20,7 +27,7 @@ use crate::reply_memory::Reservation;
 /// The start of every message. A variant is sent as its position in this list, so new ones go last.
 #[derive(Serialize, Deserialize)]
 enum Header {
-    Replica,
+    Replica(MessageHeader),
     Request { id: u64, to: DiskId, allowance: Allowance },
     Change { id: u64, to: DiskId, change: Change },
     MoveLeader { id: u64, to: DiskId, successor: DiskId },
@@ -52,7 +59,12 @@ impl PeerMessage {
     pub fn encode(&self, out: &mut BytesMut) {
         postcard::to_io(&self.header(), out.writer()).expect("writing to memory cannot fail");
         match self {
-            Self::Replica(message) => message.encode(out),
+            Self::Replica(message) => message.for_each_entry(|term, kind, payload| {
+                out.put_u64_le(term.0);
+                out.put_u8(kind);
+                out.put_u32_le(payload.len() as u32);
+                out.put_slice(payload);
+            }),
             Self::Forward { operation: Operation::Kv(request), .. } => request.encode(out),
             Self::Answer { answer: Ok(Reply::Kv(response)), .. } => {
                 out.extend_from_slice(&EncodedResponse::new(response).body[0]);
@@ -67,7 +79,7 @@ impl PeerMessage {
 
     fn header(&self) -> Header {
         match *self {
-            Self::Replica(_) => Header::Replica,
+            Self::Replica(ref message) => Header::Replica(message.header()),
             Self::Forward { id, to, ref operation, allowance } => match operation {
                 Operation::Kv(_) => Header::Request { id, to, allowance },
                 Operation::Change(change) => Header::Change { id, to, change: change.clone() },
@@ -103,7 +115,14 @@ impl PeerMessage {
             postcard::take_from_bytes(&bytes).map_err(|_| WireError("bad header"))?;
         bytes.advance(bytes.len() - rest.len());
         Ok(match header {
-            Header::Replica => Self::Replica(Message::decode(bytes)?),
+            Header::Replica(header) => {
+                let next_entry = || {
+                    bytes
+                        .has_remaining()
+                        .then(|| take_entry(&mut bytes).ok_or(WireError("short entry")))
+                };
+                Self::Replica(Message::from_parts(header, std::iter::from_fn(next_entry))?)
+            }
             Header::Request { id, to, allowance } => match Request::decode(bytes) {
                 Ok(request) if request.validate_parts().is_ok() => {
                     Self::Forward { id, to, operation: Operation::Kv(Arc::new(request)), allowance }
@@ -125,7 +144,7 @@ impl PeerMessage {
                 Self::Answer { id, answer: Ok(Reply::Encoded(reply, Reservation::default())) }
             }
             Header::Cancel { id } => Self::Cancel { id },
-            // A copy, or the part would keep the link's whole receive buffer alive.
+            // Without the copy, the part would keep the connection's whole receive buffer alive.
             Header::Part { id } => Self::Part { id, bytes: Bytes::copy_from_slice(&bytes) },
             Header::NextPart { id } => Self::NextPart { id },
             Header::Members { id, members } => {
@@ -139,6 +158,14 @@ impl PeerMessage {
             Header::ReadIndexResponse { id, position } => Self::ReadIndexResponse { id, position },
         })
     }
+}
+
+/// Removes an entry from the front of `bytes`, without copying its payload.
+fn take_entry(bytes: &mut Bytes) -> Option<WireEntry> {
+    let term = Term(bytes.try_get_u64_le().ok()?);
+    let kind = bytes.try_get_u8().ok()?;
+    let length = bytes.try_get_u32_le().ok()? as usize;
+    (length <= bytes.len()).then(|| WireEntry { term, kind, payload: bytes.split_to(length) })
 }
 
 impl WireFailure {

@@ -38,7 +38,7 @@
 //! | `watch_limit` | How far watchers may read the log |
 //! | `diagnosis`, `waiting` | Why a node cannot serve |
 //! | `identity`, `membership` | What is saved beside the term and vote |
-//! | `message`, `status`, `wire` | What goes between nodes, and its bytes |
+//! | `message`, `status`, `wire` | What goes between nodes, and the form in which it travels |
 
 mod action;
 mod adoption;
@@ -100,4 +100,4 @@ pub use succession::Refusal;
 pub use tidemark_kv::kind::Kind;
 pub use waiting::{Dispute, Waiting};
 pub use watch_limit::{WatchLimit, WatchRefusal};
-pub use wire::WireError;
+pub use wire::{MessageHeader, WireEntry, WireError};

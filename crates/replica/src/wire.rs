@@ -1,21 +1,17 @@
-//! Encodes and decodes messages. The format is our own, so that no protobuf parser reads what a peer
-//! has sent.
+//! Takes a message apart for the peer codec, and checks one that is put together again.
 //!
-//! A message is a tag byte and then a postcard value. An append is followed by its entries. Each has
-//! a term (8 bytes), a kind (1), a length (4) and a payload, which is decoded without a copy.
+//! A message travels as a [`MessageHeader`] and its entries. The codec in `tidemark-core` turns
+//! those into bytes. raft-rs's own encoding is not used, so no protobuf parser reads what a peer sent.
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::Bytes;
 use raft::eraftpb::MessageType;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Position, Term};
 
 use crate::log_view::{kind_of, raft_entry};
 use crate::message::{Body, Content, RaftMessage};
+use crate::status::PeerStatus;
 use crate::{DiskId, Message};
-
-const STATUS: u8 = 0;
-const ADDRESSED: u8 = 1;
 
 /// No index or term comes near this, so arithmetic on what a peer sent cannot overflow.
 const NUMBER_MAX: u64 = 1 << 62;
@@ -38,12 +34,25 @@ const RAFT_TYPES: [MessageType; 9] = [
 #[error("malformed peer message: {0}")]
 pub struct WireError(pub &'static str);
 
+/// Everything in a [`Message`] but its entries.
 #[derive(Serialize, Deserialize)]
-struct Header {
-    from: DiskId,
-    opens: u64,
-    to: DiskId,
-    content: ContentHeader,
+pub struct MessageHeader(Header);
+
+/// An entry of an append. Its index follows from the header and its place among the entries.
+pub struct WireEntry {
+    /// The term in which it was created.
+    pub term: Term,
+    /// Its kind, as in the log.
+    pub kind: u8,
+    /// Its payload, which shares memory with the message or the receive buffer.
+    pub payload: Bytes,
+}
+
+/// A variant is sent as its position in the list, so here and below new ones go last.
+#[derive(Serialize, Deserialize)]
+enum Header {
+    Status(Box<PeerStatus>),
+    Addressed { from: DiskId, opens: u64, to: DiskId, content: ContentHeader },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,42 +77,44 @@ struct RaftHeader {
 }
 
 impl Message {
-    /// Appends this message's bytes to `out`.
-    pub fn encode(&self, out: &mut BytesMut) {
+    /// Everything in this message but its entries.
+    pub fn header(&self) -> MessageHeader {
         let (from, opens, to, content) = match &self.0 {
-            Body::Status(status) => return put(STATUS, status, out),
+            Body::Status(status) => return MessageHeader(Header::Status(status.clone())),
             Body::Addressed { from, opens, to, content } => (*from, *opens, *to, content),
         };
-        let (content, entries) = match *content {
+        let content = match *content {
             Content::Raft(ref raft, furthest_lost) => {
-                (ContentHeader::Raft(RaftHeader::of(raft, furthest_lost)), raft.entries.as_slice())
+                ContentHeader::Raft(RaftHeader::of(raft, furthest_lost))
             }
-            Content::Synced { term, last } => (ContentHeader::Synced { term, last }, &[][..]),
-            Content::Confirm { term, round } => (ContentHeader::Confirm { term, round }, &[][..]),
-            Content::Confirmed { term, round } => {
-                (ContentHeader::Confirmed { term, round }, &[][..])
-            }
+            Content::Synced { term, last } => ContentHeader::Synced { term, last },
+            Content::Confirm { term, round } => ContentHeader::Confirm { term, round },
+            Content::Confirmed { term, round } => ContentHeader::Confirmed { term, round },
         };
-        put(ADDRESSED, &Header { from, opens, to, content }, out);
-        for entry in entries {
-            out.put_u64_le(entry.term);
-            out.put_u8(kind_of(entry));
-            out.put_u32_le(entry.data.len() as u32);
-            out.put_slice(&entry.data);
+        MessageHeader(Header::Addressed { from, opens, to, content })
+    }
+
+    /// Passes the term, the kind and the payload of each of this message's entries to `visit`.
+    pub fn for_each_entry(&self, mut visit: impl FnMut(Term, u8, &[u8])) {
+        if let Body::Addressed { content: Content::Raft(raft, _), .. } = &self.0 {
+            for entry in &raft.entries {
+                visit(Term(entry.term), kind_of(entry), &entry.data);
+            }
         }
     }
 
-    /// Reads one message, which must fill `bytes`.
-    pub fn decode(mut bytes: Bytes) -> Result<Self, WireError> {
-        match bytes.try_get_u8() {
-            Ok(STATUS) => return Ok(Self(Body::Status(take(&mut bytes)?))),
-            Ok(ADDRESSED) => {}
-            _ => return Err(WireError("unknown tag")),
-        }
-        let Header { from, opens, to, content } = take(&mut bytes)?;
+    /// Puts a message together, unless it is one that no correct peer could have sent.
+    pub fn from_parts(
+        header: MessageHeader,
+        entries: impl Iterator<Item = Result<WireEntry, WireError>>,
+    ) -> Result<Self, WireError> {
+        let (from, opens, to, content) = match header.0 {
+            Header::Status(status) => return Ok(Self(Body::Status(status))),
+            Header::Addressed { from, opens, to, content } => (from, opens, to, content),
+        };
         let content = match content {
             ContentHeader::Raft(header) => {
-                Content::Raft(header.message(from, to, bytes)?, header.furthest_lost)
+                Content::Raft(header.message(from, to, entries)?, header.furthest_lost)
             }
             ContentHeader::Synced { term, last } => Content::Synced { term, last },
             ContentHeader::Confirm { term, round } => Content::Confirm { term, round },
@@ -129,7 +140,12 @@ impl RaftHeader {
         }
     }
 
-    fn message(&self, from: DiskId, to: DiskId, mut rest: Bytes) -> Result<RaftMessage, WireError> {
+    fn message(
+        &self,
+        from: DiskId,
+        to: DiskId,
+        received: impl Iterator<Item = Result<WireEntry, WireError>>,
+    ) -> Result<RaftMessage, WireError> {
         let reject_hint = self.reject_hint.unwrap_or_default();
         // To raft-rs, term zero marks a message from its own host.
         if self.term == 0 || self.term.max(self.index).max(reject_hint) > NUMBER_MAX {
@@ -137,8 +153,8 @@ impl RaftHeader {
         }
         let mut entries = Vec::new();
         let mut last = Position { term: Term(self.log_term), index: Index(self.index) };
-        while rest.has_remaining() {
-            let (term, kind, payload) = take_entry(&mut rest).ok_or(WireError("short entry"))?;
+        for entry in received {
+            let WireEntry { term, kind, payload } = entry?;
             if term < last.term || term.0 > self.term || term.0 == 0 {
                 return Err(WireError("an entry's term is out of order"));
             }
@@ -161,23 +177,4 @@ impl RaftHeader {
             ..Default::default()
         })
     }
-}
-
-fn take_entry(bytes: &mut Bytes) -> Option<(Term, u8, Bytes)> {
-    let term = Term(bytes.try_get_u64_le().ok()?);
-    let kind = bytes.try_get_u8().ok()?;
-    let length = bytes.try_get_u32_le().ok()? as usize;
-    (length <= bytes.len()).then(|| (term, kind, bytes.split_to(length)))
-}
-
-fn put(tag: u8, value: &impl Serialize, out: &mut BytesMut) {
-    out.put_u8(tag);
-    postcard::to_io(value, out.writer()).expect("writing to memory cannot fail");
-}
-
-fn take<T: DeserializeOwned>(bytes: &mut Bytes) -> Result<T, WireError> {
-    let (value, rest) = postcard::take_from_bytes(bytes).map_err(|_| WireError("bad header"))?;
-    let used = bytes.len() - rest.len();
-    bytes.advance(used);
-    Ok(value)
 }

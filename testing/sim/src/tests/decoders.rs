@@ -6,7 +6,6 @@ use std::rc::Rc;
 use bytes::{BufMut, Bytes, BytesMut};
 use fastrand::Rng;
 use tidemark_core::PeerMessage;
-use tidemark_replica::Message;
 
 use crate::faults::nemesis::Nemesis;
 use crate::plan::Plan;
@@ -20,6 +19,11 @@ fn encoded(message: &PeerMessage) -> Bytes {
     let mut bytes = BytesMut::new();
     message.encode(&mut bytes);
     bytes.freeze()
+}
+
+/// Decodes the bytes behind the tag that marks a message from replica to replica.
+fn decode_as_replica_message(bytes: &[u8]) {
+    drop(PeerMessage::decode([&[0], bytes].concat().into()));
 }
 
 fn corpus() -> Vec<Vec<Bytes>> {
@@ -78,7 +82,7 @@ fn mutated_messages_are_refused_or_understood_and_never_panic() {
             mutate(&mut bytes, &draw(rng), rng);
         }
         let bytes = Bytes::from(bytes);
-        drop(Message::decode(bytes.slice(bytes.len().min(1)..)));
+        decode_as_replica_message(&bytes[bytes.len().min(1)..]);
         if let Ok(message) = PeerMessage::decode(bytes) {
             let again = encoded(&message);
             assert_eq!(encoded(&PeerMessage::decode(again.clone()).unwrap()), again);
@@ -97,7 +101,7 @@ fn deeply_nested_groups_overflow_no_stack() {
             let mut bytes = vec![first, second];
             bytes.put_bytes(START_GROUP, 1 << 20);
             drop(PeerMessage::decode(bytes.clone().into()));
-            drop(Message::decode(bytes.into()));
+            decode_as_replica_message(&bytes);
         }
     }
 }
