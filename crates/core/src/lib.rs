@@ -36,6 +36,7 @@
 //! | `admin` | Creates the cluster, and changes its members and its leader |
 //! | `outbox`, `reply_memory` | Send answers, and keep large ones from filling a link or the memory |
 //! | `message`, `codec` | Define what nodes send each other, and its bytes |
+//! | [`recovery`] | Decides what a disk becomes when the cluster is recovered from it |
 //! | [`status`], [`watch`], [`watchdog`] | Pure logic that the host runs beside the core |
 
 mod admin;
@@ -50,6 +51,7 @@ mod node;
 mod outbox;
 mod output;
 mod reads;
+pub mod recovery;
 mod reply_memory;
 mod router;
 pub mod status;

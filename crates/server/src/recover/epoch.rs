@@ -1,31 +1,18 @@
 //! Begins a recovery epoch on one disk. This is the last step of accepting a loss, and of a restore.
 
-use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use tidemark_log::{Found, Index, Meta, Position, Reader, Term};
-use tidemark_replica::{
-    ClusterConfig, DiskId, Identity, Loss, Member, Membership, Name, RecoveryEpoch, Rejoin, Role,
-};
+use tidemark_core::recovery::{NewEpoch, Seats};
+use tidemark_log::{Found, Index, Meta, Position, Reader};
+use tidemark_replica::{ClusterConfig, Identity, Membership, Rejoin};
 use tidemark_store::{Store, StoreError};
 
 use super::{APPLY_BYTES_MAX, refused};
 use crate::error::NodeError;
 
-/// The upper half of a term is its epoch, so every term of an epoch is above all earlier terms.
-const EPOCH_SHIFT: u32 = 32;
-
-/// The peer addresses of the voters of a new epoch: this node's own, and the others' by name.
-pub(super) struct Seats {
-    own: String,
-    others: BTreeMap<Name, String>,
-}
-
-impl Seats {
-    pub fn around(name: &Name, mut others: BTreeMap<Name, String>) -> Result<Self, NodeError> {
-        let none = || refused("this node has no seat in the cluster: recover one that has");
-        Ok(Self { own: others.remove(name).ok_or_else(none)?, others })
-    }
+/// The error for a node that cannot begin an epoch, because it is not among the voters.
+pub(super) fn no_seat() -> NodeError {
+    refused("this node has no seat in the cluster: recover one that has")
 }
 
 /// Applies the log up to `held`, makes this disk the sole voter of a new epoch, and returns the
@@ -40,59 +27,31 @@ pub(super) fn begin_epoch(
     held: Position,
     first_lost: Option<Index>,
 ) -> Result<Index, NodeError> {
-    let mut rng = fastrand::Rng::new();
-    let (name, disk) = (old.name.clone(), DiskId::random(&mut rng));
-    let origin = origin_of(&old, store)?.unwrap_or(held);
-    let old_term = found.meta.term.max(origin.term);
-    let (parent, origin) = lineage(&old, origin);
-    let epoch = RecoveryEpoch {
-        number: (old_term.0 >> EPOCH_SHIFT) + 1,
-        origin: Some((origin, disk)),
-        parent,
+    let epoch = NewEpoch {
+        old: &old,
+        old_term: found.meta.term,
+        held: origin_of(&old, store)?.unwrap_or(held),
+        cluster,
+        seats,
+        first_index: unused_index(held.index),
+        first_lost,
     };
-    let position =
-        Position { term: Term(epoch.number << EPOCH_SHIFT), index: unused_index(held.index) };
-    let loss =
-        first_lost.map(|from| Loss { term: position.term, from, through: position.index - 1 });
+    let identity = epoch.identity(&mut fastrand::Rng::new());
+    let position = identity.membership.position;
 
     // Entries that may never have been committed are about to be applied. From here on the node
     // must not start as it was.
     old.rejoin = Some(Rejoin::Recovering);
-    old.loss = loss;
+    old.loss = identity.loss;
     let meta = Meta { host: old.encode(), ..found.meta.clone() };
     let log = found.accept(meta, drop)?;
     apply_through(&log.reader().bulk(), store, held.index)?;
 
-    let mut members =
-        vec![Member { role: Role::Voter, ..Member::vacant(disk, name.clone(), seats.own, false) }];
-    for (name, address) in seats.others {
-        members.push(Member::vacant(DiskId::random(&mut rng), name, address, true));
-    }
-    let voters_min = if members.len() > 1 { members.len() / 2 + 1 } else { 0 };
-    let membership = Membership { cluster: Some(cluster), epoch, position, voters_min, members };
-    store.skip_to(position, membership.encode())?;
-
-    let mut identity = Identity::blank(name, disk, true);
-    identity.membership = membership;
-    identity.has_joined = true;
-    identity.loss = loss;
+    store.skip_to(position, identity.membership.encode())?;
     log.reset(position)?;
     log.save(Meta { term: position.term, vote: None, host: identity.encode() })?;
     log.close()?;
     Ok(position.index)
-}
-
-/// The epoch that a disk's last writes belong to, and the position in it that the disk has reached.
-///
-/// An epoch that took no writes adds nothing to the one before it. If its high position counted, a
-/// stale disk that is recovered twice would claim to hold writes that it lacks.
-fn lineage(old: &Identity, held: Position) -> (Option<DiskId>, Position) {
-    let epoch = old.membership.epoch;
-    if old.epoch_may_have_taken_writes() {
-        (epoch.id(), held)
-    } else {
-        (epoch.parent, epoch.held())
-    }
 }
 
 /// What the disk held before an interrupted recovery moved its state on, if one did. Going on from

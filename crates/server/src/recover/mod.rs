@@ -21,11 +21,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidemark_core::LogDirectory;
+use tidemark_core::recovery::Seats;
 use tidemark_log::{Found, Index, Log, Meta, Position, RealDisk};
-use tidemark_replica::{DiskId, Doubt, Identity, Membership, Rejoin, Role};
+use tidemark_replica::{DiskId, Doubt, Identity, Rejoin};
 use tidemark_store::{Store, StoreConfig, StoreError, verify_state};
 
-use self::epoch::{Seats, begin_epoch, origin_of};
+use self::epoch::{begin_epoch, no_seat, origin_of};
 use crate::error::NodeError;
 use crate::formats::{self, Entries};
 
@@ -175,11 +176,8 @@ impl Preview {
         let Recovery { found, data_dir, mut identity } = self.recovery;
         // The log is about to be repaired, and the preview after a crash must still say this.
         identity.doubt.restore_ack_mark(reached);
-        let Membership { cluster, members, .. } = identity.membership.clone();
-        let voters = members.into_iter().filter(|it| it.role == Role::Voter || it.promote);
-        let seats = voters.map(|member| (member.name, member.peer_address));
-        let seats = seats.filter(|(name, _)| !name.is_empty()).collect();
-        let seats = Seats::around(&identity.name, seats)?;
+        let cluster = identity.membership.cluster.expect("checked at open");
+        let seats = Seats::of_voters(&identity).ok_or_else(no_seat)?;
 
         let state_dir = data_dir.join("state");
         let store = match self.state_damage {
@@ -190,7 +188,7 @@ impl Preview {
             }
             None => Store::open(&state_dir, StoreConfig::default(), Arc::new(|_| true))?,
         };
-        let cluster = cluster.expect("checked at open");
+
         begin_epoch(found, &store, identity, cluster, seats, self.kept, Some(last + 1))
     }
 

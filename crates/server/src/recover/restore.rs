@@ -13,11 +13,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidemark_core::examine_log;
+use tidemark_core::recovery::Seats;
 use tidemark_log::Index;
 use tidemark_replica::{ClusterConfig, DiskId, Identity, WINDOW_DEFAULT};
 use tidemark_store::{Checkpoint, Store, StoreConfig, StoreError};
 
-use super::epoch::{Seats, begin_epoch};
+use super::epoch::{begin_epoch, no_seat};
 use super::{LogFiles, open_store, refused};
 use crate::config::Config;
 use crate::error::NodeError;
@@ -110,7 +111,7 @@ fn reseed(config: &Config) -> Result<Index, NodeError> {
         mode: replica.mode,
         window: WINDOW_DEFAULT,
     };
-    let seats = Seats::around(&identity.name, replica.initial_cluster)?;
+    let seats = Seats::around(&identity.name, replica.initial_cluster).ok_or_else(no_seat)?;
     let store = open_store(&config.state_dir())?;
     let held = store.progress().position;
     if held.index < found.terms.base().index {
