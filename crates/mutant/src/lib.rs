@@ -128,6 +128,14 @@ declare_mutants! {
     IgnoreEarlyCommit,
     /// A candidate waits for an entry that no voter can hold.
     AwaitTornWrite,
+    /// A node joins a recovery although its cluster has a leader.
+    JoinRecoveryWithLeader,
+    /// A node joins a recovery that its cluster has worked beside.
+    ForgetOutlivedRecovery,
+    /// A node joins a recovery although its silent voters could revive its own history.
+    AbandonRevivableHistory,
+    /// A node joins a recovery although it holds entries of a later term.
+    JoinRecoveryOfOlderTerm,
     /// An empty disk comes back under the id of the one that it replaces.
     ReuseDiskId,
     /// A leader evaluates requests before it has applied its own first entry.

@@ -27,6 +27,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidemark_log::Position;
+use tidemark_mutant::mutant;
 
 use crate::{DiskId, Membership, RecoveryEpoch, Role};
 
@@ -132,6 +133,7 @@ impl Survey<'_> {
     /// A is recovered during an outage, B to E return and sell slots, and then A starts. The other
     /// nodes' stakes count too, since B may have just restarted and not know the leader yet.
     fn is_working(&self) -> bool {
+        mutant!(JoinRecoveryWithLeader => return false);
         self.stakes.iter().any(|stake| stake.has_leader)
     }
 
@@ -140,6 +142,7 @@ impl Survey<'_> {
     /// A forgotten recovered node runs for a week beside the working cluster. Then two disks fail.
     /// The operator accepted no loss of that week's writes.
     fn has_outlived(&self, recovered: RecoveryEpoch) -> bool {
+        mutant!(ForgetOutlivedRecovery => return false);
         self.stakes.iter().any(|stake| stake.outlived.is_some() && stake.outlived == recovered.id())
     }
 
@@ -183,6 +186,7 @@ impl Survey<'_> {
     /// B, C and D sell slots and are shut down. B starts first, and hears only the recovered A.
     /// A rival recovery that has taken no writes is never worth waiting for.
     fn can_go_on(&self) -> bool {
+        mutant!(AbandonRevivableHistory => return false);
         !self.is_stuck && self.stakes.iter().any(|stake| stake.epoch_took_writes)
     }
 
@@ -193,6 +197,7 @@ impl Survey<'_> {
     /// slots. Later B and C start with their disks unmounted, and give A its majority. D and E look
     /// stuck, and must keep those sales all the same.
     fn exceeds_only_within_last_term(&self, recovered: RecoveryEpoch) -> bool {
+        mutant!(JoinRecoveryOfOlderTerm => return true);
         recovered.parent == self.membership.epoch.id()
             && self.stakes.iter().all(|stake| stake.last.term <= recovered.held().term)
     }

@@ -63,6 +63,7 @@ coverage_marks! {
     MajorityServed: "runs in which a bare majority served",
     Healed: "runs that healed",
     AwaitsOperator: "runs that rightly waited for an operator",
+    Recovered: "of those, healed after recover --accept-loss",
 }
 
 /// How often each [`CoverageMark`] was reached, and which ones the latest step reached.

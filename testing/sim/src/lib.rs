@@ -10,7 +10,7 @@
 //! | `world`, `agenda` | The event loop, and the virtual clock with its queue of events |
 //! | `network`, `disks`, `machine`, `latency` | The simulated hardware |
 //! | `host` | Runs the real code of a node, and plays the server's threads as events |
-//! | `clients`, `operator` | The people who use the cluster |
+//! | `clients`, `operator`, `recovery` | The people who use the cluster, and the operator's last resort |
 //! | `faults` | Injects faults, which the `nemesis` chooses in a random run |
 //! | `checks`, `cluster`, `violation` | Hold the cluster to its promises |
 //! | `coverage`, `trace` | Count and describe what a run did |
@@ -30,6 +30,7 @@ mod network;
 mod operator;
 mod plan;
 mod random;
+mod recovery;
 mod run;
 mod soak;
 #[cfg(test)]

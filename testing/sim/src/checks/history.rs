@@ -3,9 +3,13 @@
 //! A position names one entry with one predecessor, so the entries form a tree, and a log is a path
 //! from its root. The committed entries are one such path. That path only ever grows, except when a
 //! relaxed cluster loses its end. Then this module checks that relaxed mode allows the loss.
+//!
+//! An operator's recovery starts a branch from what one disk holds. That branch becomes the committed
+//! path once a majority has joined it, and may then lose the writes from before the recovery.
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use tidemark_kv::{Effects, MemoryState};
 use tidemark_log::{Entry, Index, Mode, Position, Term};
 use tidemark_replica::{DiskId, Kind, Loss, Member, Membership};
@@ -44,6 +48,17 @@ pub struct Commit {
     pub displaces_others: bool,
 }
 
+/// An operator has run `recover --accept-loss`.
+#[derive(Clone, Copy)]
+struct Recovery {
+    /// The first term of the new epoch.
+    first_term: Term,
+    /// The last committed index at that time. The operator accepted the loss of nothing later.
+    accepted_through: Index,
+    /// Whether its branch has become the committed path.
+    is_established: bool,
+}
+
 pub struct History {
     mode: Mode,
     records: BTreeMap<Position, Record>,
@@ -59,6 +74,7 @@ pub struct History {
     lost_entries_at: BTreeMap<usize, Time>,
     /// The initial membership and each committed one, oldest first.
     memberships: Vec<Membership>,
+    recovery: Option<Recovery>,
 }
 
 impl History {
@@ -83,6 +99,7 @@ impl History {
             tidemark: Index(0),
             lost_entries_at: BTreeMap::new(),
             memberships: Vec::new(),
+            recovery: None,
         }
     }
 
@@ -268,6 +285,9 @@ impl History {
             fork = self.records[&fork].parent;
         }
         fresh.reverse();
+        if let Some(recovery) = self.recovery.filter(|_| self.is_in_pending_recovery(last.term)) {
+            return self.commit_in_recovery(recovery, fork, fresh);
+        }
         let displaces = fork != self.last_committed();
         if displaces {
             self.lose_after(fork, last)?;
@@ -280,6 +300,95 @@ impl History {
             self.extend_committed(*position, first_membership)?;
         }
         Ok(Commit { newly_committed: fresh, displaces_others: displaces })
+    }
+
+    pub fn highest_index(&self) -> Index {
+        self.records.keys().map(|position| position.index).max().unwrap_or_default()
+    }
+
+    pub fn has_recovery(&self) -> bool {
+        self.recovery.is_some()
+    }
+
+    /// Whether this term belongs to a recovery that a majority has yet to join.
+    pub fn is_in_pending_recovery(&self, term: Term) -> bool {
+        self.recovery.is_some_and(|it| !it.is_established && term >= it.first_term)
+    }
+
+    /// A disk that holds the log up to `held` is recovered, and jumps to this membership. Void entries
+    /// stand for the indexes between. Returns the state after the jump.
+    pub fn note_recovery(
+        &mut self,
+        held: Position,
+        membership: &Membership,
+        now: Time,
+    ) -> Checked<MemoryState> {
+        assert!(self.recovery.is_none(), "the checks follow only one recovery in a run");
+        let (Position { term, index: first }, mut parent) = (membership.position, held);
+        for index in (held.index.0 + 1..=first.0).map(Index) {
+            let (kind, payload) = if index == first {
+                (Kind::Membership, membership.encode())
+            } else {
+                (Kind::Void, Bytes::new())
+            };
+            let entry = Entry { index, term, kind: kind as u8, payload };
+            self.note_entry(parent, &entry, now)?;
+            parent = entry.position();
+        }
+        let accepted_through = self.last_committed().index;
+        self.recovery =
+            Some(Recovery { first_term: term, accepted_through, is_established: false });
+        let record = self.records.get_mut(&parent).expect("it was added just now");
+        record.ever_committed = true;
+        Ok(record.state.clone())
+    }
+
+    /// The recovered history commits its `branch`, which leaves the committed path at `fork`.
+    fn commit_in_recovery(
+        &mut self,
+        recovery: Recovery,
+        fork: Position,
+        branch: Vec<Position>,
+    ) -> Checked<Commit> {
+        let mut established = None;
+        for position in branch.iter().filter(|it| it.term >= recovery.first_term) {
+            let record = self.records.get_mut(position).expect("it is on a path");
+            record.ever_committed = true;
+            if record.entry.kind == Kind::Membership as u8 {
+                let membership = Membership::decode(&record.entry.payload).map_err(crash)?;
+                established = membership.is_established().then_some(membership);
+            }
+            let is_too_early = record.entry.kind == Kind::Effects as u8 && established.is_none();
+            require!(
+                !is_too_early,
+                Majority,
+                "a recovery took {} before a majority had joined",
+                At(*position)
+            );
+        }
+        let Some(membership) = established else { return Ok(Commit::default()) };
+
+        let lost = self.committed.split_off(fork.index.0 as usize + 1);
+        if let Some(last_write) = lost.last().map(|last| self.records[last].last_write) {
+            require!(
+                last_write <= recovery.accepted_through,
+                Durability,
+                "a recovery loses the write at {last_write}, which was committed after it"
+            );
+        }
+        let mut newly_committed = Vec::new();
+        for position in &branch {
+            let record = self.records.get_mut(position).expect("it is on a path");
+            let was_committed = std::mem::replace(&mut record.ever_committed, true);
+            if !was_committed || position.term >= recovery.first_term {
+                newly_committed.push(*position);
+            }
+        }
+        self.lost.extend(lost);
+        self.committed.extend(branch);
+        self.memberships.push(membership);
+        self.recovery = Some(Recovery { is_established: true, ..recovery });
+        Ok(Commit { newly_committed, displaces_others: false })
     }
 
     /// Commits one entry. A majority of some membership from `first_membership` on must hold it, and

@@ -131,7 +131,7 @@ impl ReplicaChecker<'_> {
         let (machine, disk) = (leader.machine, leader.core.replica().identity().disk);
         self.votes.note_leader(term, (disk, self.machines[machine].incarnation))?;
         self.coverage.hit(machine, CoverageMark::Elected);
-        if self.is_every_copy_destroyed(leader) {
+        if !self.history.is_in_pending_recovery(term) && self.is_every_copy_destroyed(leader) {
             self.coverage.hit(machine, CoverageMark::EveryCopyDestroyed);
             return broken!(Durability, "every copy of an early commit was destroyed");
         }
@@ -190,8 +190,13 @@ impl ReplicaChecker<'_> {
                 .any(|position| self.history.is_contested(position));
         let diverged_states = self.disks.iter().filter(|it| it.state_ever_diverged()).count();
         let is_outvoted = diverged_states >= identity.membership.majority();
-        let has_cause =
-            self.disks[machine].is_damaged() || has_no_seat || holds_lost_entries || is_outvoted;
+        // What joining a recovery may lose is checked when that recovery is established.
+        let joins_recovery = rejoin == Rejoin::Wipe && self.history.has_recovery();
+        let has_cause = joins_recovery
+            || self.disks[machine].is_damaged()
+            || has_no_seat
+            || holds_lost_entries
+            || is_outvoted;
         require!(has_cause, NoFalseAlarm, "n{machine} is sound, and decided on {rejoin:?}");
         match rejoin {
             Rejoin::NewId if !has_no_seat => {

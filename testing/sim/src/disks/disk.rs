@@ -96,6 +96,10 @@ impl Disk {
         &self.files
     }
 
+    pub fn inspect_log(&self) -> Option<Inspection> {
+        inspect(&self.files)
+    }
+
     // What the checks know of the disk.
 
     pub fn saved_identity(&self) -> Option<Identity> {

@@ -9,6 +9,7 @@ mod last_write;
 mod membership;
 mod mutants;
 mod raft_rs;
+mod recovery;
 mod regressions;
 mod scenario;
 mod seeds;

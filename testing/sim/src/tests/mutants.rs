@@ -7,7 +7,7 @@ use tidemark_mutant::Mutant;
 
 use super::scenario::CAUGHT;
 use super::seeds::threads;
-use super::{doubt, health, last_write, membership};
+use super::{doubt, health, last_write, membership, recovery};
 use crate::soak::Soak;
 
 /// The test whose scenario catches this mutant, if random seeds are not expected to.
@@ -59,6 +59,10 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
             membership::a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both
         }
         Mutant::EndDoubtBeforeDurable => doubt::a_doubt_lasts_until_the_entries_that_end_it_are_durable,
+Mutant::JoinRecoveryWithLeader => recovery::a_cluster_that_has_a_leader_does_not_stop_for_a_recovery,
+Mutant::AbandonRevivableHistory => recovery::a_node_keeps_a_history_that_its_silent_voters_could_revive,
+Mutant::JoinRecoveryOfOlderTerm => recovery::a_stuck_cluster_keeps_the_writes_of_a_term_that_the_recovered_disk_never_saw,
+Mutant::ForgetOutlivedRecovery => recovery::a_recovery_that_the_cluster_has_worked_beside_stays_refused_in_a_later_outage,
 _ => return None,
     })
 }
