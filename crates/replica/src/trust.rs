@@ -63,7 +63,9 @@ pub(crate) fn may_be_claimed_by(cx: &Context, caller: &Name, status: &PeerStatus
         && calls_from_its_seat
         && cx.has_seat_in(theirs);
 
-    let hears_a_member = ours.members.iter().any(|member| cx.occupant(&member.name).is_some());
+    // Another old copy at a member's address knows no more than this one, and counts as silence.
+    let is_member = |status: &PeerStatus| status.membership.member(status.stamp.disk).is_some();
+    let hears_a_member = ours.members.iter().filter_map(|it| cx.occupant(&it.name)).any(is_member);
     let is_alone = cx.now >= cx.config.listen_ticks && !hears_a_member;
     let is_credible = match cx.me() {
         Some(_) => ours.members.len() == 1 && !cx.identity.known_names.contains(caller),

@@ -112,33 +112,51 @@ fn a_relaxed_cluster_that_has_just_shrunk_does_not_lose_a_synced_entry() {
 }
 
 /// The only other member that the copy remembers has left since, and the one that calls it is not on its
-/// command line.
+/// command line. `departed` says what becomes of the member that left.
+fn an_old_copy_returns(world: &mut World, departed: fn(&mut World, usize) -> Checked) -> Checked {
+    let [founder, returning, successor, other] = [0, 1, 2, 3];
+    let is_voter = |world: &World, machine: usize| {
+        let Some(node) = world.replica(machine) else { return false };
+        node.identity().membership.is_voter(node.identity().disk)
+    };
+    world.inject(Fault::Add { machine: returning, learner: false })?;
+    world.until("it joins", |it| is_voter(it, returning))?;
+    world.run_for(10 * TICK)?;
+    world.inject(Fault::Backup { machine: returning })?;
+    world.inject(Fault::Backup { machine: founder })?;
+
+    world.inject(Fault::Add { machine: successor, learner: false })?;
+    world.until("the successor joins", |it| is_voter(it, successor))?;
+    world.run_for(10 * TICK)?;
+    world.inject(Fault::Add { machine: other, learner: false })?;
+    world.until("another joins", |it| is_voter(it, other))?;
+    world.run_for(10 * TICK)?;
+    world.inject(Fault::Remove { machine: founder })?;
+    world.until("the initial member has left", |it| !is_voter(it, founder))?;
+    world.run_for(A_WHILE)?;
+
+    departed(world, founder)?;
+    world.restart(&[returning], Stop::PowerLoss, &[OLD_COPY])?;
+    world.until("it joins again", |it| is_voter(it, returning))
+}
+
+const OLD_COPY: DiskFault = DiskFault::OldCopy { log: Some(Restore::NewFiles), state: true };
+
 #[test]
 fn an_old_copy_believes_members_that_it_has_never_known() {
     heals(&Plan { spares: 3, ..Plan::plain(Strict, 1) }, |world| {
-        let [founder, returning, successor, other] = [0, 1, 2, 3];
-        let is_voter = |world: &World, machine: usize| {
-            let Some(node) = world.replica(machine) else { return false };
-            node.identity().membership.is_voter(node.identity().disk)
-        };
-        world.inject(Fault::Add { machine: returning, learner: false })?;
-        world.until("it joins", |it| is_voter(it, returning))?;
-        world.run_for(10 * TICK)?;
-        world.inject(Fault::Backup { machine: returning })?;
+        an_old_copy_returns(world, |world, departed| {
+            world.isolate(&[departed]);
+            Ok(())
+        })
+    });
+}
 
-        world.inject(Fault::Add { machine: successor, learner: false })?;
-        world.until("the successor joins", |it| is_voter(it, successor))?;
-        world.run_for(10 * TICK)?;
-        world.inject(Fault::Add { machine: other, learner: false })?;
-        world.until("another joins", |it| is_voter(it, other))?;
-        world.run_for(10 * TICK)?;
-        world.inject(Fault::Remove { machine: founder })?;
-        world.until("the initial member has left", |it| !is_voter(it, founder))?;
-        world.run_for(A_WHILE)?;
-
-        world.isolate(&[founder]);
-        let old_copy = DiskFault::OldCopy { log: Some(Restore::NewFiles), state: true };
-        world.restart(&[returning], Stop::PowerLoss, &[old_copy])?;
-        world.until("it joins again", |it| is_voter(it, returning))
+#[test]
+fn an_old_copy_does_not_wait_for_news_from_another_old_copy() {
+    heals(&Plan { spares: 3, ..Plan::plain(Strict, 1) }, |world| {
+        an_old_copy_returns(world, |world, departed| {
+            world.restart(&[departed], Stop::PowerLoss, &[OLD_COPY])
+        })
     });
 }
