@@ -34,8 +34,6 @@ pub(crate) struct Router<T> {
     parked: VecDeque<Call<T>>,
     /// The leader, and whether this node could serve calls, as of the last poll.
     last_seen: (Option<DiskId>, bool),
-    /// Whether no majority had room for puts at the last tick.
-    refuses_puts: bool,
     writes: Writes<T>,
     proposals: Proposals<T>,
     confirmations: Confirmations<T>,
@@ -55,7 +53,6 @@ impl<T> Router<T> {
             connected: BTreeSet::new(),
             parked: VecDeque::new(),
             last_seen: (None, false),
-            refuses_puts: false,
             writes: Writes::new(limits),
             proposals: Proposals::new(),
             confirmations: Confirmations::new(),
@@ -221,7 +218,6 @@ impl<T> Router<T> {
     /// Ends or reroutes the calls that have waited too long.
     pub fn tick(&mut self, replica: &mut Replica) {
         self.now += 1;
-        self.refuses_puts = replica.refuses_puts();
         self.costly_peer_calls.cancel_expired(self.now);
         self.outbox.drop_expired_replies(self.now);
         self.tick_writes(replica);
@@ -298,7 +294,8 @@ impl<T> Router<T> {
             Operation::Kv(request) if request.is_read_only() => self.route_read(replica, call),
             Operation::Init(_) => unreachable!("a request to init is answered where it arrives"),
             _ if !replica.is_leader() => self.forward(replica, call),
-            Operation::Kv(request) if self.refuses_puts && request.may_put() => {
+            // This is asked for each put. A fast disk can use up its reserve within one tick.
+            Operation::Kv(request) if request.may_put() && replica.refuses_puts() => {
                 self.answer(call.origin, Err(Refusal::NoSpace.into()));
             }
             Operation::Kv(_) if self.writes.has_room_for(&call) => self.writes.admit(call),
