@@ -19,7 +19,17 @@ The disk was measured at most every 20 ms, and the driver read the result on its
 **Decision.** The third row is kept. The fourth was a wrong guess: it raised the alarm about 4 MiB
 earlier and changed nothing, so it was not landed.
 
-**Still open.** In the failures that remain the alarm is on time, and the node then uses the whole
+**A second wrong guess.** In the failures that remained the alarm was on time, and the node then used the whole
 reserve anyway, within 60 ms or, once, two seconds later. The write that fails is always to a blob
-file. The likely cause, which has not been confirmed, is that the state copies values out of the log
+file. We suspected that the state copies values out of the log
 without first checking that the copy fits. The default reserve is 768 MiB, 48 times that of the test.
+
+**The cause.** A build that logged every blob flush showed otherwise. After its alarm, the failing node
+shared three or four more whole segments and copied at most 2 MiB. It was the leader each time, and it
+was still taking puts, because the router asked whether to refuse them only once a tick. It now asks for
+each put. Eight at a time, the test failed 2 of 16 runs before that change, 8 of 24 and 3 of 23 with the
+extra logging, and 0 of 48 after it.
+
+**Still open.** In one run before the change, a follower was left with 5 MiB free while the other two
+deleted all keys and recovered. It had freed nothing 23 s later, when the run was stopped. A node whose
+space is critical takes no entries while a majority has room, so it probably never got the deletes.
