@@ -1,7 +1,8 @@
-//! What the log asks of a file system.
+//! The file system interface. All file I/O goes through these traits, so that tests can replace the
+//! real disk with one that fails.
 //!
-//! Nothing is durable until it is synced: a file's bytes and length by [`File::sync`], and its
-//! name by [`Disk::sync_dir`] on the directory that holds it.
+//! Nothing is durable until it is synced: a file's bytes and length by [`File::sync`], and its name
+//! by [`Disk::sync_dir`] on the directory that holds it.
 
 use std::fmt::Debug;
 use std::io;
@@ -70,7 +71,8 @@ pub trait File: Debug + Send + Sync {
     }
 }
 
-/// A file system, and the machine's two other sources of surprise: randomness and reboots.
+/// A file system. It also supplies random numbers and the boot id, so that a simulation controls
+/// everything that is not deterministic.
 pub trait Disk: Debug + Send + Sync {
     /// Opens a file.
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>>;

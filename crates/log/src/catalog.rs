@@ -1,7 +1,8 @@
-//! Which segment holds what: the list of segments as it is in memory, ahead of the one on disk.
+//! The catalog says which segment holds which entries. It is the in-memory form of the segment
+//! list, and may be ahead of the list on disk.
 //!
-//! A segment goes from `spares` to `open` to `sealed`. To the list on disk the first two are the
-//! same, so the writer moves on to a new segment without any I/O.
+//! A segment moves from `spares` to `open` to `sealed`. The list on disk does not distinguish the
+//! first two, so the writer can switch to a new segment without any I/O.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use crate::{Error, Index, Mode, Position, Result, Stats, Terms};
 #[derive(Debug)]
 pub(crate) struct Catalog {
     pub epoch: u64,
-    /// What is written.
+    /// The extent and terms of the entries that are written.
     pub terms: Terms,
     pub durable: Position,
     pub sealed: VecDeque<Segment>,
@@ -22,8 +23,9 @@ pub(crate) struct Catalog {
     pub open: VecDeque<OpenSegment>,
     /// Listed on disk, and still empty.
     pub spares: VecDeque<Arc<Spare>>,
-    /// The latest wish to trim: through which entry, and how many bytes to retain.
-    pub trim: Option<(Index, u64)>,
+    /// The latest request to truncate the prefix: through which entry, and how many bytes to
+    /// retain.
+    pub prefix_truncation: Option<(Index, u64)>,
     /// The size of the files that are in no list.
     pub free_bytes: u64,
     pub allocator_has_work: bool,
@@ -51,7 +53,7 @@ impl Catalog {
             sealed: list.sealed.into(),
             open: VecDeque::new(),
             spares: VecDeque::new(),
-            trim: None,
+            prefix_truncation: None,
             free_bytes: 0,
             allocator_has_work: false,
         }
@@ -100,9 +102,9 @@ impl Catalog {
         self.open.iter().take_while(|open| open.segment.last < self.durable.index).count()
     }
 
-    /// How many sealed segments the wish to trim lets go.
-    pub fn trimmable(&self) -> usize {
-        let Some((through, retain_bytes)) = self.trim else { return 0 };
+    /// How many sealed segments the latest request to truncate the prefix allows to be removed.
+    pub fn removable_segments(&self) -> usize {
+        let Some((through, retain_bytes)) = self.prefix_truncation else { return 0 };
         let mut count = self.sealed.partition_point(|segment| segment.last <= through);
         let mut retained = 0;
         while count > 0 && retained < retain_bytes {

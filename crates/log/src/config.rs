@@ -15,7 +15,7 @@ pub struct Config {
     /// A directory that outlasts the process and not the machine, such as one under `/run`. It is
     /// created if it is missing, and logs may share it.
     pub runtime_dir: PathBuf,
-    /// Default: strict.
+    /// When the host may acknowledge an entry. Default: strict.
     pub mode: Mode,
     /// The room for entries in a segment, from 4 KiB to 1 GiB. Default: 64 MiB.
     pub segment_size: u64,
@@ -23,8 +23,8 @@ pub struct Config {
     pub batch_bytes_max: u64,
     /// Appends are refused with [`Error::Busy`] while this much is queued. Default: 1 GiB.
     pub queue_bytes_max: u64,
-    /// How long the mark on disk may wait to share the next fsync of entries before it gets
-    /// one of its own. [`Notice::Durable`](crate::Notice::Durable) waits for the mark, so only a
+    /// How long the ack mark on disk may wait to share the next fsync of entries before it gets one
+    /// of its own. [`Notice::Durable`](crate::Notice::Durable) waits for the ack mark, so only a
     /// host that acts on [`Notice::Synced`](crate::Notice::Synced) gains by this. Default: zero.
     pub mark_delay: Duration,
     /// Whether an entry counts as durable only once the ack mark on disk covers it. Default: true.
@@ -32,32 +32,35 @@ pub struct Config {
     /// With `true`, an append waits for two fsyncs, and the next open notices damage to any entry
     /// that was reported durable. With `false`, it waits for one fsync, as in most write-ahead
     /// logs, and the ack mark follows with the next fsync or about 5 ms later. A power loss alone
-    /// still loses nothing. But if the power fails before the ack mark has followed, and the entries
-    /// of that last fsync are damaged too, the next open takes them for a torn write and drops them
-    /// without reporting a loss.
+    /// still loses nothing. But if the power fails before the ack mark has followed, and the
+    /// entries of that last fsync are damaged too, the next open takes them for a torn write and
+    /// drops them without reporting a loss.
     pub wait_for_ack_mark: bool,
-    /// Relaxed: how long an entry may stay unsynced. A sync begins at half of this, and of the
-    /// next two, so that a healthy disk has finished before any is reached. Default: 100 ms.
+    /// In relaxed mode, how long an entry may stay unsynced. An fsync begins at half of this limit,
+    /// or of either of the next two, so that a healthy disk finishes before any is reached.
+    /// Default: 100 ms.
     pub unsynced_time_max: Duration,
     /// Relaxed: how many entries may be unsynced. Default: 4,096.
     pub unsynced_entries_max: u64,
     /// Relaxed: how many bytes may be unsynced. Default: 8 MiB.
     pub unsynced_bytes_max: u64,
-    /// The fastest pace at which a new segment is filled with zeroes before use, which makes its
-    /// syncs cheaper. A log that grows faster goes without, and 0 turns it off. Default: 256 MiB.
+    /// The highest rate at which a new segment is filled with zeroes before use, which makes its
+    /// fsyncs cheaper. A log that grows faster skips the filling, and 0 turns it off. Default: 256
+    /// MiB.
     pub prepare_bytes_per_second: u64,
-    /// How many trimmed segments wait to be used again. The rest are deleted. Default: 8.
+    /// How many truncated segments wait to be used again. The rest are deleted. Default: 8.
     pub recycled_segments_max: usize,
     /// How many sealed segments are left in the page cache for readers. Default: 2.
     pub cached_segments_max: usize,
     /// How long a write waits for room on a full disk before the log stops with [`Error::Full`].
-    /// The log goes on trimming meanwhile. Default: 10 s.
+    /// The log goes on truncating its prefix meanwhile. Default: 10 s.
     pub full_disk_wait: Duration,
     /// How long operations may wait without any becoming durable, before the log gives a
     /// [`Notice::Stalled`](crate::Notice::Stalled). Default: 1 s.
     pub stall_threshold: Duration,
-    /// Where the host leaves files that it is done with, such as segments that it was
-    /// [lent](crate::Reader::link_segment). The log takes one in place of making a new file. Default: none.
+    /// A directory where the host leaves files that it no longer needs, such as [shared
+    /// segments](crate::Reader::link_segment). The log reuses one instead of creating a file.
+    /// Default: none.
     pub spent_dir: Option<PathBuf>,
 }
 

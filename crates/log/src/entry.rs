@@ -1,4 +1,4 @@
-//! What the log holds.
+//! The unit that the log stores.
 
 use bytes::Bytes;
 
@@ -7,7 +7,7 @@ use crate::{Index, Position, Term};
 /// One entry of the log.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Entry {
-    /// Its number.
+    /// The entry's place in the log.
     pub index: Index,
     /// The term of the leader that made it.
     pub term: Term,

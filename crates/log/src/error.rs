@@ -26,7 +26,8 @@ pub enum Error {
     /// A later version wrote this log.
     #[error("{path} has format {version}, which is newer than this program: upgrade it")]
     Newer { path: PathBuf, version: u32 },
-    /// Neither copy of the term and vote is readable. See [`Log::set_aside`](crate::Log::set_aside).
+    /// Neither copy of the term and vote is readable. See
+    /// [`Log::set_aside`](crate::Log::set_aside).
     #[error(
         "both copies of the term and vote in {dir} are missing or damaged: set the log aside and \
          rejoin as a new member"
@@ -34,7 +35,9 @@ pub enum Error {
     MetaLost { dir: PathBuf },
 
     /// An appended entry does not follow the one before it.
-    #[error("entry {index} cannot follow entry {last}: append in order, and cut before replacing")]
+    #[error(
+        "entry {index} cannot follow entry {last}: append in order, and truncate before replacing"
+    )]
     Gap { index: Index, last: Index },
     /// An appended entry has a lower term than the one before it.
     #[error("{entry} cannot follow {last}: terms never fall")]
@@ -53,7 +56,7 @@ pub enum Error {
     Busy { queued_bytes: u64 },
 
     /// A read or cut below the first entry.
-    #[error("entry {index} has been trimmed: the log starts after {base}")]
+    #[error("entry {index} has been removed: the log starts after {base}")]
     PrefixTruncated { index: Index, base: Position },
     /// A read or cut beyond the last entry.
     #[error("entry {index} is not in the log, which ends at {last}")]
@@ -61,12 +64,13 @@ pub enum Error {
     /// A segment is missing, or fails its checksums. The rest of the log is unharmed.
     #[error(
         "entries {from} to {through} are unreadable ({path}, offset {offset}: {cause}): get past \
-         them with a snapshot, and trim them away"
+         them with a snapshot, and truncate the prefix"
     )]
     Damaged { from: Index, through: Index, path: PathBuf, offset: u64, cause: String },
 
     /// The disk is full. An open log stops once an entry has waited for
-    /// [`Config::full_disk_wait`](crate::Config::full_disk_wait). It can be opened and trimmed again.
+    /// [`Config::full_disk_wait`](crate::Config::full_disk_wait). It can be opened and truncated
+    /// again.
     #[error("the disk is full at {path}: make room, then restart")]
     Full { path: PathBuf },
     /// The file system failed. An open log stops, unless it was only reading.

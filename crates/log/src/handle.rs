@@ -1,4 +1,4 @@
-//! What can be asked of a running log, from any thread.
+//! The methods of a running log, which any thread may call.
 
 use std::sync::Arc;
 
@@ -68,8 +68,8 @@ impl Handle {
         self.shared.engine.queued_bytes()
     }
 
-    /// Tells the log whether its disk is nearly full. While it is, the log deletes trimmed segments
-    /// at once instead of keeping them for reuse, and does not fill new ones with zeroes.
+    /// Tells the log whether its disk is nearly full. While it is, the log deletes truncated
+    /// segments at once instead of keeping them for reuse, and does not fill new ones with zeroes.
     pub fn set_short_of_space(&self, short: bool) {
         self.shared.set_short_of_space(short);
     }
@@ -96,7 +96,8 @@ impl Handle {
     }
 
     /// As [`durable`](Self::durable), for a host that wants a callback. If the outcome is known
-    /// already, `callback` runs at once. Otherwise it runs on the log's threads, and must not block.
+    /// already, `callback` runs at once. Otherwise it runs on the log's threads, and must not
+    /// block.
     pub fn on_durable(&self, ticket: Ticket, callback: impl FnOnce(Result<()>) + Send + 'static) {
         self.shared.progress.add_waiter(Stage::Durable, ticket, Box::new(callback));
     }

@@ -1,4 +1,4 @@
-//! The names in a log's directory.
+//! The names of the files in a log's directory.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -11,9 +11,10 @@ pub(crate) const META: [&str; 2] = ["meta.a", "meta.b"];
 pub(crate) const LIST: [&str; 2] = ["list.a", "list.b"];
 /// A directory with what the latest repair of a damaged tail removed.
 pub(crate) const CUT_OFF: &str = "cut-off";
-/// A directory with the first log that was set aside. Later ones are `aside.2`, `aside.3` and so on.
+/// A directory with the first log that was set aside. Later ones are `aside.2`, `aside.3` and so
+/// on.
 const ASIDE: &str = "aside";
-/// The same, until everything has been moved into it.
+/// The name of that directory until everything has been moved into it.
 pub(crate) const ASIDE_UNFINISHED: &str = "aside.new";
 /// A copy of the meta record or list before it gets its name.
 pub(crate) const TEMPORARY: &str = "copy.new";
@@ -46,7 +47,7 @@ pub(crate) fn aside_number(name: &str) -> Option<u64> {
     }
 }
 
-/// Whether a log has been here, if the directory holds this name.
+/// Whether this name in a directory shows that it has held a log.
 pub(crate) fn is_log_file(name: &str) -> bool {
     META.contains(&name)
         || LIST.contains(&name)
@@ -61,7 +62,8 @@ pub(crate) fn is_harmless(name: &str) -> bool {
         || name.starts_with('.')
 }
 
-/// Whether a segment's file has another name. If that cannot be told, it is taken to have one.
+/// Whether a segment's file is shared with the host through a hard link. If that cannot be
+/// determined, it counts as shared, since reusing a shared file would destroy the host's data.
 pub(crate) fn is_shared(disk: &dyn Disk, path: &Path) -> bool {
     match disk.stat(path) {
         Ok(stat) => stat.links > 1,

@@ -1,5 +1,13 @@
 #![doc = include_str!("../README.md")]
 //!
+//! # Terms
+//!
+//! - The *host* is the program that embeds the log.
+//! - A *segment* is one file of entries. It is *sealed* once it is durable and takes no more.
+//! - The *base* is the position just before the first entry.
+//! - The *ack mark* is the last entry that may have been acknowledged. A log that ends before its
+//!   ack mark has lost entries, and its node is then *in doubt* until it has them again.
+//!
 //! # The host's duties
 //!
 //! 1. Acknowledge on [`Notice::Durable`] in the strict [`Mode`], and no sooner than
@@ -15,9 +23,10 @@
 //!
 //! # The source
 //!
-//! `format` has the bytes. `open` turns a directory into a verdict, and repairs it. `engine` has the
-//! queue and the three workers, without threads: [`Log`] runs them on threads, and `SteppedLog` when
-//! it is told to. `salvage` reads behind damage.
+//! `format` encodes and decodes the files. `open` examines a directory, reaches a verdict and
+//! repairs the log. `engine` holds the queue and the three workers, without threads: [`Log`] runs
+//! them on threads, and `SteppedLog` runs them one step at a time. `salvage` recovers entries that
+//! lie beyond a damaged one.
 
 mod catalog;
 mod config;

@@ -97,8 +97,8 @@ impl Drop for Log {
     }
 }
 
-/// Held by the [`Log`] and by each of its threads. The directory stays locked until the last of them
-/// has gone, so that no new open can race with a thread that is still writing.
+/// Held by the [`Log`] and by each of its threads. The directory stays locked until the last of
+/// them has gone, so that no new open can race with a thread that is still writing.
 #[derive(Debug)]
 struct DirectoryGuard {
     lock: Option<Box<dyn Lock>>,

@@ -1,13 +1,13 @@
-//! A record in two files, overwritten in place one after the other.
+//! A small record that is mirrored in two files, which are overwritten one after the other.
 //!
-//! - While one copy is being written, the other is durable and the newest. A crash leaves the old
-//!   record or the new one.
-//! - When a save returns, both are current. Damage to one of them forgets nothing.
-//! - A copy gets its name only once it is valid. An invalid one has therefore been torn or damaged,
-//!   and two invalid ones never mean that the log is new.
+//! - While one copy is being written, the other is durable and up to date. A crash therefore leaves
+//!   the old record or the new one.
+//! - When a save returns, both copies are current, so damage to one of them loses nothing.
+//! - A copy gets its name only once it is valid. An invalid copy has therefore been torn or
+//!   damaged, and two invalid copies never mean that the log is new.
 //! - Each file is kept a block longer than its record, so that a full disk does not stop a save.
 //!
-//! Each file holds one frame: `save count u64 | its own inode u64 | its own birth time u64 | record`.
+//! Each file holds one frame: `save count u64 | inode u64 | birth time u64 | record`.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -31,10 +31,12 @@ const PREFIX_BYTES: usize = 24;
 /// How a file that was left by an earlier process is read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Access {
-    /// To trust it. It is synced, because a killed process leaves bytes that are written and not
-    /// durable. Then it is evicted, because a failed sync leaves bytes that never will be.
+    /// The file is read in order to recover from it. It is first synced, because a killed process
+    /// leaves bytes that are written but not durable. It is then evicted from the page cache,
+    /// because a failed fsync leaves cached bytes that will never reach the disk.
     Recover,
-    /// To describe it. Nothing is touched, and what cannot be read counts as damaged.
+    /// The file is read only to describe it. Nothing is changed, and what cannot be read counts as
+    /// damaged.
     Inspect,
 }
 
@@ -53,7 +55,8 @@ impl Access {
         Ok(Some(file))
     }
 
-    /// Passes on the outcome of a read. An I/O error may pass, so it never justifies a repair.
+    /// Returns the outcome of a read. An I/O error may be temporary, so recovery fails on it
+    /// instead of truncating the log.
     pub fn read<T: Default>(self, outcome: io::Result<T>, path: &Path) -> Result<T> {
         match self {
             Self::Recover => outcome.context("read", path),
@@ -71,7 +74,8 @@ pub(crate) struct MirroredFile {
     copies: [MirrorCopy; 2],
     /// How often the record has been saved.
     pub saves: u64,
-    /// Some copy is readable, and none is the file that it was written to.
+    /// Whether the files have been copied: at least one is readable, and none has the inode that it
+    /// was written to.
     pub moved: bool,
 }
 
@@ -99,7 +103,8 @@ impl MirroredFile {
         let mut mirrored = Self::new(disk, dir, (names, magic));
         let read = |side: &MirrorCopy| read_copy(&**disk, &side.path, magic, access, decode);
         let mut readings = match [read(&mirrored.copies[0]), read(&mirrored.copies[1])] {
-            // A bad sector in one copy is what the other is for. With no other, it may yet pass.
+            // A read error in one copy is tolerated if the other is valid. Otherwise it is
+            // returned, since it may be temporary.
             [good @ Ok(Some(_)), Err(Error::Io { action: "read", .. })] => [good?, None],
             [Err(Error::Io { action: "read", .. }), good @ Ok(Some(_))] => [None, good?],
             [first, second] => [first?, second?],

@@ -1,14 +1,15 @@
 //! The two durability modes.
 
-/// When the host may acknowledge an entry.
+/// The durability mode, which says when the host may acknowledge an entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 #[cfg_attr(feature = "serde", serde(rename_all = "lowercase"))]
 pub enum Mode {
-    /// Once it is durable. It then survives a power loss.
+    /// An entry is acknowledged once it is durable, so it survives a power loss.
     #[default]
     Strict,
-    /// Once it is written. It then survives the process, and is synced soon after.
+    /// An entry is acknowledged once it is in the page cache, so it survives a crash of the
+    /// process. It is synced soon afterwards.
     Relaxed,
 }
 

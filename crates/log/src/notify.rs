@@ -1,11 +1,11 @@
-//! How one thread tells another that there is work.
+//! Lets one thread tell another that there is work.
 
 use std::sync::Condvar;
 use std::time::Instant;
 
 use crate::mutex::Mutex;
 
-/// Wakes one thread. A ring that finds it awake ends its next wait at once.
+/// Wakes one waiting thread. If the thread is not waiting, its next wait returns at once.
 #[derive(Debug, Default)]
 pub(crate) struct Notify {
     state: Mutex<NotifyState>,

@@ -1,17 +1,19 @@
-//! What the host asks of the log, and what it hears back.
+//! The operations that the host submits, and the notices that it receives. The *host* is the
+//! program that embeds the log.
 
 use bytes::Bytes;
 
 use crate::{Entry, Error, Index, Position, Result, Term};
 
-/// What a node must never forget. It is kept in two copies, both current before a save is durable.
+/// The meta record, which holds what a node must never forget. It is stored in two copies, and both
+/// are current before a save is reported durable.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Meta {
     /// The highest term that the node has seen.
     pub term: Term,
     /// Whom it voted for in that term.
     pub vote: Option<u64>,
-    /// The host's own record: identity, membership, doubt.
+    /// The host's own data, such as its identity and the cluster's membership.
     pub host: Bytes,
 }
 
@@ -27,26 +29,29 @@ impl Meta {
 
 /// A change to the log. Changes take effect in the order in which they were submitted.
 ///
-/// `Cut`, `Reset` and `Save` are atomic. Each is durable, with everything before it, before
-/// anything after it is written.
+/// `TruncateSuffix`, `Reset` and `Save` are atomic, and are called *barriers*: each is durable,
+/// with everything before it, before anything after it is written.
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub enum Op {
     /// Adds entries that follow the last one without a gap.
     Append(Vec<Entry>),
-    /// Removes a suffix, for good.
+    /// Removes the newest entries, as when a new leader overwrites them.
     TruncateSuffix {
-        /// The first entry to go. It must be above the base, and at most one past the last entry.
+        /// The first entry to remove. It must be above the base, and at most one past the last
+        /// entry.
         from: Index,
     },
     /// Empties the log and gives it a new base, higher or lower.
     Reset(Position),
-    /// Lets whole segments go, in the background. Its ticket says only that the wish was heard:
-    /// [`Notice::PrefixTruncated`] says what went. It costs next to nothing when nothing can go.
+    /// Asks the log to remove its oldest entries. It removes only whole segments, in the
+    /// background, so the ticket says only that the request was recorded.
+    /// [`Notice::PrefixTruncated`] says what was removed. The request is cheap when nothing can be
+    /// removed.
     TruncatePrefix {
-        /// The last entry that may go.
+        /// The last entry that may be removed.
         through: Index,
-        /// How much log to keep at or below `through` all the same.
+        /// How many bytes of entries at or below `through` to keep nevertheless.
         retain_bytes: u64,
     },
     /// Replaces the meta record.
@@ -60,7 +65,7 @@ pub enum Op {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
-/// News from the log.
+/// A report from the log about its progress or its health.
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub enum Notice {
@@ -69,24 +74,25 @@ pub enum Notice {
         /// Every operation up to this one.
         ticket: Ticket,
     },
-    /// These operations survive a power loss, but the mark on disk does not cover
-    /// them yet. If they are damaged as well, the next open finds only a
-    /// [`Found::intent`](crate::Found::intent), which a write that never finished leaves too.
+    /// These operations survive a power loss, but the ack mark on disk does not cover them yet. If
+    /// they are also damaged, the next open finds only a [`Found::intent`](crate::Found::intent),
+    /// which a write that never finished leaves too.
     ///
-    /// Most hosts ignore this notice. One that acknowledges on it saves an fsync, and has to settle
-    /// every intent with its peers. It is left out where `Durable` can be given at once.
+    /// Most hosts ignore this notice. A host that acknowledges on it saves an fsync, and must
+    /// resolve every intent with its peers. It is left out when `Durable` can be given at once.
     Synced {
         /// Every operation up to this one.
         ticket: Ticket,
     },
-    /// These operations survive a power loss. It comes after their `Written`. The mark on disk
-    /// covers them too, so the next open notices if they have been damaged.
+    /// These operations survive a power loss. This notice follows their `Written`. Unless
+    /// [`wait_for_ack_mark`](crate::Config::wait_for_ack_mark) is off, the ack mark on disk covers
+    /// them too, so the next open notices if they have been damaged.
     Durable {
         /// Every operation up to this one.
         ticket: Ticket,
     },
-    /// Segments are gone, durably. If it arrives between the submission of a `Reset` and its
-    /// `Written`, it speaks of the log before the reset.
+    /// The oldest segments have been removed, durably. If this arrives between the submission of a
+    /// `Reset` and its `Written`, it refers to the log before the reset.
     PrefixTruncated {
         /// The new base.
         base: Position,

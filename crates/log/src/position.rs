@@ -1,4 +1,4 @@
-//! Places in a log.
+//! Indexes, terms and positions, which identify entries.
 
 use std::fmt;
 use std::ops::{Add, Sub};

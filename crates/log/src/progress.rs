@@ -1,4 +1,4 @@
-//! How far a running log has come, and who is waiting for it to come further.
+//! Tracks which tickets are written and durable, and wakes those who wait for them.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ pub(crate) enum Stage {
     Durable,
 }
 
-/// Hears once whether its ticket was reached, or the log ended first.
+/// Is called once: with `Ok` when its ticket is reached, or with the error that ended the log.
 pub(crate) type Callback = Box<dyn FnOnce(Result<()>) + Send>;
 
 /// Orders waiters by ticket, and then by arrival. It also names one in order to cancel it.
@@ -86,8 +86,8 @@ impl Progress {
         drop(callback);
     }
 
-    /// Takes note of a notice, and says whether the host should hear it. A stall is old news if its
-    /// operation has become durable since the watchdog looked.
+    /// Records a notice, and returns whether to pass it on to the host. A stall is not passed on if
+    /// its operation has become durable since the watchdog checked.
     pub fn observe(&self, notice: &Notice) -> bool {
         match notice {
             Notice::Written { ticket } => self.advance(Stage::Written, *ticket),

@@ -1,8 +1,8 @@
-//! Reads, from any thread.
+//! Reads entries, from any thread.
 //!
 //! A reader holds the catalog's lock only to find its segment, so it never delays an append. The
-//! segment may then be trimmed or cut, and its file used again, in the middle of the read. The salt
-//! makes that look like damage, so a reader that finds damage asks the catalog again.
+//! segment may then be truncated away, and its file reused, in the middle of the read. The new salt
+//! makes that look like damage, so a reader that finds damage checks the catalog again.
 
 use std::collections::VecDeque;
 use std::io;
@@ -18,7 +18,7 @@ use crate::mutex::Mutex;
 use crate::scanner::Scanner;
 use crate::{Entry, Error, Index, Result, Term, Terms, layout};
 
-/// 4 to 8 KiB each.
+/// How many segment indexes are cached. Each takes 4 to 8 KiB.
 const INDEXES_CACHED_MAX: usize = 16;
 
 /// Reads what is written. Clones are cheap.
@@ -35,7 +35,7 @@ pub(crate) struct Source {
     pub dir: std::path::PathBuf,
     pub catalog: Arc<Mutex<Catalog>>,
     cached_segments_max: usize,
-    /// Of sealed segments, the latest used last.
+    /// The cached indexes of sealed segments, with the most recently used last.
     indexes: Mutex<VecDeque<(SegmentId, Arc<Points>)>>,
 }
 
@@ -66,8 +66,8 @@ impl Reader {
         Self { source: Arc::new(source), cached_segments: usize::MAX }
     }
 
-    /// A reader for catching up, which reads past the page cache whatever the log has not left
-    /// there, and so evicts nothing. The caller sets the pace.
+    /// Returns a reader for long scans, such as a follower's catch-up. It reads old segments with
+    /// direct I/O, so it evicts nothing from the page cache. The caller must limit its rate.
     #[must_use]
     pub fn bulk(&self) -> Self {
         self.caching(self.source.cached_segments_max)
@@ -104,7 +104,7 @@ impl Reader {
             let is_old = old.is_some_and(|newest_old| request.next <= newest_old.last);
             drop(catalog);
             let started = !request.entries.is_empty();
-            // Never join entries from before a cut to entries from after it.
+            // Never join entries from before a suffix truncation to entries from after it.
             if started && (located.is_err() || first_epoch != Some(epoch)) {
                 break;
             }
@@ -141,7 +141,8 @@ impl Reader {
         }
     }
 
-    /// Turns a failed read into an error, unless the segment has changed and it is worth another.
+    /// Turns a failed read into an error. It returns `Ok` if the segment was replaced during the
+    /// read, in which case the caller tries again.
     fn explain(&self, segment: Segment, request: &Request, cause: io::Error) -> Result<()> {
         let (now, _) = self.source.catalog.lock().locate(request.next, request.through)?;
         if now.id != segment.id {

@@ -23,12 +23,13 @@ const MAGIC: frame::Magic = b"TDMKrunt";
 pub(crate) struct RuntimeCopy {
     pub log_id: u64,
     pub nonce: u64,
-    /// Guards against a runtime directory that turns out to survive a reboot, stale.
+    /// Detects a stale runtime directory that has survived a reboot.
     pub boot_id: u64,
     /// The meta record has been saved at least this often.
     pub meta_saves: u64,
     pub mark: Position,
-    /// A list of segments with this epoch has been durable. Every cut and reset raises the epoch.
+    /// A list of segments with this epoch has been durable. Every suffix truncation and reset
+    /// raises the epoch.
     pub list_epoch: u64,
 }
 

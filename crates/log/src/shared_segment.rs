@@ -1,7 +1,8 @@
-//! Lends sealed segments to the host, whose state can then keep their payloads without a copy.
+//! Shares sealed segments with the host, whose state machine can then keep their payloads without
+//! copying them.
 //!
-//! A loan is a hard link. The log never changes, shortens or uses again a file that has another
-//! name: when it is done with one, it only removes its own.
+//! A segment is shared through a hard link. The log never changes, shortens or reuses a file that
+//! has a second name. When it no longer needs such a file, it only removes its own name.
 
 use std::io;
 use std::path::Path;
@@ -37,7 +38,8 @@ impl SealedSegment {
 }
 
 impl Reader {
-    /// The sealed segment that holds `index`, unless the log ends with it: a repair may cut that one.
+    /// The sealed segment that holds `index`, unless the log ends with it: a repair may cut that
+    /// one.
     pub fn sealed_segment(&self, index: Index) -> Option<SealedSegment> {
         let catalog = self.source.catalog.lock();
         let segment = catalog.sealed.get(catalog.sealed.partition_point(|it| it.last < index))?;
@@ -45,11 +47,12 @@ impl Reader {
             .then_some(SealedSegment(*segment))
     }
 
-    /// Gives a segment's file the further name `to`, on the same file system, and returns the offset
-    /// in it of each entry's payload. Its first [`SealedSegment::bytes`] never change while it has that name.
+    /// Creates the hard link `to` for a segment's file, on the same file system, and returns the
+    /// offset of each entry's payload in it. The first [`SealedSegment::bytes`] never change while
+    /// the link exists.
     ///
-    /// The caller syncs the file and the directory, and removes the name when it is done, also
-    /// after a failure. It must not change the file while the log's own name for it is left.
+    /// The caller syncs the file and the directory, and removes the link when it is done, also
+    /// after a failure. It must not change the file while the log still has its own name for it.
     pub fn link_segment(
         &self,
         SealedSegment(segment): SealedSegment,
@@ -58,8 +61,8 @@ impl Reader {
         let (disk, from) = (&self.source.disk, segment.id.number);
         let from = layout::segment_path(&self.source.dir, from);
         disk.hard_link(&from, to).context("link", &from)?;
-        // The allocator looks for other names only after it has dropped a segment. If it still has this
-        // one, it will see ours.
+        // The allocator checks for links only after it has dropped a segment from the catalog. If
+        // the catalog still has this segment, the allocator will see our link.
         let (now, _) = self.source.catalog.lock().locate(segment.last, segment.last)?;
         if now != segment {
             return Err(Error::NotThere { index: segment.last, last: now.last });

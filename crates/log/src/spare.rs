@@ -1,8 +1,9 @@
-//! A segment before its first entry.
+//! A *spare* is a segment that is in the list but has no entries yet.
 //!
-//! A sync is about twice as fast in blocks that have been written before, because the file system
-//! has nothing to record. So a new file is filled with zeroes, and a trimmed one is used again as
-//! it is. The writer may take a spare at any stage of that: it is then slower, never wrong.
+//! An fsync is about twice as fast on blocks that have been written before, because the file system
+//! has no metadata to record. So a new file is filled with zeroes, and a recycled one is reused as
+//! it is. The writer may take a spare before the filling has finished, which is slower but still
+//! correct.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -39,13 +40,14 @@ impl SegmentFile {
 pub(crate) struct Spare {
     pub file: Arc<SegmentFile>,
     prepared: AtomicU64,
-    /// For the zeroes. It is gone once the writer has the file, so none can land on an entry.
+    /// The handle through which zeroes are written. It is dropped when the writer takes the file,
+    /// so that zeroes can never overwrite an entry.
     filler: Mutex<Option<Arc<dyn File>>>,
 }
 
 impl Spare {
     /// Begins a new use of a file, which no list may name. It is durable on return, with both
-    /// marks valid: a listed segment without a mark has been damaged.
+    /// marks valid: a listed segment without an ack mark has been damaged.
     pub fn create(disk: &dyn Disk, config: &Config, number: u64) -> Result<Self> {
         let path = layout::segment_path(&config.dir, number);
         let is_new = disk.stat(&path).is_err();

@@ -39,7 +39,7 @@ pub struct Stats {
     pub sync_entries: Histogram,
     /// How many bytes each sync made durable.
     pub sync_bytes: Histogram,
-    /// Syncs for the mark alone, which follow the last entries before a pause.
+    /// Syncs for the ack mark alone, which follow the last entries before a pause.
     pub mark_syncs: u64,
     /// Segments that were taken into use before they had been written to their full length.
     pub unprepared_segments: u64,

@@ -10,14 +10,14 @@ use crate::{Config, Notice, Op, Reader, Result, Stats, Ticket};
 /// One piece of work that a [`Log`](crate::Log) does on one of its threads. Any order is safe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
-    /// Writes the next batch, or carries out the next cut, reset or save.
+    /// Writes the next batch, or carries out the next suffix truncation, reset or save.
     Write,
     /// Syncs what is due or, if nothing is, all that is written. So it also stands for the
     /// relaxed mode's timer.
     Sync,
-    /// Syncs the mark, as happens when no entries follow the last sync.
+    /// Syncs the ack mark, as happens when no entries follow the last sync.
     Mark,
-    /// Lists, seals, trims, prepares or deletes a segment.
+    /// Lists, seals, prefix truncations, prepares or deletes a segment.
     Background,
 }
 
@@ -65,7 +65,7 @@ impl SteppedLog {
         self.engine.has_handed_over()
     }
 
-    /// Whether a [`Log`](crate::Log) would sync the mark now, without waiting for its timer.
+    /// Whether a [`Log`](crate::Log) would sync the ack mark now, without waiting for its timer.
     pub fn mark_is_due(&self) -> bool {
         self.engine.syncer.lock().mark_is_urgent()
     }

@@ -1,8 +1,9 @@
-//! The log on its four threads, which sleep when there is nothing to do.
+//! The loops of the log's four threads, and the state that they share.
 //!
-//! In the strict mode the writer's thread syncs too, which saves a hand-off on every batch: what
-//! arrives during one sync is the next batch. The syncer's thread takes over when writes must go
-//! on beside a sync, which is in the relaxed mode and under a backlog.
+//! In strict mode the writer's thread also calls fsync, which saves a hand-off for every batch:
+//! whatever arrives during one fsync forms the next batch. The syncer's thread takes over when
+//! writing must continue during an fsync, which is in relaxed mode and under a backlog. The
+//! allocator's thread manages segment files, and the watchdog's thread reports stalls.
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -17,7 +18,7 @@ use crate::progress::{Progress, Stage};
 use crate::stall::StallDetector;
 use crate::{Config, Error, Mode, Notice, Op, Result, Ticket};
 
-/// How long the mark waits for a sync to ride on, when no notice waits for the mark.
+/// How long the ack mark waits to share the next fsync of entries, when no notice depends on it.
 const MARK_DELAY: Duration = Duration::from_millis(5);
 /// With this much queued, writing it beside the sync saves more than the hand-off costs.
 const BACKLOG_BYTES: u64 = 256 << 10;
@@ -39,7 +40,7 @@ pub(crate) struct Shared {
     submitted: AtomicU64,
     watchdog_is_idle: AtomicBool,
     syncer_has_work: AtomicBool,
-    /// When the mark gets a sync of its own. It changes only under the syncer's lock.
+    /// When the ack mark gets an fsync of its own. This changes only under the syncer's lock.
     mark_at: Mutex<Option<Instant>>,
     writer_wakeup: Notify,
     syncer_wakeup: Notify,
@@ -205,7 +206,7 @@ impl Shared {
                 self.wake_allocator();
             } else if mark_at.is_some_and(|at| at <= Instant::now()) {
                 let mut syncer = self.engine.syncer.lock();
-                // A sync that held the lock meanwhile has carried the mark.
+                // A sync that held the lock meanwhile has carried the ack mark.
                 if *self.mark_at.lock() == mark_at {
                     syncer.sync_mark(&self.engine)?;
                     *self.mark_at.lock() =
@@ -242,7 +243,7 @@ impl Shared {
             // With no delay the mark is urgent, and the timer is left with the second block.
             self.plan_mark(now + if mark_delay.is_zero() { MARK_DELAY } else { *mark_delay });
         }
-        // Another batch will pass through here at once, and its sync carries the mark for free.
+        // If another batch is about to be synced, its fsync writes the ack mark at no extra cost.
         let sync_follows =
             self.engine.has_handed_over() || (*mode == Mode::Strict && self.engine.has_queued());
         if syncer.mark_is_urgent() && !sync_follows {
@@ -252,7 +253,7 @@ impl Shared {
         Ok(())
     }
 
-    /// Sets the mark's timer. The syncer's thread is woken only if it would sleep past it.
+    /// Sets the ack mark's timer. The syncer's thread is woken only if it would sleep past it.
     fn plan_mark(&self, at: Instant) {
         if self.mark_at.lock().replace(at).is_none_or(|planned| planned > at) {
             self.syncer_wakeup.notify();

@@ -1,8 +1,8 @@
 //! Cuts, resets, trims and saves racing on the log's real threads, with a crash at every change.
 //!
-//! Every cut and reset starts a new term, and a payload names its own term and the one before it.
-//! So an entry that comes back, or is joined to the wrong neighbour, shows. `REWIND_SEEDS` sets how
-//! many histories to run.
+//! Every suffix truncation and reset starts a new term, and a payload names its own term and the
+//! one before it. So an entry that comes back, or is joined to the wrong neighbour, shows.
+//! `REWIND_SEEDS` sets how many histories to run.
 
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -19,7 +19,7 @@ use tidemark_log::{
 struct State {
     terms: Terms,
     meta: Meta,
-    /// The furthest that a trim may have reached.
+    /// The furthest that a prefix truncation may have reached.
     trimmed: Index,
     /// The last operation that is complete.
     ticket: Ticket,
@@ -106,7 +106,7 @@ fn check(disk: FaultDisk, config: &Config, states: &[State], promised: Ticket, m
         state.ticket >= promised && state.meta == found.meta && terms == found.terms
     };
     let state = states.iter().rfind(|state| is_found(state)).expect("no such state was asked for");
-    // A trim may be carried out before the appends ahead of it are durable.
+    // A prefix truncation may be carried out before the appends ahead of it are durable.
     let later = states.iter().filter(|later| later.ticket >= state.ticket);
     assert!(base <= later.map(|later| later.trimmed).max().unwrap());
     let entries = Log::inspect(disk, &config.dir).unwrap().entries();

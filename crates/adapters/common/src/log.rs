@@ -19,8 +19,8 @@ pub struct MemberLog {
 }
 
 impl MemberLog {
-    /// As [`Found::accept`]. `wake` is called on the log's threads whenever more has become durable,
-    /// or the log has stalled or failed. It must not block.
+    /// As [`Found::accept`]. `wake` is called on the log's threads whenever more has become
+    /// durable, or the log has stalled or failed. It must not block.
     pub fn accept(found: Found, meta: Meta, wake: impl Fn() + Send + 'static) -> Result<Self> {
         let recent = Arc::new(Mutex::new(Recent::new(found.terms.clone())));
         let evicted = recent.clone();

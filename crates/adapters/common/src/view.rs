@@ -1,7 +1,7 @@
 //! The log as it will be once everything submitted is written.
 //!
 //! Its end is in memory, and always includes what is not yet written. So whatever lies between the
-//! base and that end is on disk, and no waiting cut or reset touches it.
+//! base and that end is on disk, and no waiting suffix truncation or reset touches it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -95,7 +95,7 @@ impl Recent {
         }
     }
 
-    /// Applies a cut, trim or reset, and forgets the entries that it leaves out.
+    /// Applies a suffix truncation, trim or reset, and forgets the entries that it leaves out.
     pub fn remove(&mut self, change: impl FnOnce(&mut Terms)) {
         change(&mut self.terms);
         self.removals += 1;

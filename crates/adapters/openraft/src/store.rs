@@ -1,7 +1,7 @@
 //! From openraft's calls to the log's operations, which it carries out in order.
 //!
-//! Saving the purged id is the commit point of a purge. Every open repeats the trim or reset that
-//! follows it.
+//! Saving the purged id is the commit point of a purge. Every open repeats the prefix truncation or
+//! reset that follows it.
 
 use std::io;
 use std::sync::Arc;

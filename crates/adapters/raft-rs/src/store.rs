@@ -141,8 +141,8 @@ impl Store {
             self.submitted = self.log.truncate_suffix(Index(first.index))?;
         }
         for run in entries.chunk_by(|_, next| next.get_entry_type() == EntryType::EntryNormal) {
-            // A change of membership takes effect when it is applied. A node that restarted with two
-            // in its log and neither known to be committed would campaign two changes behind.
+            // A change of membership takes effect when it is applied. A node that restarted with
+            // two in its log and neither known to be committed would campaign two changes behind.
             if run[0].get_entry_type() != EntryType::EntryNormal {
                 self.record.hard_state.commit = commit.min(run[0].index - 1);
                 self.save()?;
@@ -154,7 +154,8 @@ impl Store {
         Ok(())
     }
 
-    /// Makes `snapshot`, which is of this log, the latest, and trims all but `kept` entries under it.
+    /// Makes `snapshot`, which is of this log, the latest, and prefix truncations all but `kept`
+    /// entries under it.
     pub(crate) fn compact(&mut self, snapshot: Snapshot, kept: u64) -> Result<()> {
         let record = Record { snapshot, ..self.record.clone() };
         self.log.save(record.encode())?;
@@ -237,9 +238,10 @@ impl raft::Storage for Store {
 
 /// Names `recipient` in a snapshot's membership, if the snapshot is from before it was added.
 ///
-/// raft-rs ignores a snapshot that does not name its recipient, so a member that was added after the
-/// last compaction would never catch up. A learner counts in no quorum, so naming it early changes
-/// no election or commit. The entry that really added it follows the snapshot, and gives it its role.
+/// raft-rs ignores a snapshot that does not name its recipient, so a member that was added after
+/// the last compaction would never catch up. A learner counts in no quorum, so naming it early
+/// changes no election or commit. The entry that really added it follows the snapshot, and gives it
+/// its role.
 fn admit_as_learner(members: &mut ConfState, recipient: u64) {
     let groups = [&members.voters, &members.voters_outgoing, &members.learners];
     if !groups.iter().any(|group| group.contains(&recipient)) {

@@ -87,7 +87,8 @@ fn run(args: Args) -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-/// Prints what was found, and returns whether an entry after `base` is missing before one that is not.
+/// Prints what was found, and returns whether an entry after `base` is missing before one that is
+/// not.
 fn report(salvage: &Salvage, base: Option<Position>) -> bool {
     let mut next = base.map(|base| base.index + 1);
     let mut has_gap = false;

@@ -1,11 +1,12 @@
-//! The work that appends should not wait for. The allocator alone changes the list on disk.
+//! Creates, seals, reuses and deletes segments, so that appends need not wait for that. In an open
+//! log, only the allocator changes the segment list on disk. It keeps four rules:
 //!
-//! - A segment is listed before its first entry is written.
-//! - It is sealed only when it is durable.
-//! - A file is shortened, used again or deleted only when both copies of the list allow it, and never
-//!   while it is lent.
-//! - A trim needs neither free space nor a new file descriptor. All other work here is postponed
-//!   when it lacks one of them, and never stops the log for that.
+//! 1. A segment is in the list before its first entry is written.
+//! 2. A segment is sealed only when its entries are durable.
+//! 3. A file is shortened, reused or deleted only when both copies of the list allow it, and never
+//!    while it is shared with the host.
+//! 4. Truncating the prefix needs neither free space nor a new file descriptor. All other work is
+//!    postponed when it lacks one of them, and never stops the log for that reason.
 
 use std::collections::VecDeque;
 use std::io;
@@ -23,9 +24,10 @@ use crate::mirrored::MirroredFile;
 use crate::spare::Spare;
 use crate::{Config, Error, Notice, Result, Terms, layout};
 
-/// One to move on to, and one more for while the list is being changed.
+/// How many empty segments are kept ready: one for the writer to switch to, and one more in case it
+/// switches again while the list is being saved.
 const SPARES: usize = 2;
-/// A sync that arrives behind one piece hardly notices it.
+/// Zeroes are written in pieces of this size, which delay a concurrent fsync very little.
 const PIECE_BYTES: u64 = 128 << 10;
 /// Long enough for a writer that waits for the allocator's lock to get it.
 const LIST_PAUSE: Duration = Duration::from_micros(100);
@@ -33,7 +35,8 @@ const LIST_PAUSE: Duration = Duration::from_micros(100);
 const EVICTION_BYTES: u64 = 256 << 10;
 const EVICTION_PAUSE: Duration = Duration::from_micros(200);
 /// Deleting a whole segment can stall the disk for 12 ms. A busy log hardly needs to, because its
-/// appends use the free files up, so it deletes a small piece after each pause and a quiet one more.
+/// appends use the free files up, so it deletes a small piece after each pause and a quiet one
+/// more.
 const DELETION_PAUSE: Duration = Duration::from_millis(100);
 const DELETION_BYTES_BUSY: u64 = 1 << 20;
 const DELETION_BYTES_QUIET: u64 = 16 << 20;
@@ -43,11 +46,11 @@ const BUSY_ENTRIES: u64 = 100;
 /// When the allocator wants its next step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum NextStep {
-    /// When it is called.
+    /// When another worker wakes it.
     Idle,
     /// After this pause.
     After(Duration),
-    /// When it is called, or after a while: some work was postponed because of a shortage.
+    /// When it is woken, or after a while, because a shortage has postponed some work.
     Postponed,
 }
 
@@ -134,8 +137,8 @@ impl SegmentAllocator {
         self.list_files.reserve(len_max)
     }
 
-    /// For a writer that met a full disk: carries out the trim that is due, deletes the free files
-    /// and shrinks the spares. Returns whether any space was freed.
+    /// For a writer that met a full disk: carries out the prefix truncation that is due, deletes
+    /// the free files and shrinks the spares. Returns whether any space was freed.
     pub(super) fn make_room(&mut self, engine: &Engine) -> Result<bool> {
         engine.guarded(|| {
             let mut freed = self.give_up_zeroes(engine)?;
@@ -173,8 +176,8 @@ impl SegmentAllocator {
         unless_shortage(outcome)
     }
 
-    /// Seals every segment, applies a cut or reset to the terms, and drops what they leave out.
-    /// Everything written must be durable.
+    /// Seals every segment, applies a suffix truncation or a reset to the terms, and drops the
+    /// segments that no longer hold entries. Everything that was written must be durable.
     pub(super) fn rewind(
         &mut self,
         engine: &Engine,
@@ -193,7 +196,8 @@ impl SegmentAllocator {
             }
             catalog.durable = end;
             catalog.epoch += 1;
-            catalog.trim = catalog.trim.map(|(through, bytes)| (through.min(end.index), bytes));
+            catalog.prefix_truncation =
+                catalog.prefix_truncation.map(|(through, bytes)| (through.min(end.index), bytes));
             let list = catalog.to_list(engine.config.mode);
             drop(catalog);
             self.list_files.save(&list.encode())?;
@@ -202,7 +206,7 @@ impl SegmentAllocator {
         })
     }
 
-    /// Seals every segment, and records that the mark is exact.
+    /// Seals every segment, and records that the ack mark is exact.
     pub(super) fn close(&mut self, engine: &Engine) -> Result<()> {
         engine.guarded(|| {
             let open = engine.catalog.lock().open.len();
@@ -214,12 +218,13 @@ impl SegmentAllocator {
         })
     }
 
-    /// Seals, trims and lists a spare, as far as each is due, in one change of the list.
+    /// Seals, truncations and lists a spare, as far as each is due, in one change of the list.
     fn update_list(&mut self, engine: &Engine) -> Result<bool> {
         let catalog = engine.catalog.lock();
         let (mut sealable, mut wants_spare) = (catalog.sealable(), catalog.spares.len() < SPARES);
         drop(catalog);
-        // Sealing and a new spare lengthen the list. A trim shortens it, and must not wait for them.
+        // Sealing and a new spare lengthen the list. A prefix truncation shortens it, and must not
+        // wait for them.
         if sealable > 0 || wants_spare {
             let reserved = self.reserve_list(engine);
             if self.postpone_on_shortage(reserved)?.is_none() {
@@ -230,11 +235,13 @@ impl SegmentAllocator {
         let spare = self.postpone_on_shortage(created)?.flatten();
         self.seal(engine, sealable)?;
 
-        // The queue's lock keeps a cut from being accepted into what is being trimmed.
+        // Holding the queue's lock prevents a suffix truncation from being accepted for entries
+        // that are being removed here.
         let mut queue = engine.queue.lock();
         let mut catalog = engine.catalog.lock();
-        let trimmable = if queue.rewinds == 0 { catalog.trimmable() } else { 0 };
-        let dropped: VecDeque<Segment> = catalog.sealed.drain(..trimmable).collect();
+        let removable_segments =
+            if queue.pending_rewinds == 0 { catalog.removable_segments() } else { 0 };
+        let dropped: VecDeque<Segment> = catalog.sealed.drain(..removable_segments).collect();
         if let Some(last) = dropped.back() {
             catalog.terms.truncate_prefix(last.last);
             queue.terms.truncate_prefix(last.last);
@@ -288,7 +295,7 @@ impl SegmentAllocator {
         Ok(number)
     }
 
-    /// The longest free file that is the log's alone.
+    /// Takes the longest free file that is not shared with the host.
     fn pop_free(&mut self, engine: &Engine) -> Result<Option<u64>> {
         while let Some((_, number)) = self.free.pop() {
             let path = layout::segment_path(&engine.config.dir, number);
@@ -318,7 +325,8 @@ impl SegmentAllocator {
     }
 
     fn set_free(&mut self, segments: &VecDeque<Segment>) {
-        // The end stands in for the length, which would cost a system call for each file.
+        // The end offset approximates the file's length, which would cost a system call for each
+        // file.
         self.free.extend(segments.iter().map(|segment| (segment.end, segment.id.number)));
         self.free.sort_unstable();
     }
@@ -341,7 +349,7 @@ impl SegmentAllocator {
         true
     }
 
-    /// Adds a piece to the next spare, and says how long to pause.
+    /// Writes one piece of zeroes to the next spare, and returns how long to pause.
     fn prepare(&mut self, engine: &Engine) -> Result<Option<Duration>> {
         let (config, file_len) = (&engine.config, engine.config.file_len());
         let catalog = engine.catalog.lock();
@@ -384,15 +392,15 @@ impl SegmentAllocator {
             durable.abs_diff(std::mem::replace(&mut self.deleted_at, durable)) >= BUSY_ENTRIES;
         *len = len.saturating_sub(if busy { DELETION_BYTES_BUSY } else { DELETION_BYTES_QUIET });
         // Removing one name of several frees nothing, and so stalls nothing.
-        let lent = is_shared(&*engine.disk, &path);
-        let deleted = if *len > 0 && !lent && !is_urgent {
+        let shared = is_shared(&*engine.disk, &path);
+        let deleted = if *len > 0 && !shared && !is_urgent {
             engine.disk.open(&path, OpenMode::Write).and_then(|file| file.set_len(*len))
         } else {
             self.free.remove(0);
             engine.disk.remove_file(&path)
         };
         self.postpone_on_shortage(ignore_missing(deleted).context("delete", &path))?;
-        Ok(Some(if lent || is_urgent { LIST_PAUSE } else { DELETION_PAUSE }))
+        Ok(Some(if shared || is_urgent { LIST_PAUSE } else { DELETION_PAUSE }))
     }
 }
 
@@ -402,7 +410,7 @@ fn take_spent(disk: &dyn Disk, config: &Config, number: u64) -> Result<()> {
     let to = layout::segment_path(&config.dir, number);
     let mut spent = disk.list(dir).unwrap_or_default().into_iter().map(|name| dir.join(name));
     if spent.any(|from| !is_shared(disk, &from) && disk.rename(&from, &to).is_ok()) {
-        // If a power loss brings the old name back as well, the file counts as lent.
+        // If a power loss brings the old name back as well, the file counts as shared.
         disk.sync_dir(&config.dir).context("sync", &config.dir)?;
     }
     Ok(())

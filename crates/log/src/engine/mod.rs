@@ -1,10 +1,10 @@
-//! An open log, without threads or a clock.
+//! The logic of an open log, without threads or a clock.
 //!
-//! The **writer** turns queued operations into written bytes. The **syncer** makes them durable
-//! and keeps the mark. The **allocator** does all that an append should not wait for: it lists,
-//! prepares, seals, trims and deletes segments. Each takes one bounded step at a time.
+//! The **writer** writes queued operations to segment files. The **syncer** makes them durable and
+//! maintains the ack mark. The **allocator** does the work that an append should not wait for: it
+//! creates, seals, reuses and deletes segments. Each takes one bounded step at a time.
 //!
-//! Locks are taken in the order of [`Engine`]'s fields. Those of the queue, the catalog and the
+//! Locks are taken in the order of [`Engine`]'s fields. The locks of the queue, the catalog and the
 //! statistics are never held across I/O or a notice.
 
 mod allocator;

@@ -1,7 +1,8 @@
-//! Operations that were accepted and are not yet written.
+//! The queue of operations that were accepted and are not yet written.
 //!
-//! Each is judged on submission, against the log as it will be when its turn comes. So a bad one
-//! is refused at once and changes nothing, and an accepted one can fail only by the disk.
+//! Each operation is validated on submission, against the log as it will be when its turn comes. An
+//! invalid one is therefore refused at once and changes nothing, and an accepted one can fail only
+//! if the disk fails.
 
 use std::collections::VecDeque;
 
@@ -11,13 +12,14 @@ use crate::{Config, Entry, Error, Index, Op, Result, Terms, Ticket};
 #[derive(Debug)]
 pub(super) struct Queue {
     ops: VecDeque<Queued>,
-    /// Of the queued appends, and of those that the writer has taken and not finished.
+    /// The size of the queued appends, and of those that the writer has taken and not finished.
     pub bytes: u64,
     last_ticket: Ticket,
     /// The log as it will be once the queue is empty.
     pub terms: Terms,
-    /// Cuts and resets that are not finished. Nothing is trimmed while there is one.
-    pub rewinds: usize,
+    /// The number of unfinished suffix truncations and resets. No prefix is truncated while there
+    /// is one.
+    pub pending_rewinds: usize,
 }
 
 #[derive(Debug)]
@@ -28,8 +30,8 @@ pub(super) struct Queued {
 }
 
 impl Queued {
-    /// If this is a trim: through which entry, and how many bytes to retain.
-    pub fn truncate_prefix(&self) -> Option<(Index, u64)> {
+    /// If this is a prefix truncation: through which entry, and how many bytes to retain.
+    pub fn prefix_truncation(&self) -> Option<(Index, u64)> {
         match self.op {
             Op::TruncatePrefix { through, retain_bytes } => Some((through, retain_bytes)),
             _ => None,
@@ -43,7 +45,7 @@ impl Queued {
 
 impl Queue {
     pub fn new(terms: Terms) -> Self {
-        Self { ops: VecDeque::new(), bytes: 0, last_ticket: Ticket(0), terms, rewinds: 0 }
+        Self { ops: VecDeque::new(), bytes: 0, last_ticket: Ticket(0), terms, pending_rewinds: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -68,16 +70,16 @@ impl Queue {
             }
             Op::TruncateSuffix { from } => {
                 self.terms.truncate_suffix(*from);
-                self.rewinds += 1;
+                self.pending_rewinds += 1;
             }
             &mut Op::Reset(base) if base.index > Index::BASE_MAX => {
                 return Err(Error::BaseTooHigh { base });
             }
             Op::Reset(base) => {
                 self.terms = Terms::new(*base);
-                self.rewinds += 1;
+                self.pending_rewinds += 1;
             }
-            // The wish stands until the next, and must not cover entries that come after it.
+            // The request stays in force until the next one, so it must not cover later entries.
             Op::TruncatePrefix { through, .. } => *through = last.min(*through),
             Op::Save(meta) => meta.validate()?,
             Op::Sync => {}
@@ -103,10 +105,11 @@ impl Queue {
         }
     }
 
-    /// The latest trim that has no cut, reset or save queued before it, as (through, retain bytes).
-    pub fn trim_before_any_barrier(&self) -> Option<(Index, u64)> {
+    /// The latest prefix truncation that has no suffix truncation, reset or save queued before it,
+    /// as (through, retain bytes).
+    pub fn prefix_truncation_before_any_barrier(&self) -> Option<(Index, u64)> {
         let before_barrier = self.ops.iter().take_while(|queued| !queued.is_barrier());
-        before_barrier.filter_map(Queued::truncate_prefix).last()
+        before_barrier.filter_map(Queued::prefix_truncation).last()
     }
 
     fn check_append(&self, entries: &[Entry], config: &Config) -> Result<u64> {

@@ -34,24 +34,25 @@ impl ShortagePolicy {
     }
 }
 
-/// Whether trims that are still in the queue may be carried out to make room.
+/// Whether prefix truncations that are still in the queue may be carried out to make room.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum QueuedTrims {
-    /// The writer is appending. No trim depends on that.
+pub(super) enum QueuedPrefixTruncations {
+    /// The writer is appending. No prefix truncation depends on that.
     MayOvertake,
-    /// The writer is saving, cutting or resetting. A later trim may depend on it: the record being
-    /// saved can name the snapshot that replaces the trimmed entries.
+    /// The writer is saving, cutting or resetting. A later prefix truncation may depend on it: the
+    /// record being saved can name the snapshot that replaces the truncated entries.
     MustWait,
 }
 
 impl Engine {
-    /// Repeats `attempt` for as long as a shortage refuses it and there is hope.
+    /// Repeats `attempt` while a shortage refuses it, until the log closes or a full disk has
+    /// lasted for `full_disk_wait`.
     ///
-    /// On a full disk the log first gives up all the space that it can do without. The caller must
-    /// hold no lock, and a refused attempt must leave nothing half done.
+    /// On a full disk the log first frees all the space that it does not need. The caller must hold
+    /// no lock, and a refused attempt must leave nothing half done.
     pub(super) fn retry_on_shortage<T>(
         &self,
-        trims: QueuedTrims,
+        truncations: QueuedPrefixTruncations,
         mut attempt: impl FnMut() -> Result<T>,
     ) -> Result<T> {
         let mut full_since = None;
@@ -61,7 +62,7 @@ impl Engine {
                 outcome => return outcome,
             };
             let is_full = matches!(error, Error::Full { .. });
-            if is_full && self.make_room(trims)? {
+            if is_full && self.make_room(truncations)? {
                 continue;
             }
             let timed_out = |since: &mut Option<Instant>| {
@@ -77,10 +78,10 @@ impl Engine {
     }
 
     /// Returns whether any space was freed.
-    fn make_room(&self, trims: QueuedTrims) -> Result<bool> {
-        let queued_trim = self.queue.lock().trim_before_any_barrier();
-        if trims == QueuedTrims::MayOvertake && queued_trim.is_some() {
-            self.catalog.lock().trim = queued_trim;
+    fn make_room(&self, truncations: QueuedPrefixTruncations) -> Result<bool> {
+        let queued_request = self.queue.lock().prefix_truncation_before_any_barrier();
+        if truncations == QueuedPrefixTruncations::MayOvertake && queued_request.is_some() {
+            self.catalog.lock().prefix_truncation = queued_request;
         }
         self.allocator.lock().make_room(self)
     }

@@ -1,12 +1,14 @@
-//! Makes written entries durable, and keeps the mark on disk.
+//! Makes written entries durable, and maintains the ack mark on disk.
 //!
-//! The mark must never claim more than is durable, so it cannot share a sync with the entries that
-//! it describes. It rides on the next one instead, in the first blocks of the same file: one sync
-//! then serves both. When no entries follow, it gets a sync of its own.
+//! The *ack mark* is the last entry that may have been acknowledged. It must never claim more than
+//! is durable, so it cannot share an fsync with the entries that it describes. It is written with
+//! the next batch instead, into one of the first two blocks of the same file. When no entries
+//! follow, it gets an fsync of its own.
 //!
-//! The log reports entries as durable only once the mark covers them. Without the mark,
-//! damage to the last sync would look like a write that the power cut short. After their own sync
-//! it reports them as synced, since that sync also records how far it meant to go: the intent.
+//! By default, entries are reported as durable only once the ack mark covers them. Otherwise damage
+//! to the last batch would look like a write that a power loss had interrupted. After their own
+//! fsync they are reported as synced. That fsync also records the *intent*, which is the last entry
+//! that it was meant to cover.
 
 use std::sync::Arc;
 
@@ -47,13 +49,13 @@ impl Batch {
 pub(crate) struct Syncer {
     /// The segment with the last durable entry, while it is open.
     marked: Option<Arc<SegmentFile>>,
-    /// What its two blocks say.
+    /// The contents of that segment's two ack mark blocks.
     blocks: [MarkBlock; 2],
     /// The older of them, which is written next.
     older: usize,
     /// The last entry that has been synced.
     durable: Position,
-    /// The last operation that is synced and waits for the mark.
+    /// The last operation that is synced and waits for the ack mark.
     unmarked: Option<Ticket>,
     /// The host has asked for those operations to be made durable without delay.
     is_urgent: bool,
@@ -67,13 +69,14 @@ impl Syncer {
         self.take(engine).map_or(Ok(()), |batch| self.sync_batch(engine, &batch).map(drop))
     }
 
-    /// The first half of a sync. The lock must be held until the second is done.
+    /// Takes the batch that the writer has handed over. The syncer's lock must be held until
+    /// `sync_batch` has returned.
     #[expect(clippy::unused_self, reason = "it proves that the caller has the lock")]
     pub fn take(&mut self, engine: &Engine) -> Option<Batch> {
         engine.handed_over.lock().take()
     }
 
-    /// The second half. It says whether there were entries to sync.
+    /// Syncs a batch and reports it. Returns whether it had any entries.
     pub fn sync_batch(&mut self, engine: &Engine, batch: &Batch) -> Result<bool> {
         engine.guarded(|| {
             let has_entries = !batch.files.is_empty();
@@ -97,7 +100,8 @@ impl Syncer {
         self.marked.is_some() && self.blocks.iter().any(|block| block.mark != self.durable)
     }
 
-    /// Whether the mark should get a sync of its own at once, unless entries are about to follow.
+    /// Whether the ack mark should get a sync of its own at once, unless entries are about to
+    /// follow.
     pub fn mark_is_urgent(&self) -> bool {
         self.is_urgent
     }
@@ -116,8 +120,8 @@ impl Syncer {
         })
     }
 
-    /// Reports the operations that waited for the mark. A mark that covers the last sync must be
-    /// on the disk: in a segment, the list or the meta record.
+    /// Reports the operations that waited for the ack mark. An ack mark that covers the last sync
+    /// must be on the disk: in a segment, the list or the meta record.
     pub(super) fn report_marked(&mut self, engine: &Engine) {
         self.is_urgent = false;
         if let Some(ticket) = self.unmarked.take() {
@@ -125,7 +129,7 @@ impl Syncer {
         }
     }
 
-    /// The segment is about to be sealed, and the list will carry the mark.
+    /// The segment is about to be sealed, and the list will carry the ack mark.
     pub(super) fn forget_segment(&mut self) {
         *self = Self::default();
     }
@@ -160,7 +164,8 @@ impl Syncer {
         Ok(())
     }
 
-    /// Overwrites the older block only: if this write is torn, the newer one stands.
+    /// Writes the ack mark to the older block only, so that a torn write leaves the newer one
+    /// intact.
     fn write_mark(&mut self, file: &SegmentFile, intent: Position) -> Result<()> {
         let (older, block) = (self.older, MarkBlock { mark: self.durable, intent });
         self.blocks[older] = block;

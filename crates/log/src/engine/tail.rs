@@ -1,8 +1,9 @@
 //! The segment that is being appended to.
 //!
-//! Records gather in a buffer that starts at a block boundary, and go out in whole blocks. A partly
-//! filled block stays in the buffer and is written again with the next records, until a sync is
-//! asked for. Then it is padded and left alone for good, so that no torn write can harm it.
+//! Records are collected in a buffer that starts at a block boundary, and are written in whole
+//! blocks. A partly filled block stays in the buffer and is written again with the next records,
+//! until an fsync is due. It is then padded and never written again, so that no later torn write
+//! can damage it.
 
 use tidemark_disk::AlignedBuf;
 
@@ -15,7 +16,7 @@ use crate::{Entry, Index, Result};
 
 #[derive(Debug)]
 pub(super) struct Tail {
-    /// With the entries that are still in the buffer.
+    /// The segment, including the entries that are still in the buffer.
     pub open: OpenSegment,
     file_len: u64,
     buffer: AlignedBuf,
@@ -80,7 +81,7 @@ impl Tail {
         Ok(())
     }
 
-    /// Gives up the rest of the last block. Everything must be written.
+    /// Skips the rest of the last block. Everything in the buffer must have been written.
     pub fn pad(&mut self) {
         assert_eq!(self.unwritten_bytes(), 0);
         self.start = self.offset().next_multiple_of(BLOCK);

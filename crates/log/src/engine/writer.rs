@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::Engine;
 use super::queue::Queued;
-use super::shortage::QueuedTrims;
+use super::shortage::QueuedPrefixTruncations;
 use super::syncer::Batch;
 use super::tail::Tail;
 use crate::format::meta::MetaRecord;
@@ -14,14 +14,16 @@ use crate::format::record;
 use crate::mirrored::MirroredFile;
 use crate::{Entry, Index, Meta, Mode, Notice, Op, Position, Result, Terms, Ticket};
 
-/// A large batch goes out in pieces that stay in the processor's cache between encoding and copying.
+/// A large batch goes out in pieces that stay in the processor's cache between encoding and
+/// copying.
 const WRITE_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Debug)]
 pub(crate) struct Writer {
     meta_files: MirroredFile,
     meta: MetaRecord,
-    /// None after an open, a cut or a reset: each seals the segment before it.
+    /// The segment being appended to. There is none after an open, a suffix truncation or a reset,
+    /// because each of them seals the last segment.
     tail: Option<Tail>,
     /// The last entry of each term among those that readers cannot see yet.
     unpublished: Vec<Position>,
@@ -40,7 +42,8 @@ impl Writer {
         self.unsynced.is_some()
     }
 
-    /// Writes the next batch, and hands it over if a sync is due by anything but the time.
+    /// Writes the next batch, and hands it to the syncer if an fsync is due. The caller handles
+    /// relaxed mode's timer.
     pub fn step(&mut self, engine: &Engine) -> Result<()> {
         self.release();
         let mut taken = std::mem::take(&mut self.taken);
@@ -92,11 +95,11 @@ impl Writer {
     fn write_batch(&mut self, engine: &Engine, ops: &[Queued], ticket: Ticket) -> Result<()> {
         let config = &engine.config;
         let bytes = ops.iter().map(|queued| queued.bytes).sum();
-        // Trims go first, because the appends of the same batch may need the room.
-        if let Some(trim) = ops.iter().rev().find_map(Queued::truncate_prefix) {
+        // Prefix truncations go first, because the appends of the same batch may need the room.
+        if let Some(request) = ops.iter().rev().find_map(Queued::prefix_truncation) {
             let mut catalog = engine.catalog.lock();
-            catalog.trim = Some(trim);
-            catalog.allocator_has_work |= catalog.trimmable() > 0;
+            catalog.prefix_truncation = Some(request);
+            catalog.allocator_has_work |= catalog.removable_segments() > 0;
         }
         self.leave_tail_early(engine, bytes)?;
         let mut is_urgent = false;
@@ -132,7 +135,7 @@ impl Writer {
         Ok(())
     }
 
-    /// Moves on between two batches, if that makes syncs cheaper.
+    /// Switches to the next segment before this batch, if that makes its fsync cheaper.
     fn leave_tail_early(&mut self, engine: &Engine, batch_bytes: u64) -> Result<()> {
         let Some(tail) = self.tail.as_ref().filter(|_| batch_bytes > 0) else { return Ok(()) };
         let config = &engine.config;
@@ -163,12 +166,12 @@ impl Writer {
         if tail.unwritten_bytes() >= WRITE_BYTES_MAX { self.publish(engine) } else { Ok(()) }
     }
 
-    /// Writes what the tail has gathered, and shows it to readers.
+    /// Writes the buffered entries to the file, and makes them visible to readers.
     fn publish(&mut self, engine: &Engine) -> Result<()> {
         let Some(tail) = self.tail.as_mut().filter(|tail| tail.unwritten_bytes() > 0) else {
             return Ok(());
         };
-        engine.retry_on_shortage(QueuedTrims::MayOvertake, || tail.write())?;
+        engine.retry_on_shortage(QueuedPrefixTruncations::MayOvertake, || tail.write())?;
         self.unsynced.get_or_insert_default().add_file(&tail.open.file);
         let mut catalog = engine.catalog.lock();
         let open = catalog.open.back_mut().expect("the tail is the last open segment");
@@ -185,7 +188,7 @@ impl Writer {
         if next_spare().is_none() {
             engine.stats.lock().segment_waits += 1;
             let provide = || engine.allocator.lock().provide_spare(engine);
-            engine.retry_on_shortage(QueuedTrims::MayOvertake, provide)?;
+            engine.retry_on_shortage(QueuedPrefixTruncations::MayOvertake, provide)?;
         }
         let spare = next_spare().expect("only the writer takes spares");
         let tail = Tail::new(&spare, first, engine.config.file_len(), self.tail.take());
@@ -208,7 +211,7 @@ impl Writer {
     ) -> Result<()> {
         self.sync(engine)?;
         apply(self)?;
-        // Each of these operations saves the list or the meta record, and both repeat the mark.
+        // Each of these operations saves the list or the meta record, and both repeat the ack mark.
         engine.syncer.lock().report_marked(engine);
         engine.notify(Notice::Written { ticket });
         engine.notify(Notice::Durable { ticket });
@@ -222,12 +225,12 @@ impl Writer {
     }
 
     fn reset(&mut self, engine: &Engine, base: Position) -> Result<()> {
-        engine.catalog.lock().trim = None;
+        engine.catalog.lock().prefix_truncation = None;
         self.rewind(engine, base, |terms| *terms = Terms::new(base))
     }
 
-    /// Makes the log end at `last`, by one change of the list. That also lowers the mark on disk,
-    /// because it seals the segments whose marks are too high.
+    /// Makes the log end at `last`, with one atomic save of the segment list. That also lowers the
+    /// ack mark on disk, because it seals the segments whose ack marks are too high.
     fn rewind(
         &mut self,
         engine: &Engine,
@@ -235,7 +238,7 @@ impl Writer {
         change: impl FnOnce(&mut Terms),
     ) -> Result<()> {
         let reserve = || engine.allocator.lock().reserve_list(engine);
-        engine.retry_on_shortage(QueuedTrims::MustWait, reserve)?;
+        engine.retry_on_shortage(QueuedPrefixTruncations::MustWait, reserve)?;
         self.tail = None;
         engine.syncer.lock().forget_segment();
         // Whichever list a crash leaves, the runtime mark must not be beyond its end.
@@ -243,7 +246,7 @@ impl Writer {
             engine.runtime.lock().set_mark(last)?;
         }
         engine.allocator.lock().rewind(engine, change)?;
-        engine.queue.lock().rewinds -= 1;
+        engine.queue.lock().pending_rewinds -= 1;
         engine.catalog.lock().allocator_has_work = true;
         let epoch = engine.catalog.lock().epoch;
         engine.runtime.lock().set_epoch(epoch, last)
@@ -255,8 +258,9 @@ impl Writer {
         drop(catalog);
         self.meta.meta = meta.clone();
         let record = self.meta.encode();
-        engine
-            .retry_on_shortage(QueuedTrims::MustWait, || self.meta_files.reserve(record.len()))?;
+        engine.retry_on_shortage(QueuedPrefixTruncations::MustWait, || {
+            self.meta_files.reserve(record.len())
+        })?;
         self.meta_files.save(&record)?;
         engine.runtime.lock().set_meta_saves(self.meta_files.saves)
     }

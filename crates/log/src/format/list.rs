@@ -31,13 +31,14 @@ pub(crate) struct Segment {
     pub id: SegmentId,
     pub first: Index,
     pub last: Index,
-    /// Its entries lie before this offset. After a cut, so do records that no longer count.
+    /// Its entries lie before this offset. After a suffix truncation, so do records that no longer
+    /// count.
     pub end: u64,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct List {
-    /// Rises whenever the marks may fall: at every open, cut and reset.
+    /// Rises whenever the marks may fall: at every open, suffix truncation and reset.
     pub epoch: u64,
     /// The mode in which the log was last opened.
     pub mode: Mode,

@@ -1,4 +1,5 @@
-//! The bytes on disk, apart from who reads and writes them. Integers are little-endian.
+//! The encoding and decoding of everything on disk. This module does no I/O. Integers are
+//! little-endian.
 //!
 //! Decoding trusts nothing: it returns `None` for whatever this code could not have written.
 

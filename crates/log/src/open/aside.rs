@@ -1,7 +1,7 @@
-//! Moving a hopeless log out of the way.
+//! Moves an unusable log into a subdirectory, so that a new one can be created in its place.
 //!
-//! Creating `aside.new` is the commit point: from then on the directory counts as a fresh log with
-//! a predecessor, whatever is still in it. The next open finishes what a crash interrupts.
+//! Creating `aside.new` is the commit point. From then on the directory counts as a fresh log with
+//! a predecessor, whatever is still in it. The next open finishes a move that a crash interrupted.
 
 use std::path::Path;
 

@@ -20,7 +20,8 @@ use crate::{Config, Error, Log, Meta, Notice, Position, Result, Terms, layout};
 pub enum Copied {
     /// Its meta files have other inode numbers or birth times than those that they were written to.
     OtherFiles,
-    /// The runtime directory remembers a later save, open, cut or reset of this log than the disk does.
+    /// The runtime directory remembers a later save, open, suffix truncation or reset of this log
+    /// than the disk does.
     RuntimeIsAhead,
 }
 
@@ -38,7 +39,7 @@ impl fmt::Display for Copied {
 pub struct Found {
     /// There is no log here yet.
     pub fresh: bool,
-    /// It is fresh because an earlier one was [set aside](Log::set_aside).
+    /// The directory is fresh because an earlier log was [set aside](Log::set_aside).
     pub had_predecessor: bool,
     /// The last record that was saved, or the default in a fresh log.
     pub meta: Meta,
@@ -133,7 +134,7 @@ impl Found {
             .filter(|_| rolled_back)
             .and_then(|copy| verdict::judge_rollback(&list.terms, copy.mark))
             .unwrap_or(verdict);
-        // The runtime copy covers every completed fsync, so it leaves nothing open.
+        // The runtime copy covers every completed fsync, so with it an intent adds nothing.
         let intent = survey.unmet_intent().filter(|_| trusted.is_none());
         let verdict = match intent {
             Some(intent) if !config.wait_for_ack_mark => verdict::extend_loss_to(verdict, intent),

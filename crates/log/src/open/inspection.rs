@@ -1,4 +1,4 @@
-//! A look at a stopped log that takes no lock, changes nothing, and copes with any damage.
+//! Describes a stopped log. It takes no lock, changes nothing, and tolerates any damage.
 
 use std::path::Path;
 use std::sync::Arc;

@@ -1,4 +1,5 @@
-//! Opening a log, in two phases: a survey and a verdict that change nothing, then the repair.
+//! Opens a log in two phases. The first scans the files and reaches a verdict without changing
+//! them. The second, which begins once the host has accepted the verdict, repairs the log.
 
 mod aside;
 mod found;

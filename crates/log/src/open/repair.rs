@@ -1,7 +1,8 @@
 //! Turns what was found into an open log.
 //!
 //! 1. Save the host's meta, with a new nonce. From here on its doubt cannot be forgotten.
-//! 2. If the exact mark is known, put it into the runtime copy. The old list may be its only proof.
+//! 2. If the exact ack mark is known, put it into the runtime copy. The old list may be its only
+//!    proof.
 //! 3. Save a list in which the prefix is sealed and nothing is open. Whatever lay behind a tear is
 //!    now outside the log for good, and new entries go to a new segment under a new salt.
 //! 4. Lower the runtime mark to the end of the prefix.

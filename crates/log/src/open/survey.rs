@@ -25,7 +25,7 @@ pub(super) struct Survey {
     pub indexes: Vec<(SegmentId, Points)>,
     /// Listed segments that hold no entry of the prefix.
     pub dropped: Vec<u64>,
-    /// Why the mark on disk may have been higher.
+    /// Why the ack mark on disk may have been higher.
     pub unreadable: Option<Loss>,
     pub tear: Option<Tail>,
     /// The last entry that any fsync is known to have been meant to cover.
@@ -43,7 +43,8 @@ struct Surveyor<'a> {
 }
 
 impl Survey {
-    /// Without a meta record, any list is believed.
+    /// Reads the segment list and scans the tail. Without a meta record, the list's epoch is not
+    /// checked.
     pub fn take(
         disk: &Arc<dyn Disk>,
         dir: &Path,
@@ -74,7 +75,7 @@ impl Survey {
         for id in std::mem::take(&mut surveyor.survey.list.open) {
             surveyor.visit_open(id)?;
         }
-        // A mark beyond every intent shows that a segment is an old copy, with old blocks.
+        // An ack mark beyond every intent shows that a segment is an old copy, with old blocks.
         let Self { intent, list, .. } = &surveyor.survey;
         surveyor.survey.marks_are_complete =
             surveyor.knows_every_intent && list.mark.index <= intent.index;
@@ -102,7 +103,7 @@ impl Survey {
     /// The position beyond which nothing was reported durable, if the disk alone shows it.
     ///
     /// That is so after a clean close. It is also so in the strict mode, which reports an entry as
-    /// durable only once the mark on disk covers it, provided that no mark has been lost.
+    /// durable only once the ack mark on disk covers it, provided that no mark has been lost.
     pub fn exact_mark(&self) -> Option<Position> {
         let is_exact =
             self.list.closed || (self.list.mode == Mode::Strict && self.marks_are_complete);

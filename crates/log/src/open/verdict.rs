@@ -27,14 +27,14 @@ pub struct Tail {
     pub end_offset: u64,
 }
 
-/// What an open found.
+/// The *verdict* says whether opening the log found that acknowledged entries may be missing.
 ///
 /// This enum is exhaustive on purpose: a host must not pass over a new verdict with a wildcard.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
     /// Nothing is missing.
     Clean,
-    /// A write was cut short, above the mark. It was never acknowledged.
+    /// A write above the ack mark was interrupted. It was never acknowledged.
     Torn {
         /// The segment with the first bad bytes.
         path: PathBuf,
@@ -43,7 +43,7 @@ pub enum Verdict {
     },
     /// The log is a correct prefix, but entries that were acknowledged may be missing from its end.
     PossiblyLost {
-        /// Why.
+        /// Why entries may be lost.
         reason: Loss,
         /// Nothing beyond this was acknowledged. It is known from a trusted runtime copy, a clean
         /// close, or a strict log's undamaged mark on disk.
@@ -75,7 +75,8 @@ pub enum Loss {
     ListLost,
     /// A relaxed log was not closed, and the page cache may not have survived.
     CacheLost,
-    /// The directory is a copy from before a cut or reset, and lacks what was written after it.
+    /// The directory is a copy from before a suffix truncation or reset, and lacks what was written
+    /// after it.
     RolledBack {
         /// The last entry that may have been acknowledged.
         mark: Position,
@@ -108,7 +109,7 @@ pub(super) struct Evidence {
     pub last: Index,
     pub exact_mark: Option<Position>,
     pub synced_mark: Position,
-    /// Why the mark on disk may have been higher.
+    /// Why the ack mark on disk may have been higher.
     pub unreadable: Option<Loss>,
     pub mode: Mode,
     pub tear: Option<Tail>,
@@ -116,7 +117,8 @@ pub(super) struct Evidence {
 
 pub(super) fn judge(evidence: Evidence) -> Verdict {
     let Evidence { last, exact_mark, synced_mark, unreadable, mode, tear } = evidence;
-    // During a cut or a repair, the runtime copy is lowered before the mark on disk.
+    // During a suffix truncation or a repair, the runtime copy is lowered before the ack mark on
+    // disk.
     let exact_mark = exact_mark.map(|exact| higher(exact, synced_mark));
     let mark = exact_mark.unwrap_or(synced_mark).index;
     let ended_below_synced_mark = last < synced_mark.index || unreadable.is_some();
@@ -136,18 +138,19 @@ pub(super) fn judge(evidence: Evidence) -> Verdict {
     }
 }
 
-/// The verdict on a log that has been rolled back to before a cut or reset, if it lacks the entry
-/// at the exact mark.
+/// The verdict on a log that has been rolled back to before a suffix truncation or reset, if it
+/// lacks the entry at the exact ack mark.
 ///
 /// [`judge`] compares indexes, which is enough while a log only grows. Suppose that entries 1 to 10
-/// of term 1 are copied, entries 6 to 8 are replaced in term 2, and the copy is restored. It reaches
-/// index 8, and yet it has lost three acknowledged entries.
+/// of term 1 are copied, entries 6 to 8 are replaced in term 2, and the copy is restored. It
+/// reaches index 8, and yet it has lost three acknowledged entries.
 pub(super) fn judge_rollback(terms: &Terms, mark: Position) -> Option<Verdict> {
     let holds_mark = terms.term(mark.index) == Some(mark.term);
     (!holds_mark).then_some(Verdict::PossiblyLost {
         reason: Loss::RolledBack { mark },
         exact_mark: Some(mark),
-        // The cut or reset may have removed any entry that the copy's own mark covers.
+        // The suffix truncation or reset may have removed any entry that the copy's own mark
+        // covers.
         synced_mark: Position::default(),
         ended_below_synced_mark: true,
     })
@@ -156,8 +159,9 @@ pub(super) fn judge_rollback(terms: &Terms, mark: Position) -> Option<Verdict> {
 /// A log that does not wait for its ack mark may have acknowledged entries up to its intent, so a
 /// reported loss must reach that far.
 ///
-/// Suppose that the ack mark is 10, entry 11 was synced and acknowledged, and entry 9 is damaged. If
-/// the host were told 10, it would vote again as soon as it had fetched entry 10, while lacking 11.
+/// Suppose that the ack mark is 10, entry 11 was synced and acknowledged, and entry 9 is damaged.
+/// If the host were told 10, it would vote again as soon as it had fetched entry 10, while lacking
+/// 11.
 pub(super) fn extend_loss_to(mut verdict: Verdict, intent: Position) -> Verdict {
     if let Verdict::PossiblyLost { exact_mark: Some(mark), .. } = &mut verdict {
         *mark = higher(*mark, intent);
@@ -165,7 +169,8 @@ pub(super) fn extend_loss_to(mut verdict: Verdict, intent: Position) -> Verdict 
     verdict
 }
 
-/// The further of two marks. A reset can pair a higher term with a lower index, so terms are no guide.
+/// The further of two marks. A reset can pair a higher term with a lower index, so terms are no
+/// guide.
 pub(super) fn higher(a: Position, b: Position) -> Position {
     if a.index > b.index { a } else { b }
 }

@@ -204,7 +204,7 @@ impl Source {
 }
 
 /// The files that may hold entries. A list says which those are, and that keeps entries out that
-/// were cut or trimmed. Without one, every segment counts.
+/// were cut or truncated. Without one, every segment counts.
 fn find_sources(disk: &dyn Disk, dir: &Path, list: Option<&List>) -> Result<Vec<Source>> {
     let unsealed = list.map_or(Index(1), |list| list.terms.last().index + 1)..=Index(u64::MAX);
     let mut sources = Vec::new();

@@ -70,7 +70,7 @@ pub struct Model {
     pub written: usize,
     /// Reported as synced, or as durable.
     pub synced: usize,
-    /// The mark on disk must cover this ticket.
+    /// The ack mark on disk must cover this ticket.
     pub durable: usize,
     trim_allowed: Index,
     /// The latest `Trimmed` notice, and the ticket that was written by then.
@@ -92,7 +92,7 @@ impl Model {
         &self.states[ticket]
     }
 
-    /// How far the log of this ticket is known to have been trimmed.
+    /// How far the log of this ticket is known to have been truncated.
     pub fn trimmed(&self, ticket: usize) -> Index {
         let (base, at) = self.trimmed;
         let reset_between = |&reset: &usize| (reset <= at) != (reset <= ticket);

@@ -103,8 +103,9 @@ impl Examiner {
             );
             require!([&meta, &got.meta].contains(&&again.meta), "the repair lost the meta record");
             if again.meta != meta {
-                // Only the runtime copy knows that a sync finished which the mark does not cover
-                // yet. A power loss before the doubt is durable takes that, and leaves the intent.
+                // Only the runtime copy knows that a sync finished which the ack mark does not
+                // cover yet. A power loss before the doubt is durable takes that, and leaves the
+                // intent.
                 require!(
                     lost || !was_lost || !(cache_kept || disk_shows_loss),
                     "the repair hid a loss"

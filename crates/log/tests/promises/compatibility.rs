@@ -1,6 +1,7 @@
 //! Every later version must read the directories in `tests/stored`. Never change one: add another.
 //!
-//! `format-1` was left by a killed process, after a save, a cut, a trim and a restart.
+//! `format-1` was left by a killed process, after a save, a suffix truncation, a prefix truncation
+//! and a restart.
 
 use std::path::Path;
 use std::sync::Arc;

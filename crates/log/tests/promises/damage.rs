@@ -268,7 +268,7 @@ fn a_log_without_its_vote_can_be_inspected_and_set_aside_whatever_crashes() {
 #[test]
 fn an_interrupted_accept_never_reports_an_exact_mark_below_what_was_acknowledged() {
     for power_was_lost in [false, true] {
-        // The mark on disk says 10, and 20 entries were reported as synced.
+        // The ack mark on disk says 10, and 20 entries were reported as synced.
         let rig = Rig::new();
         let mut log = rig.open();
         fill(&mut log, 1..=10);

@@ -20,7 +20,7 @@ fn config(root: &Path) -> Config {
     config
 }
 
-/// Appends, votes and trims until it is killed, and prints what it may acknowledge.
+/// Appends, votes and prefix truncations until it is killed, and prints what it may acknowledge.
 fn victim(root: &Path) {
     let found = Log::examine(Arc::new(RealDisk), config(root)).unwrap();
     let (mut last, meta) = (found.terms.last().index.0, found.meta.clone());

@@ -1,4 +1,4 @@
-//! Segments that are lent to the host, and files that it gives back.
+//! Segments that are shared to the host, and files that it gives back.
 
 use std::path::{Path, PathBuf};
 

@@ -137,7 +137,7 @@ fn a_trim_never_overtakes_a_save() {
     rig.disk.set_capacity(Some(rig.disk.used_bytes()));
     let (log, notices) = start(&rig);
     log.append(entries(601..=700)).unwrap();
-    // This record may name the snapshot that makes the trim safe.
+    // This record may name the snapshot that makes the prefix truncation safe.
     log.save(vote(10)).unwrap();
     log.submit(truncate_prefix(550)).unwrap();
     let first = notices.iter().find(|notice| !matches!(notice, Notice::Stalled { .. }));

@@ -30,7 +30,7 @@ fn wait_until_durable(notices: &mpsc::Receiver<Notice>, wanted: Ticket) {
     }
 }
 
-/// Reads at both ends of the log, where segments are being trimmed, cut and used again.
+/// Reads at both ends of the log, where segments are being truncated, cut and used again.
 fn race(reader: &Reader, stop: &AtomicBool) {
     while !stop.load(Relaxed) {
         let terms = reader.terms();
