@@ -18,9 +18,15 @@ The operator now recovers the disk with the longest log, and the cluster must th
 - **The jump in revisions is 200 void entries.** The server jumps to the time in microseconds, but the
   checks keep the committed path in a vector.
 
-Of seeds 3,000 to 32,999, 2,372 called for an operator, and 1,344 of those healed after a recovery. No
-recovery failed. The rest were not counted by cause. A run stops there if the longest log has no
-sound state or no voter's seat, or if most states have diverged.
+Of the first 50,000 seeds, about 4,000 call for an operator, and more than half of those heal after a
+recovery. A run stops without one if no disk with the longest log is readable and has a sound state and
+a voter's seat.
+
+At first the simulated command accepted a log that was corrupt in the middle, which the real one does
+only with `--after`. In seeds 38777 and 44737 the other nodes then refused the recovery, because they
+held entries of a later term, and the cluster stayed stuck. That is their rule, and the operator would
+have to run `recover --rejoin` on them. The simulated command now refuses such a disk too, and the
+operator tries the next. Neither `--after` nor `--rejoin` is simulated.
 
 ## What it does not show
 

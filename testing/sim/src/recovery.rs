@@ -23,12 +23,18 @@ use crate::world::World;
 /// Does what a stuck cluster asks of its operator: recovers the best disk. The cluster must then
 /// heal. Does nothing if no disk can be recovered, since only a backup would help.
 pub fn recover_stuck_cluster(world: &mut World) -> Checked {
-    let Some(machine) = best_to_recover(world.cluster()) else { return Ok(()) };
-    world.stop(machine, Stop::Clean)?;
-    if !accept_loss(world, machine)? {
-        return Ok(());
+    for machine in best_to_recover(world.cluster()) {
+        world.stop(machine, Stop::Clean)?;
+        let is_recovered = accept_loss(world, machine)?;
+        world.boot_after(machine, 1);
+        if is_recovered {
+            return require_healing(world, machine);
+        }
     }
-    world.boot_after(machine, 1);
+    Ok(())
+}
+
+fn require_healing(world: &mut World, machine: usize) -> Checked {
     let end = heal(world)?;
     let is_stuck = end == CoverageMark::AwaitsOperator;
     require!(
@@ -43,9 +49,9 @@ pub fn recover_stuck_cluster(world: &mut World) -> Checked {
     Ok(())
 }
 
-/// The machine with the longest log, if it can be recovered. The others would refuse any other.
-fn best_to_recover(cluster: Cluster<'_>) -> Option<usize> {
-    let longest = cluster.processes().map(|it| it.last).max()?;
+/// The machines that have the longest log and a sound state. The others may refuse a shorter log.
+fn best_to_recover(cluster: Cluster<'_>) -> Vec<usize> {
+    let longest = cluster.processes().map(|it| it.last).max().unwrap_or_default();
     let is_fit = |process: &&Process| {
         let (replica, state) = (process.core.replica(), &process.applier.state);
         process.last == longest
@@ -54,7 +60,7 @@ fn best_to_recover(cluster: Cluster<'_>) -> Option<usize> {
             && !state.has_diverged
             && Seats::of_voters(replica.identity()).is_some()
     };
-    cluster.processes().find(is_fit).map(|process| process.machine)
+    cluster.processes().filter(is_fit).map(|process| process.machine).collect()
 }
 
 /// Begins a new epoch on a stopped machine. Returns false if the command would refuse.
@@ -69,6 +75,10 @@ pub fn accept_loss(world: &mut World, machine: usize) -> Checked<bool> {
     else {
         return Ok(false);
     };
+    // Without `--after`, the command refuses a disk that cannot give all that it claims to hold.
+    if held < found.terms.last() {
+        return Ok(false);
+    }
     let epoch = NewEpoch {
         old: &old,
         old_term: found.meta.term,
