@@ -42,3 +42,5 @@ log-bench-adapters: build
 # The raft-rs adapter with prost. The two codecs exclude each other, so it needs a build of its own.
 log-prost:
 	cargo test --release -p tidemark-log-raft-rs --no-default-features --features prost-codec
+
+test: log-prost
