@@ -47,6 +47,11 @@ the next number.
 | 33 | [Whom a node believes, and what a flood can do](decisions/033-peer-trust.md) | Certificates are bound to members, and removed members are not believed. |
 | 34 | [Bounding the cost of a request](decisions/034-costly-requests.md) | Every request is metered, and costly writes are evaluated off the consensus thread. |
 | 35 | [Making the log easier to adopt](decisions/035-log-library.md) | An async API, adapters for real state machines, and a salvage tool. |
+| 36 | [Emulating a network on one machine](decisions/036-emulated-links.md) | Benchmarks on one machine can add a round trip, loss and a bandwidth cap. |
+| 37 | [One core for the server and the simulator](decisions/037-one-core.md) | The server and the simulator call the same `Core`. |
+| 38 | [The replica as components, and mutants behind a feature](decisions/038-replica-components.md) | Each safety rule is a named function, and mutants are not in the production build. |
+| 39 | [Splitting the ledger, and layering the store](decisions/039-store-layers.md) | Evaluating requests needs no RocksDB, and the store has layers. |
+| 40 | [How quickly the NOSPACE alarm must act](decisions/040-alarm-latency.md) | The alarm acts at once. That fixed the problem only in part. |
 
 ## Run logs
 
@@ -61,3 +66,8 @@ These record measurements and test runs in the order in which they were made, th
 | [What the fault runner found](runs/faults-bugs-found.md) | The bugs that the fault runner found. |
 | [Tests that were wrong](runs/tests-that-were-wrong.md) | Each test that was replaced, why, and who checked it. |
 | [Where the tests spare the system](runs/what-tests-spare.md) | What the tests leave out that an operator or a client could do. |
+| [The fault checks](runs/fault-checks.md) | Every check of the promises on real processes, the failed ones too. |
+| [Soaks of the simulator](runs/sim-soaks.md) | Long runs, and how many seeds catch each mutant. |
+| [The benchmarks at `15d1cc7`](runs/benchmark-runs.md) | The sweep against etcd, and each short scenario. |
+| [The large scenarios at `15d1cc7`](runs/scale-summary.md) | Restart, trimming, catch-up and a large state, with their plots. |
+| [Two failures of the harness](runs/flaky-harness.md) | Test failures that the harness caused, and their fixes. |

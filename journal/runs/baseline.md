@@ -78,7 +78,7 @@ on another such VM. The processors waited for 1 to 7 s a run, but for 20 s in th
 | p99.9 | 24.8, 25.5, 18.9 | 21.8, 16.5, 11.5 |
 | MB/s to the disk | 858, 852, 854 | 358, 370, 370 |
 
-So **on these AMD machines the 5 ms is narrowly missed**, where the Intel machine of [the benchmarks](../../docs/benchmarks.md#results)
+So **on these AMD machines the 5 ms is narrowly missed**, where the Intel machine of [the benchmarks](benchmark-runs.md#results)
 gives 3.3 to 3.7. An append takes 1.6 ms here and 1.1 there, and every other stage is about half as long again too.
 
 ## Against `e9964e4`

@@ -63,7 +63,7 @@ in the nodes' output of many runs that passed, was in none of the 13 short runs 
 fixed in `e74b24b`). A node was still receiving state 30 s after the faults: 931 MB took 37 s, and the run's 43 transfers
 went at 23 to 71 MB/s. The receiver flushed each 256 KiB before it took the next, and the donor read a piece only once it
 had sent the last. Now reads, sends and writes overlap, and a flush comes every 8 MiB. In
-[the one repeat](../../docs/promises.md#on-separate-machines), on other machines, 57 transfers went at 51 to 157 MB/s, and
+[the one repeat](fault-checks.md#on-separate-machines), on other machines, 57 transfers went at 51 to 157 MB/s, and
 every cluster healed within 2.4 s. The median, 95 MB/s, is still under the budget's floor.
 The tests came later: `transfer/tests/slow_disk.rs` holds each end's disk still, and
 `a_file_that_is_received_is_first_flushed_after_8_mib` watches for the first flush.
@@ -93,7 +93,7 @@ keeps the page of slots that it last read, and reads neighbours together (`9bc0d
 down for 124 s. The budget is now suspended until the cluster takes writes. Serving two nodes first would have halved the
 outage, and not the time until all are whole. In `--seed 7200 --runs 1 --rate 40000 --story accept-loss --respite 40 --seconds 50`,
 run by the fix's author, four copies of 848 MB then took 2.7 to 4.0 s each, where the budget would have needed 16. The
-whole seed [passed at `15d1cc7`](../../docs/promises.md#the-latest-check), on a faster host. `what_is_sent_while_it_is_suspended_neither_waits_nor_is_owed_later` tests the budget, and
+whole seed [passed at `15d1cc7`](fault-checks.md#the-latest-check), on a faster host. `what_is_sent_while_it_is_suspended_neither_waits_nor_is_owed_later` tests the budget, and
 `a_recovered_cluster_is_paced_only_once_it_takes_writes` that the driver suspends and resumes it.
 
 **13. A recovery that was run again after a crash was not the same recovery** (found by reading, and then by

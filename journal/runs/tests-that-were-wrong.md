@@ -151,5 +151,5 @@ committed: `faults --seed 7400 --runs 1 --rate 40000 --story rot`, which had 32,
 | Does it pass every correct server? | **Up to about 3 GB.** The 45 s that are left for the repair do not grow with the state. Under load, transfers took 20 s here, 24 s in seed 7200's wait, and 52 s once that state was near 4 GB |
 | Does the new unit test hold the rate? | It holds the schedule, on a virtual clock. It does not run the scrub's loop, or the shared budget |
 
-The same fixed 120 s are allowed for every healing, and seed 7200 [missed them](../../docs/promises.md#earlier-checks) in
+The same fixed 120 s are allowed for every healing, and seed 7200 [missed them](fault-checks.md#earlier-checks) in
 `accept-loss`, with 5.9 GB. That is recorded as a failure, and the test was not changed.

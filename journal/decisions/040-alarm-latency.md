@@ -1,4 +1,4 @@
-# How quickly the NOSPACE alarm must act
+# 40. How quickly the NOSPACE alarm must act
 
 **Problem.** The end-to-end test `large_values_fill_the_disks_and_deletes_give_the_space_back` failed
 in a run of the whole suite. A node ran out of space and restarted in place, which the reserve is

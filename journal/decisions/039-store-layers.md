@@ -1,4 +1,4 @@
-# Splitting the ledger, and layering the store
+# 39. Splitting the ledger, and layering the store
 
 **The problem.** One crate held both the evaluation of requests and RocksDB. So the simulator could not be built without
 about 40 CPU-minutes of C++. Inside the store, `scripts/check-cycles` found 7 import cycles: the blob code called RocksDB

@@ -1,4 +1,4 @@
-# The replica as components, and mutants behind a feature
+# 38. The replica as components, and mutants behind a feature
 
 **The problem.** `Replica` was one type with about 200 methods in 15 files, and any of them could change any field. None had a
 unit test. The ack mark was a public `Option` that five files assigned, and most files wrote to the fields of raft-rs. The replica

@@ -1,4 +1,4 @@
-# Emulating a network on one machine
+# 36. Emulating a network on one machine
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# One core for the server and the simulator
+# 37. One core for the server and the simulator
 
 **The problem.** The server's driver reached through the core into the replica, and the simulator ran a copy of the driver
 that was written by hand. A bug in the driver could not be found by any seed. The core itself was one type with its

@@ -1,0 +1,65 @@
+# Soaks of the simulator, and the seeds that catch each mutant
+
+The table uses the old names of the mutants. The [glossary](../../docs/glossary.md#older-words) translates them.
+
+At `4bf274c`, and again at `ad63a25`, seeds 0 to 99,999 broke no promise in 822 million steps. They had 8,987,494
+acknowledged writes, 967,853 power losses, 491,727 boots in doubt, 567,305 elections, 80,139
+checkpoints installed and 9,065 permitted losses. 95,235 runs healed, 4,581 rightly waited for an
+operator, and 184 were cut short because a majority's states had gone wrong alike. That commit fixes
+the one failure that the same seeds found at `7972968`.
+
+## Without each rule
+
+The rules are those of [doubt](../../docs/doubt.md) and of [the ledger](../../docs/ledger.md). "Seeds" is how many of the
+first seeds broke a promise without the rule, at an earlier commit. A *story* is a script that keeps
+every promise with the rule, and breaks one without; `make test` relies on it where seeds are rare.
+
+| Rule | What it says | Seeds | The first broke | A story breaks |
+|---|---|---|---|---|
+| `EnterDoubt` | 1: a node whose log is possibly lost is in doubt | 21 of 174 | Voids |  |
+| `KeepDoubt` | 1: a doubt outlives a restart | 20 of 586 | Durability |  |
+| `Rewind` | 2: the leader rewinds a follower that restarted | 5 of 10,000 | Liveness | Liveness |
+| `DoubtTarget` | 2: doubt ends only once the leader's log is held as far as the target | 20 of 8,897 | NoFalseAlarm |  |
+| `DoubtTargetDurable` | 2: and held durably | 0 of 10,000 |  |  |
+| `VoteAboveMark` | 3: no vote for a log below the mark | 21 of 1,980 | Durability |  |
+| `OwnVoteAboveMark` | 3: nor for one's own | 20 of 218 | Voids |  |
+| `UnknownMark` | 3: without the runtime copy, the mark is the end of the term | 12 of 10,000 | Durability | Durability |
+| `Unanimity` | 4: a vote in doubt counts only if every voter grants | 21 of 520 | Durability |  |
+| `SilenceIsNotGone` | 4: silence never counts as a gone disk | 20 of 1,587 | Durability |  |
+| `MajorityOfMarks` | 4: nobody wins if a majority's marks exceed its log | 20 of 7,536 | Durability | Durability |
+| `Window` | 5: at most W entries are acknowledged past the flush | 20 of 4,319 | Voids | Voids |
+| `FlushFirstEntry` | 5: a term's first entry, and all from a membership until it is adopted, is flushed before it is acknowledged | 1 of 10,000 | Voids | Voids |
+| `Voids` | 5: a leader elected in doubt appends W void entries | 20 of 826 | Voids |  |
+| `StateIsSnapshot` | 6: state ahead of the log counts as a snapshot | 21 of 1,051 | Liveness |  |
+| `DiscardDiverged` | 6: state that contradicts the leader's log is discarded | 14 of 10,000 | Liveness | Liveness |
+| `AllNew` | 7: a cluster forms only when every initial member is new | 1 of 10,000 | OneLeader | OneLeader |
+| `ExplicitInit` | 7: and only when the operator asks | 20 of 460 | | OneLeader |
+| `ListenBeforeInit` | 7: and only after each has given an existing cluster time to call it | | | OneLeader |
+| `CopySign` | 8: files that are not the same files reveal a copy | 20 of 679 | Votes |  |
+| `Witness` | 8: a peer's memory reveals a copy | 20 of 2,117 | OldDisk |  |
+| `Vetting` | 8: a starting node hears from a majority first | 20 of 2,115 | OldDisk |  |
+| `EarlyQuorum` | 10: an early commit needs one voter more than a majority | 3 of 1,225 | Durability | Durability |
+| `NoEarlyReshaping` | 10: nothing commits early from a membership on, until that is adopted | 0 of 5,000 | | Durability |
+| `KeepIntent` | 10: an intent outlives a restart | 0 of 5,000 | | Durability |
+| `AwaitEarlyCommit` | 10: a candidate waits if an entry that it lacks may have committed early | 0 of 5,000 | | Durability |
+| `TornIfNobodyHolds` | 10: but not once no voter may hold that entry | 3 of 4,742 | Liveness | Liveness |
+| `FlushVote` | Term and vote are flushed before a message depends on them | 21 of 147 | Votes |  |
+| `WatchWrittenOnly` | Watchers read the log only as far as it has written committed entries | 15 of 3,000 | Watch | Watch |
+| `CommitBeforeChange` | A leader proposes no membership before it has committed in its term | 21 of 70 | Majority | Majority |
+| `AdoptPredecessor` | A node that holds two memberships takes the earlier one as committed | | | Durability |
+| `NewId` | 7: an empty disk takes a new id | 22 of 86 | Votes |  |
+| `ApplyFirstEntry` | A leader evaluates only after applying its own first entry | 32 of 51 | Linearizability |  |
+| `OverlayDiesWithTerm` | Its overlay dies with the term | 20 of 2,710 | Linearizability |  |
+| `MatchTerm` | A waiting reply matches index and term | 21 of 93 | Linearizability |  |
+| `SawCommitted` | A reply that writes nothing waits until what it saw is committed | 29 of 40 | Linearizability |  |
+| `ConfirmLeadership` | It, and any linearizable read, waits until leadership is confirmed | 28 of 40 | Majority |  |
+| `OverlayIsConsulted` | A request sees the entries that are sequenced but not yet applied | 39 of 39 | Linearizability |  |
+| `OutstandingReadsPinOverlay` | An applied entry stays in the overlay while an older read is outstanding | 28 of 45 | Linearizability |  |
+| `PruningSparesLaterWrites` | Pruning an entry leaves a later change to the same key in place | 31 of 41 | Linearizability |  |
+| `TicketDiesWithTerm` | What was read for one term's sequencer is never judged by another's | 20 of 8,424 | Linearizability |  |
+
+`DoubtTargetDurable` is redundant with this log, and nothing catches its removal. The log makes a save
+durable only with every entry before it, so the end of a doubt cannot outlast its target, and no vote
+leaves before that save.
+
+`CommitBeforeChange` is a second defense behind `AdoptPredecessor`, so it is checked directly, at each proposal.
