@@ -51,7 +51,8 @@ the next number.
 | 37 | [One core for the server and the simulator](decisions/037-one-core.md) | The server and the simulator call the same `Core`. |
 | 38 | [The replica as components, and mutants behind a feature](decisions/038-replica-components.md) | Each safety rule is a named function, and mutants are not in the production build. |
 | 39 | [Splitting the ledger, and layering the store](decisions/039-store-layers.md) | Evaluating requests needs no RocksDB, and the store has layers. |
-| 40 | [How quickly the NOSPACE alarm must act](decisions/040-alarm-latency.md) | The alarm acts at once. That fixed the problem only in part. |
+| 40 | [How quickly the NOSPACE alarm must act](decisions/040-alarm-latency.md) | The alarm acts at once, and is consulted for each put. |
+| 41 | [Recovery in the simulator](decisions/041-recovery-in-the-simulator.md) | A simulated operator recovers a stuck cluster, which must then heal. |
 
 ## Run logs
 

@@ -15,3 +15,8 @@ pub mod history;
 pub mod load;
 pub mod run;
 pub mod runner;
+
+/// Makes `cargo test` compile the example in the repository's README.
+#[cfg(doctest)]
+#[doc = include_str!("../../../README.md")]
+struct Readme;

@@ -1,4 +1,4 @@
-# Recovery in the simulator
+# 41. Recovery in the simulator
 
 ## The problem
 
