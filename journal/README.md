@@ -53,6 +53,7 @@ the next number.
 | 39 | [Splitting the ledger, and layering the store](decisions/039-store-layers.md) | Evaluating requests needs no RocksDB, and the store has layers. |
 | 40 | [How quickly the NOSPACE alarm must act](decisions/040-alarm-latency.md) | The alarm acts at once, and is consulted for each put. |
 | 41 | [Recovery in the simulator](decisions/041-recovery-in-the-simulator.md) | A simulated operator recovers a stuck cluster, which must then heal. |
+| 42 | [The log: how many fsyncs, and why 64 KB entries are slow](decisions/042-log-fsyncs-and-large-entries.md) | What the ack mark costs the log alone, beside other logs. |
 
 ## Run logs
 

@@ -1,4 +1,4 @@
-# The log: how many fsyncs, and why 64 KB entries are slow
+# 42. The log: how many fsyncs, and why 64 KB entries are slow
 
 ## One fsync as an option
 
