@@ -1,4 +1,4 @@
-//! Why a member cannot start or go on.
+//! The errors that stop a member from starting or continuing.
 
 use std::path::PathBuf;
 

@@ -55,7 +55,7 @@ impl MemberLog {
         self.remove(|log| log.truncate_suffix(from), |terms| terms.truncate_suffix(from))
     }
 
-    /// Empties the log, to go on after `base`.
+    /// Empties the log. Its next entry will follow `base`.
     pub fn reset(&mut self, base: Position) -> Result<Ticket> {
         self.remove(|log| log.reset(base), |terms| *terms = Terms::new(base))
     }

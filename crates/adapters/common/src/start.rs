@@ -9,7 +9,7 @@ use tidemark_log::{Config, Disk, Found, Log, Mode};
 
 use crate::{Error, Result};
 
-/// How a member starts. All but `Restart` are for one start, on an operator's word: a host that
+/// How a member starts. All but `Restart` are for one start that an operator orders. A host that
 /// falls back to them by itself gives up the protection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]

@@ -95,7 +95,7 @@ impl Recent {
         }
     }
 
-    /// Applies a suffix truncation, trim or reset, and forgets the entries that it leaves out.
+    /// Applies a truncation or a reset, and forgets the entries that it leaves out.
     pub fn remove(&mut self, change: impl FnOnce(&mut Terms)) {
         change(&mut self.terms);
         self.removals += 1;

@@ -100,7 +100,7 @@ impl Node {
         (position(log.last_term(), log.last_index()) < floor).then_some(floor)
     }
 
-    /// Whether the log owes a sync, so that the host is going to be woken.
+    /// Whether something submitted is not yet durable, so that the host is going to be woken.
     pub fn is_persisting(&self) -> bool {
         self.durable < self.store().submitted
     }

@@ -1,7 +1,7 @@
 //! From a `Ready` to the log's operations, and the log as raft-rs reads it.
 //!
 //! The log carries out operations in order, so a crash leaves a prefix of them. The order is: term,
-//! vote and snapshot in one save; the reset; the cut; the entries. That save is the commit point of
+//! vote and snapshot in one save; the reset; the truncation; the entries. That save is the commit point of
 //! a snapshot, and the next open makes up for a reset that a crash prevented.
 
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -160,7 +160,7 @@ impl Content {
     }
 
     /// Changes bytes on the medium and in the cache alike, and leaves the length alone.
-    pub fn rot(&mut self, offset: u64, bytes: &[u8]) {
+    pub fn corrupt(&mut self, offset: u64, bytes: &[u8]) {
         let len = bytes.len().min(self.len.saturating_sub(offset) as usize);
         for (number, at, range) in pieces(offset, len) {
             self.cached.patch(number, at, &bytes[range]);

@@ -1,4 +1,4 @@
-//! What rot and careless operators do to a [`FaultDisk`]. All of it is durable at once, and none
+//! Corruption and operator mistakes on a [`FaultDisk`]. All of it is durable at once, and none
 //! of it counts as a change or meets an injected fault.
 
 use std::collections::BTreeMap;
@@ -35,14 +35,14 @@ impl FaultDisk {
         let content = state.tree.content(state.tree.find(path)?)?;
         let mut byte = [0];
         content.read(offset, &mut byte, false);
-        content.rot(offset, &[byte[0] ^ (1 << state.rng.u8(..8))]);
+        content.corrupt(offset, &[byte[0] ^ (1 << state.rng.u8(..8))]);
         Ok(())
     }
 
     /// Replaces the bytes at `offset`, as far as the file reaches.
     pub fn overwrite(&self, path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let tree = &mut self.0.lock().tree;
-        tree.content(tree.find(path)?)?.rot(offset, bytes);
+        tree.content(tree.find(path)?)?.corrupt(offset, bytes);
         Ok(())
     }
 

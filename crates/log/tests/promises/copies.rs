@@ -50,7 +50,7 @@ fn a_rollback_in_place_is_betrayed_by_the_runtime_copy() {
 }
 
 #[test]
-fn a_rollback_across_a_cut_or_reset_is_noticed_although_the_old_log_is_longer() {
+fn a_rollback_across_a_suffix_truncation_or_reset_is_noticed_although_the_old_log_is_longer() {
     let in_term_2 = |index| Entry { term: Term(2), ..entry(index) };
     let replace =
         vec![Op::TruncateSuffix { from: Index(6) }, Op::Append((6..=8).map(in_term_2).collect())];

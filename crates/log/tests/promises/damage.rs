@@ -158,7 +158,7 @@ fn the_repair_keeps_what_it_cuts_off() {
 }
 
 #[test]
-fn a_damaged_older_segment_names_its_range_and_can_be_trimmed_away() {
+fn a_damaged_older_segment_names_its_range_and_can_be_truncated_away() {
     for missing in [false, true] {
         let rig = Rig::killed_at(400);
         let victim = &rig.segment_files()[2];

@@ -80,7 +80,7 @@ fn segments_outlive_the_loss_of_both_lists_even_if_the_log_runs_again() {
 }
 
 #[test]
-fn entries_that_were_cut_stay_out_and_a_snapshot_can_be_the_base() {
+fn entries_that_were_truncated_stay_out_and_a_snapshot_can_be_the_base() {
     let rig = Rig::killed_at(600);
     apply(&mut rig.open(), Op::TruncateSuffix { from: Index(501) });
     let new = salvaged(&rig, Some(entry(200).position()), false).1;

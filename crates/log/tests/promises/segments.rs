@@ -6,7 +6,7 @@ use tidemark_log::{Index, Mode, Notice, Op, Step};
 use crate::rig::{Rig, apply, assert_holds, entries, fill};
 
 #[test]
-fn trimming_drops_whole_segments_and_retains_what_was_asked() {
+fn prefix_truncation_drops_whole_segments_and_retains_what_was_asked() {
     let rig = Rig::killed_at(1000);
     let mut log = rig.open();
     let notices =
@@ -22,7 +22,7 @@ fn trimming_drops_whole_segments_and_retains_what_was_asked() {
 }
 
 #[test]
-fn a_trimmed_log_runs_on_the_same_few_files() {
+fn a_truncated_log_runs_on_the_same_few_files() {
     let rig = Rig::new();
     let mut log = rig.open();
     for last in (100..=5000).step_by(100) {
@@ -36,7 +36,7 @@ fn a_trimmed_log_runs_on_the_same_few_files() {
 }
 
 #[test]
-fn restarts_and_cuts_do_not_each_cost_a_segment_of_space() {
+fn restarts_and_suffix_truncations_do_not_each_cost_a_segment_of_space() {
     let mut rig = Rig::new();
     rig.config.segment_size = 1 << 20;
     for index in 1..=20 {

@@ -10,7 +10,7 @@ use crate::rig::{Rig, apply, assert_holds, entry, fill};
 fn borrow_all(rig: &Rig, log: &SteppedLog) -> Vec<(PathBuf, Vec<u8>)> {
     let (mut next, mut loans) = (Index(1), Vec::new());
     while let Some(segment) = log.reader().sealed_segment(next) {
-        let path = PathBuf::from(format!("/loan-{next}"));
+        let path = PathBuf::from(format!("/link-{next}"));
         let offsets = log.reader().link_segment(segment, &path).unwrap();
         let bytes = rig.disk.read(&path).unwrap();
         for (index, offset) in (next.0..=segment.last().0).zip(offsets) {
@@ -24,7 +24,7 @@ fn borrow_all(rig: &Rig, log: &SteppedLog) -> Vec<(PathBuf, Vec<u8>)> {
 }
 
 #[test]
-fn a_lent_segment_never_changes_whatever_becomes_of_the_log() {
+fn a_shared_segment_never_changes_whatever_becomes_of_the_log() {
     let fates: [fn(&mut SteppedLog); 3] = [
         |log| {
             for last in (1100..=4000).step_by(100) {
@@ -55,12 +55,12 @@ fn a_lent_segment_never_changes_whatever_becomes_of_the_log() {
 }
 
 #[test]
-fn a_segment_that_was_trimmed_meanwhile_is_not_lent() {
+fn a_segment_that_was_truncated_meanwhile_is_not_shared() {
     let rig = Rig::killed_at(1000);
     let mut log = rig.open();
     let segment = log.reader().sealed_segment(Index(1)).unwrap();
     apply(&mut log, Op::TruncatePrefix { through: Index(200), retain_bytes: 0 });
-    log.reader().link_segment(segment, Path::new("/loan")).unwrap_err();
+    log.reader().link_segment(segment, Path::new("/link")).unwrap_err();
 }
 
 #[test]

@@ -43,7 +43,7 @@ fn delete_spares(rig: &Rig) {
 }
 
 #[test]
-fn a_trim_frees_space_however_little_room_is_left() {
+fn a_prefix_truncation_frees_space_however_little_room_is_left() {
     for room in (0..100_000).step_by(4096) {
         let mut rig = Rig::killed_at(600);
         rig.config.recycled_segments_max = 0;
@@ -62,7 +62,7 @@ fn a_trim_frees_space_however_little_room_is_left() {
 }
 
 #[test]
-fn a_trim_works_although_the_list_of_segments_cannot_grow() {
+fn a_prefix_truncation_works_although_the_list_of_segments_cannot_grow() {
     let rig = Rig::killed_at(40);
     let mut log = rig.open();
     log.run_until_idle();
@@ -103,7 +103,7 @@ fn a_log_that_is_told_of_a_shortage_keeps_no_recycled_segments() {
 }
 
 #[test]
-fn a_vote_a_cut_and_a_close_need_no_room() {
+fn a_vote_a_suffix_truncation_and_a_close_need_no_room() {
     let rig = Rig::killed_at(100);
     rig.disk.power_loss();
     rig.disk.set_capacity(Some(0));
@@ -117,7 +117,7 @@ fn a_vote_a_cut_and_a_close_need_no_room() {
 }
 
 #[test]
-fn an_append_waits_for_room_and_a_later_trim_provides_it() {
+fn an_append_waits_for_room_and_a_later_prefix_truncation_provides_it() {
     let rig = Rig::killed_at(600);
     delete_spares(&rig);
     rig.disk.set_capacity(Some(rig.disk.used_bytes()));
@@ -130,7 +130,7 @@ fn an_append_waits_for_room_and_a_later_trim_provides_it() {
 }
 
 #[test]
-fn a_trim_never_overtakes_a_save() {
+fn a_prefix_truncation_never_overtakes_a_save() {
     let mut rig = Rig::killed_at(600);
     delete_spares(&rig);
     rig.config.full_disk_wait = Duration::from_millis(200);

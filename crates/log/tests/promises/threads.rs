@@ -69,7 +69,7 @@ fn churn(log: &Log, notices: &mpsc::Receiver<Notice>, rounds: u64) -> u64 {
 }
 
 #[test]
-fn readers_racing_with_trims_and_cuts_get_right_entries_or_none() {
+fn readers_racing_with_truncations_get_right_entries_or_none() {
     let root = tempfile::tempdir().unwrap();
     for (case, mode) in
         [Mode::Strict, Mode::Relaxed, Mode::Strict, Mode::Relaxed].into_iter().enumerate()
@@ -144,12 +144,12 @@ fn the_timers_sync_entries_and_then_the_mark_and_then_the_log_is_still() {
         rig.config.mode = mode;
         let (log, notices) = open(rig.seam(), &rig.config);
         wait_until_durable(&notices, log.append(entries(1..=3)).unwrap());
-        let settles = (0..HANG.as_millis() / 100).any(|_| {
+        let becomes_idle = (0..HANG.as_millis() / 100).any(|_| {
             let changes = rig.disk.changes();
             std::thread::sleep(Duration::from_millis(100));
             log.stats().mark_syncs == 2 && rig.disk.changes() == changes
         });
-        assert!(settles);
+        assert!(becomes_idle);
         rig.disk.power_loss();
         assert_eq!(rig.inspect().synced_mark.index, Index(3));
     }

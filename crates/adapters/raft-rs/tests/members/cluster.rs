@@ -145,7 +145,7 @@ impl Cluster {
         let mut change = ConfChange { node_id: member as u64 + 1, ..ConfChange::default() };
         change.set_change_type(kind);
         self.node(leader).raw_mut().propose_conf_change(Vec::new(), change).unwrap();
-        self.settle();
+        self.run_until_idle();
     }
 
     pub fn node(&mut self, member: usize) -> &mut Node {
@@ -202,7 +202,7 @@ impl Cluster {
     }
 
     /// Turns until nothing is left to do without a tick.
-    pub fn settle(&mut self) {
+    pub fn run_until_idle(&mut self) {
         self.turn();
         while !self.network.is_empty() || self.members.iter().any(|m| m.node.is_persisting()) {
             std::thread::yield_now();
@@ -214,20 +214,20 @@ impl Cluster {
     pub fn wait(&mut self) -> Option<usize> {
         for _ in 0..200 {
             self.members.iter_mut().for_each(|member| member.node.tick());
-            self.settle();
+            self.run_until_idle();
         }
         self.members.iter().position(|m| !m.cut_off && m.node.raft.state == StateRole::Leader)
     }
 
     pub fn elect(&mut self, member: usize) {
         self.node(member).campaign().unwrap();
-        self.settle();
+        self.run_until_idle();
         assert_eq!(self.node(member).raft.state, StateRole::Leader);
     }
 
     pub fn write(&mut self, leader: usize, data: &[u8]) {
         self.node(leader).raw_mut().propose(Vec::new(), data.into()).unwrap();
-        self.settle();
+        self.run_until_idle();
     }
 
     pub fn compact(&mut self, member: usize) {

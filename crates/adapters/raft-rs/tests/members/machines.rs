@@ -30,7 +30,7 @@ fn persistent_and_late_machines_apply_each_entry_once_through_faults() {
                 3..6 => cluster.members[member].cut_off = rng.u8(..3) == 0,
                 6..10 => cluster.node(member).campaign().unwrap(),
                 10..14 => cluster.compact(member),
-                14..24 => cluster.settle(),
+                14..24 => cluster.run_until_idle(),
                 24..30 => cluster.node(member).tick(),
                 30..36 => cluster.members[member].paused = rng.bool(),
                 // Without a leader it is dropped.
@@ -58,7 +58,7 @@ fn snapshot_waits_for_an_older_change_of_membership_to_be_applied() {
     cluster.compact(0);
     cluster.members[2].cut_off = false;
     cluster.node(0).raw_mut().ping();
-    // Turns and not `settle`, because the leader keeps offering the snapshot.
+    // Turns and not `run_until_idle`, because the leader keeps offering the snapshot.
     while cluster.snapshots_sent == 0 {
         cluster.node(0).tick();
         cluster.turn();
@@ -77,7 +77,7 @@ fn state_that_is_ahead_of_a_damaged_log_takes_its_place() {
     cluster.write(0, b"sold");
     cluster.restart(1, Start::Restart, rot_tail);
     assert_eq!(cluster.node(1).doubt(), None);
-    cluster.settle();
+    cluster.run_until_idle();
 
     // Without its state, the log has a gap at its start.
     let disk = cluster.members[1].disk.fork();

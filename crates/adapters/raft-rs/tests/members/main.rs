@@ -26,7 +26,7 @@ fn nothing_applied_is_lost_to_kills_power_cuts_and_partitions() {
                 3..6 => cluster.members[member].cut_off = rng.u8(..3) == 0,
                 6..10 => cluster.node(member).campaign().unwrap(),
                 10..14 => cluster.compact(member),
-                14..24 => cluster.settle(),
+                14..24 => cluster.run_until_idle(),
                 24..30 => cluster.node(member).tick(),
                 _ => {
                     let (context, data) =
@@ -80,7 +80,7 @@ fn restarted_member_is_never_two_changes_of_membership_behind() {
     }
     cluster.members[1].cut_off = true;
     cluster.restart(1, Start::Restart, FaultDisk::power_loss);
-    cluster.settle();
+    cluster.run_until_idle();
     assert!(cluster.node(1).raft.prs().conf().learners().contains(&4));
 }
 
