@@ -25,7 +25,8 @@ pub(crate) fn waiting(
     if !cx.has_cluster() {
         return Some(stranger().unwrap_or_else(|| why_no_cluster(cx, exchange)));
     }
-    if let Some(dispute) = rivals.dispute(cx).filter(|_| !cx.membership().is_established()) {
+    let is_held_back = !cx.membership().is_established() || !rivals.lets_serve(cx);
+    if let Some(dispute) = rivals.dispute(cx).filter(|_| is_held_back) {
         return Some(Waiting::Disputed(dispute));
     }
     if !cx.has_seat_in(cx.membership()) {

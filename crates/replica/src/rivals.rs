@@ -29,6 +29,8 @@ pub(crate) struct Rivals {
     had_leader_at: Option<u64>,
     /// The node whose recovery this node refuses now, and why.
     refused: Option<(Name, Refusal)>,
+    /// A node of the working cluster that this node was recovered from, if one has called.
+    claimed_by: Option<Name>,
 }
 
 impl Rivals {
@@ -41,12 +43,36 @@ impl Rivals {
         if let Some((recovered, why)) = self.refused.clone() {
             return Some(Dispute::Refusing { recovered, why });
         }
+        if let Some(by) = self.claimed_by.clone() {
+            return Some(Dispute::Refused { by, why: Refusal::Working, silent: Vec::new() });
+        }
         cx.peers.occupants(cx.now).find_map(|(name, status)| {
             let why = status.refusal.filter(|_| cx.membership().replaces(&status.membership))?;
             let names = status.membership.voters().map(|voter| &voter.name);
             let silent = names.filter(|name| !answers(cx, name)).cloned().collect();
             Some(Dispute::Refused { by: name.clone(), why, silent })
         })
+    }
+
+    /// Takes the status of a node that answers us, whether or not it is a member.
+    pub fn note_caller(&mut self, cx: &Context, caller: &Name, status: &PeerStatus) {
+        if is_sole_recovered_member(cx)
+            && cx.membership().replaces(&status.membership)
+            && cx.has_seat_in(&status.membership)
+            && status.stake.has_leader
+        {
+            self.claimed_by.get_or_insert_with(|| caller.clone());
+        }
+    }
+
+    /// A recovery that has one seat is its own majority, so no other node can refuse it. It listens
+    /// before it serves, and never serves once the cluster that it would replace has called it.
+    ///
+    /// A cluster is created on A and grows to five. A copy of A's disk from when it was alone is
+    /// recovered, and started in A's place. It would sell slots beside the other four.
+    pub fn lets_serve(&self, cx: &Context) -> bool {
+        !is_sole_recovered_member(cx)
+            || (cx.now >= cx.config.listen_ticks && self.claimed_by.is_none())
     }
 
     pub fn stake(&self, cx: &Context, state: &StateTracker) -> Stake {
@@ -176,6 +202,11 @@ fn strongest_rival(cx: &Context) -> Option<(Name, Membership)> {
         .filter(|(_, status)| is_rival(status))
         .max_by_key(|(name, status)| (has_voters_seat(ours, name), status.membership.rank()))
         .map(|(name, status)| (name.clone(), status.membership.clone()))
+}
+
+fn is_sole_recovered_member(cx: &Context) -> bool {
+    let ours = cx.membership();
+    ours.members.len() == 1 && ours.epoch.id() == Some(cx.disk()) && cx.identity.loss.is_some()
 }
 
 fn has_working_leader(cx: &Context, state: &StateTracker) -> bool {

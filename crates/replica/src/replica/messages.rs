@@ -204,6 +204,9 @@ impl Replica {
         let mut replies_at_once = self.cx.peers.note_stamp(from, status.stamp);
         let echo = status.echo.filter(|echo| echo.process == self.rollback.process());
         let echoed = echo.map(|echo| echo.tick);
+        if echoed.is_some() {
+            self.rivals.note_caller(&self.cx, from, &status);
+        }
         if trust::believes(&self.cx, from)
             || (echoed.is_some() && trust::may_be_claimed_by(&self.cx, from, &status))
         {

@@ -416,7 +416,9 @@ impl Replica {
     /// Whether this node may answer clients at all. It may not before a majority has verified that
     /// its disk is no old copy, nor while that disk replaces another and has yet to be promoted.
     pub fn may_answer(&self) -> bool {
-        self.takes_part() && self.cx.me().is_some_and(|me| me.role == Role::Voter || !me.promote)
+        self.takes_part()
+            && self.cx.me().is_some_and(|me| me.role == Role::Voter || !me.promote)
+            && self.rivals.lets_serve(&self.cx)
     }
 
     /// What stands between this node and serving from its own state, if anything.
