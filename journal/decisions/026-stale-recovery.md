@@ -89,3 +89,23 @@ directories gave the stale recovery its majority. The other two then looked stuc
 An empty disk cannot consent for the disk that it stands in for, so the exception is gone. The price is that a node
 with a later term stays out of a real recovery until the operator runs `recover --rejoin` on it. The model had not
 shown this, because it excuses a loss once disks have failed after the recovery.
+
+## Two more ways to lose writes, from the same check
+
+**The same story within one term** lost 358 of 505 writes. A follower was recovered and left off, the leader kept its
+term, and two disks later mounted late. To the two remaining nodes this looks exactly like a real recovery from a disk
+that had missed some writes.
+
+| Option | Outcome |
+|---|---|
+| Give up a longer log only if one of our disks has provably lost entries | Built, and not committed. It stopped the loss, but two tests of real recoveries then needed `recover --rejoin` on the longer node. Those tests are right, so the rule was wrong |
+| **Compare the time of our latest write with the time of the recovery** | Kept. A recovery's first index is already the time in microseconds, and each disk now saves when it last took entries |
+
+This is the one place where the replica is told the time of day. The rule only ever adds a refusal, so a wrong clock
+either asks for the operator needlessly or leaves things as they were. Writes of the last seven election timeouts before
+a crash may not have had their time saved. The simulator and the model have no time of day, so only a unit test and a
+test on real processes cover the rule.
+
+**A recovered copy of a sole founder** was its own majority, and served while the grown cluster was calling it. A
+recovery with one seat now listens for five election timeouts at each start, and never serves once a node of the working
+cluster has called it.

@@ -46,6 +46,9 @@ pub enum Input<'a, T> {
     /// A tick interval has passed. After a pause the host gives one tick, not one for each that
     /// was missed, so that the node hears what has arrived before it takes the leader for dead.
     Tick,
+    /// The time of day in microseconds since 1970, given before each tick by a host that has a clock.
+    /// It serves only to refuse a recovery that is older than the cluster's latest writes.
+    TimeOfDay(u64),
     /// The node is about to stop, and should pass its leadership on. `Output::SteppedDown` follows.
     StepDown,
 

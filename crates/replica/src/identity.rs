@@ -101,6 +101,10 @@ pub struct Identity {
     /// node never joins that recovery by itself.
     #[serde(default)]
     pub outlived: Option<DiskId>,
+    /// When this disk last took entries from a working leader, in microseconds since 1970. It is
+    /// saved within a few seconds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wrote_at: Option<u64>,
     /// What the next boot must do.
     #[serde(rename = "renewal")]
     pub rejoin: Option<Rejoin>,
@@ -140,6 +144,7 @@ impl Identity {
             loss: None,
             donor: None,
             outlived: None,
+            wrote_at: None,
             rejoin: None,
         }
     }

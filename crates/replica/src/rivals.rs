@@ -1,6 +1,8 @@
 //! Watches for a *rival*: another history of this cluster, which an operator's recovery has made.
 //! It gathers the facts from which [`crate::succession`] decides whether to join that history.
 
+use tidemark_log::Position;
+
 use crate::catch_up::StateTracker;
 use crate::config::ELECTION_TICKS;
 use crate::context::{Context, Urgency};
@@ -31,6 +33,8 @@ pub(crate) struct Rivals {
     refused: Option<(Name, Refusal)>,
     /// A node of the working cluster that this node was recovered from, if one has called.
     claimed_by: Option<Name>,
+    /// The end of the log when the time was last noted.
+    last_noted: Option<Position>,
 }
 
 impl Rivals {
@@ -82,12 +86,22 @@ impl Rivals {
             has_leader: has_working_leader(cx, state)
                 || self.had_leader_at.is_some_and(|at| cx.now < at + LISTEN_TICKS),
             outlived: cx.identity.outlived,
+            wrote_at: cx.identity.wrote_at,
         }
     }
 
     pub fn tick(&mut self, cx: &Context, state: &StateTracker) {
         if has_working_leader(cx, state) {
             self.had_leader_at = Some(cx.now);
+        }
+    }
+
+    /// Records the time if a working leader has added to the log since the last call.
+    pub fn note_time(&mut self, cx: &mut Context, state: &StateTracker, micros: u64) {
+        let has_grown = self.last_noted.replace(cx.last()).is_some_and(|before| before < cx.last());
+        if has_grown && has_working_leader(cx, state) {
+            cx.identity.wrote_at = Some(micros);
+            cx.request_save(Urgency::Lazy);
         }
     }
 

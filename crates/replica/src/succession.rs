@@ -12,6 +12,7 @@
 //! | One of us has a leader, or had one recently | refuse |
 //! | This node holds nothing, and the recovery is established | join |
 //! | One of us has had a leader while this recovery was running | refuse |
+//! | By the clock, one of us has taken entries since the recovery was made | refuse |
 //! | Others of us may not have been heard yet | listen |
 //! | No voter of the recovery has an intact log and state | refuse |
 //! | The recovered disk held everything that we hold | join |
@@ -42,6 +43,8 @@ pub(crate) struct Stake {
     pub has_leader: bool,
     /// The [id](RecoveryEpoch::id) of a recovery that it has seen running while it had such a leader.
     pub outlived: Option<DiskId>,
+    /// When it last took entries from such a leader, in microseconds since 1970.
+    pub wrote_at: Option<u64>,
 }
 
 /// What a node knows when it hears of a recovery.
@@ -99,7 +102,7 @@ pub(crate) fn decide(ours: &Survey<'_>, speaker: &str, recovered: &Membership) -
     if ours.holds_nothing && recovered.is_established() {
         return Decision::Join;
     }
-    if ours.has_outlived(recovered.epoch) {
+    if ours.has_outlived(recovered.epoch) || ours.has_written_since(recovered) {
         return Decision::Refuse(Refusal::Outlived);
     }
     if !ours.has_heard_enough() {
@@ -144,6 +147,18 @@ impl Survey<'_> {
     fn has_outlived(&self, recovered: RecoveryEpoch) -> bool {
         mutant!(ForgetOutlivedRecovery => return false);
         self.stakes.iter().any(|stake| stake.outlived.is_some() && stake.outlived == recovered.id())
+    }
+
+    /// The operator accepted the loss of no write that was made after the recovery.
+    ///
+    /// A is recovered and left off, while B to E go on selling in the same term. Later all five
+    /// start, and the disks of B and C mount late, so that D and E look stuck. Nothing but the time
+    /// tells their sales from writes that A had missed before it was recovered.
+    ///
+    /// A recovery's indexes start at the time when it was made, in microseconds, or higher. A wrong
+    /// clock can only make this rule ask for the operator needlessly, or leave it to the other rules.
+    fn has_written_since(&self, recovered: &Membership) -> bool {
+        self.stakes.iter().any(|stake| stake.wrote_at > Some(recovered.position.index.0))
     }
 
     /// A node that has just started hears the others before it decides.

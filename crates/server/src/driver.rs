@@ -114,6 +114,8 @@ impl Driver {
         if stall.is_some() {
             self.readers.return_waiting(&mut self.core, now);
         }
+        let time_of_day = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.core.handle(Input::TimeOfDay(time_of_day.as_micros() as u64));
         self.core.handle(Input::Tick);
         self.links.connect_to(self.core.replica().addresses());
         self.reporter.tick(self.core.replica());

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::cluster::Cluster;
+use crate::members::{add_member, await_voters};
 use crate::node::Node;
 use crate::program::{assert_says, command, etcdctl, eventually, run, tidemark};
 use crate::tools::contents;
@@ -262,6 +263,66 @@ async fn sales_made_after_an_outage_outlast_a_recovery_made_during_it() {
     sales.stop().await;
     sales.assert_kept_by(&cluster.nodes).await;
     cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn sales_of_the_same_term_outlast_a_forgotten_recovery_when_two_disks_mount_late() {
+    let mut cluster = Cluster::start(5, "").await;
+    cluster.write(5, 100).await;
+    let leader = cluster.leader().await;
+    cluster.nodes.rotate_left((leader + 1) % 5);
+    cluster.nodes[0].stop().await;
+    recover(&cluster.nodes[0], "--accept-loss").await;
+    let mut sales = Sales::through(&cluster.nodes[1..]).await;
+    // A node saves the time of its latest write within seven election timeouts.
+    tokio::time::sleep(Duration::from_secs(9)).await;
+    sales.stop().await;
+
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    let unmounted = |node: &Node| node.data_dir.with_extension("unmounted");
+    for node in &cluster.nodes[1..3] {
+        std::fs::rename(&node.data_dir, unmounted(node)).unwrap();
+    }
+    cluster.nodes.iter_mut().for_each(Node::start);
+    await_reason(&cluster.nodes[0], "--rejoin").await;
+    tokio::time::sleep(TIME_TO_DECIDE).await;
+    assert_none_discarded_its_data(&cluster.nodes[1..]);
+
+    for node in &mut cluster.nodes[1..3] {
+        node.kill();
+        node.wipe();
+        std::fs::rename(unmounted(node), &node.data_dir).unwrap();
+        node.start();
+    }
+    for node in &cluster.nodes[1..] {
+        node.await_status("ready", |it| it.ready).await;
+    }
+    sales.assert_kept_by(&cluster.nodes[1..]).await;
+}
+
+#[tokio::test]
+async fn a_recovered_copy_of_the_sole_founder_does_not_serve_beside_the_grown_cluster() {
+    let mut cluster = Cluster::start(1, "").await;
+    let (dir, old) =
+        (cluster.nodes[0].data_dir.clone(), cluster.nodes[0].data_dir.with_extension("old"));
+    cluster.nodes[0].stop().await;
+    copy(&dir, &old).await;
+    cluster.start_all().await;
+    for voters in 2..=3 {
+        add_member(&mut cluster, "").await;
+        cluster.start_all().await;
+        await_voters(&cluster, voters).await;
+    }
+    cluster.write(5, 100).await;
+
+    cluster.nodes[0].stop().await;
+    cluster.nodes[0].wipe();
+    std::fs::rename(&old, &dir).unwrap();
+    recover(&cluster.nodes[0], "--accept-loss").await;
+    cluster.nodes[0].start();
+    await_reason(&cluster.nodes[0], "--rejoin").await;
+    assert_serves_nothing(&cluster.nodes[0]).await;
+    assert_none_discarded_its_data(&cluster.nodes[1..]);
 }
 
 #[tokio::test]

@@ -78,6 +78,7 @@ impl<T> Core<T> {
                 replica.set_space(space);
                 replica.set_stall(stall);
             }
+            Input::TimeOfDay(micros) => replica.handle_time_of_day(micros),
             Input::Tick => {
                 replica.tick();
                 router.tick(replica);

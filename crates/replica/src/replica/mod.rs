@@ -421,6 +421,11 @@ impl Replica {
             && self.rivals.lets_serve(&self.cx)
     }
 
+    /// Takes the time of day, in microseconds since 1970. It serves only to refuse a stale recovery.
+    pub fn handle_time_of_day(&mut self, micros: u64) {
+        self.rivals.note_time(&mut self.cx, &self.state, micros);
+    }
+
     /// What stands between this node and serving from its own state, if anything.
     pub fn waiting(&self) -> Option<Waiting> {
         let Self { cx, state, fitness, exchange, rivals, .. } = self;

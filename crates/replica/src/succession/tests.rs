@@ -114,6 +114,19 @@ fn one_entry_more_on_any_disk_keeps_a_history_that_can_go_on() {
 }
 
 #[test]
+fn a_stuck_history_keeps_what_it_wrote_after_the_recovery_was_made() {
+    let (ours, made_at) = (original(), 1_000_000);
+    let recovered = Membership { position: at(ERA_1, made_at), ..established() };
+    let decision = |wrote_at| {
+        let mut stuck = Survey { is_stuck: true, ..survey(&ours, &[at(3, 50), at(3, 90)]) };
+        stuck.stakes[1].wrote_at = Some(wrote_at);
+        decide(&stuck, "n1", &recovered)
+    };
+    assert_eq!(decision(made_at - 1), Decision::Join);
+    assert_eq!(decision(made_at + 1), Decision::Refuse(Refusal::Outlived));
+}
+
+#[test]
 fn a_stuck_history_keeps_a_later_term_even_from_an_established_recovery() {
     let ours = original();
     let stuck = |last| Survey { is_stuck: true, ..survey(&ours, &[at(3, 50), last]) };
