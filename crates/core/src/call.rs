@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_kv::{Cancellation, DraftReply, EncodedResponse, Request, Response};
+use tidemark_log::Term;
 use tidemark_replica::{Change, DiskId, ELECTION_TICKS, Membership, Name};
 
 use crate::failure::Failure;
@@ -83,6 +84,16 @@ pub enum Origin<T> {
     Peer(Name, u64),
 }
 
+impl<T> Origin<T> {
+    /// The id under which another node forwarded the call, if one did.
+    pub(crate) fn forwarded_as(&self) -> Option<u64> {
+        match self {
+            Self::Client(_) => None,
+            Self::Peer(_, id) => Some(*id),
+        }
+    }
+}
+
 /// A call that has not been answered. It cannot be cloned, so it is in one place at a time, and
 /// answering it consumes its origin.
 #[derive(Debug)]
@@ -93,6 +104,8 @@ pub(crate) struct Call<T> {
     pub deadline: u64,
     pub allowance: Allowance,
     pub cancellation: Cancellation,
+    /// For a write that another node has forwarded: the only term in which it may be proposed.
+    pub term: Option<Term>,
 }
 
 impl<T> Call<T> {

@@ -28,7 +28,7 @@ use crate::reply_memory::Reservation;
 #[derive(Serialize, Deserialize)]
 enum Header {
     Replica(MessageHeader),
-    Request { id: u64, to: DiskId, allowance: Allowance },
+    Request { id: u64, to: DiskId, term: Term, allowance: Allowance },
     Change { id: u64, to: DiskId, change: Change },
     MoveLeader { id: u64, to: DiskId, successor: DiskId },
     Response { id: u64, revision: i64 },
@@ -40,6 +40,8 @@ enum Header {
     Cancel { id: u64 },
     Part { id: u64 },
     NextPart { id: u64 },
+    Fence { to: DiskId, first: u64, through: u64 },
+    Fenced { through: u64, cutoff: Position },
 }
 
 /// The failures that a leader can give. As in [`Header`], new variants go last.
@@ -80,8 +82,8 @@ impl PeerMessage {
     fn header(&self) -> Header {
         match *self {
             Self::Replica(ref message) => Header::Replica(message.header()),
-            Self::Forward { id, to, ref operation, allowance } => match operation {
-                Operation::Kv(_) => Header::Request { id, to, allowance },
+            Self::Forward { id, to, term, ref operation, allowance } => match operation {
+                Operation::Kv(_) => Header::Request { id, to, term, allowance },
                 Operation::Change(change) => Header::Change { id, to, change: change.clone() },
                 Operation::MoveLeader(successor) => {
                     Header::MoveLeader { id, to, successor: *successor }
@@ -97,12 +99,17 @@ impl PeerMessage {
                 Ok(Reply::Members(members)) => Header::Members { id, members: members.clone() },
                 Err(failure) => Header::Failed { id, failure: WireFailure::of(failure) },
             },
-            Self::Unreadable { id } => {
-                Header::Request { id, to: DiskId(0), allowance: Allowance::default() }
-            }
+            Self::Unreadable { id } => Header::Request {
+                id,
+                to: DiskId(0),
+                term: Term(0),
+                allowance: Allowance::default(),
+            },
             Self::Cancel { id } => Header::Cancel { id },
             Self::Part { id, .. } => Header::Part { id },
             Self::NextPart { id } => Header::NextPart { id },
+            Self::Fence { to, first, through } => Header::Fence { to, first, through },
+            Self::Fenced { through, cutoff } => Header::Fenced { through, cutoff },
             Self::NotLeader { id } => Header::NotLeader { id },
             Self::ReadIndexRequest { id, to } => Header::ReadIndexRequest { id, to },
             Self::ReadIndexResponse { id, position } => Header::ReadIndexResponse { id, position },
@@ -123,21 +130,27 @@ impl PeerMessage {
                 };
                 Self::Replica(Message::from_parts(header, std::iter::from_fn(next_entry))?)
             }
-            Header::Request { id, to, allowance } => match Request::decode(bytes) {
-                Ok(request) if request.validate_parts().is_ok() => {
-                    Self::Forward { id, to, operation: Operation::Kv(Arc::new(request)), allowance }
-                }
+            Header::Request { id, to, term, allowance } => match Request::decode(bytes) {
+                Ok(request) if request.validate_parts().is_ok() => Self::Forward {
+                    id,
+                    to,
+                    term,
+                    operation: Operation::Kv(Arc::new(request)),
+                    allowance,
+                },
                 _ => Self::Unreadable { id },
             },
+            // Only a `KV` call is ever sent twice, so the others need no term.
             Header::Change { id, to, change } => Self::Forward {
                 id,
                 to,
+                term: Term(0),
                 operation: Operation::Change(change),
                 allowance: Allowance::default(),
             },
             Header::MoveLeader { id, to, successor } => {
                 let operation = Operation::MoveLeader(successor);
-                Self::Forward { id, to, operation, allowance: Allowance::default() }
+                Self::Forward { id, to, term: Term(0), operation, allowance: Allowance::default() }
             }
             Header::Response { id, revision } => {
                 let reply = EncodedResponse { revision, body: vec![bytes] };
@@ -153,6 +166,8 @@ impl PeerMessage {
             Header::Failed { id, failure } => {
                 Self::Answer { id, answer: Err(failure.into_failure()) }
             }
+            Header::Fence { to, first, through } => Self::Fence { to, first, through },
+            Header::Fenced { through, cutoff } => Self::Fenced { through, cutoff },
             Header::NotLeader { id } => Self::NotLeader { id },
             Header::ReadIndexRequest { id, to } => Self::ReadIndexRequest { id, to },
             Header::ReadIndexResponse { id, position } => Self::ReadIndexResponse { id, position },
@@ -226,7 +241,10 @@ mod tests {
         let (id, to, allowance) = (5, DiskId(6), Allowance::default());
         let operation = Operation::MoveLeader(DiskId(7));
         for (message, bytes) in [
-            (PeerMessage::Forward { id, to, operation, allowance }, &[3, 5, 6, 7][..]),
+            (
+                PeerMessage::Forward { id, to, term: Term(1), operation, allowance },
+                &[3, 5, 6, 7][..],
+            ),
             (PeerMessage::Answer { id, answer: Err(Failure::Overloaded) }, &[6, 5, 1]),
             (PeerMessage::NotLeader { id }, &[7, 5]),
             (PeerMessage::ReadIndexRequest { id, to }, &[8, 5, 6]),

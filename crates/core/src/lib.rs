@@ -32,7 +32,7 @@
 //! | `router` | Moves each call between the components below |
 //! | `writes` | On the leader: queues writes, evaluates them, and waits for their commit |
 //! | `reads` | Makes reads linearizable with ReadIndex, on the leader and on a follower |
-//! | `forwarding` | Tracks the calls that a follower has passed to the leader |
+//! | `forwarding` | Tracks the calls that a follower has passed to the leader, and finds out what became of them |
 //! | `admin` | Creates the cluster, and changes its members and its leader |
 //! | `outbox`, `reply_memory` | Send answers, and keep large ones from filling a link or the memory |
 //! | `message`, `codec` | Define what nodes send each other, and its bytes |

@@ -1,7 +1,7 @@
 //! What nodes send each other. The `codec` module defines its bytes.
 
 use bytes::Bytes;
-use tidemark_log::Position;
+use tidemark_log::{Position, Term};
 use tidemark_replica::{DiskId, Message};
 
 use crate::call::{Allowance, Answer, Operation, Reply};
@@ -15,8 +15,8 @@ use crate::call::{Allowance, Answer, Operation, Reply};
 pub enum PeerMessage {
     /// A Raft message or a status exchange, from replica to replica.
     Replica(Message),
-    /// A follower passes a client's call to the leader.
-    Forward { id: u64, to: DiskId, operation: Operation, allowance: Allowance },
+    /// A follower passes a client's call to the leader of `term`.
+    Forward { id: u64, to: DiskId, term: Term, operation: Operation, allowance: Allowance },
     /// A forwarded call has arrived in a form that this node cannot decode.
     Unreadable { id: u64 },
     /// The follower no longer waits for the call.
@@ -29,6 +29,10 @@ pub enum PeerMessage {
     Answer { id: u64, answer: Answer },
     /// The call certainly has not been written, and the follower may route it again.
     NotLeader { id: u64 },
+    /// A follower asks the leader not to propose its writes with the ids `first..=through`.
+    Fence { to: DiskId, first: u64, through: u64 },
+    /// The leader answers a fence: none of those writes has an entry after `cutoff`, which is committed.
+    Fenced { through: u64, cutoff: Position },
     /// A follower asks what its linearizable reads must see.
     ReadIndexRequest { id: u64, to: DiskId },
     /// The read index, or `None` if the sender is not a confirmed leader.

@@ -9,13 +9,13 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use tidemark_kv::{Cancellation, Draft, Prefetched, Refusal};
-use tidemark_log::{Index, Position};
-use tidemark_replica::{DiskId, ELECTION_TICKS, Name, Replica, Waiting};
+use tidemark_log::{Entry, Index, Position};
+use tidemark_replica::{DiskId, Name, Replica, Waiting};
 
 use crate::admin::{self, ChangeOutcome, LeaderTransfers};
 use crate::call::{Allowance, Answer, CALL_TICKS_MAX, Call, Operation, Origin};
 use crate::failure::Failure;
-use crate::forwarding::{CostlyPeerCalls, Forwards, LostForward, RequestIds};
+use crate::forwarding::{CostlyPeerCalls, FORWARDED_TICKS_MAX, Forwards, LostForward, RequestIds};
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
 use crate::output::Output;
@@ -23,7 +23,9 @@ use crate::reads::{
     self, ApplyWaits, Confirmations, Overdue, Read, ReadIndexRequests, ReadPath, Waiter,
 };
 use crate::reply_memory::ReplyMemory;
-use crate::writes::{self, Decision, Drafting, Evaluation, Limits, Proposals, Writes};
+use crate::writes::{
+    self, Decided, Decision, Drafting, Evaluation, Fences, Limits, Proposals, Writes,
+};
 
 pub(crate) struct Router<T> {
     /// Ticks since this boot.
@@ -35,6 +37,7 @@ pub(crate) struct Router<T> {
     /// The leader, and whether this node could serve calls, as of the last poll.
     last_seen: (Option<DiskId>, bool),
     writes: Writes<T>,
+    fences: Fences,
     proposals: Proposals<T>,
     confirmations: Confirmations<T>,
     read_index_requests: ReadIndexRequests<T>,
@@ -54,6 +57,7 @@ impl<T> Router<T> {
             parked: VecDeque::new(),
             last_seen: (None, false),
             writes: Writes::new(limits),
+            fences: Fences::default(),
             proposals: Proposals::new(),
             confirmations: Confirmations::new(),
             read_index_requests: ReadIndexRequests::new(),
@@ -96,19 +100,22 @@ impl<T> Router<T> {
             return self.answer(origin, admin::init(replica, cluster_id));
         }
         let deadline = self.now + CALL_TICKS_MAX;
-        self.route(replica, Call { origin, operation, deadline, allowance, cancellation });
+        self.route(
+            replica,
+            Call { origin, operation, deadline, allowance, cancellation, term: None },
+        );
     }
 
     pub fn handle_message(&mut self, replica: &mut Replica, from: &Name, message: PeerMessage) {
         self.forwards.note_heard_from(from, self.now);
         match message {
             PeerMessage::Replica(message) => replica.handle_message(from, message),
-            PeerMessage::Forward { id, to, operation, allowance } => {
+            PeerMessage::Forward { id, to, term, operation, allowance } => {
                 let origin = Origin::Peer(from.clone(), id);
-                // This is sooner than the sender gives up, so that it learns what is certain.
-                let deadline = self.now + CALL_TICKS_MAX - 2 * ELECTION_TICKS;
+                let deadline = self.now + FORWARDED_TICKS_MAX;
                 let cancellation = Cancellation::default();
-                let call = Call { origin, operation, deadline, allowance, cancellation };
+                let call =
+                    Call { origin, operation, deadline, allowance, cancellation, term: Some(term) };
                 if !accepts_requests(replica, from, to) {
                     return self.park(call);
                 }
@@ -136,6 +143,17 @@ impl<T> Router<T> {
                 Some(call) => self.park(call),
                 None => {}
             },
+            PeerMessage::Fence { to, first, through } => {
+                self.follow_term(replica);
+                if replica.is_leader() && accepts_requests(replica, from, to) {
+                    self.fences.insert(from, first..=through, replica.next_index() - 1);
+                }
+            }
+            PeerMessage::Fenced { through, cutoff } => {
+                if self.forwards.handle_fenced(from, through, cutoff) {
+                    replica.handle_commit(cutoff);
+                }
+            }
             PeerMessage::Part { id, bytes } => {
                 let response = self.forwards.add_part(from, id, bytes, self.now);
                 self.outbox.send(from.clone(), response);
@@ -169,9 +187,16 @@ impl<T> Router<T> {
 
     pub fn handle_messages_lost(&mut self, replica: &mut Replica, peer: &Name) {
         self.outbox.drop_replies_to(peer);
-        let lost = self.forwards.take_sent_to(peer);
+        let lost = self.forwards.note_lost(peer);
         self.end_forwards(replica, lost, "the connection to the leader broke");
         self.abandon_read_index_requests(replica);
+    }
+
+    /// Takes the entries that are newly committed up to `through`, as far as they are in memory.
+    pub fn handle_committed(&mut self, through: Index, entries: &[Entry]) {
+        for (origin, reply) in self.forwards.search(through, entries) {
+            self.answer(origin, Ok(reply));
+        }
     }
 
     pub fn handle_prefetched(
@@ -181,7 +206,8 @@ impl<T> Router<T> {
         rows: Prefetched,
     ) {
         self.follow_term(replica);
-        let (call, decision) = self.writes.evaluate(write, rows, index_to_propose_at(replica));
+        let index = self.index_to_propose_at(replica, write.call());
+        let (call, decision) = self.writes.evaluate(write, rows, index);
         self.carry_out(replica, call, decision);
     }
 
@@ -192,7 +218,8 @@ impl<T> Router<T> {
         mut draft: Box<Draft>,
     ) {
         self.follow_term(replica);
-        let (call, decision) = self.writes.adopt(write, &mut draft, index_to_propose_at(replica));
+        let index = self.index_to_propose_at(replica, write.call());
+        let (call, decision) = self.writes.adopt(write, &mut draft, index);
         self.carry_out(replica, call, decision);
         self.outbox.push(Output::Discard(draft));
     }
@@ -233,8 +260,10 @@ impl<T> Router<T> {
         if std::mem::replace(&mut self.last_seen, seen) != seen {
             self.abandon_read_index_requests(replica);
             self.abandon_silent_leaders(replica);
+            self.forwards.inquire_after_overdue(replica.term(), self.now);
             self.route_parked(replica);
         }
+        self.poll_forwards(replica);
         self.poll_writes(replica);
         self.poll_reads(replica);
         let is_leader = |member| admin::is_led_by(replica, member);
@@ -294,6 +323,7 @@ impl<T> Router<T> {
             Operation::Kv(request) if request.is_read_only() => self.route_read(replica, call),
             Operation::Init(_) => unreachable!("a request to init is answered where it arrives"),
             _ if !replica.is_leader() => self.forward(replica, call),
+            Operation::Kv(_) if !self.fences.admits(&call, replica.term()) => self.park(call),
             // This is asked for each put. A fast disk can use up its reserve within one tick.
             Operation::Kv(request) if request.may_put() && replica.refuses_puts() => {
                 self.answer(call.origin, Err(Refusal::NoSpace.into()));
@@ -355,6 +385,7 @@ impl<T> Router<T> {
         if !self.writes.enter_term(replica.is_leader().then(|| replica.term())) {
             return;
         }
+        self.fences = Fences::default();
         for waiter in self.confirmations.take_all() {
             self.abandon_confirmation(replica, waiter);
         }
@@ -364,11 +395,19 @@ impl<T> Router<T> {
         self.route_all(replica, queued);
     }
 
-    fn poll_writes(&mut self, replica: &Replica) {
-        let committed = replica.committed().index;
-        let status_of = |position| replica.commit_status(position);
-        while let Some((origin, answer)) = self.proposals.pop_decided(committed, status_of) {
-            self.answer(origin, answer);
+    fn poll_writes(&mut self, replica: &mut Replica) {
+        let committed = replica.committed();
+        while let Some(decided) =
+            self.proposals.pop_decided(committed.index, |it| replica.commit_status(it))
+        {
+            match decided {
+                Decided::Answer(origin, answer) => self.answer(origin, answer),
+                Decided::Reroute(call) => self.route(replica, call),
+                Decided::Return(name, id) => self.outbox.send(name, PeerMessage::NotLeader { id }),
+            }
+        }
+        while let Some((name, through)) = self.fences.pop_answerable(committed.index) {
+            self.outbox.send(name, PeerMessage::Fenced { through, cutoff: committed });
         }
         if !writes::may_evaluate(replica) {
             return;
@@ -383,6 +422,12 @@ impl<T> Router<T> {
         while let Some(write) = self.writes.next_to_draft() {
             self.outbox.push(Output::Draft(write));
         }
+    }
+
+    /// The index that this write would take, or `None` if this node may not propose it now.
+    fn index_to_propose_at(&self, replica: &Replica, write: &Call<T>) -> Option<Index> {
+        let may_propose = replica.is_leader() && !replica.is_handing_over();
+        (may_propose && self.fences.admits(write, replica.term())).then(|| replica.next_index())
     }
 
     fn carry_out(&mut self, replica: &mut Replica, call: Call<T>, decision: Decision) {
@@ -486,8 +531,31 @@ impl<T> Router<T> {
         };
         let id = self.request_ids.next();
         let (operation, allowance) = (call.operation.clone(), call.allowance);
-        self.outbox.send(leader.clone(), PeerMessage::Forward { id, to, operation, allowance });
-        self.forwards.insert(id, leader, call, self.now);
+        let (term, committed) = (replica.term(), replica.committed().index);
+        self.outbox
+            .send(leader.clone(), PeerMessage::Forward { id, to, term, operation, allowance });
+        self.forwards.insert(id, leader, call, (term, committed), self.now);
+    }
+
+    /// Asks for a cutoff if one is needed, and routes the writes that turn out not to be written.
+    fn poll_forwards(&mut self, replica: &mut Replica) {
+        if self.forwards.needs_cutoff() {
+            if replica.may_evaluate() {
+                // They were sent in earlier terms, and everything from those is now committed.
+                self.forwards.set_cutoff(replica.committed());
+            } else if let Some((leader, to)) = self.reachable_leader(replica)
+                && let Some(through) = self.forwards.fence_due(&leader, self.now)
+            {
+                let first = self.request_ids.first();
+                self.outbox.send(leader, PeerMessage::Fence { to, first, through });
+            }
+        }
+        for forward in self.forwards.take_unwritten() {
+            if let Some((leader, cancel)) = forward.cancel_message() {
+                self.outbox.send(leader, cancel);
+            }
+            self.route(replica, forward.into_call());
+        }
     }
 
     fn end_forwards(&mut self, replica: &mut Replica, lost: Vec<LostForward<T>>, why: &str) {
@@ -505,7 +573,7 @@ impl<T> Router<T> {
     fn abandon_silent_leaders(&mut self, replica: &mut Replica) {
         let Some(leader) = replica.leader() else { return };
         for former in self.forwards.take_silent_former_leaders(&leader.name, self.now) {
-            let lost = self.forwards.take_sent_to(&former);
+            let lost = self.forwards.note_lost(&former);
             self.end_forwards(replica, lost, "the leader fell silent");
         }
     }
@@ -515,6 +583,10 @@ impl<T> Router<T> {
         if let Some(leader) = replica.leader() {
             self.forwards.note_still_leading(&leader.name, self.now);
         }
+        if replica.is_sitting_out() {
+            self.forwards.stop_tracing();
+        }
+        self.forwards.inquire_after_overdue(replica.term(), self.now);
         let cancelled = self.forwards.take_cancelled();
         self.end_forwards(replica, cancelled, "the call was cancelled");
         let overdue = self.forwards.take_overdue(self.now);
@@ -529,11 +601,6 @@ impl<T> Router<T> {
 /// removed member could go on reading and writing the ledger, and could add itself again.
 fn accepts_requests(replica: &Replica, from: &Name, to: DiskId) -> bool {
     to == replica.identity().disk && replica.is_member(from)
-}
-
-/// The index that the next write would take, or `None` if this node may not propose one now.
-fn index_to_propose_at(replica: &Replica) -> Option<Index> {
-    (replica.is_leader() && !replica.is_handing_over()).then(|| replica.next_index())
 }
 
 /// The failure of a call that ran out of time before it was written.

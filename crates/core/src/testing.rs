@@ -51,6 +51,7 @@ fn call(client: u32, request: Request) -> Call<u32> {
         deadline: DEADLINE,
         allowance: Allowance::default(),
         cancellation: Cancellation::default(),
+        term: None,
     }
 }
 

@@ -16,7 +16,10 @@ use crate::evaluate::evaluate;
 use crate::key_set::SortedKeys;
 use crate::prefetch::Rows;
 use crate::txn::ops;
-use crate::{Cost, Effect, Meter, Refusal, Request, Response, View, prefetch_within, revision};
+use crate::{
+    Cost, Effect, Meter, RECEIPT_REPLY_BYTES_MAX, Receipt, Refusal, Request, Response, View,
+    prefetch_within, revision,
+};
 
 /// A write's outcome against one view. It can be large, so drop it on a thread that has time.
 #[derive(Debug)]
@@ -180,6 +183,14 @@ impl DraftReply {
     /// The size of the encoded response. Correcting its revisions may change that by a few bytes.
     pub fn encoded_len(&self) -> usize {
         self.encoded_len
+    }
+
+    /// The receipt for this response, if its request was forwarded under `id`.
+    pub fn receipt(&self, id: u64) -> Receipt {
+        if self.encoded_len > RECEIPT_REPLY_BYTES_MAX {
+            return Receipt { id, reply: None };
+        }
+        Receipt::new(id, &self.clone().finish())
     }
 
     /// The response that the sequencer would have given. This visits every key in it.

@@ -3,7 +3,7 @@
 //! Effects are self-contained. Applying them reads nothing, and a watcher needs nothing else.
 //!
 //! ```text
-//! effects  = effect*
+//! payload  = receipt? effect*
 //! effect   = 0x03 key replaced create_revision version value     a put
 //!          | 0x04 key replaced                                   a delete
 //! replaced = 0 | index ordinal length
@@ -11,7 +11,7 @@
 //!
 //! Numbers are LEB128, and a key or a value follows its length. `replaced` names the value that the
 //! key held before, if any. A put's `mod_revision` is the entry's index. If a key appears twice, the
-//! later effect wins.
+//! later effect wins. A forwarded write has a [`Receipt`], which is skipped here.
 
 use bytes::{Buf, Bytes};
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
@@ -19,7 +19,7 @@ use tidemark_etcd::pb::event::EventType;
 use tidemark_etcd::pb::{Event, KeyValue};
 use tidemark_log::{Entry, Index};
 
-use crate::{Meta, ValueId, kind};
+use crate::{Meta, Receipt, ValueId, kind};
 
 const PUT: u8 = 3;
 const DELETE: u8 = 4;
@@ -98,7 +98,7 @@ impl Effects {
     }
 
     pub(crate) fn new(index: Index, payload: Bytes) -> Self {
-        Self { index, ordinal: 0, rest: payload, is_unknown: false }
+        Self { index, ordinal: 0, rest: Receipt::strip(payload), is_unknown: false }
     }
 
     /// The effects as etcd's Watch shows them. The log holds no previous values.

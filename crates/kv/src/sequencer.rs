@@ -35,7 +35,8 @@ use crate::key_set::SortedKeys;
 use crate::layer::{Latest, Layer, Layered};
 use crate::prefetch::{Rows, spans};
 use crate::{
-    Cost, Draft, DraftReply, Effect, Effects, Meter, Prefetched, Refusal, Request, Response,
+    Cost, Draft, DraftReply, Effect, Effects, Meter, Prefetched, Receipt, Refusal, Request,
+    Response,
 };
 
 /// What the overlay spends on an effect besides its bytes.
@@ -170,10 +171,11 @@ impl Sequencer {
         prefetched: Prefetched,
         next_index: Index,
     ) -> Outcome {
-        self.evaluate_within(ticket, request, prefetched, next_index, usize::MAX)
+        self.evaluate_within(ticket, request, prefetched, next_index, usize::MAX, None)
     }
 
-    /// Like [`Self::evaluate`], for a caller that has room for `reply_bytes_max` of answer.
+    /// Like [`Self::evaluate`], for a caller that has room for `reply_bytes_max` of answer. If the
+    /// request was forwarded under an id, its entry begins with a [`Receipt`].
     pub fn evaluate_within(
         &mut self,
         ticket: ReadTicket,
@@ -181,6 +183,7 @@ impl Sequencer {
         prefetched: Prefetched,
         next_index: Index,
         reply_bytes_max: usize,
+        forwarded_as: Option<u64>,
     ) -> Outcome {
         assert!(next_index > self.last_write, "an index is given to one write only");
         let saw = Index(next_index.0 - 1);
@@ -198,7 +201,9 @@ impl Sequencer {
             if bytes > reply_bytes_max {
                 return Ok(Outcome::ReplyTooLarge { bytes });
             }
-            self.conclude(response, &effects, next_index)
+            let id = forwarded_as.filter(|_| !effects.is_empty());
+            let receipt = id.map(|id| Receipt::new(id, &response));
+            self.conclude(response, receipt.as_ref(), &effects, next_index)
         });
         self.abandon(ticket);
         outcome.unwrap_or_else(|refusal| Outcome::Refused { refusal, saw })
@@ -342,19 +347,20 @@ impl Sequencer {
         if reply.encoded_len() > reply_bytes_max {
             return Ok(Outcome::ReplyTooLarge { bytes: reply.encoded_len() });
         }
-        self.conclude(reply, &effects, index)
+        self.conclude(reply, None, &effects, index)
     }
 
     fn conclude<R>(
         &mut self,
         response: R,
+        receipt: Option<&Receipt>,
         effects: &[Effect],
         index: Index,
     ) -> Result<Outcome<R>, Refusal> {
         if effects.is_empty() {
             return Ok(Outcome::Read { response, saw: Index(index.0 - 1) });
         }
-        Ok(Outcome::Write { effects: self.push(index, effects)?, response })
+        Ok(Outcome::Write { effects: self.push(index, receipt, effects)?, response })
     }
 
     /// Takes back the ticket of a request that will not be evaluated.
@@ -382,12 +388,21 @@ impl Sequencer {
 
     /// Encodes an entry and lays it over the state. The overlay points into the entry, so a value
     /// is copied once, and no client's receive buffer is kept alive.
-    fn push(&mut self, index: Index, effects: &[Effect]) -> Result<Bytes, Refusal> {
-        let len = effects.iter().map(Effect::encoded_len).sum();
+    fn push(
+        &mut self,
+        index: Index,
+        receipt: Option<&Receipt>,
+        effects: &[Effect],
+    ) -> Result<Bytes, Refusal> {
+        // The receipt does not count, so that the limit is the same through every node.
+        let len: usize = effects.iter().map(Effect::encoded_len).sum();
         if len > self.entry_bytes_max {
             return Err(Refusal::WriteTooLarge);
         }
-        let mut payload = Vec::with_capacity(len);
+        let mut payload = Vec::with_capacity(receipt.map_or(0, Receipt::encoded_len) + len);
+        if let Some(receipt) = receipt {
+            receipt.encode(&mut payload);
+        }
         for effect in effects {
             effect.encode(&mut payload);
         }

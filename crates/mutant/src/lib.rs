@@ -144,6 +144,20 @@ declare_mutants! {
     KeepOverlayAcrossTerms,
     /// A write is answered when its index commits, whatever the term of the entry there.
     IgnoreEntryTerm,
+    /// A leader proposes a write that was forwarded to it in an earlier term.
+    ProposeInAnyTerm,
+    /// A leader proposes a forwarded write that its sender has fenced.
+    IgnoreFence,
+    /// A leader answers a fence before the entries that precede it are committed.
+    AnswerFenceEarly,
+    /// A follower sends a write again before it has searched its log as far as the cutoff.
+    ResendBeforeCutoff,
+    /// A follower sends a write again although it has skipped entries that may hold the receipt.
+    ResendPastSkippedEntries,
+    /// A follower sends a write again although void entries may have replaced its entry.
+    ResendPastVoidEntries,
+    /// A follower sends a write again although it has found a receipt without a reply.
+    ResendDespiteReceipt,
     /// A request that writes nothing is answered before what it saw has committed.
     AnswerFromUncommitted,
     /// A read is answered before a majority has confirmed the leader.

@@ -90,13 +90,15 @@ impl Intruder {
     }
 
     /// Forwards a put to the leader, as a follower does for its clients.
-    pub async fn forward_put(&mut self, leader_id: u64, key: &'static str) {
+    pub async fn forward_put(&mut self, leader: &Node, key: &'static str) {
+        let status = leader.status().await;
         let put = PutRequest { key: key.into(), value: "intruder".into(), ..PutRequest::default() };
         let operation = Operation::Kv(Arc::new(Request::Put(put)));
         let mut body = BytesMut::new();
         PeerMessage::Forward {
             id: 1,
-            to: DiskId(leader_id),
+            to: DiskId(status.member_id),
+            term: tidemark_log::Term(status.term),
             operation,
             allowance: Allowance::default(),
         }

@@ -5,6 +5,7 @@
 
 mod cluster;
 mod intruder;
+mod leader_loss;
 mod node;
 mod program;
 

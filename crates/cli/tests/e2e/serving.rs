@@ -187,15 +187,20 @@ async fn a_rolling_restart_under_load_loses_nothing_and_repeats_nothing() {
 
 #[tokio::test]
 async fn etcdctl_does_not_resend_a_write_whose_outcome_is_unknown() {
-    let cluster = Cluster::start(3, "--election-timeout 5s").await;
-    let (leader, follower) = (cluster.leader().await, cluster.follower().await);
-    let leader = &cluster.nodes[leader];
-    leader.signal(Signal::STOP);
-    // The follower passes it on, and gives up once there is a new leader. A second try would work.
-    let error = etcdctl(&cluster.nodes[follower].client, "put once x").await.unwrap_err();
-    assert_says(error.lines().last().unwrap(), "outcome unknown");
-    leader.signal(Signal::CONT);
-    let mut client = leader.connect().await;
+    let cluster = Cluster::start(3, "--election-timeout 1500ms").await;
+    let leader = cluster.leader().await;
+    let followers = [1, 2].map(|offset| &cluster.nodes[(leader + offset) % 3]);
+    for follower in followers {
+        follower.signal(Signal::STOP);
+    }
+    // The leader proposes it, and gives up at the call's deadline. By then it no longer leads, so a
+    // second try would end in another error.
+    let error = etcdctl(&cluster.nodes[leader].client, "put once x").await.unwrap_err();
+    assert_says(error.lines().last().unwrap(), "in time; outcome unknown");
+    for follower in followers {
+        follower.signal(Signal::CONT);
+    }
+    let mut client = cluster.nodes[leader].connect().await;
     let got = eventually("a get", async || client.get("once", None).await).await;
     assert!(got.kvs().iter().all(|kv| kv.version() == 1));
 }

@@ -82,7 +82,7 @@ async fn await_key(leader: &Node, key: &str) {
 async fn can_write(leader: &Node, opening: &Opening, tls: Option<&Tls>) -> bool {
     etcdctl(&leader.client, "del stolen").await.unwrap();
     if let Ok(mut intruder) = Intruder::connect(leader, opening, tls).await {
-        intruder.forward_put(leader.status().await.member_id, "stolen").await;
+        intruder.forward_put(leader, "stolen").await;
         intruder.hang_up().await;
     }
     exists(leader, "stolen").await
@@ -98,13 +98,12 @@ async fn a_removed_member_loses_its_open_connection(cluster: Cluster, ca: Option
     let (target, name) = (&cluster.nodes[leader], &cluster.nodes[removed].name);
     let tls = ca.map(|ca| ca.dialler(name));
     let opening = Opening::steal(&cluster.nodes[removed], tls.as_ref()).await;
-    let leader_id = target.status().await.member_id;
     let mut intruder = Intruder::connect(target, &opening, tls.as_ref()).await.unwrap();
-    intruder.forward_put(leader_id, "before").await;
+    intruder.forward_put(target, "before").await;
     await_key(target, "before").await;
 
     remove(&cluster, leader, cluster.nodes[removed].status().await.member_id).await;
-    intruder.forward_put(leader_id, "after").await;
+    intruder.forward_put(target, "after").await;
     intruder.hang_up().await;
     assert!(!exists(target, "after").await, "it wrote on the connection that it had");
     assert!(!can_write(target, &opening, tls.as_ref()).await, "it wrote on a new connection");

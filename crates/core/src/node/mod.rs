@@ -170,6 +170,9 @@ impl<T> Core<T> {
     fn poll_replica(&mut self) {
         self.replica.poll(&mut self.actions);
         for action in self.actions.drain(..) {
+            if let Action::Apply { through, entries } = &action {
+                self.router.handle_committed(*through, entries);
+            }
             self.router.outbox().push(match action {
                 Action::Log { op, ticket } => Output::Log { op, ticket },
                 Action::Send(to, message) => Output::Send(to, PeerMessage::Replica(message)),

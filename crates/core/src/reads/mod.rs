@@ -89,7 +89,14 @@ impl<T> Read<T> {
 
     pub(crate) fn into_call(self, deadline: u64) -> Call<T> {
         let Self { origin, request, allowance, cancellation, .. } = self;
-        Call { origin, operation: Operation::Kv(request), deadline, allowance, cancellation }
+        Call {
+            origin,
+            operation: Operation::Kv(request),
+            deadline,
+            allowance,
+            cancellation,
+            term: None,
+        }
     }
 
     /// Serves the read, which fails as too costly if it needs more than `cost_max`. See

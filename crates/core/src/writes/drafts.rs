@@ -33,6 +33,10 @@ impl<T> Drafting<T> {
             Meter::new(Cost::UNLIMITED).until(&self.call.cancellation).reporting(on_progress);
         Draft::new(view, self.call.request(), self.entry_bytes_max, &meter)
     }
+
+    pub(crate) fn call(&self) -> &Call<T> {
+        &self.call
+    }
 }
 
 /// The reply to a costly write, which would take too long to encode on the core's thread.

@@ -9,6 +9,7 @@
 //! that have been proposed and not yet applied.
 
 mod drafts;
+mod fences;
 mod proposals;
 mod queue;
 #[cfg(test)]
@@ -25,7 +26,8 @@ use tidemark_replica::Replica;
 
 use self::drafts::Drafts;
 pub use self::drafts::{Drafting, Encoding};
-pub(crate) use self::proposals::Proposals;
+pub(crate) use self::fences::Fences;
+pub(crate) use self::proposals::{Decided, Proposals};
 use self::queue::CallQueue;
 use crate::call::{Answer, Call, Reply};
 use crate::failure::Failure;
@@ -75,6 +77,10 @@ impl<T> Evaluation<T> {
     pub fn request(&self) -> &Request {
         self.call.request()
     }
+
+    pub(crate) fn call(&self) -> &Call<T> {
+        &self.call
+    }
 }
 
 /// What to do with a write that has come back from another thread.
@@ -88,7 +94,7 @@ pub(crate) enum Decision {
     Fail(Failure),
     /// It failed for a passing reason, and another attempt may do better.
     RetryLater,
-    /// It was not evaluated, because this node is not leading.
+    /// It was not evaluated, because this node may not propose it.
     Reroute,
 }
 
@@ -234,8 +240,8 @@ impl<T> Writes<T> {
         let has_room = memory.has_room_for(PART_BYTES_MAX);
         let room = if has_room { PART_BYTES_MAX } else { SMALL_REPLY_BYTES_MAX };
         let reply_bytes_max = room.min(call.allowance.reply_bytes);
-        let outcome =
-            sequencer.evaluate_within(ticket, call.request(), rows, index, reply_bytes_max);
+        let (request, id) = (call.request(), call.origin.forwarded_as());
+        let outcome = sequencer.evaluate_within(ticket, request, rows, index, reply_bytes_max, id);
         let decision = Decision::of(outcome, |response| {
             let is_small = response.encoded_len() <= SMALL_REPLY_BYTES_MAX;
             if is_small { Reply::Kv(response) } else { Reply::encode(&response, memory) }
@@ -255,8 +261,13 @@ impl<T> Writes<T> {
             return (self.abandon_draft(write), Decision::Reroute);
         };
         let (call, ticket) = self.drafts.finish(write);
-        let outcome =
+        let mut outcome =
             sequencer.adopt(ticket, call.request(), draft, index, call.allowance.reply_bytes);
+        if let (Outcome::Write { effects, response }, Some(id)) =
+            (&mut outcome, call.origin.forwarded_as())
+        {
+            *effects = response.receipt(id).followed_by(effects);
+        }
         let decision = Decision::of(outcome, |reply| {
             let reservation = self.reply_memory.reserve(reply.encoded_len());
             Reply::Drafted(Box::new(reply), reservation)

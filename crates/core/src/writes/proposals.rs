@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use tidemark_log::{Index, Position};
 use tidemark_mutant::mutant;
-use tidemark_replica::CommitStatus;
+use tidemark_replica::{CommitStatus, Name};
 
-use crate::call::{Answer, Call, Origin, Reply};
+use crate::call::{Answer, Call, Operation, Origin, Reply};
 use crate::failure::Failure;
 
 /// The proposals in the order of their positions. They outlive the term in which they were made,
@@ -17,10 +17,47 @@ pub(crate) struct Proposals<T> {
 
 struct Proposal<T> {
     position: Position,
-    origin: Origin<T>,
+    proposer: Proposer<T>,
     /// The answer, if the entry commits.
     reply: Reply,
     deadline: u64,
+}
+
+/// What is kept of a proposed call.
+enum Proposer<T> {
+    /// This node's client has made the write, so this node must be able to send it again.
+    Client(Call<T>),
+    /// The node of this name holds the write under this id.
+    Peer(Name, u64),
+    /// It is a change of membership, which is never repeated.
+    Operator(Origin<T>),
+}
+
+impl<T> Proposer<T> {
+    fn of(call: Call<T>) -> Self {
+        match (&call.operation, &call.origin) {
+            (Operation::Kv(_), Origin::Client(_)) => Self::Client(call),
+            (Operation::Kv(_), Origin::Peer(name, id)) => Self::Peer(name.clone(), *id),
+            _ => Self::Operator(call.origin),
+        }
+    }
+
+    fn into_origin(self) -> Origin<T> {
+        match self {
+            Self::Client(call) => call.origin,
+            Self::Peer(name, id) => Origin::Peer(name, id),
+            Self::Operator(origin) => origin,
+        }
+    }
+}
+
+/// What to do about a proposal of which there is nothing more to learn.
+pub(crate) enum Decided<T> {
+    Answer(Origin<T>, Answer),
+    /// The entry can never commit, so the write may be routed again.
+    Reroute(Call<T>),
+    /// The same holds for a write that this node forwarded under this id, and which it must route.
+    Return(Name, u64),
 }
 
 impl<T> Proposals<T> {
@@ -32,34 +69,42 @@ impl<T> Proposals<T> {
         self.waiting.len()
     }
 
-    /// Keeps only the call's origin, so that a proposed write cannot be routed a second time.
+    /// The call comes back as a call only if its entry is overwritten.
     pub fn push(&mut self, position: Position, call: Call<T>, reply: Reply) {
-        let Call { origin, deadline, .. } = call;
-        self.waiting.push_back(Proposal { position, origin, reply, deadline });
+        let (deadline, proposer) = (call.deadline, Proposer::of(call));
+        self.waiting.push_back(Proposal { position, proposer, reply, deadline });
     }
 
-    /// Removes the oldest proposal if there is nothing more to learn of it, and returns its answer.
+    /// Removes the oldest proposal if there is nothing more to learn of it.
     pub fn pop_decided(
         &mut self,
         committed: Index,
         status_of: impl Fn(Position) -> CommitStatus,
-    ) -> Option<(Origin<T>, Answer)> {
+    ) -> Option<Decided<T>> {
         let position = self.waiting.front()?.position;
         let status = final_status(status_of(position), position.index <= committed)?;
-        let Proposal { origin, reply, .. } = self.waiting.pop_front()?;
-        let answer = match status {
-            CommitStatus::Committed => Ok(reply),
-            CommitStatus::Overwritten => Err(Failure::Unavailable("the leader changed".to_owned())),
-            CommitStatus::Unknown => Err(Failure::OutcomeUnknown("the leader changed".to_owned())),
-        };
-        Some((origin, answer))
+        let Proposal { proposer, reply, .. } = self.waiting.pop_front()?;
+        let why = || "the leader changed".to_owned();
+        Some(match (status, proposer) {
+            (CommitStatus::Committed, proposer) => {
+                Decided::Answer(proposer.into_origin(), Ok(reply))
+            }
+            (CommitStatus::Overwritten, Proposer::Client(call)) => Decided::Reroute(call),
+            (CommitStatus::Overwritten, Proposer::Peer(name, id)) => Decided::Return(name, id),
+            (CommitStatus::Overwritten, Proposer::Operator(origin)) => {
+                Decided::Answer(origin, Err(Failure::Unavailable(why())))
+            }
+            (CommitStatus::Unknown, proposer) => {
+                Decided::Answer(proposer.into_origin(), Err(Failure::OutcomeUnknown(why())))
+            }
+        })
     }
 
     /// Removes the oldest proposal if its time is up. Its entry may still commit.
     pub fn pop_expired(&mut self, now: u64) -> Option<(Origin<T>, Answer)> {
         let proposal = self.waiting.pop_front_if(|proposal| proposal.deadline <= now)?;
         let why = "no majority acknowledged the write in time".to_owned();
-        Some((proposal.origin, Err(Failure::OutcomeUnknown(why))))
+        Some((proposal.proposer.into_origin(), Err(Failure::OutcomeUnknown(why))))
     }
 }
 
@@ -88,15 +133,18 @@ mod tests {
     }
 
     fn answer(committed: u64, status: CommitStatus) -> Option<Answer> {
-        proposed().pop_decided(Index(committed), |_| status).map(|(_, answer)| answer)
+        match proposed().pop_decided(Index(committed), |_| status)? {
+            Decided::Answer(_, answer) => Some(answer),
+            Decided::Reroute(_) | Decided::Return(..) => panic!("it is routed again"),
+        }
     }
 
     #[test]
     fn only_a_committed_entry_is_acknowledged() {
         assert!(answer(9, CommitStatus::Unknown).is_none());
         assert!(matches!(answer(10, CommitStatus::Committed), Some(Ok(_))));
-        let overwritten = answer(10, CommitStatus::Overwritten);
-        assert!(matches!(overwritten, Some(Err(Failure::Unavailable(_)))));
+        let overwritten = proposed().pop_decided(Index(10), |_| CommitStatus::Overwritten);
+        assert!(matches!(overwritten, Some(Decided::Reroute(_))));
     }
 
     #[test]

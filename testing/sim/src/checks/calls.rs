@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use tidemark_core::{Answer, Failure, Operation, Reply};
 use tidemark_kv::{
-    Effects, MemoryState, Outcome, Refusal, Request, Response, Sequencer, View, prefetch, read,
+    Effects, MemoryState, Outcome, Receipt, Refusal, Request, Response, Sequencer, View, prefetch,
+    read,
 };
 use tidemark_log::{Index, Position};
 use tidemark_replica::{Identity, Membership, Role};
@@ -153,7 +154,9 @@ impl CallChecker {
         require!(!call.denied, NotApplied, "call {id} was refused, and is now {}", At(position));
         require!(call.committed.is_none(), Linearizability, "call {id} was written twice");
         match serially(request, &history.record(record.parent)?.state) {
-            Outcome::Write { effects, response } if effects == record.entry.payload => {
+            Outcome::Write { effects, response }
+                if effects == Receipt::strip(record.entry.payload.clone()) =>
+            {
                 call.committed = Some((position, response));
                 Ok(())
             }

@@ -298,10 +298,10 @@ impl World {
         // Encoding the first key's length in two bytes changes no key, so only the hash can tell.
         if entry.kind == Kind::Effects as u8 && std::mem::take(&mut applier.will_misapply) {
             note!("applies {} wrongly", At(position));
-            let [tag, key_len, rest @ ..] = &entry.payload[..] else {
-                unreachable!("it has a key")
-            };
-            entry.payload = [&[*tag, key_len | 0x80, 0], rest].concat().into();
+            let effects = tidemark_kv::Receipt::strip(entry.payload.clone());
+            let receipt = &entry.payload[..entry.payload.len() - effects.len()];
+            let [tag, key_len, rest @ ..] = &effects[..] else { unreachable!("it has a key") };
+            entry.payload = [receipt, &[*tag, key_len | 0x80, 0], rest].concat().into();
             applier.state.has_diverged = true;
         }
         applier.state.memory.apply(&[entry]).map_err(crash)?;

@@ -54,7 +54,7 @@ fn writes_resume_within_two_election_timeouts_of_a_silent_loss() {
 /// A follower has room for only so many open writes. Under load, those that it passed to the silent
 /// leader take it all, so nothing reaches the successor until they have been answered.
 #[test]
-fn writes_passed_to_a_silent_leader_are_given_up_as_soon_as_it_has_a_successor() -> Checked {
+fn writes_passed_to_a_silent_leader_succeed_as_soon_as_it_has_a_successor() -> Checked {
     for seed in 0..100 {
         let mut world = idle_cluster(5, seed)?;
         let [old, followers @ ..] = world.leader_first::<5>();
@@ -67,10 +67,7 @@ fn writes_passed_to_a_silent_leader_are_given_up_as_soon_as_it_has_a_successor()
         world.run_for(2 * TICK)?;
         for call in calls {
             let answer = &world.calls[call].answer;
-            assert!(
-                matches!(answer, Some(Err(Failure::OutcomeUnknown(_)))),
-                "seed {seed}: {answer:?}"
-            );
+            assert!(matches!(answer, Some(Ok(_))), "seed {seed}: {answer:?}");
         }
     }
     Ok(())

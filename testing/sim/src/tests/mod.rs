@@ -8,6 +8,7 @@ mod health;
 mod last_write;
 mod membership;
 mod mutants;
+mod outcomes;
 mod raft_rs;
 mod recovery;
 mod regressions;

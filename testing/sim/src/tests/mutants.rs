@@ -7,12 +7,33 @@ use tidemark_mutant::Mutant;
 
 use super::scenario::CAUGHT;
 use super::seeds::threads;
-use super::{doubt, health, last_write, membership, recovery};
+use super::{doubt, health, last_write, membership, outcomes, recovery};
 use crate::soak::Soak;
 
 /// The test whose scenario catches this mutant, if random seeds are not expected to.
 fn scenario_test(mutant: Mutant) -> Option<fn()> {
     Some(match mutant {
+        Mutant::IgnoreFence => {
+            outcomes::a_write_that_was_delayed_on_a_broken_connection_is_not_proposed
+        }
+        Mutant::ProposeInAnyTerm => {
+            outcomes::a_write_that_was_delayed_until_its_recipient_leads_again_is_not_proposed
+        }
+        Mutant::AnswerFenceEarly => {
+            outcomes::a_fence_is_answered_only_after_the_writes_before_it_have_committed
+        }
+        Mutant::ResendBeforeCutoff => {
+            outcomes::a_follower_that_lags_searches_up_to_the_cutoff_before_it_sends_a_write_again
+        }
+        Mutant::ResendPastSkippedEntries => {
+            outcomes::a_write_whose_entry_may_be_in_a_checkpoint_is_not_sent_again
+        }
+        Mutant::ResendDespiteReceipt => {
+            outcomes::a_write_whose_reply_is_too_large_for_its_receipt_is_not_sent_again
+        }
+        Mutant::ResendPastVoidEntries => {
+            outcomes::a_write_that_a_power_cut_may_have_taken_is_not_sent_again
+        }
         Mutant::NoRewind => {
             doubt::a_follower_that_lost_its_tail_catches_up_in_an_idle_cluster
         }

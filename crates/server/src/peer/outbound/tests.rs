@@ -105,6 +105,7 @@ impl Pair {
                 PeerMessage::Forward {
                     id,
                     to: DiskId(1),
+                    term: tidemark_log::Term(1),
                     operation,
                     allowance: tidemark_core::Allowance::default(),
                 },
