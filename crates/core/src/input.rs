@@ -43,6 +43,8 @@ pub enum Input<'a, T> {
         /// [`Self::NotPrefetched`], [`Self::NotDrafted`] and [`Self::NotRead`].
         stall: Option<Stall>,
     },
+    /// The disk can afford to retain this much more log than is configured.
+    ExtraLogBytes(u64),
     /// A tick interval has passed. After a pause the host gives one tick, not one for each that
     /// was missed, so that the node hears what has arrived before it takes the leader for dead.
     Tick,

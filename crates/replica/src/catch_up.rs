@@ -31,6 +31,8 @@ pub(crate) struct StateTracker {
     /// Where the leader's log starts, while it calls this node behind without letting it skip, and
     /// since which tick. The next leader's log may start sooner, so this is kept apart from `needed`.
     behind: Option<(Index, u64)>,
+    /// How much more log than is configured the disk can afford to retain.
+    extra_log_bytes: u64,
 }
 
 impl StateTracker {
@@ -44,6 +46,7 @@ impl StateTracker {
             is_damaged: false,
             corrupt_through: Index(0),
             behind: None,
+            extra_log_bytes: 0,
         }
     }
 
@@ -148,6 +151,10 @@ impl StateTracker {
         self.behind = floor.map(|floor| (floor, since));
     }
 
+    pub fn set_extra_log_bytes(&mut self, bytes: u64) {
+        self.extra_log_bytes = bytes;
+    }
+
     /// Tells the host to apply whatever has been committed.
     pub fn poll(&mut self, cx: &mut Context, target: Option<CatchUpTarget>) {
         // An initial member that has never restarted has shown nothing that it could go back on.
@@ -182,7 +189,8 @@ impl StateTracker {
             return;
         }
         let retains = !is_corrupt && space == Space::Ample;
-        let mut retain_bytes = if retains { cx.config.retain_bytes } else { 0 };
+        let affordable_bytes = cx.config.retain_bytes.saturating_add(self.extra_log_bytes);
+        let mut retain_bytes = if retains { affordable_bytes } else { 0 };
         if is_leader
             && !is_corrupt
             && let Some(pinned) = lowest_matched(cx).filter(|pinned| *pinned < through)

@@ -111,6 +111,7 @@ impl Driver {
     fn tick(&mut self, now: Instant) {
         let stall = self.space.is_exhausted().then_some(Stall::Exhausted).or(self.watchdog.tick());
         self.core.handle(Input::Health { space: self.space.latest().space, stall });
+        self.core.handle(Input::ExtraLogBytes(self.space.latest().extra_log_bytes));
         if stall.is_some() {
             self.readers.return_waiting(&mut self.core, now);
         }

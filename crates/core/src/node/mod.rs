@@ -79,6 +79,7 @@ impl<T> Core<T> {
                 replica.set_stall(stall);
             }
             Input::TimeOfDay(micros) => replica.handle_time_of_day(micros),
+            Input::ExtraLogBytes(bytes) => replica.set_extra_log_bytes(bytes),
             Input::Tick => {
                 replica.tick();
                 router.tick(replica);

@@ -188,6 +188,11 @@ impl Replica {
         }
     }
 
+    /// Says how much more log than is configured the disk can afford to retain.
+    pub fn set_extra_log_bytes(&mut self, bytes: u64) {
+        self.state.set_extra_log_bytes(bytes);
+    }
+
     /// What the state has applied is committed, whatever the log says. So a state that is ahead of
     /// the log counts as a Raft snapshot, also in a vote.
     ///

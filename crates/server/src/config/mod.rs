@@ -53,6 +53,8 @@ pub struct Config {
     pub segment_bytes: u64,
     /// How much log is kept behind the snapshot.
     pub log_retain_bytes: u64,
+    /// Whether more log is kept while the disk has room, because the operator chose no amount.
+    pub log_retain_follows_disk: bool,
     /// The free disk space below which puts are refused, if the operator chose it.
     pub disk_reserve_bytes: Option<u64>,
     /// What all caches and queues together may hold.
@@ -176,6 +178,7 @@ impl Config {
             durability: given.durability.unwrap_or_default(),
             segment_bytes: bytes(given.segment_size, segment_bytes),
             log_retain_bytes: bytes(given.log_retain, 4 * GIB),
+            log_retain_follows_disk: given.log_retain.is_none(),
             disk_reserve_bytes: given.disk_reserve.map(|size| size.as_u64()),
             memory_limit_bytes,
             election_timeout: given.election_timeout.map_or(Duration::from_millis(300), Into::into),

@@ -50,7 +50,8 @@ pub struct Settings {
     /// The size of one log file [default: 64MiB, or 1/32 of --memory-limit if that is less]
     #[arg(long, env = "TIDEMARK_SEGMENT_SIZE", value_name = "SIZE")]
     pub segment_size: Option<ByteSize>,
-    /// How much log is kept behind the snapshot, for followers and watchers [default: 4GiB]
+    /// How much log is kept behind the snapshot, for followers and watchers [default: 4GiB,
+    /// or up to the size of the state while the disk has room]
     #[arg(long, env = "TIDEMARK_LOG_RETAIN", value_name = "SIZE")]
     pub log_retain: Option<ByteSize>,
     /// The free disk space below which puts are refused; room for a compaction is added to it

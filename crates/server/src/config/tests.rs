@@ -19,6 +19,7 @@ fn defaults_are_the_documented_ones() {
     let config = config("--listen-client 0.0.0.0:7").unwrap();
     assert_eq!(config.durability, Durability::Strict);
     assert_eq!((config.segment_bytes, config.log_retain_bytes), (64 * MIB, 4 * GIB));
+    assert!(config.log_retain_follows_disk);
     assert_eq!(config.memory_limit_bytes, 2 * GIB);
     assert_eq!(config.election_timeout, Duration::from_millis(300));
     assert_eq!(config.listen_peer.to_string(), "h2:2380");
@@ -74,6 +75,7 @@ fn flags_override_the_file() {
     };
     let config = with("log-retain = '2GiB'\nbackground-rate = 0\njoin = true").unwrap();
     assert_eq!(config.log_retain_bytes, GIB);
+    assert!(!config.log_retain_follows_disk);
     assert_eq!((config.background_bytes_per_second, config.join), (0, true));
     assert!(with("log-retian = 1").unwrap_err().to_string().contains("log-retian"));
     assert!(with("join = true\n= 1").unwrap_err().to_string().contains("line 2"));

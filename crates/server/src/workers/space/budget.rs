@@ -33,6 +33,11 @@ impl Budget {
         self.base_bytes.saturating_add(self.compaction_bytes)
     }
 
+    /// How much of `free_bytes` could be used before the disk is [`Space::Tight`].
+    pub fn spare_bytes(self, free_bytes: u64) -> u64 {
+        free_bytes.saturating_sub(self.reserve_bytes()).saturating_sub(self.base_bytes)
+    }
+
     pub fn ballast_bytes(self) -> u64 {
         self.ballast_bytes
     }

@@ -8,10 +8,13 @@
 //! 3. If the log or the state fails all the same, for lack of space or of file descriptors, the node
 //!    is *exhausted*. It treats that part as hung, and restarts in place once it can write again.
 //!
+//! While there is plenty of space, some of it is spent on a longer log ([`retention`]).
+//!
 //! The measuring has a thread of its own, because even `statvfs` can hang.
 
 mod ballast;
 mod budget;
+mod retention;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -63,6 +66,8 @@ pub(crate) struct Reading {
     pub space: Space,
     pub free_bytes: u64,
     pub reserve_bytes: u64,
+    /// How much log the disk can afford beyond `--log-retain`. It is 0 if that flag is set.
+    pub extra_log_bytes: u64,
 }
 
 impl Reading {
@@ -205,13 +210,23 @@ impl Worker {
             self.short_until = Instant::now() + RECLAIM_AFTERWARDS;
         }
         store.set_free_space(free_bytes, Instant::now() < self.short_until);
-        let reading = Reading { space, free_bytes, reserve_bytes: budget.reserve_bytes() };
+        let extra_log_bytes = self.extra_log_bytes(budget.spare_bytes(free_bytes), stats.disk_bytes);
+        let reading =
+            Reading { space, free_bytes, reserve_bytes: budget.reserve_bytes(), extra_log_bytes };
         *monitor.latest.lock() = reading;
         if space != before {
             self.log.upgrade().inspect(|log| log.set_short_of_space(space != Space::Ample));
             self.events.post(SpaceEvent::Changed);
             log_change(reading, before, was_short);
         }
+    }
+
+    fn extra_log_bytes(&self, spare_bytes: u64, state_bytes: u64) -> u64 {
+        if !self.config.log_retain_follows_disk {
+            return 0;
+        }
+        retention::affordable_bytes(spare_bytes, state_bytes, self.config.segment_bytes)
+            .saturating_sub(self.config.log_retain_bytes)
     }
 
     /// The free and the total bytes of whichever of the node's file systems has the least free.
@@ -257,7 +272,7 @@ fn try_write(dir: &Path) -> io::Result<()> {
 }
 
 fn log_change(
-    Reading { space, free_bytes, reserve_bytes }: Reading,
+    Reading { space, free_bytes, reserve_bytes, .. }: Reading,
     before: Space,
     was_short: bool,
 ) {
@@ -284,7 +299,7 @@ mod tests {
     #[test]
     fn a_disk_near_its_reserve_is_measured_often_only_while_it_fills() {
         let with_free =
-            |free_bytes| Reading { space: Space::Tight, free_bytes, reserve_bytes: 100 };
+            |free_bytes| Reading { space: Space::Tight, free_bytes, reserve_bytes: 100, extra_log_bytes: 0 };
         assert_eq!(with_free(200).pause_after(with_free(300)), PAUSE_MIN_WHILE_FILLING);
         assert_eq!(with_free(200).pause_after(with_free(200)), PAUSE_MIN);
         assert_eq!(with_free(1 << 40).pause_after(with_free(2 << 40)), PAUSE_MAX);
