@@ -185,7 +185,11 @@ fn remarks(rows: &[Row]) -> Vec<String> {
         remarks.extend(waiting.iter().chain(warnings).map(|why| format!("{name}: {why}")));
         remarks.extend(transfer.iter().map(|transfer| {
             let (done, total) = (transfer.bytes_done >> 20, transfer.bytes_total >> 20);
-            format!("{name}: has received {done} of {total} MiB of the state")
+            let left = transfer.seconds_left.map_or(String::new(), |seconds| {
+                let (hours, minutes) = (seconds / 3600, seconds / 60 % 60);
+                format!(", with about {hours}:{minutes:02}:{:02} to go", seconds % 60)
+            });
+            format!("{name}: has received {done} of {total} MiB of the state{left}")
         }));
     }
     remarks

@@ -98,6 +98,8 @@ pub enum Input<'a, T> {
     },
     /// The checkpoint could not be fetched, or was not installed after all.
     CheckpointFailed,
+    /// Like [`Self::CheckpointFailed`], but the fetch made progress that the next one will keep.
+    CheckpointInterrupted,
 
     /// The result of `Output::Prefetch`.
     Prefetched(Evaluation<T>, Prefetched),

@@ -209,6 +209,8 @@ pub struct TransferStatus {
     pub bytes_done: u64,
     /// The size of the checkpoint being received.
     pub bytes_total: u64,
+    /// How long the rest would take at the rate so far, once there is a rate.
+    pub seconds_left: Option<u64>,
 }
 
 /// Revisions that may have been acknowledged and are now void.

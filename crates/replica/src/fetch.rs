@@ -1,7 +1,7 @@
 //! Chooses the *donor*, the peer from which a node without a complete state fetches a checkpoint.
 //!
 //! A fetch can take hours, and resumes only with the same donor. So the donor is saved with the
-//! identity, and is given up only after repeated failures or a long silence.
+//! identity, and is given up only after a long silence, or after repeated failures without progress.
 
 use tidemark_log::Index;
 
@@ -14,7 +14,7 @@ use crate::membership::Member;
 
 /// The failed fetches in a row after which another donor is tried.
 const FAILURES_MAX: u32 = 3;
-/// A silent donor is awaited for as long as it has been sending, within these bounds.
+/// A donor that is silent or failing is awaited for as long as it has been sending, within these bounds.
 const DONOR_WAIT_TICKS_MIN: u64 = 6 * ELECTION_TICKS;
 const DONOR_WAIT_TICKS_MAX: u64 = 1000 * ELECTION_TICKS;
 
@@ -25,6 +25,8 @@ pub(crate) struct Fetch {
     began_at: u64,
     failed_at: Option<u64>,
     failures: u32,
+    /// When the last fetch ended that had got somewhere.
+    progressed_at: Option<u64>,
 }
 
 impl Fetch {
@@ -32,6 +34,13 @@ impl Fetch {
         self.is_running = false;
         self.failed_at = (!succeeded).then_some(now);
         self.failures = if succeeded { 0 } else { self.failures + 1 };
+    }
+
+    /// A fetch has broken off after it made progress, which does not count against its donor.
+    pub fn handle_interrupted(&mut self, now: u64) {
+        self.handle_ended(false, now);
+        self.failures = 0;
+        self.progressed_at = Some(now);
     }
 
     /// Starts a fetch if one is needed and there is a donor.
@@ -65,7 +74,7 @@ impl Fetch {
 
         let current = cx.identity.donor.as_ref();
         let chosen = match donors.iter().position(|voter| Some(&voter.name) == current) {
-            Some(at) if self.failures < FAILURES_MAX => at,
+            Some(at) if self.failures < FAILURES_MAX || self.has_progressed_lately(cx.now) => at,
             Some(at) => (at + 1) % donors.len(),
             None if current.is_some() && self.awaits_silent_donor(cx.now) => return None,
             None => own_turn(cx, &donors),
@@ -74,9 +83,16 @@ impl Fetch {
     }
 
     fn awaits_silent_donor(&self, now: u64) -> bool {
-        let failed_at = self.failed_at.unwrap_or(self.began_at);
-        let wait = (failed_at - self.began_at).clamp(DONOR_WAIT_TICKS_MIN, DONOR_WAIT_TICKS_MAX);
-        now < failed_at + wait
+        now < self.wait_ends(self.failed_at.unwrap_or(self.began_at))
+    }
+
+    /// A few seconds in which every connection is reset must not discard hours of transfer.
+    fn has_progressed_lately(&self, now: u64) -> bool {
+        self.progressed_at.is_some_and(|at| now < self.wait_ends(at))
+    }
+
+    fn wait_ends(&self, since: u64) -> u64 {
+        since + (since - self.began_at).clamp(DONOR_WAIT_TICKS_MIN, DONOR_WAIT_TICKS_MAX)
     }
 }
 
@@ -130,6 +146,17 @@ mod tests {
         let (mut fetch, mut cx) = (Fetch::default(), context(Mode::Strict, 3));
         let donors = [(); 4].map(|()| failed_fetch(&mut fetch, &mut cx, &[1, 2]));
         assert_eq!(donors, [1, 1, 1, 2].map(|node| Some(name(node))));
+    }
+
+    #[test]
+    fn a_donor_is_kept_while_it_makes_progress_and_then_for_as_long_again() {
+        let (mut fetch, mut cx) = (Fetch::default(), context(Mode::Strict, 3));
+        for _ in 0..11 {
+            assert_eq!(failed_fetch(&mut fetch, &mut cx, &[1, 2]), Some(name(1)));
+            fetch.handle_interrupted(cx.now);
+        }
+        let donors = [(); 10].map(|()| failed_fetch(&mut fetch, &mut cx, &[1, 2]));
+        assert_eq!(donors, [1, 1, 1, 1, 1, 1, 1, 1, 1, 2].map(|node| Some(name(node))));
     }
 
     #[test]

@@ -157,6 +157,9 @@ impl Driver {
                 self.fetched = Some(checkpoint);
             }
             Event::CatchUp(CatchUpEvent::FetchFailed) => self.core.handle(Input::CheckpointFailed),
+            Event::CatchUp(CatchUpEvent::FetchInterrupted) => {
+                self.core.handle(Input::CheckpointInterrupted);
+            }
             Event::SyncWanted => self.core.handle(Input::SnapshotBlocked),
             Event::StepDown(done) => {
                 self.stepped_down = Some(done);

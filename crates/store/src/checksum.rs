@@ -57,7 +57,8 @@ pub struct CheckedFile {
     path: PathBuf,
     info: FileInfo,
     offset: u64,
-    digest: Digest,
+    /// The checksum of what has been read, unless the start of the file was skipped.
+    digest: Option<Digest>,
     buffer: AlignedBuf,
 }
 
@@ -73,7 +74,15 @@ impl CheckedFile {
             .or_else(|_| disk.open(&path, OpenMode::Read))
             .at(&path)?;
         let buffer = AlignedBuf::zeroed(PIECE_BYTES);
-        Ok(Self { disk, file, path, info: info.clone(), offset: 0, digest: digest(), buffer })
+        Ok(Self { disk, file, path, info: info.clone(), offset: 0, digest: Some(digest()), buffer })
+    }
+
+    /// Skips what an interrupted transfer has already sent. If that is anything, only the receiver
+    /// can check the file.
+    #[must_use]
+    pub fn starting_at(self, offset: u64) -> Self {
+        assert!(self.offset == 0 && offset <= self.info.size, "only the start can be skipped");
+        Self { offset, digest: self.digest.filter(|_| offset == 0), ..self }
     }
 
     /// The next piece, or `None` after the last. If the file fails its checksum, an error takes the
@@ -95,10 +104,12 @@ impl CheckedFile {
             self.file = self.disk.open(&self.path, OpenMode::Read).at(&self.path)?;
             read_exact(&*self.file, self.offset, &mut buffer[..wanted]).at(&self.path)?;
         }
-        self.digest.update(&buffer[..wanted]);
         self.offset += wanted as u64;
-        if self.offset == self.info.size {
-            self.info.verify(&self.path, self.offset, &self.digest)?;
+        if let Some(digest) = &mut self.digest {
+            digest.update(&buffer[..wanted]);
+            if self.offset == self.info.size {
+                self.info.verify(&self.path, self.offset, digest)?;
+            }
         }
         Ok(Some(&buffer[..wanted]))
     }

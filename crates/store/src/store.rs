@@ -31,6 +31,8 @@ use crate::view::StoreView;
 
 /// A running transfer uses its checkpoint, or asks for it again, more often than this.
 const CHECKPOINT_IDLE_MAX: Duration = Duration::from_secs(10);
+/// While space is short, checkpoints may hold old files up to the free space divided by this.
+const PINNED_SHARE: u64 = 4;
 
 /// A node's state. One thread applies, installs and polls. Any thread may read.
 ///
@@ -304,6 +306,15 @@ impl Store {
         self.checkpoints.release(checkpoint)
     }
 
+    /// Deletes a checkpoint's links to the files at these places in its listing.
+    pub fn release_checkpoint_files(
+        &self,
+        checkpoint: &Checkpoint,
+        numbers: &[usize],
+    ) -> Result<(), StoreError> {
+        self.checkpoints.release_files(checkpoint, numbers)
+    }
+
     /// Releases the checkpoints that nobody has touched for `idle_max`, and the least recently
     /// touched beyond `count_max`, but none that is in use. Returns how many are left.
     pub fn expire_checkpoints(
@@ -417,8 +428,8 @@ impl Store {
         self.factory.context.free_space.fits(bytes)
     }
 
-    /// Pauses compactions while they would not fit. If space is short, also deletes idle checkpoints
-    /// and starts to free the space of deleted keys. Call it about once a second.
+    /// Pauses compactions while they would not fit. If space is short, also deletes idle or costly
+    /// checkpoints, and starts to free the space of deleted keys. Call it about once a second.
     pub fn manage_space(&self) -> Result<(), StoreError> {
         let database = self.database();
         database.rocks.pause_compactions(!self.has_space_for(self.stats().compaction_space_bytes));
@@ -428,6 +439,8 @@ impl Store {
         self.collector.request(&database);
         self.compactor.request(&database);
         self.deleter.link_tables(database.path());
+        self.checkpoints
+            .give_up_if(|bytes| !self.has_space_for(PINNED_SHARE.saturating_mul(bytes)))?;
         self.expire_checkpoints(CHECKPOINT_IDLE_MAX, usize::MAX).map(drop)
     }
 }

@@ -119,6 +119,7 @@ impl<T> Core<T> {
                 replica.handle_fetch_ended(true);
             }
             Input::CheckpointFailed => replica.handle_fetch_ended(false),
+            Input::CheckpointInterrupted => replica.handle_fetch_interrupted(),
 
             Input::Prefetched(write, rows) => router.handle_prefetched(replica, write, rows),
             Input::Drafted(write, draft) => router.handle_drafted(replica, write, draft),

@@ -174,6 +174,11 @@ impl Replica {
         self.fetch.handle_ended(succeeded, self.cx.now);
     }
 
+    /// That fetch has broken off after it made progress, and the next one will resume it.
+    pub fn handle_fetch_interrupted(&mut self) {
+        self.fetch.handle_interrupted(self.cx.now);
+    }
+
     /// Says which work on the disk has stopped making progress, if any. Call it before each tick.
     pub fn set_stall(&mut self, stall: Option<Stall>) {
         if self.fitness.set_stall(stall, self.cx.now) {

@@ -62,10 +62,14 @@ async fn send_files(
     replies: &mut Replies,
 ) -> Result<(), Failure> {
     send_piece(checkpoint.listing().encode().into(), replies).await?;
-    for info in &checkpoint.listing().files {
-        let (checkpoint, info) = (Arc::clone(checkpoint), info.clone());
-        let open = move |_: &Store| checkpoint.touch().and_then(|()| checkpoint.open(&info));
-        let mut file = on_disk(backend, open).await?;
+    for number in 0..checkpoint.listing().files.len() {
+        let opened = Arc::clone(checkpoint);
+        let open = move |_: &Store| {
+            let file = opened.touch().and_then(|()| opened.open(&opened.listing().files[number]));
+            if file.is_err() && opened.is_released() { Ok(None) } else { file.map(Some) }
+        };
+        let given_up = || Failure::Unavailable(Checkpoint::GIVEN_UP.to_owned());
+        let mut file = on_disk(backend, open).await?.ok_or_else(given_up)?;
         loop {
             let piece;
             let read = move |_: &Store| Ok((file.next_piece()?.map(Bytes::copy_from_slice), file));
@@ -74,6 +78,8 @@ async fn send_files(
             backend.throttle.take_async(piece.len()).await;
             send_piece(piece, replies).await?;
         }
+        let sent = Arc::clone(checkpoint);
+        on_disk(backend, move |store| store.release_checkpoint_files(&sent, &[number])).await?;
     }
     Ok(())
 }

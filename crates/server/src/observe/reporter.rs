@@ -110,6 +110,7 @@ impl StatusReporter {
                 from: donor.map_or(fetching.donor, |member| member.public_id().0),
                 bytes_done: fetching.done_bytes,
                 bytes_total: fetching.total_bytes,
+                seconds_left: fetching.time_left().map(|left| left.as_secs()),
             }
         });
 

@@ -30,6 +30,8 @@ pub(crate) enum CatchUpEvent {
     Fetched(StagedCheckpoint),
     /// The fetch has ended without a checkpoint.
     FetchFailed,
+    /// The fetch has ended without a checkpoint, but has made progress.
+    FetchInterrupted,
 }
 
 /// Starts catch-up work, whose results arrive as [`CatchUpEvent`]s.
@@ -70,6 +72,7 @@ impl CatchUp {
         self.runtime.spawn(async move {
             let (name, address, disk) = donor;
             tracing::info!("fetching the state from {name}, as of index {at_least} or later");
+            let before = this.transfer.progress();
             let fetched = async {
                 let (stream, found) =
                     this.handshake.dial(&name, &address, Purpose::Transfer).await?;
@@ -87,7 +90,11 @@ impl CatchUp {
                 Ok(staged) => this.events.post(CatchUpEvent::Fetched(staged)),
                 Err(error) => {
                     tracing::warn!("cannot fetch the state from {name}: {error}");
-                    this.events.post(CatchUpEvent::FetchFailed);
+                    this.events.post(if this.transfer.progress().has_advanced(&before, &error) {
+                        CatchUpEvent::FetchInterrupted
+                    } else {
+                        CatchUpEvent::FetchFailed
+                    });
                 }
             }
         });

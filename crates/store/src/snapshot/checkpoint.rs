@@ -3,8 +3,13 @@
 //! A checkpoint takes no space until compaction replaces the files that it links to. It outlives a
 //! restart, so that a transfer can resume. Its `LISTING` is written last, so a directory without a
 //! valid one is an unfinished checkpoint, and expires at once.
+//!
+//! Over hours, the state may replace most of its files. So each link is dropped once its file has
+//! been sent, and a disk that is short of space gives up a checkpoint that costs it much.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
@@ -35,6 +40,9 @@ impl Checkpoint {
     /// The name of the file that holds the encoded [`Listing`].
     pub const LISTING: &str = "LISTING";
 
+    /// What to tell the reader of a checkpoint that [was released](Self::is_released) under it.
+    pub const GIVEN_UP: &str = "its disk is short of space, so it gave up the snapshot being sent";
+
     /// Opens a checkpoint's directory, or a copy of one. Its files are checked as they are read.
     pub fn load(path: &Path) -> Result<Self, StoreError> {
         let file = path.join(LISTING);
@@ -50,6 +58,11 @@ impl Checkpoint {
     /// Starts reading one of its files.
     pub fn open(&self, file: &FileInfo) -> Result<CheckedFile, StoreError> {
         CheckedFile::open(Arc::new(RealDisk), &self.path, file)
+    }
+
+    /// Whether its directory is gone.
+    pub fn is_released(&self) -> bool {
+        !self.path.exists()
     }
 
     /// Notes that it is in use, which postpones its expiry.
@@ -129,6 +142,47 @@ impl Checkpoints {
         self.deleter.delete(&checkpoint.path)
     }
 
+    /// Drops the links to the files at these places in the listing. They cannot be read afterwards.
+    pub fn release_files(
+        &self,
+        checkpoint: &Checkpoint,
+        numbers: &[usize],
+    ) -> Result<(), StoreError> {
+        for number in numbers {
+            let path = checkpoint.path.join(&checkpoint.listing.files[*number].name);
+            if pinned_bytes(&path) > 0 {
+                self.deleter.delete(&path)?;
+            } else {
+                // This frees no blocks, so it is cheap. A link that stays goes with the directory.
+                let _ = fs::remove_file(&path);
+            }
+        }
+        Ok(())
+    }
+
+    /// Releases every checkpoint, even one in use, if the space that only they hold `is_too_much`.
+    ///
+    /// A donor that kept each replaced file until its transfer ended would fill its disk, and the
+    /// receiver would then turn to the next donor and fill that one too.
+    pub fn give_up_if(&self, is_too_much: impl Fn(u64) -> bool) -> Result<(), StoreError> {
+        let _none_is_being_made = self.in_use.lock();
+        let checkpoints = durable::list(&RealDisk, &self.directory.outgoing())?;
+        let files =
+            checkpoints.iter().flat_map(|path| durable::list(&RealDisk, path).unwrap_or_default());
+        // Two checkpoints may hold the same file, so the links that are theirs are counted.
+        let (mut links, mut bytes) = (HashMap::new(), 0);
+        for file in files.filter(|path| is_linked_from_state(path)).flat_map(fs::metadata) {
+            let seen: &mut u64 = links.entry(file.ino()).or_default();
+            *seen += 1;
+            bytes += if *seen == file.nlink() { file.len() } else { 0 };
+        }
+        if bytes > 0 && is_too_much(bytes) {
+            tracing::warn!(bytes, "giving up the snapshots being sent, to free their old files");
+            checkpoints.iter().try_for_each(|path| self.deleter.delete(path))?;
+        }
+        Ok(())
+    }
+
     /// Releases the checkpoints that nobody has touched for `idle_max`, and the least recently
     /// touched beyond `count_max`, but none that is in use. Returns how many are left.
     pub fn expire(&self, idle_max: Duration, count_max: usize) -> Result<usize, StoreError> {
@@ -155,4 +209,15 @@ impl Checkpoints {
     fn checkpoint_path(&self, id: u64) -> PathBuf {
         self.directory.outgoing().join(format!("{id:016x}"))
     }
+}
+
+/// The space that removing this link would free.
+fn pinned_bytes(path: &Path) -> u64 {
+    fs::metadata(path).ok().filter(|file| file.nlink() == 1).map_or(0, |file| file.len())
+}
+
+/// Tables and blob files are links. The rest is written for each checkpoint, so giving one up for
+/// their sake would gain nothing.
+fn is_linked_from_state(path: &Path) -> bool {
+    path.extension().is_some()
 }

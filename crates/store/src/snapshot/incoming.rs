@@ -2,14 +2,15 @@
 //!
 //! ```text
 //! incoming/LISTING    the checkpoint being received
-//! incoming/part       the file being received
+//! incoming/partial/   the file being received
 //! incoming/files/     finished files
 //! ```
 //!
 //! Every file in `files/` is durable and matched its entry in `LISTING`. Both steps keep that
 //! true across a crash: a file is verified and synced before it is moved in, and files that a new
-//! listing does not include are durably gone before it replaces the old. So a transfer resumes
-//! at the file that it was in.
+//! listing does not include are durably gone before it replaces the old. So a transfer keeps its
+//! finished files. It also keeps the partial one, but trusts nothing about it: a file that was
+//! resumed is read back whole before it counts as finished.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -25,7 +26,7 @@ use tidemark_kv::Progress;
 
 use super::checkpoint::LISTING;
 use super::listing::Listing;
-use crate::checksum::{FileInfo, digest};
+use crate::checksum::{CheckedFile, FileInfo, PIECE_BYTES, digest};
 use crate::database::DatabaseFactory;
 use crate::deleter::FileDeleter;
 use crate::directory::StateDirectory;
@@ -33,6 +34,7 @@ use crate::durable;
 use crate::error::{At, StoreError};
 
 const FILES: &str = "files";
+const PARTIAL: &str = "partial";
 /// How far a transfer may run ahead of the disk. An fsync for each piece would bind it to the
 /// latency of fsync, and it could then be slower than the log.
 const SYNC_BYTES: u64 = 8 << 20;
@@ -53,6 +55,7 @@ pub struct Incoming {
     path: PathBuf,
     listing: Listing,
     missing: Vec<usize>,
+    partial: Option<(usize, u64)>,
     claim: Arc<Claim>,
 }
 
@@ -123,11 +126,37 @@ impl CheckpointReceiver {
             self.deleter.delete(stale)?;
         }
 
+        let is_unchanged = |number: &&usize| before.contains(&listing.files[**number]);
+        let partial = self.find_partial(&listing, missing.iter().filter(is_unchanged))?;
+
         let part = path.join("part");
         durable::write(&RealDisk, &part, &listing.encode())?;
         durable::rename(&RealDisk, &part, &path.join(LISTING))?;
         durable::sync_dir(&RealDisk, self.directory.root())?;
-        Ok(Incoming { path, listing, missing, claim })
+        Ok(Incoming { path, listing, missing, partial, claim })
+    }
+
+    /// Finds the partial file among `candidates`, which are places in `listing`. Returns its place
+    /// and the offset to resume at. Any other partial file is deleted.
+    fn find_partial<'a>(
+        &self,
+        listing: &Listing,
+        candidates: impl Iterator<Item = &'a usize> + Clone,
+    ) -> Result<Option<(usize, u64)>, StoreError> {
+        let directory = self.directory.incoming().join(PARTIAL);
+        fs::create_dir_all(&directory).at(&directory)?;
+        let mut partial = None;
+        for path in durable::list(&RealDisk, &directory)? {
+            match candidates.clone().find(|number| path.ends_with(&listing.files[**number].name)) {
+                Some(&number) if partial.is_none() => {
+                    let last_byte = listing.files[number].size.saturating_sub(1);
+                    let bytes = fs::metadata(&path).at(&path)?.len().min(last_byte);
+                    partial = Some((number, bytes - bytes % PIECE_BYTES as u64));
+                }
+                _ => self.deleter.delete(&path)?,
+            }
+        }
+        Ok(partial)
     }
 
     /// Makes sure that the files received are a database, and the one that was promised. If they
@@ -170,12 +199,37 @@ impl Incoming {
         &self.missing
     }
 
+    /// The place of the missing file that an earlier try had begun, and how much of it is here.
+    pub fn partial(&self) -> Option<(usize, u64)> {
+        self.partial
+    }
+
+    /// How many bytes were not here at the start.
+    pub fn missing_bytes(&self) -> u64 {
+        let sizes = self.missing.iter().map(|number| self.listing.files[*number].size);
+        sizes.fold(0, u64::saturating_add) - self.partial.map_or(0, |(_, bytes)| bytes)
+    }
+
     /// Starts on the file at this place in the listing. Finish one before starting the next.
     pub fn create(&self, number: usize) -> Result<IncomingFile, StoreError> {
-        let (part, info) = (self.path.join("part"), self.listing.files[number].clone());
-        let file = File::create(&part).at(&part)?;
+        self.resume(number, 0)
+    }
+
+    /// Like [`Self::create`], but keeps `offset` bytes of the [partial](Self::partial) file.
+    pub fn resume(&self, number: usize, offset: u64) -> Result<IncomingFile, StoreError> {
+        assert!(offset == 0 || self.partial == Some((number, offset)), "only that file is begun");
+        let info = self.listing.files[number].clone();
+        let part = self.path.join(PARTIAL).join(&info.name);
+        let file = if offset == 0 {
+            File::create(&part).at(&part)?
+        } else {
+            let file = File::options().append(true).open(&part).at(&part)?;
+            file.set_len(offset).at(&part)?;
+            file
+        };
         let (files, claim) = (self.path.join(FILES), self.claim.clone());
-        Ok(IncomingFile { file, part, files, info, size: 0, digest: digest(), _claim: claim })
+        let digest = (offset == 0).then(digest);
+        Ok(IncomingFile { file, part, files, info, size: offset, digest, _claim: claim })
     }
 }
 
@@ -186,7 +240,8 @@ pub struct IncomingFile {
     files: PathBuf,
     info: FileInfo,
     size: u64,
-    digest: Digest,
+    /// The checksum of what has been written, unless the file was resumed.
+    digest: Option<Digest>,
     _claim: Arc<Claim>,
 }
 
@@ -200,17 +255,33 @@ impl IncomingFile {
         }
         // This starts to write the pages that are dirty, and drops the rest. It is only advice.
         let _ = fadvise(&self.file, self.size.saturating_sub(SYNC_BYTES), None, Advice::DontNeed);
-        self.digest.update(piece);
+        if let Some(digest) = &mut self.digest {
+            digest.update(piece);
+        }
         self.size += piece.len() as u64;
         Ok(())
     }
 
-    /// Checks the file against the listing and keeps it.
+    /// Checks the file against the listing and keeps it. One that fails is never resumed.
     pub fn finish(self) -> Result<(), StoreError> {
         let path = self.files.join(&self.info.name);
-        self.info.verify(&path, self.size, &self.digest)?;
-        self.file.sync_all().at(&self.part)?;
+        self.verify().and_then(|()| self.file.sync_all().at(&self.part)).inspect_err(|_| {
+            let _ = fs::remove_file(&self.part);
+        })?;
         let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
         durable::rename(&RealDisk, &self.part, &path)
+    }
+
+    /// A power cut or a failed write may have left anything in the part that was not synced, so a
+    /// resumed file is read back from the disk.
+    fn verify(&self) -> Result<(), StoreError> {
+        if let Some(digest) = &self.digest {
+            return self.info.verify(&self.part, self.size, digest);
+        }
+        self.file.sync_data().at(&self.part)?;
+        let directory = self.part.parent().expect("a partial file is in a directory");
+        let mut file = CheckedFile::open(Arc::new(RealDisk), directory, &self.info)?;
+        while file.next_piece()?.is_some() {}
+        Ok(())
     }
 }

@@ -158,9 +158,31 @@ fn a_file_that_is_received_is_first_synced_after_8_mib() {
     let files = vec![FileInfo { name: "1.values".into(), size: 16 << 20, crc: 0 }];
     let listing = Listing { id: 1, source: 1, progress: store.progress(), files };
     let incoming = store.receive(listing).unwrap();
-    std::os::unix::fs::symlink("/dev/null", dir.path().join("incoming/part")).unwrap();
+    std::os::unix::fs::symlink("/dev/null", dir.path().join("incoming/partial/1.values")).unwrap();
 
     let (mut file, piece) = (incoming.create(0).unwrap(), vec![0; PIECE_BYTES]);
     let synced_at = (1..=64).find(|_| file.write(&piece).is_err());
     assert_eq!(synced_at, Some((8 << 20) / PIECE_BYTES));
+}
+
+#[test]
+fn a_disk_that_is_short_of_space_gives_up_a_checkpoint_only_for_the_files_that_it_alone_holds() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    let checkpoint = store.checkpoint().unwrap();
+    let outgoing = dir.path().join("outgoing").join(format!("{:016x}", checkpoint.listing().id));
+    let is_given_up = |free_bytes, is_short| {
+        store.set_free_space(free_bytes, is_short);
+        store.manage_space().unwrap();
+        checkpoint.is_released()
+    };
+    // This stands for a file that the state has, and then drops.
+    let original = dir.path().join("original");
+    std::fs::write(&original, vec![0; 1 << 20]).unwrap();
+    std::fs::hard_link(&original, outgoing.join("999.values")).unwrap();
+    assert!(!is_given_up(0, true));
+    std::fs::remove_file(original).unwrap();
+    assert!(!is_given_up(3 << 20, false));
+    assert!(!is_given_up(5 << 20, true));
+    assert!(is_given_up(3 << 20, true));
 }

@@ -7,6 +7,7 @@ use tidemark_log::Index;
 use tidemark_store::{IncomingFile, Listing, StagedCheckpoint};
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use super::want::Want;
 use super::wire::{Kind, Wire};
 use super::{Fetching, Transfer, TransferError};
 
@@ -27,28 +28,33 @@ impl Transfer {
         let listing = self.ask(&mut wire, at_least).await?;
         let mut incoming = wire.busy(self.on_disk(move |store| store.receive(listing))).await?;
 
-        let (listing, missing) = (incoming.listing(), incoming.missing().to_vec());
+        let (listing, want) = (incoming.listing(), Want::of(&incoming));
         let (index, total_bytes) = (listing.progress.position.index, listing.bytes());
-        let (mut wanted, mut done_bytes) = (vec![0; listing.files.len().div_ceil(8)], total_bytes);
-        for &number in &missing {
-            wanted[number / 8] |= 1 << (number % 8);
-            done_bytes = done_bytes.saturating_sub(listing.files[number].size);
-        }
-        if !self.store.has_space_for(total_bytes - done_bytes) {
+        let done_bytes = total_bytes.saturating_sub(incoming.missing_bytes());
+        let mut left_bytes = total_bytes - done_bytes;
+        if !self.store.has_space_for(left_bytes) {
             drop((wire, incoming));
-            tokio::time::sleep(NO_ROOM_PAUSE).await;
-            return Err(TransferError::NoRoom { bytes: total_bytes - done_bytes });
+            return Err(no_room(left_bytes).await);
         }
         tracing::info!(donor, index = index.0, done_bytes, total_bytes, "receiving a peer's state");
-        self.progress.lock().fetching = Some(Fetching { donor, index, done_bytes, total_bytes });
-        wire.send(Kind::Want, &wanted).await?;
+        let began = (Instant::now(), done_bytes);
+        self.progress.lock().fetching =
+            Some(Fetching { donor, index, done_bytes, total_bytes, began });
+        wire.send_long(Kind::Want, &want.encode()).await?;
 
-        for number in missing {
-            let size = incoming.listing().files[number].size;
-            let created = self.on_disk(move |_| Ok((incoming.create(number)?, incoming)));
+        for number in incoming.missing().to_vec() {
+            // The log grows meanwhile, and may have taken the room that there was at the start.
+            if !self.store.has_space_for(left_bytes) {
+                drop((wire, incoming));
+                return Err(no_room(left_bytes).await);
+            }
+            let offset = want.offset(number).expect("a missing file is wanted");
+            let bytes = incoming.listing().files[number].size - offset;
+            let opened = self.on_disk(move |_| Ok((incoming.resume(number, offset)?, incoming)));
             let file;
-            (file, incoming) = wire.busy(created).await?;
-            self.receive_file(&mut wire, file, size).await?;
+            (file, incoming) = wire.busy(opened).await?;
+            self.receive_file(&mut wire, file, bytes).await?;
+            left_bytes = left_bytes.saturating_sub(bytes);
         }
         let staged = wire.busy(self.on_disk(move |store| store.stage(incoming))).await?;
         // If the donor does not hear this, its checkpoint expires.
@@ -65,7 +71,7 @@ impl Transfer {
         let resume = unfinished.map_or(0, |listing| listing.id);
         wire.send(Kind::Ask, [at_least.0, resume].map(u64::to_le_bytes).as_flattened()).await?;
 
-        let listing = wire.receive(Kind::Listing).await?;
+        let listing = wire.receive_long(Kind::Listing).await?;
         let listing = match Listing::decode(&listing, Path::new("the donor's checkpoint")) {
             Err(error) if error.is_damage() => Err(TransferError::Protocol("a bad list of files")),
             decoded => decoded.map_err(TransferError::from),
@@ -89,13 +95,13 @@ impl Transfer {
             let next = self.receive_piece(wire, &mut left_bytes).await;
             // The write is awaited even after an error: an abandoned one would still hold the file.
             file = wire.busy(written).await?;
-            piece = next?;
 
             let mut progress = self.progress.lock();
             progress.received_bytes += len;
             if let Some(fetching) = &mut progress.fetching {
                 fetching.done_bytes += len;
             }
+            piece = next?;
         }
         wire.busy(self.on_disk(move |_| file.finish())).await
     }
@@ -119,12 +125,24 @@ impl Transfer {
     }
 }
 
+async fn no_room(bytes: u64) -> TransferError {
+    tokio::time::sleep(NO_ROOM_PAUSE).await;
+    TransferError::NoRoom { bytes }
+}
+
 /// Notes the end of a fetch, however it ends.
 struct Running<'a>(&'a Transfer);
 
 impl Drop for Running<'_> {
     fn drop(&mut self) {
-        self.0.progress.lock().fetching = None;
         *self.0.last_fetch.lock() = Instant::now();
+        let mut progress = self.0.progress.lock();
+        let Some(fetching) = progress.fetching.take() else { return };
+        let (mut least_left, left_bytes) = (self.0.least_left.lock(), fetching.left_bytes());
+        if least_left.is_none_or(|(donor, least)| donor != fetching.donor || left_bytes < least) {
+            // After a complete checkpoint, the next fetch has no record to beat.
+            *least_left = (left_bytes > 0).then_some((fetching.donor, left_bytes));
+            progress.advances += u64::from(fetching.done_bytes > fetching.began.1);
+        }
     }
 }

@@ -6,7 +6,7 @@
 //!
 //! - On the receiver, [`Transfer::fetch`] returns a checkpoint for
 //!   [`Applier::install`](crate::workers::apply::Applier::install). Only one fetch may run at a
-//!   time, and its future may be dropped. After an error, the files that have arrived are kept,
+//!   time, and its future may be dropped. After an error, the bytes that have arrived are kept,
 //!   even across a restart, as long as the donor stays the same. So the receiver should turn to
 //!   another peer only if that one declines or stays away.
 //! - On the donor, [`Transfer::serve`] takes the connection. If one of the donor's own files is
@@ -19,6 +19,7 @@ mod fetch;
 mod serve;
 #[cfg(test)]
 mod tests;
+mod want;
 mod wire;
 
 use std::io;
@@ -91,6 +92,23 @@ pub struct TransferProgress {
     pub received_bytes: u64,
     /// Bytes of files sent.
     pub sent_bytes: u64,
+    /// How often a fetch has ended with less to come than ever before from the same donor.
+    pub advances: u64,
+}
+
+impl TransferProgress {
+    /// Whether the fetch that began at `before` and ended with `error` is worth resuming.
+    ///
+    /// A broken connection loses nothing that has arrived. A donor that declines has dropped its
+    /// checkpoint, and the next one has new files. Sending those again and again is no progress.
+    pub fn has_advanced(&self, before: &Self, error: &TransferError) -> bool {
+        match error {
+            TransferError::Connection(_) | TransferError::Silent => {
+                self.received_bytes > before.received_bytes
+            }
+            _ => self.advances > before.advances,
+        }
+    }
 }
 
 /// How far a fetch has come.
@@ -104,6 +122,21 @@ pub struct Fetching {
     pub done_bytes: u64,
     /// The checkpoint's size.
     pub total_bytes: u64,
+    /// When this try began, and what was here then.
+    began: (Instant, u64),
+}
+
+impl Fetching {
+    /// How long the rest would take at this try's rate so far, once anything has arrived.
+    pub fn time_left(&self) -> Option<Duration> {
+        let (began_at, began_with) = self.began;
+        let ratio = self.left_bytes() as f64 / (self.done_bytes - began_with) as f64;
+        Duration::try_from_secs_f64(began_at.elapsed().as_secs_f64() * ratio).ok()
+    }
+
+    fn left_bytes(&self) -> u64 {
+        self.total_bytes.saturating_sub(self.done_bytes)
+    }
 }
 
 /// Both ends of state transfer for one node.
@@ -114,13 +147,16 @@ pub struct Transfer {
     receivers: Semaphore,
     progress: Mutex<TransferProgress>,
     last_fetch: Mutex<Instant>,
+    /// The last donor, and the least that any fetch from it has had still to come.
+    least_left: Mutex<Option<(u64, u64)>>,
 }
 
 impl Transfer {
     /// Creates both ends. No work starts until one of the methods is called.
     pub fn new(store: Arc<Store>, throttle: Arc<IoThrottle>, config: TransferConfig) -> Self {
         let (receivers, last_fetch) = (Semaphore::new(RECEIVERS_MAX), Mutex::new(Instant::now()));
-        Self { store, throttle, config, receivers, progress: Mutex::default(), last_fetch }
+        let (progress, least_left) = Default::default();
+        Self { store, throttle, config, receivers, progress, last_fetch, least_left }
     }
 
     /// Returns the progress of the current fetch, and the totals so far.

@@ -4,10 +4,13 @@
 //! receiver                                   donor
 //! Ask(at_least, checkpoint to resume or 0) >
 //!                                          < Listing
-//! Want(a bit for each file of the listing) >
+//! Want(which files, and where to resume)   >
 //!                                          < Piece ...   the wanted files, in order
 //! Done                                     >             the donor lets the checkpoint go
 //! ```
+//!
+//! A `Listing` or a `Want` can be of any length. It is sent as frames of one piece each, of which
+//! only the last is shorter.
 //!
 //! The donor may send `Decline(reason)` in place of any frame. An end that is busy with its disk
 //! sends `Wait`, so that a long sync is not taken for a crash. The other end hears that while it
@@ -25,8 +28,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::TransferError;
 
-/// Room for some 700,000 files, ten times what 2 TB has.
-const LISTING_BYTES_MAX: usize = 16 << 20;
+/// Room for a listing of some 10 million files, over a hundred times what 2 TB has.
+const LONG_BODY_BYTES_MAX: usize = 256 << 20;
 /// So many `Wait`s in a row, some minutes' worth, mean a hung disk behind a live process.
 pub(super) const WAITS_MAX: usize = 120;
 pub(super) const WAIT: Header = [Kind::Wait as u8, 0, 0, 0, 0];
@@ -48,8 +51,7 @@ impl Kind {
     fn body_bytes_max(self) -> usize {
         match self {
             Self::Ask => 16,
-            Self::Listing => LISTING_BYTES_MAX,
-            Self::Want | Self::Piece => PIECE_BYTES,
+            Self::Listing | Self::Want | Self::Piece => PIECE_BYTES,
             Self::Done | Self::Wait => 0,
             Self::Decline => 8 << 10,
         }
@@ -108,6 +110,27 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
             }
         }
         Err(TransferError::Silent)
+    }
+
+    /// Sends a body of any length, for [`Self::receive_long`].
+    pub async fn send_long(&mut self, kind: Kind, body: &[u8]) -> Result<(), TransferError> {
+        let (whole, rest) = body.as_chunks::<PIECE_BYTES>();
+        for piece in whole {
+            self.send(kind, piece).await?;
+        }
+        self.send(kind, rest).await
+    }
+
+    pub async fn receive_long(&mut self, expected: Kind) -> Result<Vec<u8>, TransferError> {
+        let mut body = Vec::new();
+        while body.len() <= LONG_BODY_BYTES_MAX {
+            let piece = self.receive(expected).await?;
+            body.extend_from_slice(&piece);
+            if piece.len() < PIECE_BYTES {
+                return Ok(body);
+            }
+        }
+        Err(TransferError::Protocol("an oversized list"))
     }
 
     /// Runs `work` to its end, telling the peer now and then that this end is alive. The time

@@ -210,7 +210,8 @@ impl Worker {
             self.short_until = Instant::now() + RECLAIM_AFTERWARDS;
         }
         store.set_free_space(free_bytes, Instant::now() < self.short_until);
-        let extra_log_bytes = self.extra_log_bytes(budget.spare_bytes(free_bytes), stats.disk_bytes);
+        let extra_log_bytes =
+            self.extra_log_bytes(budget.spare_bytes(free_bytes), stats.disk_bytes);
         let reading =
             Reading { space, free_bytes, reserve_bytes: budget.reserve_bytes(), extra_log_bytes };
         *monitor.latest.lock() = reading;
@@ -298,8 +299,12 @@ mod tests {
 
     #[test]
     fn a_disk_near_its_reserve_is_measured_often_only_while_it_fills() {
-        let with_free =
-            |free_bytes| Reading { space: Space::Tight, free_bytes, reserve_bytes: 100, extra_log_bytes: 0 };
+        let with_free = |free_bytes| Reading {
+            space: Space::Tight,
+            free_bytes,
+            reserve_bytes: 100,
+            extra_log_bytes: 0,
+        };
         assert_eq!(with_free(200).pause_after(with_free(300)), PAUSE_MIN_WHILE_FILLING);
         assert_eq!(with_free(200).pause_after(with_free(200)), PAUSE_MIN);
         assert_eq!(with_free(1 << 40).pause_after(with_free(2 << 40)), PAUSE_MAX);

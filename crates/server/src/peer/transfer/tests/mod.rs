@@ -1,3 +1,4 @@
+mod resume;
 mod slow_disk;
 
 use std::sync::Arc;
