@@ -127,7 +127,8 @@ impl CheckpointReceiver {
         }
 
         let is_unchanged = |number: &&usize| before.contains(&listing.files[**number]);
-        let partial = self.find_partial(&listing, missing.iter().filter(is_unchanged))?;
+        let unchanged: Vec<_> = missing.iter().filter(is_unchanged).copied().collect();
+        let partial = self.find_partial(&listing, &unchanged)?;
 
         let part = path.join("part");
         durable::write(&RealDisk, &part, &listing.encode())?;
@@ -138,16 +139,16 @@ impl CheckpointReceiver {
 
     /// Finds the partial file among `candidates`, which are places in `listing`. Returns its place
     /// and the offset to resume at. Any other partial file is deleted.
-    fn find_partial<'a>(
+    fn find_partial(
         &self,
         listing: &Listing,
-        candidates: impl Iterator<Item = &'a usize> + Clone,
+        candidates: &[usize],
     ) -> Result<Option<(usize, u64)>, StoreError> {
         let directory = self.directory.incoming().join(PARTIAL);
         fs::create_dir_all(&directory).at(&directory)?;
         let mut partial = None;
         for path in durable::list(&RealDisk, &directory)? {
-            match candidates.clone().find(|number| path.ends_with(&listing.files[**number].name)) {
+            match candidates.iter().find(|number| path.ends_with(&listing.files[**number].name)) {
                 Some(&number) if partial.is_none() => {
                     let last_byte = listing.files[number].size.saturating_sub(1);
                     let bytes = fs::metadata(&path).at(&path)?.len().min(last_byte);
