@@ -17,7 +17,9 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use tidemark_kv::{EncodedResponse, Refusal, Request};
 use tidemark_log::{Position, Term};
-use tidemark_replica::{Change, DiskId, Membership, Message, MessageHeader, WireEntry, WireError};
+use tidemark_replica::{
+    Change, DiskId, Electorate, Membership, Message, MessageHeader, WireEntry, WireError,
+};
 
 use crate::call::{Allowance, Operation, Reply};
 use crate::failure::Failure;
@@ -35,7 +37,7 @@ enum Header {
     Members { id: u64, members: Membership },
     Failed { id: u64, failure: WireFailure },
     NotLeader { id: u64 },
-    ReadIndexRequest { id: u64, to: DiskId },
+    ReadIndexRequest { id: u64, to: DiskId, electorate: Electorate },
     ReadIndexResponse { id: u64, position: Option<Position> },
     Cancel { id: u64 },
     Part { id: u64 },
@@ -111,7 +113,9 @@ impl PeerMessage {
             Self::Fence { to, first, through } => Header::Fence { to, first, through },
             Self::Fenced { through, cutoff } => Header::Fenced { through, cutoff },
             Self::NotLeader { id } => Header::NotLeader { id },
-            Self::ReadIndexRequest { id, to } => Header::ReadIndexRequest { id, to },
+            Self::ReadIndexRequest { id, to, electorate } => {
+                Header::ReadIndexRequest { id, to, electorate }
+            }
             Self::ReadIndexResponse { id, position } => Header::ReadIndexResponse { id, position },
         }
     }
@@ -169,7 +173,9 @@ impl PeerMessage {
             Header::Fence { to, first, through } => Self::Fence { to, first, through },
             Header::Fenced { through, cutoff } => Self::Fenced { through, cutoff },
             Header::NotLeader { id } => Self::NotLeader { id },
-            Header::ReadIndexRequest { id, to } => Self::ReadIndexRequest { id, to },
+            Header::ReadIndexRequest { id, to, electorate } => {
+                Self::ReadIndexRequest { id, to, electorate }
+            }
             Header::ReadIndexResponse { id, position } => Self::ReadIndexResponse { id, position },
         })
     }
@@ -240,6 +246,7 @@ mod tests {
     fn messages_keep_their_bytes() {
         let (id, to, allowance) = (5, DiskId(6), Allowance::default());
         let operation = Operation::MoveLeader(DiskId(7));
+        let electorate = Electorate::default();
         for (message, bytes) in [
             (
                 PeerMessage::Forward { id, to, term: Term(1), operation, allowance },
@@ -247,7 +254,7 @@ mod tests {
             ),
             (PeerMessage::Answer { id, answer: Err(Failure::Overloaded) }, &[6, 5, 1]),
             (PeerMessage::NotLeader { id }, &[7, 5]),
-            (PeerMessage::ReadIndexRequest { id, to }, &[8, 5, 6]),
+            (PeerMessage::ReadIndexRequest { id, to, electorate }, &[8, 5, 6, 0, 0, 0]),
             (PeerMessage::ReadIndexResponse { id, position: Some(at(2, 3)) }, &[9, 5, 1, 2, 3]),
             (PeerMessage::Cancel { id }, &[10, 5]),
             (PeerMessage::Part { id, bytes: "ab".into() }, &[11, 5, b'a', b'b']),

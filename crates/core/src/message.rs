@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidemark_log::{Position, Term};
-use tidemark_replica::{DiskId, Message};
+use tidemark_replica::{DiskId, Electorate, Message};
 
 use crate::call::{Allowance, Answer, Operation, Reply};
 
@@ -33,9 +33,10 @@ pub enum PeerMessage {
     Fence { to: DiskId, first: u64, through: u64 },
     /// The leader answers a fence: none of those writes has an entry after `cutoff`, which is committed.
     Fenced { through: u64, cutoff: Position },
-    /// A follower asks what its linearizable reads must see.
-    ReadIndexRequest { id: u64, to: DiskId },
-    /// The read index, or `None` if the sender is not a confirmed leader.
+    /// A follower asks what its linearizable reads must see. It asks the voters of `electorate` at
+    /// the same time whether the leader still leads.
+    ReadIndexRequest { id: u64, to: DiskId, electorate: Electorate },
+    /// The leader's commit index, or `None` if the sender does not lead that electorate.
     ReadIndexResponse { id: u64, position: Option<Position> },
 }
 
@@ -45,7 +46,7 @@ impl PeerMessage {
     pub fn is_bulk(&self) -> bool {
         match self {
             Self::Replica(message) => message.is_bulk(),
-            Self::Forward { .. } | Self::Cancel { .. } | Self::ReadIndexRequest { .. } => true,
+            Self::Forward { .. } | Self::Cancel { .. } => true,
             _ => false,
         }
     }

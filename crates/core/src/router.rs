@@ -9,7 +9,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use tidemark_kv::{Cancellation, Draft, Prefetched, Refusal};
-use tidemark_log::{Entry, Index, Position};
+use tidemark_log::{Entry, Index};
 use tidemark_replica::{DiskId, Name, Replica, Waiting};
 
 use crate::admin::{self, ChangeOutcome, LeaderTransfers};
@@ -20,7 +20,7 @@ use crate::message::PeerMessage;
 use crate::outbox::Outbox;
 use crate::output::Output;
 use crate::reads::{
-    self, ApplyWaits, Confirmations, Overdue, Read, ReadIndexRequests, ReadPath, Waiter,
+    self, ApplyWaits, Confirmations, Overdue, Read, ReadIndexRequests, ReadPath, Resolution, Waiter,
 };
 use crate::reply_memory::ReplyMemory;
 use crate::writes::{
@@ -159,18 +159,14 @@ impl<T> Router<T> {
                 self.outbox.send(from.clone(), response);
             }
             PeerMessage::NextPart { id } => self.outbox.send_next_part(from, id, self.now),
-            PeerMessage::ReadIndexRequest { id, to } => {
-                self.follow_term(replica);
-                match replica.read_index().filter(|_| accepts_requests(replica, from, to)) {
-                    Some((position, round)) => {
-                        self.confirmations
-                            .push(round, Waiter::Follower(from.clone(), id, position));
-                    }
-                    None => self.send_read_index(from.clone(), id, None),
-                }
+            PeerMessage::ReadIndexRequest { id, to, electorate } => {
+                let is_accepted = accepts_requests(replica, from, to);
+                let position = is_accepted.then(|| replica.read_index_for(from, electorate));
+                let response = PeerMessage::ReadIndexResponse { id, position: position.flatten() };
+                self.outbox.send(from.clone(), response);
             }
             PeerMessage::ReadIndexResponse { id, position } => {
-                self.handle_read_index(replica, from, id, position);
+                self.read_index_requests.note_response(from, id, position, self.now);
             }
         }
     }
@@ -266,6 +262,7 @@ impl<T> Router<T> {
         self.poll_forwards(replica);
         self.poll_writes(replica);
         self.poll_reads(replica);
+        self.request_read_index(replica);
         let is_leader = |member| admin::is_led_by(replica, member);
         let membership = &replica.identity().membership;
         for (origin, answer) in self.transfers.take_ended(is_leader, membership, self.now) {
@@ -278,25 +275,17 @@ impl<T> Router<T> {
         while let Some(waiter) = self.confirmations.pop_ready(confirmed, committed) {
             match waiter {
                 Waiter::Read(call, index) => self.apply_waits.push(index, call, self.now),
-                Waiter::Follower(name, id, index) => self.send_read_index(name, id, Some(index)),
                 Waiter::NoOpWrite { call, answer, .. } => self.answer(call.origin, answer),
             }
+        }
+        while let Some((resolution, calls)) =
+            self.read_index_requests.pop_resolved(self.now, |it| replica.term_check_status(it))
+        {
+            self.handle_read_index(replica, resolution, calls);
         }
         self.read_index_requests.offer_commit(|position| replica.handle_commit(position));
         while let Some(call) = self.apply_waits.pop_applied(replica.applied()) {
             self.outbox.push(Output::Read(Read::new(call, replica.applied())));
-        }
-        if !self.read_index_requests.has_unsent() {
-            return;
-        }
-        if let Some((leader, to)) = self.reachable_leader(replica) {
-            let id = self.request_ids.next();
-            self.read_index_requests.mark_sent(id, leader.clone(), self.now);
-            self.outbox.send(leader, PeerMessage::ReadIndexRequest { id, to });
-        } else {
-            for call in self.read_index_requests.take_unsent() {
-                self.park(call);
-            }
         }
     }
 
@@ -443,8 +432,8 @@ impl<T> Router<T> {
     }
 
     fn confirm_no_op(&mut self, replica: &mut Replica, call: Call<T>, saw: Index, answer: Answer) {
-        match replica.read_index() {
-            Some((_, round)) => {
+        match replica.round_for_no_op() {
+            Some(round) => {
                 self.confirmations.push(round, Waiter::NoOpWrite { call, saw, answer });
             }
             None => self.park(call),
@@ -464,21 +453,37 @@ impl<T> Router<T> {
         }
     }
 
-    fn send_read_index(&mut self, to: Name, id: u64, position: Option<Position>) {
-        self.outbox.send(to, PeerMessage::ReadIndexResponse { id, position });
+    /// Asks the leader for its commit index, and the other voters whether it still leads.
+    fn request_read_index(&mut self, replica: &mut Replica) {
+        if !self.read_index_requests.is_request_due(self.now) {
+            return;
+        }
+        if let Some((leader, to)) = self.reachable_leader(replica)
+            && let Some(check) = replica.begin_term_check()
+        {
+            let (id, electorate) = (self.request_ids.next(), check.electorate());
+            self.read_index_requests.mark_sent(id, leader.clone(), check, self.now);
+            self.outbox.send(leader, PeerMessage::ReadIndexRequest { id, to, electorate });
+        } else {
+            for call in self.read_index_requests.take_unsent() {
+                self.forward(replica, call);
+            }
+        }
     }
 
     fn handle_read_index(
         &mut self,
         replica: &mut Replica,
-        from: &Name,
-        id: u64,
-        position: Option<Position>,
+        resolution: Resolution,
+        calls: Vec<Call<T>>,
     ) {
-        let Some(calls) = self.read_index_requests.finish(from, id) else { return };
-        let is_near = |it: &Position| reads::is_worth_waiting_for(it.index, replica.applied());
-        let Some(position) = position.filter(is_near) else {
-            return calls.into_iter().for_each(|call| self.forward(replica, call));
+        let position = match resolution {
+            Resolution::ReadIndex(it)
+                if reads::is_worth_waiting_for(it.index, replica.applied()) =>
+            {
+                it
+            }
+            _ => return calls.into_iter().for_each(|call| self.forward(replica, call)),
         };
         if !replica.handle_commit(position) {
             self.read_index_requests.remember_commit(position);
@@ -491,7 +496,6 @@ impl<T> Router<T> {
     fn abandon_confirmation(&mut self, replica: &mut Replica, waiter: Waiter<T>) {
         match waiter {
             Waiter::Read(call, _) | Waiter::NoOpWrite { call, .. } => self.route(replica, call),
-            Waiter::Follower(name, id, _) => self.send_read_index(name, id, None),
         }
     }
 

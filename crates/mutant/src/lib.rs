@@ -162,6 +162,16 @@ declare_mutants! {
     AnswerFromUncommitted,
     /// A read is answered before a majority has confirmed the leader.
     SkipLeadershipCheck,
+    /// A follower serves a read on the leader's word, without any other voter's.
+    TrustLeaderAlone,
+    /// A voter confirms a term although it has seen a later one.
+    ConfirmOldTerm,
+    /// A learner counts itself towards the majority that confirms the leader.
+    LearnerConfirms,
+    /// A follower confirms the leader with a majority of a membership that the leader has left.
+    ConfirmWithOldMembership,
+    /// A follower numbers its rounds of confirmation from the same start in every process.
+    ReuseRoundsAfterRestart,
     /// A request does not see the entries that are sequenced but not yet applied.
     IgnoreOverlay,
     /// An applied entry leaves the overlay while an older read is outstanding.

@@ -27,6 +27,7 @@
 //! | `durability` | How far the log has got, and so what may be acknowledged |
 //! | `outbox` | When a Raft message may leave |
 //! | `replication`, `read_index` | The leader's work for writes and for reads |
+//! | `term_check` | Whether a majority confirms the leader's term, for a read on any node |
 //! | `bootstrap` | When a cluster may be created |
 //! | `seats`, `adoption` | How the membership changes, and when a change takes effect |
 //! | `status_exchange`, `trust`, `peers` | Who is answered, who is believed, and what they have said |
@@ -75,6 +76,7 @@ mod seats;
 mod status;
 mod status_exchange;
 mod succession;
+mod term_check;
 #[cfg(test)]
 mod testing;
 mod trust;
@@ -93,10 +95,10 @@ pub use ids::{DiskId, Name};
 pub use membership::{ClusterConfig, Member, Membership, RecoveryEpoch, Role};
 pub use message::{Message, Pledge};
 pub use progress::{CommitStatus, Progress};
-pub use read_index::Round;
 pub use replica::Replica;
 pub use seats::{Change, ChangeError};
 pub use succession::Refusal;
+pub use term_check::{Electorate, Round, TermCheck, TermCheckStatus, is_worth_a_round};
 pub use tidemark_kv::kind::Kind;
 pub use waiting::{Dispute, Waiting};
 pub use watch_limit::{WatchLimit, WatchRefusal};

@@ -34,7 +34,7 @@ pub(crate) enum Content {
     Raft(RaftMessage, Option<Position>),
     /// A follower in `term` has synced its leader's log as far as `last`, which is not yet durable.
     Synced { term: Term, last: Position },
-    /// The leader asks whether it still leads.
+    /// The leader, or one of its followers, asks whether it still leads.
     Confirm { term: Term, round: u64 },
     /// A voter answers that it has seen no later term.
     Confirmed { term: Term, round: u64 },

@@ -3,40 +3,45 @@
 //! A round is numbered by the leader and never reused in its term, so a late or repeated answer
 //! can confirm only the round that it was given for. No clock is involved.
 //!
-//! A round costs nothing while writes flow. An entry that is first sent after the round began can
-//! commit only if a majority was still in this term afterwards, so its commit is the confirmation.
+//! There are two ways to confirm a round. For a read, the leader [asks the voters](crate::term_check)
+//! at once, which takes one round trip. A write that changed nothing has to wait for the commit of
+//! the entries before it anyway, so it uses a way that costs no message: an entry that is first sent
+//! after the round began can commit only if a majority was still in this term afterwards.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use tidemark_log::Index;
 
 use crate::context::Context;
 use crate::ids::DiskId;
-use crate::message::Content;
-
-/// A round of confirmation, within one term.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Round(u64);
+use crate::term_check::{Recipients, Round, Survey, is_worth_a_round};
 
 /// The rounds of one leader's term.
 #[derive(Default)]
 pub(crate) struct ReadIndex {
-    /// The last round that a read waits for.
+    /// The last round that a call waits for.
     wanted: Round,
-    /// The last round that has begun. A new read cannot use it, since it began before that read.
+    /// The last round that has begun. A new call cannot use it, since it began before that call.
     begun: Round,
     confirmed: Round,
     /// Rounds that the commit of an index will confirm.
     awaiting_commit: VecDeque<(Index, Round)>,
-    /// The last round that the voters were asked about.
-    asked: Round,
-    /// The last round that each voter has answered.
-    answered: BTreeMap<DiskId, Round>,
+    survey: Survey,
+    /// How many reads have arrived since the voters were last asked.
+    unasked_reads: usize,
+    /// The unconfirmed rounds that the voters were asked about, and how many reads each is for.
+    in_flight: VecDeque<(Round, usize)>,
 }
 
 impl ReadIndex {
     /// The round that must be confirmed before a read that arrives now may be answered.
     pub fn request(&mut self) -> Round {
+        self.unasked_reads += 1;
+        self.request_with_next_commit()
+    }
+
+    /// Like [`Self::request`], for a call that can wait for the next entry to commit.
+    pub fn request_with_next_commit(&mut self) -> Round {
         self.wanted = Round(self.begun.0 + 1);
         self.wanted
     }
@@ -46,8 +51,7 @@ impl ReadIndex {
     }
 
     pub fn handle_answer(&mut self, cx: &Context, from: DiskId, round: u64) {
-        let answered = self.answered.entry(from).or_default();
-        *answered = Round(round).min(self.asked).max(*answered);
+        self.survey.note_answer(from, Round(round).min(self.survey.asked()));
         self.count_answers(cx);
     }
 
@@ -58,39 +62,53 @@ impl ReadIndex {
             self.confirmed = self.confirmed.max(round);
         }
         assert!(self.confirmed <= self.begun, "a round is confirmed before it has begun");
-        if self.wanted == self.begun {
+        while self.in_flight.pop_front_if(|(round, _)| *round <= self.confirmed).is_some() {}
+        if self.confirmed == self.wanted {
+            self.unasked_reads = 0;
             return;
         }
-        if has_new_entries {
+        let has_unbegun_round = self.begun < self.wanted;
+        if has_unbegun_round && has_new_entries {
             self.begun = self.wanted;
             self.awaiting_commit.push_back((last, self.begun));
-        } else if committed == last && self.asked <= self.confirmed {
-            self.ask_voters(cx);
+        }
+        let reads_in_flight = self.in_flight.iter().map(|(_, reads)| reads).sum();
+        let is_idle = committed == last && self.in_flight.is_empty();
+        if is_worth_a_round(self.unasked_reads, reads_in_flight) || (has_unbegun_round && is_idle) {
+            self.ask_voters(cx, Recipients::Enough);
         }
     }
 
-    /// Asks outright about whatever is still open, because a question was lost or a disk is slow.
+    /// Asks every voter about whatever is still open, because a question was lost or a disk is slow.
     pub fn tick(&mut self, cx: &mut Context) {
         if self.confirmed < self.wanted {
-            self.ask_voters(cx);
+            // Without a majority, this would otherwise grow with every tick.
+            self.in_flight.clear();
+            self.ask_voters(cx, Recipients::All);
         }
     }
 
-    fn ask_voters(&mut self, cx: &mut Context) {
+    fn ask_voters(&mut self, cx: &mut Context, whom: Recipients) {
         self.begun = self.wanted;
-        self.asked = self.wanted;
-        self.answered.insert(cx.disk(), self.asked);
-        let voters = cx.membership().voters().map(|voter| voter.disk);
-        let others: Vec<DiskId> = voters.filter(|disk| *disk != cx.disk()).collect();
-        for voter in others {
-            cx.send(voter, Content::Confirm { term: cx.raft.term(), round: self.asked.0 });
-        }
+        self.in_flight.push_back((self.begun, std::mem::take(&mut self.unasked_reads)));
+        self.survey.ask(cx, cx.disk(), self.begun, whom);
         self.count_answers(cx);
     }
 
     fn count_answers(&mut self, cx: &Context) {
-        let answered = cx.membership().majority_reached(|it| self.answered.get(&it.disk).copied());
-        self.confirmed = self.confirmed.max(answered.unwrap_or_default());
+        self.confirmed = self.confirmed.max(self.survey.confirmed(cx, cx.disk()));
+    }
+}
+
+/// Sends a follower any committed entries that were being saved up for a larger batch, because a
+/// read waits for them there. They would otherwise wait for that follower's fsync.
+pub(crate) fn send_committed_entries(cx: &mut Context, follower: &str) {
+    let members = cx.identity.membership.members.iter();
+    for member in members.filter(|member| *member.name == *follower) {
+        let progress = cx.raft.progress(member.disk).filter(|_| member.disk != cx.identity.disk);
+        if progress.is_some_and(|it| it.next <= cx.raft.commit_index()) {
+            cx.raft.send_append(member.disk);
+        }
     }
 }
 
@@ -116,10 +134,37 @@ mod tests {
     }
 
     #[test]
+    fn a_read_is_asked_about_at_once_while_entries_wait_to_commit() {
+        let mut cx = context(Mode::Strict, 5);
+        let mut rounds = ReadIndex::default();
+        let round = rounds.request();
+        rounds.poll(&mut cx, true);
+        assert_eq!(cx.actions.len(), 3, "two voters are needed, and one is spare");
+        rounds.handle_answer(&cx, disk(1), round.0);
+        rounds.handle_answer(&cx, disk(3), round.0);
+        assert_eq!(rounds.confirmed(), round);
+    }
+
+    #[test]
+    fn a_read_that_is_held_back_for_a_batch_goes_when_the_last_round_ends() {
+        let mut cx = context(Mode::Strict, 3);
+        let mut rounds = ReadIndex::default();
+        let [first, ..] = [(); 100].map(|()| rounds.request());
+        rounds.poll(&mut cx, false);
+        cx.actions.clear();
+        rounds.request();
+        rounds.poll(&mut cx, true);
+        assert_eq!(cx.actions.len(), 0);
+        rounds.handle_answer(&cx, disk(1), first.0);
+        rounds.poll(&mut cx, false);
+        assert_eq!((rounds.confirmed(), cx.actions.len()), (first, 2));
+    }
+
+    #[test]
     fn the_commit_of_a_new_entry_confirms_a_round_without_any_message() {
         let mut cx = context(Mode::Strict, 3);
         let mut rounds = ReadIndex::default();
-        let round = rounds.request();
+        let round = rounds.request_with_next_commit();
         rounds.poll(&mut cx, true);
         cx.raft.commit_if_held(at(1, 9));
         rounds.poll(&mut cx, false);

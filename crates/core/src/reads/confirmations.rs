@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use tidemark_log::{Index, Position};
+use tidemark_log::Index;
 use tidemark_mutant::mutant;
-use tidemark_replica::{Name, Round};
+use tidemark_replica::Round;
 
 use crate::call::{Answer, Call};
 
@@ -12,8 +12,6 @@ use crate::call::{Answer, Call};
 pub(crate) enum Waiter<T> {
     /// A read, with its read index.
     Read(Call<T>, Index),
-    /// A follower's ReadIndex request, with its id and the response.
-    Follower(Name, u64, Position),
     /// A write that changed nothing, such as a claim on a slot that is taken. Its answer reflects
     /// the entries up to `saw`.
     NoOpWrite { call: Call<T>, saw: Index, answer: Answer },
@@ -21,39 +19,43 @@ pub(crate) enum Waiter<T> {
 
 /// The waiters in the order of their rounds. `R` is a parameter only so that tests can make rounds.
 pub(crate) struct Confirmations<T, R = Round> {
-    waiting: VecDeque<(R, Waiter<T>)>,
+    reads: VecDeque<(R, Waiter<T>)>,
+    /// These also wait for a commit, and so for an fsync. No read may be queued behind them.
+    no_op_writes: VecDeque<(R, Waiter<T>)>,
 }
 
 impl<T, R: Copy + Ord> Confirmations<T, R> {
     pub fn new() -> Self {
-        Self { waiting: VecDeque::new() }
+        Self { reads: VecDeque::new(), no_op_writes: VecDeque::new() }
     }
 
     pub fn push(&mut self, round: R, waiter: Waiter<T>) {
-        self.waiting.push_back((round, waiter));
+        match waiter {
+            Waiter::Read(..) => self.reads.push_back((round, waiter)),
+            Waiter::NoOpWrite { .. } => self.no_op_writes.push_back((round, waiter)),
+        }
     }
 
-    /// Removes the oldest waiter if it may go on, given the last round that a majority confirmed.
+    /// Removes a waiter that may go on, given the last round that a majority confirmed.
     pub fn pop_ready(&mut self, confirmed: R, committed: Index) -> Option<Waiter<T>> {
         let is_ready = |(round, waiter): &mut (R, Waiter<T>)| {
             is_leadership_confirmed(*round, confirmed) && saw_only_committed(waiter, committed)
         };
-        self.waiting.pop_front_if(is_ready).map(|(_, waiter)| waiter)
+        let ready = self.reads.pop_front_if(is_ready);
+        ready.or_else(|| self.no_op_writes.pop_front_if(is_ready)).map(|(_, waiter)| waiter)
     }
 
     /// Removes the oldest waiter if its time is up. Only a write that waits for a commit can be held
     /// up for long, because a round that fails ends the term.
     pub fn pop_expired(&mut self, now: u64) -> Option<Waiter<T>> {
-        let is_expired = |(_, waiter): &mut (R, Waiter<T>)| match waiter {
-            Waiter::NoOpWrite { call, .. } => call.is_expired(now),
-            Waiter::Read(..) | Waiter::Follower(..) => false,
-        };
-        self.waiting.pop_front_if(is_expired).map(|(_, waiter)| waiter)
+        let is_expired = |(_, waiter): &mut (R, Waiter<T>)| matches!(waiter, Waiter::NoOpWrite { call, .. } if call.is_expired(now));
+        self.no_op_writes.pop_front_if(is_expired).map(|(_, waiter)| waiter)
     }
 
     /// Removes every waiter, because the term is over and its rounds with it.
     pub fn take_all(&mut self) -> impl Iterator<Item = Waiter<T>> + use<T, R> {
-        std::mem::take(&mut self.waiting).into_iter().map(|(_, waiter)| waiter)
+        let Self { reads, no_op_writes } = std::mem::replace(self, Self::new());
+        reads.into_iter().chain(no_op_writes).map(|(_, waiter)| waiter)
     }
 }
 
@@ -75,7 +77,7 @@ fn saw_only_committed<T>(waiter: &Waiter<T>, committed: Index) -> bool {
     mutant!(AnswerFromUncommitted => return true);
     match waiter {
         Waiter::NoOpWrite { saw, .. } => *saw <= committed,
-        Waiter::Read(..) | Waiter::Follower(..) => true,
+        Waiter::Read(..) => true,
     }
 }
 
@@ -104,6 +106,14 @@ mod tests {
         assert!(confirmations.pop_ready(1, Index(7)).is_none());
         assert!(confirmations.pop_ready(2, Index(6)).is_none());
         assert!(confirmations.pop_ready(2, Index(7)).is_some());
+    }
+
+    #[test]
+    fn a_read_overtakes_a_write_that_waits_for_a_commit() {
+        let mut confirmations = Confirmations::new();
+        confirmations.push(1, no_op_write(7));
+        confirmations.push(2, Waiter::Read(read(1), Index(5)));
+        assert!(matches!(confirmations.pop_ready(2, Index(5)), Some(Waiter::Read(..))));
     }
 
     #[test]

@@ -7,7 +7,7 @@
 //! | Component | Where | What it waits for |
 //! |---|---|---|
 //! | [`Confirmations`] | The leader | A majority confirms its leadership |
-//! | [`ReadIndexRequests`] | A follower | The leader sends a confirmed read index |
+//! | [`ReadIndexRequests`] | A follower | The leader sends its commit index, and a majority confirms its term |
 //! | [`ApplyWaits`] | Either | The state applies the read index |
 
 mod apply_waits;
@@ -24,7 +24,7 @@ use tidemark_replica::Replica;
 
 pub(crate) use self::apply_waits::{ApplyWaits, Overdue, is_worth_waiting_for};
 pub(crate) use self::confirmations::{Confirmations, Waiter};
-pub(crate) use self::requests::ReadIndexRequests;
+pub(crate) use self::requests::{ReadIndexRequests, Resolution};
 use crate::call::{Allowance, Answer, Call, Operation, Origin, Reply};
 use crate::failure::Failure;
 use crate::reply_memory::{ReplyMemory, Reservation};
@@ -35,7 +35,7 @@ pub(crate) enum ReadPath {
     Local,
     /// This node leads, and serves it after confirming that.
     ConfirmLeadership,
-    /// This node follows, and serves it after asking the leader for a read index.
+    /// This node follows, and serves it after asking the leader and the voters.
     AskLeader,
     /// This node cannot serve it soon, so the leader should.
     Forward,

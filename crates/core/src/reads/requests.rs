@@ -1,19 +1,24 @@
-//! On a follower: reads that wait for the leader to send a read index.
+//! On a follower: reads that wait for the leader's commit index, and for a majority to confirm that
+//! the leader still leads. Both are asked for at once, so that they take one round trip together.
 //!
-//! One request serves all the reads that arrived since the last poll. A read never joins a request
-//! that has already been sent, because the response could be older than the read.
+//! One request serves a batch of reads. A read never joins a request that has already been sent,
+//! because the response could be older than the read.
 
 use std::collections::BTreeMap;
 
 use tidemark_log::Position;
-use tidemark_replica::{ELECTION_TICKS, Name};
+use tidemark_replica::{ELECTION_TICKS, Name, TermCheck, TermCheckStatus, is_worth_a_round};
 
 use crate::call::Call;
+
+/// How much longer than the leader the other voters may take to answer. Every voter is asked again
+/// at the first of these ticks.
+const VOTERS_TICKS_MAX: u64 = 3;
 
 pub(crate) struct ReadIndexRequests<T> {
     /// The reads that the next request will be for.
     unsent: Vec<Call<T>>,
-    /// The requests that have not been answered, by id.
+    /// The requests that are not resolved yet, by id.
     sent: BTreeMap<u64, Request<T>>,
     /// The highest read index that has arrived before its entry did. It is known to be committed,
     /// so the entry can be applied on arrival, without waiting for the next heartbeat.
@@ -23,7 +28,39 @@ pub(crate) struct ReadIndexRequests<T> {
 struct Request<T> {
     to: Name,
     sent_at: u64,
+    check: TermCheck,
+    response: Option<Response>,
     reads: Vec<Call<T>>,
+}
+
+#[derive(Clone, Copy)]
+struct Response {
+    read_index: Option<Position>,
+    received_at: u64,
+}
+
+/// How a request has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Resolution {
+    /// Its reads may be served from a state that has applied this entry.
+    ReadIndex(Position),
+    /// This node could not get a confirmed read index, so the leader should serve the reads.
+    Failed,
+}
+
+impl<T> Request<T> {
+    fn resolution(
+        &self,
+        now: u64,
+        status_of: impl Fn(TermCheck) -> TermCheckStatus,
+    ) -> Option<Resolution> {
+        let Response { read_index, received_at } = self.response?;
+        match (read_index, status_of(self.check)) {
+            (Some(position), TermCheckStatus::Confirmed) => Some(Resolution::ReadIndex(position)),
+            (Some(_), TermCheckStatus::Pending) if now < received_at + VOTERS_TICKS_MAX => None,
+            _ => Some(Resolution::Failed),
+        }
+    }
 }
 
 impl<T> ReadIndexRequests<T> {
@@ -35,26 +72,40 @@ impl<T> ReadIndexRequests<T> {
         self.unsent.push(read);
     }
 
-    pub fn has_unsent(&self) -> bool {
-        !self.unsent.is_empty()
+    /// Whether to send a request now. One from an earlier tick may have been lost, so it holds up
+    /// no other.
+    pub fn is_request_due(&self, now: u64) -> bool {
+        let recent = self.sent.values().filter(|request| request.sent_at == now);
+        is_worth_a_round(self.unsent.len(), recent.map(|request| request.reads.len()).sum())
     }
 
     pub fn take_unsent(&mut self) -> Vec<Call<T>> {
         std::mem::take(&mut self.unsent)
     }
 
-    /// Records that a request is being sent for every read that has none yet.
-    pub fn mark_sent(&mut self, id: u64, to: Name, now: u64) {
+    /// Records that a request is being sent, and `check` has just begun, for every read that has no
+    /// request yet.
+    pub fn mark_sent(&mut self, id: u64, to: Name, check: TermCheck, now: u64) {
         let reads = self.take_unsent();
-        self.sent.insert(id, Request { to, sent_at: now, reads });
+        self.sent.insert(id, Request { to, sent_at: now, check, response: None, reads });
     }
 
-    /// Returns the reads that a response is for.
-    ///
     /// Only the node that was asked can respond. Otherwise any other could release a stale read.
-    pub fn finish(&mut self, from: &Name, id: u64) -> Option<Vec<Call<T>>> {
-        self.sent.get(&id).filter(|request| request.to == *from)?;
-        self.sent.remove(&id).map(|request| request.reads)
+    pub fn note_response(&mut self, from: &Name, id: u64, read_index: Option<Position>, now: u64) {
+        if let Some(request) = self.sent.get_mut(&id).filter(|request| request.to == *from) {
+            request.response = Some(Response { read_index, received_at: now });
+        }
+    }
+
+    /// Removes a request that has ended, and returns its reads.
+    pub fn pop_resolved(
+        &mut self,
+        now: u64,
+        status_of: impl Fn(TermCheck) -> TermCheckStatus,
+    ) -> Option<(Resolution, Vec<Call<T>>)> {
+        let (id, resolution) = (self.sent.iter())
+            .find_map(|(id, request)| Some((*id, request.resolution(now, &status_of)?)))?;
+        self.sent.remove(&id).map(|request| (resolution, request.reads))
     }
 
     /// Whether some request has gone unanswered for an election timeout.
@@ -79,28 +130,60 @@ impl<T> ReadIndexRequests<T> {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
-    use crate::testing::{clients, read};
+    use tidemark_replica::TermCheckStatus::{Confirmed, Obsolete, Pending};
 
-    #[test]
-    fn a_response_releases_only_the_reads_that_arrived_before_its_request() {
+    use super::*;
+    use crate::testing::{at, clients, read};
+
+    /// Request 7 was sent to `n1` at tick 0, for the reads of clients 1 and 2.
+    fn with_one_request() -> ReadIndexRequests<u32> {
         let mut requests = ReadIndexRequests::new();
         requests.push(read(1));
         requests.push(read(2));
-        requests.mark_sent(7, "n1".into(), 0);
+        requests.mark_sent(7, "n1".into(), TermCheck::default(), 0);
+        requests
+    }
+
+    #[test]
+    fn a_response_releases_only_the_reads_that_arrived_before_its_request() {
+        let mut requests = with_one_request();
         requests.push(read(3));
-        assert!(requests.finish(&"n2".into(), 7).is_none());
-        assert_eq!(clients(requests.finish(&"n1".into(), 7).unwrap()), [1, 2]);
+        requests.note_response(&"n2".into(), 7, Some(at(1, 5)), 0);
+        assert!(requests.pop_resolved(0, |_| Confirmed).is_none());
+        requests.note_response(&"n1".into(), 7, Some(at(1, 5)), 0);
+        let (resolution, reads) = requests.pop_resolved(0, |_| Confirmed).unwrap();
+        assert_eq!((resolution, clients(reads)), (Resolution::ReadIndex(at(1, 5)), vec![1, 2]));
         assert_eq!(clients(requests.take_unsent()), [3]);
     }
 
     #[test]
+    fn a_read_index_that_the_voters_do_not_confirm_is_never_used() {
+        for (now, status, expected) in [
+            (VOTERS_TICKS_MAX - 1, Pending, None),
+            (VOTERS_TICKS_MAX, Pending, Some(Resolution::Failed)),
+            (0, Obsolete, Some(Resolution::Failed)),
+        ] {
+            let mut requests = with_one_request();
+            requests.note_response(&"n1".into(), 7, Some(at(1, 5)), 0);
+            assert_eq!(requests.pop_resolved(now, |_| status).map(|it| it.0), expected);
+        }
+    }
+
+    #[test]
     fn a_late_response_to_an_abandoned_request_releases_nothing() {
-        let mut requests = ReadIndexRequests::new();
-        requests.push(read(1));
-        requests.mark_sent(7, "n1".into(), 0);
+        let mut requests = with_one_request();
         assert!(!requests.is_overdue(ELECTION_TICKS - 1) && requests.is_overdue(ELECTION_TICKS));
-        assert_eq!(clients(requests.take_sent()), [1]);
-        assert!(requests.finish(&"n1".into(), 7).is_none());
+        assert_eq!(clients(requests.take_sent()), [1, 2]);
+        requests.note_response(&"n1".into(), 7, Some(at(1, 5)), 0);
+        assert!(requests.pop_resolved(0, |_| Confirmed).is_none());
+    }
+
+    #[test]
+    fn a_read_waits_for_a_batch_no_longer_than_until_the_next_tick() {
+        let mut requests = ReadIndexRequests::new();
+        (0..100).for_each(|client| requests.push(read(client)));
+        requests.mark_sent(7, "n1".into(), TermCheck::default(), 0);
+        requests.push(read(100));
+        assert!(!requests.is_request_due(0) && requests.is_request_due(1));
     }
 }

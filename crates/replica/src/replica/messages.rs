@@ -11,6 +11,7 @@ use crate::consensus::RaftRole;
 use crate::doubt::CatchUpTarget;
 use crate::message::{Body, Content, RaftMessage, position};
 use crate::status::{LeaderDirective, PeerStatus, Stamp};
+use crate::term_check::{Round, may_confirm};
 use crate::{
     Action, DiskId, Membership, Message, Name, Rejoin, adoption, bootstrap, rivals, rollback, trust,
 };
@@ -71,12 +72,14 @@ impl Replica {
     fn handle_addressed(&mut self, from: DiskId, content: Content) {
         match content {
             Content::Raft(message, furthest_lost) => self.handle_raft(message, furthest_lost),
-            Content::Confirm { term, round } if term >= self.term() => {
+            Content::Confirm { term, round } if may_confirm(&self.cx, term) => {
                 self.cx.send(from, Content::Confirmed { term, round });
             }
             Content::Confirmed { term, round } if term == self.term() => {
                 if let Some(leadership) = &mut self.leadership {
                     leadership.read_index_mut().handle_answer(&self.cx, from, round);
+                } else {
+                    self.term_checks.handle_answer(from, term, Round(round));
                 }
             }
             Content::Synced { term, last } if term == self.term() => {

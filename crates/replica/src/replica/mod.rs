@@ -32,10 +32,11 @@ use crate::rivals::Rivals;
 use crate::rollback::RollbackDetector;
 use crate::seats::ChangePlanner;
 use crate::status_exchange::StatusExchange;
+use crate::term_check::{Electorate, FollowerChecks, TermCheck, TermCheckStatus};
 use crate::{
     Action, Change, ChangeError, CommitStatus, Config, DiskId, Dispute, Identity, Member,
     Membership, Name, Progress, Rejoin, Role, Round, Space, Stall, Start, Waiting, WatchLimit,
-    WatchRefusal, adoption, diagnosis, trust,
+    WatchRefusal, adoption, diagnosis, read_index, trust,
 };
 
 /// One member of a cluster. See the crate's documentation for what its host must do.
@@ -49,6 +50,7 @@ pub struct Replica {
     leadership: Option<Leadership>,
     /// The last target that a leader has named for this process.
     target: Option<CatchUpTarget>,
+    term_checks: FollowerChecks,
     exchange: StatusExchange,
     rollback: RollbackDetector,
     roll_call: RollCall,
@@ -67,14 +69,17 @@ impl Replica {
         let mut rng = Rng::with_seed(config.seed);
         let mut cx = Context::new(config, identity, term, vote, terms);
         adoption::resume(&mut cx);
+        let election = Election::new(&mut rng);
+        let process = rng.u64(..);
         let mut replica = Self {
             log_writer: LogWriter::new(&cx),
             outbox: Outbox::default(),
-            election: Election::new(&mut rng),
+            election,
             leadership: None,
             target: None,
+            term_checks: FollowerChecks::new(process),
             exchange: StatusExchange::default(),
-            rollback: RollbackDetector::new(&cx, rng.u64(..)),
+            rollback: RollbackDetector::new(&cx, process),
             roll_call: RollCall::default(),
             rivals: Rivals::default(),
             state: StateTracker::new(state.applied.index),
@@ -100,6 +105,7 @@ impl Replica {
             if self.is_leader() {
                 self.tick_leader();
             } else {
+                self.term_checks.tick(&mut self.cx);
                 self.election.tick(&mut self.cx, &mut self.rng, |cx, voter| {
                     self.state.is_far_behind(cx, voter) || self.fitness.is_healthier(cx, voter)
                 });
@@ -252,14 +258,45 @@ impl Replica {
     }
 
     /// The index that a read must see, and the round that must be confirmed before it may. `None`
-    /// unless this node leads and has committed in its term: until then it may not know of every
-    /// commit.
+    /// unless this node leads and knows of every commit.
     pub fn read_index(&mut self) -> Option<(Position, Round)> {
+        let committed = self.latest_commit()?;
+        Some((committed, self.leadership.as_mut()?.read_index_mut().request()))
+    }
+
+    /// Like [`Self::read_index`], for a write that changed nothing. The round may wait for a commit.
+    pub fn round_for_no_op(&mut self) -> Option<Round> {
+        self.latest_commit()?;
+        Some(self.leadership.as_mut()?.read_index_mut().request_with_next_commit())
+    }
+
+    /// The index that a follower's reads must see, once its [`TermCheck`] is confirmed.
+    pub fn read_index_for(&mut self, follower: &Name, electorate: Electorate) -> Option<Position> {
+        self.reconcile();
+        let committed = self.latest_commit().filter(|_| electorate.is_current(&self.cx))?;
+        read_index::send_committed_entries(&mut self.cx, follower);
+        Some(committed)
+    }
+
+    /// The commit index, if this node leads and has committed in its term. Until then it may not
+    /// know of every commit.
+    fn latest_commit(&self) -> Option<Position> {
         let committed = self.committed();
-        let leadership = self.leadership.as_mut().filter(|it| committed.index >= it.opening())?;
+        let has_committed_in_term = committed.index >= self.leadership.as_ref()?.opening();
         // Until a recovery is established, a rival may displace it.
-        let is_established = self.cx.membership().is_established();
-        is_established.then(|| (committed, leadership.read_index_mut().request()))
+        (has_committed_in_term && self.cx.membership().is_established()).then_some(committed)
+    }
+
+    /// On a follower, asks the voters whether the leader still leads. `None` if this node takes no
+    /// part yet, or too few voters are in its reach.
+    pub fn begin_term_check(&mut self) -> Option<TermCheck> {
+        let is_follower = self.takes_part() && !self.is_leader();
+        is_follower.then(|| self.term_checks.begin(&mut self.cx))?
+    }
+
+    /// What has become of a check.
+    pub fn term_check_status(&self, check: TermCheck) -> TermCheckStatus {
+        self.term_checks.status(&self.cx, check)
     }
 
     /// The last round confirmed in the current term.

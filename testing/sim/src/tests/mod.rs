@@ -10,6 +10,7 @@ mod membership;
 mod mutants;
 mod outcomes;
 mod raft_rs;
+mod reads;
 mod recovery;
 mod regressions;
 mod scenario;

@@ -7,7 +7,7 @@ use tidemark_mutant::Mutant;
 
 use super::scenario::CAUGHT;
 use super::seeds::threads;
-use super::{doubt, health, last_write, membership, outcomes, recovery};
+use super::{doubt, health, last_write, membership, outcomes, reads, recovery};
 use crate::soak::Soak;
 
 /// The test whose scenario catches this mutant, if random seeds are not expected to.
@@ -57,6 +57,16 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         }
         Mutant::InitWithoutListening => {
             doubt::a_sole_initial_member_on_an_empty_disk_refuses_an_init_that_comes_as_it_starts
+        }
+        Mutant::TrustLeaderAlone | Mutant::ConfirmOldTerm => {
+            reads::the_follower_of_a_deposed_leader_serves_no_read
+        }
+        Mutant::LearnerConfirms => reads::a_learner_and_a_deposed_leader_are_no_majority_of_three,
+        Mutant::ConfirmWithOldMembership => {
+            reads::a_follower_that_missed_two_new_voters_does_not_count_a_majority_of_three
+        }
+        Mutant::ReuseRoundsAfterRestart => {
+            reads::an_answer_to_a_followers_former_process_confirms_nothing
         }
         Mutant::IgnoreStall => {
             health::a_leader_whose_state_hangs_hands_over_and_its_clients_are_served

@@ -1,0 +1,183 @@
+//! A linearizable read takes one round trip at any node and waits for no fsync, and yet a node that
+//! follows a deposed leader never serves one.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use tidemark_core::{Operation, PeerMessage};
+use tidemark_log::Mode::Strict;
+use tidemark_mutant::Mutant;
+use tidemark_replica::{Pledge, Replica};
+
+use super::scenario::{Scenario, breaks, heals, is_append, pledge};
+use crate::agenda::TICK;
+use crate::clients::RequestKind;
+use crate::faults::{Fault, Stop};
+use crate::network::Packet;
+use crate::plan::Plan;
+use crate::violation::{Checked, Promise, require};
+use crate::world::{Event, World};
+
+fn is_status(message: &PeerMessage) -> bool {
+    pledge(message) == Pledge::Nothing
+}
+
+/// Whether it asks for a confirmation or gives one. Pre-votes count too, but change no term.
+fn is_confirmation(message: &PeerMessage) -> bool {
+    pledge(message) == Pledge::Part
+}
+
+/// Passes leadership to `successor`, which then acknowledges a write. The scenario's filter must
+/// keep the old leader from hearing of that.
+fn depose(world: &mut World, old: usize, successor: usize) -> Checked {
+    let id = world.node(successor).identity().disk;
+    world.call(old, Operation::MoveLeader(id));
+    world.until("the successor leads", |it| it.node(successor).may_evaluate())?;
+    world.write(successor, 1)?;
+    assert!(world.node(old).is_leader());
+    Ok(())
+}
+
+/// Loses the messages from the other machines to `side`, except for those that `passes` picks.
+fn deafen(world: &mut World, side: [usize; 2], passes: fn(&PeerMessage) -> bool) {
+    world.network.drop_if(move |from, to, message| {
+        side.contains(&to) && !side.contains(&from) && !passes(message)
+    });
+}
+
+/// The checks of every answer catch a stale one.
+fn read_for_a_while(world: &mut World, machine: usize) -> Checked {
+    world.request(machine, RequestKind::Read);
+    world.run_for(5 * TICK)
+}
+
+#[test]
+fn every_node_serves_reads_while_no_fsync_completes() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let machines: [usize; 5] = world.leader_first();
+        let learner = world.add_learner()?;
+        world.write(machines[0], 1)?;
+        world.hang_syncs(&machines, 20 * TICK)?;
+        // A put cannot commit now, and the refused claims behind it wait for it.
+        world.request(machines[0], RequestKind::Put);
+        for _ in 0..8 {
+            world.request(machines[0], RequestKind::Renew);
+        }
+        world.network.drop_if(|_, _, message| matches!(message, PeerMessage::Forward { .. }));
+        for machine in machines.into_iter().chain([learner]) {
+            world.request(machines[0], RequestKind::Put);
+            let read = world.request(machine, RequestKind::Read);
+            world.run_for(TICK / 2)?;
+            let is_served = matches!(world.calls[read].answer, Some(Ok(_)));
+            require!(is_served, Liveness, "n{machine} has not served its read");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_follower_that_hears_no_other_follower_still_gets_its_reads_answered() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let [leader, follower, ..] = world.leader_first::<5>();
+        world.network.drop_if(move |from, to, _| to == follower && from != leader);
+        for _ in 0..2 {
+            let read = world.request(follower, RequestKind::Read);
+            assert!(world.answer_to(read)?.is_ok());
+            world.run_for(30 * TICK)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+pub fn the_follower_of_a_deposed_leader_serves_no_read() {
+    let scenario: Scenario = |world| {
+        let [old, follower, successor, ..] = world.leader_first::<5>();
+        world.run_for(10 * TICK)?;
+        deafen(world, [old, follower], |it| is_status(it) || is_confirmation(it));
+        depose(world, old, successor)?;
+        read_for_a_while(world, follower)
+    };
+    let plan = Plan::plain(Strict, 5);
+    heals(&plan, scenario);
+    breaks(Promise::Linearizability, Mutant::TrustLeaderAlone, &plan, scenario);
+    breaks(Promise::Linearizability, Mutant::ConfirmOldTerm, &plan, scenario);
+}
+
+#[test]
+pub fn a_learner_and_a_deposed_leader_are_no_majority_of_three() {
+    let scenario: Scenario = |world| {
+        let learner = world.add_learner()?;
+        let [old, successor, _] = world.leader_first();
+        deafen(world, [old, learner], is_status);
+        depose(world, old, successor)?;
+        read_for_a_while(world, learner)
+    };
+    let plan = Plan::plain(Strict, 3);
+    heals(&plan, scenario);
+    breaks(Promise::Linearizability, Mutant::LearnerConfirms, &plan, scenario);
+}
+
+#[test]
+pub fn a_follower_that_missed_two_new_voters_does_not_count_a_majority_of_three() {
+    let scenario: Scenario = |world| {
+        let [old, follower, successor] = world.leader_first();
+        world.run_for(10 * TICK)?;
+        // The follower hears only the old leader's heartbeats, which tell it of no new member.
+        let is_news = move |from, message: &PeerMessage| {
+            from != old || is_status(message) || is_append(message)
+        };
+        world.network.drop_if(move |from, to, message| to == follower && is_news(from, message));
+        for machine in [3, 4] {
+            world.inject(Fault::Add { machine, learner: false })?;
+            world.until("it votes", |it| {
+                it.replica(machine)
+                    .map(Replica::identity)
+                    .is_some_and(|identity| identity.membership.is_voter(identity.disk))
+            })?;
+            world.run_for(10 * TICK)?;
+        }
+        world.network.drop_if(move |from, to, message| {
+            (to == follower && is_news(from, message)) || (to == old && from != follower)
+        });
+        depose(world, old, successor)?;
+        let read = world.request(follower, RequestKind::Read);
+        world.run_for(TICK / 4)?;
+        assert!(world.calls[read].answer.is_none());
+        deafen(world, [old, follower], |_| false);
+        world.run_for(5 * TICK)
+    };
+    let plan = Plan::plain(Strict, 3);
+    heals(&plan, scenario);
+    breaks(Promise::Linearizability, Mutant::ConfirmWithOldMembership, &plan, scenario);
+}
+
+#[test]
+pub fn an_answer_to_a_followers_former_process_confirms_nothing() {
+    let scenario: Scenario = |world| {
+        let [old, follower, successor, ..] = world.leader_first::<5>();
+        world.run_for(10 * TICK)?;
+        let delayed = Rc::new(RefCell::new(Vec::new()));
+        let recorder = delayed.clone();
+        world.network.drop_if(move |from, to, message| {
+            if to == follower && from != old && is_confirmation(message) {
+                let message = message.clone();
+                recorder.borrow_mut().push(Packet { from, to, sent_at: 0, message });
+            }
+            false
+        });
+        read_for_a_while(world, follower)?;
+        world.restart(&[follower], Stop::Kill, &[])?;
+        world.run_for(20 * TICK)?;
+
+        deafen(world, [old, follower], is_status);
+        depose(world, old, successor)?;
+        for packet in delayed.take() {
+            world.agenda.after(TICK / 2, Event::Packet(packet));
+        }
+        read_for_a_while(world, follower)
+    };
+    let plan = Plan::plain(Strict, 5);
+    heals(&plan, scenario);
+    breaks(Promise::Linearizability, Mutant::ReuseRoundsAfterRestart, &plan, scenario);
+}
