@@ -74,10 +74,6 @@ impl<T> Router<T> {
         &mut self.outbox
     }
 
-    pub fn awaits_apply(&self) -> bool {
-        !self.apply_waits.is_empty()
-    }
-
     pub fn reply_memory(&self) -> &ReplyMemory {
         self.writes.reply_memory()
     }

@@ -96,7 +96,6 @@ pub(crate) struct Attempt {
 pub(crate) struct Caller {
     answer: oneshot::Sender<Answer>,
     _permit: Permit,
-    thread: Option<std::thread::Thread>,
     pub attempt: Attempt,
 }
 
@@ -104,13 +103,12 @@ impl Caller {
     /// Returns the caller, and the channel on which its answer will arrive.
     pub fn new(permit: Permit, attempt: Attempt) -> (Self, oneshot::Receiver<Answer>) {
         let (answer, answered) = oneshot::channel();
-        (Self { answer, thread: (crate::knobs::knob!("AI") > 0).then(std::thread::current), _permit: permit, attempt }, answered)
+        (Self { answer, _permit: permit, attempt }, answered)
     }
 
     /// Delivers the answer, if the client still waits, and releases the permit.
     pub fn answer(self, answer: Answer) {
         drop(self.answer.send(answer));
-        if let Some(thread) = self.thread { thread.unpark(); }
     }
 }
 

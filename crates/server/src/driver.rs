@@ -33,8 +33,6 @@ use crate::workers::throttle::LatencyFeedback;
 /// Under overload, the most events that one round takes before it sends what they caused.
 const EVENTS_PER_ROUND_MAX: usize = 1024;
 
-thread_local! { static PREFETCHED: std::cell::Cell<bool> = const { std::cell::Cell::new(false) }; }
-
 pub(crate) struct Driver {
     pub core: Core<Caller>,
     pub log: Arc<Log>,
@@ -82,12 +80,6 @@ impl Driver {
             if let Break(ended) = self.run_round(ticked, &mut events) {
                 return ended;
             }
-            if crate::knobs::knob!("S") > 0 && PREFETCHED.replace(false) {
-                let until = Instant::now() + Duration::from_micros(crate::knobs::knob!("S"));
-                while inbox.is_empty() && Instant::now() < until {
-                    std::thread::yield_now();
-                }
-            }
             // Let the sockets write what this round queued, and read what has arrived.
             if !inbox.is_empty() {
                 tokio::task::yield_now().await;
@@ -112,9 +104,6 @@ impl Driver {
         }
         self.outputs = outputs;
         self.readers.submit(now);
-        if crate::knobs::knob!("L") > 0 {
-            self.applier.set_awaited(self.core.awaits_apply());
-        }
         self.reporter.watch_elections(self.core.replica());
         Continue(())
     }
@@ -294,7 +283,7 @@ impl Driver {
             }
             Output::DiscardCheckpoint => self.fetched = None,
 
-            Output::Prefetch(write) => { PREFETCHED.set(true); self.readers.prefetch(write); }
+            Output::Prefetch(write) => self.readers.prefetch(write),
             Output::Draft(write) => self.readers.draft(write),
             Output::Read(read) => self.readers.serve(read),
             Output::Encode(encoding) => self.readers.encode(encoding),

@@ -23,7 +23,6 @@ mod event;
 #[cfg(test)]
 mod fixture;
 pub mod formats;
-mod knobs;
 mod mailbox;
 pub mod net;
 mod node;

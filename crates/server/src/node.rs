@@ -103,7 +103,7 @@ impl Node {
         let reporter = StatusReporter::new(config, sources, status.clone(), metrics.clone());
         reporter.publish(replica);
 
-        let sender = (config.threads(2) > 1 && crate::knobs::knob!("NS") == 0).then(|| RuntimeThread::start("sender")).transpose()?;
+        let sender = (config.threads(2) > 1).then(|| RuntimeThread::start("sender")).transpose()?;
         let readers = Readers::new(
             config.reader_threads(),
             &store,
@@ -212,9 +212,7 @@ fn spawn_driver(
     driver: impl Future<Output = Result<Exit, NodeError>> + Send + 'static,
 ) -> io::Result<(Handle, DriverOutcome)> {
     // The only blocking work on this runtime is the resolution of peers' host names.
-    let mut builder = Builder::new_current_thread();
-    crate::knobs::pace(&mut builder, crate::knobs::knob!("D"), false);
-    let runtime = builder.enable_all().thread_name("resolve").build()?;
+    let runtime = Builder::new_current_thread().enable_all().thread_name("resolve").build()?;
     let handle = runtime.handle().clone();
     let (report, outcome) = oneshot::channel();
     let thread = BackgroundTask::<()>::spawn("driver", move |_| {

@@ -17,11 +17,7 @@ pub(crate) struct RuntimeThread {
 
 impl RuntimeThread {
     pub fn start(name: &str) -> io::Result<Self> {
-        let mut builder = Builder::new_current_thread();
-        if name == "api-0" || name == "api-1" || name == "api-2" || name == "api-3" {
-            crate::knobs::pace(&mut builder, crate::knobs::knob!("A"), crate::knobs::knob!("AI") > 0);
-        }
-        let runtime = builder.enable_all().build()?;
+        let runtime = Builder::new_current_thread().enable_all().build()?;
         let handle = runtime.handle().clone();
         let (keep_running, dropped) = oneshot::channel();
         let thread = BackgroundTask::spawn(name, move |_| {

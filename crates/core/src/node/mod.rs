@@ -169,11 +169,6 @@ impl<T> Core<T> {
         self.router.reply_memory().clone()
     }
 
-    /// Whether a read waits for entries to be applied.
-    pub fn awaits_apply(&self) -> bool {
-        self.router.awaits_apply()
-    }
-
     fn poll_replica(&mut self) {
         self.replica.poll(&mut self.actions);
         for action in self.actions.drain(..) {

@@ -40,10 +40,6 @@ impl<T> ApplyWaits<T> {
         Self { waiting: VecDeque::new() }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
-    }
-
     pub fn push(&mut self, read_index: Index, read: Call<T>, now: u64) {
         self.waiting.push_back(Wait { read_index, since: now, read });
     }

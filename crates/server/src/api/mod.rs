@@ -95,7 +95,7 @@ impl ApiServer {
         warn_if_exposed("--listen-client", listeners.client.local_addr()?, listeners.tls.is_on());
         let readers = RuntimeThread::start("api-readers")?;
         let service = Arc::new(Service::new(config, backend, metrics, readers.handle().clone()));
-        let mut threads = (0..config.threads(match crate::knobs::knob!("T") { 0 => THREADS_MAX, n => n as usize }))
+        let mut threads = (0..config.threads(THREADS_MAX))
             .map(|number| RuntimeThread::start(&format!("api-{number}")))
             .collect::<io::Result<Vec<_>>>()?;
         let stopping = service.stopping.clone();

@@ -159,21 +159,8 @@ impl<W: Work> Shared<W> {
         let (me, mut outputs, mut oldest) = (thread::current(), Vec::new(), None);
         let lane = self.watchdog.lane(Stall::Reading, self.job_ticks_max);
         let mut now = Instant::now();
-        let nap = if self.name == "prefetch" { crate::knobs::knob!("P") } else { 0 };
-        let (mut woke, mut has_worked) = (now, false);
         loop {
             let mut state = self.state.lock();
-            if nap > 0 && has_worked && state.jobs.is_empty() && outputs.is_empty() && state.threads - state.idle.len() == 1 {
-                has_worked = false;
-                let until = woke + Duration::from_micros(nap);
-                state.last_activity = until + SLOW;
-                drop(state);
-                thread::sleep(until.saturating_duration_since(Instant::now()));
-                now = Instant::now();
-                woke = now;
-                continue;
-            }
-            has_worked |= !state.jobs.is_empty();
             let job = state.jobs.pop_front();
             if job.is_none() && outputs.is_empty() {
                 if state.closed {
@@ -185,7 +172,6 @@ impl<W: Work> Shared<W> {
                 drop(state);
                 thread::park();
                 now = Instant::now();
-                woke = now;
                 continue;
             }
             let has_backlog = state.jobs.len() > BATCH_MAX && state.threads - state.idle.len() < 2;

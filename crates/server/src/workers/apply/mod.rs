@@ -99,8 +99,6 @@ struct Queue {
     entries: VecDeque<Entry>,
     bytes: usize,
     commands: VecDeque<Command>,
-    is_napping: bool,
-    is_awaited: bool,
 }
 
 impl Queue {
@@ -178,24 +176,8 @@ impl Applier {
     pub fn stop(self) {}
 
     fn post(&self, change: impl FnOnce(&mut Queue)) {
-        let mut queue = self.shared.queue.lock();
-        change(&mut queue);
-        let wake = !queue.is_napping || !queue.commands.is_empty() || (queue.is_awaited && !queue.entries.is_empty());
-        drop(queue);
-        if wake {
-            self.shared.changed.notify_one();
-        }
-    }
-
-    /// Says whether reads wait.
-    pub fn set_awaited(&self, is_awaited: bool) {
-        let mut queue = self.shared.queue.lock();
-        queue.is_awaited = is_awaited;
-        let wake = is_awaited && queue.is_napping && !queue.entries.is_empty();
-        drop(queue);
-        if wake {
-            self.shared.changed.notify_one();
-        }
+        change(&mut self.shared.queue.lock());
+        self.shared.changed.notify_one();
     }
 }
 

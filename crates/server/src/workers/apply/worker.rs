@@ -55,7 +55,6 @@ pub(super) struct Worker<R> {
     snapshot_target: Index,
     snapshot_began: Instant,
     poll_at: Instant,
-    nap_until: Instant,
     read_at: Instant,
     /// The store has failed, and that has been reported.
     halted: bool,
@@ -88,7 +87,6 @@ impl<R: FnMut(Report)> Worker<R> {
             snapshot_target: Index(0),
             snapshot_began: now,
             poll_at: now,
-            nap_until: now,
             read_at: now,
             halted: false,
         }
@@ -145,12 +143,6 @@ impl<R: FnMut(Report)> Worker<R> {
                 return Work::Poll;
             }
 
-            if now < self.nap_until && !(queue.is_awaited && !queue.entries.is_empty()) && queue.bytes < BATCH_BYTES_MAX {
-                queue.is_napping = true;
-                self.shared.changed.wait_until(&mut queue, self.nap_until);
-                queue.is_napping = false;
-                continue;
-            }
             while queue.pop_if(|entry| entry.index <= self.applied).is_some() {}
             let (mut batch, mut bytes, mut next) = (Vec::new(), 0, self.applied + 1);
             while bytes < BATCH_BYTES_MAX
@@ -161,7 +153,6 @@ impl<R: FnMut(Report)> Worker<R> {
                 batch.push(entry);
             }
             if !batch.is_empty() {
-                self.nap_until = now + Duration::from_micros(crate::knobs::knob!("L"));
                 return Work::Entries(batch);
             }
 
