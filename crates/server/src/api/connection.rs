@@ -46,6 +46,7 @@ pub(super) async fn serve(
     on_calls: impl Fn(),
 ) -> Result<(), &'static str> {
     let streams_max = account.streams_max();
+    let socket = Socket::new(stream);
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(streams_max as u32)
         // After a pause we find many calls that timed out. That is no attack.
@@ -53,7 +54,7 @@ pub(super) async fn serve(
         .initial_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         .max_header_list_size(HEADER_BYTES_MAX)
-        .handshake(Socket::new(stream));
+        .handshake(socket.clone());
     let mut connection = match timeout(HANDSHAKE_TIMEOUT, handshake).await {
         Ok(Ok(connection)) => connection,
         Ok(Err(why)) if !why.is_io() => return Err("it does not speak gRPC, or expects TLS"),
@@ -86,17 +87,23 @@ pub(super) async fn serve(
             while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {}
             let (mut admitted, mut refused) = (0, 0);
             // This also writes what the calls have queued.
-            while let Poll::Ready(next) = connection.poll_accept(cx) {
-                let Some(Ok((request, respond))) = next else { return Poll::Ready(()) };
-                let (head, body) = request.into_parts();
-                let Some(call) = Call::admit(body, respond, &account, &service.metrics) else {
-                    refused += 1;
-                    continue;
-                };
-                admitted += 1;
-                // Without `unconstrained`, a batch of replies would use up the budget that Tokio
-                // gives this task for one turn, and leave none for writing them.
-                calls.push(unconstrained(route(&service, &session, Method::of(&head), call)));
+            let is_open = socket.corked(cx, |cx| {
+                while let Poll::Ready(next) = connection.poll_accept(cx) {
+                    let Some(Ok((request, respond))) = next else { return false };
+                    let (head, body) = request.into_parts();
+                    let Some(call) = Call::admit(body, respond, &account, &service.metrics) else {
+                        refused += 1;
+                        continue;
+                    };
+                    admitted += 1;
+                    // Without `unconstrained`, a batch of replies would use up the budget that Tokio
+                    // gives this task for one turn, and leave none for writing them.
+                    calls.push(unconstrained(route(&service, &session, Method::of(&head), call)));
+                }
+                true
+            });
+            if !is_open.unwrap_or(false) {
+                return Poll::Ready(());
             }
             if !tables.grow_to(account.charges() + refused) {
                 evicted = true;

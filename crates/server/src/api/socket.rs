@@ -1,32 +1,110 @@
-//! A socket that is not read while it cannot be written.
+//! A client's socket, as h2 sees it. It differs from the stream beneath it in three ways.
 //!
-//! A refusal costs us memory until it is sent. Without this, a client that sends requests and
-//! never reads could pile refusals up beyond any budget.
+//! - It is not read while it cannot be written. A refusal costs us memory until it is sent. Without
+//!   this, a client that sends requests and never reads could pile refusals up beyond any budget.
+//! - It can be *corked*, and then collects small writes. h2 flushes after every message of 256 bytes
+//!   or more, so each such reply would take one system call, and its trailers another.
+//! - It follows its connection from [one thread to another](super::threads).
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::thread::{self, ThreadId};
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio_util::either::Either;
 
 use crate::net::tls::Stream;
 
-pub(super) struct Socket {
+/// The most that a corked socket collects. No account is charged for it, so it is small.
+const UNSENT_BYTES_MAX: usize = 16 << 10;
+/// Room for the trailers that usually follow a write, so that they need no second allocation.
+const TRAILERS_BYTES: usize = 32;
+
+/// A handle on the socket. h2 has one, and the connection's task keeps another to cork it.
+#[derive(Clone)]
+pub(super) struct Socket(Arc<Mutex<State>>);
+
+struct State {
     stream: Stream,
+    /// The thread that last served the connection.
+    thread: ThreadId,
+    is_corked: bool,
+    /// Whether a flush was put off by the cork, and has not been completed since.
+    owes_flush: bool,
+    /// What has been collected and not yet written. It goes before anything else.
+    unsent: Vec<u8>,
     is_write_blocked: bool,
 }
 
 impl Socket {
     pub(super) fn new(stream: Stream) -> Self {
-        Self { stream, is_write_blocked: false }
+        Self(Arc::new(Mutex::new(State {
+            stream,
+            thread: thread::current().id(),
+            is_corked: false,
+            owes_flush: false,
+            unsent: Vec::new(),
+            is_write_blocked: false,
+        })))
     }
 
+    /// Runs `work`, and then sends all that it wrote and flushed. What cannot be sent yet is kept,
+    /// and the task is woken to call this again. `work` must poll all that waits for the socket.
+    pub(super) fn corked<T>(
+        &self,
+        cx: &mut Context<'_>,
+        work: impl FnOnce(&mut Context<'_>) -> T,
+    ) -> io::Result<T> {
+        self.0.lock().cork();
+        let outcome = work(cx);
+        self.0.lock().uncork(cx)?;
+        Ok(outcome)
+    }
+}
+
+impl State {
+    fn cork(&mut self) {
+        self.is_corked = true;
+        let current = thread::current().id();
+        if std::mem::replace(&mut self.thread, current) != current {
+            // If this fails, the other thread goes on waking the task, which is only slower.
+            drop(self.register_with_current_runtime());
+        }
+    }
+
+    fn uncork(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
+        self.is_corked = false;
+        if self.owes_flush {
+            self.owes_flush = self.write(cx, AsyncWrite::poll_flush)?.is_pending();
+        }
+        Ok(())
+    }
+
+    /// Tokio cannot move a socket from under TLS, so the socket is replaced by a duplicate.
+    fn register_with_current_runtime(&mut self) -> io::Result<()> {
+        let socket = match &mut self.stream {
+            Either::Left(socket) => socket,
+            Either::Right(tls) => tls.get_mut().0,
+        };
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
+    }
+
+    /// Sends what has been collected, and then makes `attempt`.
     fn write<T>(
         &mut self,
         cx: &mut Context<'_>,
-        attempt: impl FnOnce(Pin<&mut Stream>, &mut Context<'_>) -> Poll<T>,
-    ) -> Poll<T> {
-        let outcome = attempt(Pin::new(&mut self.stream), cx);
+        attempt: impl FnOnce(Pin<&mut Stream>, &mut Context<'_>) -> Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        let outcome = match self.poll_send_collected(cx)? {
+            Poll::Ready(()) => attempt(Pin::new(&mut self.stream), cx),
+            Poll::Pending => Poll::Pending,
+        };
         if self.is_write_blocked && outcome.is_ready() {
             // The read that we put off left no waker. Both halves belong to one task.
             cx.waker().wake_by_ref();
@@ -34,48 +112,175 @@ impl Socket {
         self.is_write_blocked = outcome.is_pending();
         outcome
     }
+
+    fn poll_send_collected(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while !self.unsent.is_empty() {
+            match ready!(Pin::new(&mut self.stream).poll_write(cx, &self.unsent))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                // The memory is freed, so that an idle connection holds none.
+                sent if sent == self.unsent.len() => self.unsent = Vec::new(),
+                sent => drop(self.unsent.drain(..sent)),
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
 }
 
 impl AsyncRead for Socket {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.is_write_blocked {
+        let mut state = self.0.lock();
+        if state.is_write_blocked {
             Poll::Pending
         } else {
-            Pin::new(&mut self.stream).poll_read(cx, buffer)
+            Pin::new(&mut state.stream).poll_read(cx, buffer)
         }
     }
 }
 
 impl AsyncWrite for Socket {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.write(cx, |stream, cx| stream.poll_write(cx, bytes))
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.write(cx, |stream, cx| stream.poll_write_vectored(cx, slices))
+        let mut state = self.0.lock();
+        let bytes: usize = slices.iter().map(|slice| slice.len()).sum();
+        if state.is_corked && state.unsent.len() + bytes <= UNSENT_BYTES_MAX {
+            state.unsent.reserve(bytes + TRAILERS_BYTES);
+            for slice in slices {
+                state.unsent.extend_from_slice(slice);
+            }
+            return Poll::Ready(Ok(bytes));
+        }
+        // If this has to wait, the writer will come back and flush again. A flush before then would
+        // succeed, and let the socket be read although it cannot be written.
+        state.owes_flush = false;
+        state.write(cx, |stream, cx| stream.poll_write_vectored(cx, slices))
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.stream.is_write_vectored()
+        self.0.lock().stream.is_write_vectored()
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.write(cx, AsyncWrite::poll_flush)
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut state = self.0.lock();
+        if state.is_corked {
+            state.owes_flush = true;
+            return Poll::Ready(Ok(()));
+        }
+        state.write(cx, AsyncWrite::poll_flush)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(cx)
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut state = self.0.lock();
+        state.owes_flush = false;
+        ready!(state.write(cx, AsyncWrite::poll_flush))?;
+        Pin::new(&mut state.stream).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+    use std::io::{Read, Write};
+    use std::pin::pin;
+    use std::time::Duration;
+
+    use tokio::io::AsyncReadExt;
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::fixture::PATIENCE;
+
+    /// Returns a socket on the current runtime, and its client's end.
+    fn connect() -> (Socket, std::net::TcpStream) {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        client.set_read_timeout(Some(PATIENCE)).unwrap();
+        let (server, _) = listener.accept().unwrap();
+        server.set_nonblocking(true).unwrap();
+        (Socket::new(Either::Left(TcpStream::from_std(server).unwrap())), client)
+    }
+
+    /// Writes as h2 does: a piece and then a flush, until nothing is left or the socket is full.
+    fn write_pieces(socket: &Socket, cx: &mut Context<'_>, rest: &mut &[u8]) -> Poll<()> {
+        let mut writer = socket.clone();
+        while !rest.is_empty() {
+            let size = if rest.len().is_multiple_of(16) { 40_001 } else { 301 };
+            let piece = &rest[..rest.len().min(size)];
+            *rest = &rest[ready!(Pin::new(&mut writer).poll_write(cx, piece)).unwrap()..];
+            ready!(Pin::new(&mut writer).poll_flush(cx)).unwrap();
+        }
+        Poll::Ready(())
+    }
+
+    #[tokio::test]
+    async fn small_writes_are_held_until_the_cork_is_pulled() {
+        let (socket, mut client) = connect();
+        let turn = poll_fn(|cx| {
+            let work = |cx: &mut Context<'_>| {
+                let written = write_pieces(&socket, cx, &mut &[7; 602][..]);
+                assert_eq!(socket.0.lock().unsent.len(), 602);
+                written
+            };
+            socket.corked(cx, work).unwrap()
+        });
+        turn.await;
+        // A new socket is known to be writable only once the runtime has looked.
+        let drain = poll_fn(|cx| {
+            socket.corked(cx, |_| ()).unwrap();
+            if socket.0.lock().unsent.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+        });
+        drain.await;
+        client.read_exact(&mut [0; 602]).unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_client_that_does_not_read_is_not_read_and_later_gets_every_byte_in_order() {
+        let (socket, mut client) = connect();
+        let bytes: Vec<u8> = (0..32 << 20).map(|at: u32| (at % 251) as u8).collect();
+        let mut rest = &bytes[..];
+        let mut write_all = pin!(poll_fn(|cx| {
+            ready!(socket.corked(cx, |cx| write_pieces(&socket, cx, &mut rest)).unwrap());
+            if socket.0.lock().unsent.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+        }));
+        let pause = Duration::from_millis(100);
+        assert!(timeout(pause, &mut write_all).await.is_err());
+        client.write_all(b"?").unwrap();
+        assert!(timeout(pause, socket.clone().read_u8()).await.is_err());
+
+        let reader = std::thread::spawn(move || {
+            let mut received = vec![0; 32 << 20];
+            client.read_exact(&mut received).unwrap();
+            received
+        });
+        write_all.await;
+        assert_eq!(socket.clone().read_u8().await.unwrap(), b'?');
+        assert!(reader.join().unwrap() == bytes);
+    }
+
+    #[test]
+    fn a_socket_that_has_moved_no_longer_needs_its_first_runtime() {
+        let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let (mut socket, mut client) = runtime().unwrap().block_on(async { connect() });
+        client.write_all(b"?").unwrap();
+        let moved = async move {
+            poll_fn(|cx| Poll::Ready(socket.corked(cx, |_| ()))).await.unwrap();
+            socket.read_u8().await.unwrap()
+        };
+        let read = std::thread::spawn(move || runtime().unwrap().block_on(moved));
+        assert_eq!(read.join().unwrap(), b'?');
     }
 }
