@@ -4,9 +4,9 @@
 //! nothing that a client sends, or fails to read, can hold up consensus.
 //!
 //! A request passes through these modules in order: `socket`, `connection`, `call`, `route`,
-//! `decode`, `service`, `session` and `backend`. Its memory is counted in `budget`. The change feed
-//! is served by `watch`, backups by `backup`, and the HTTP port by `probes`. [`own`] defines the
-//! methods that etcd does not have.
+//! `decode`, `service`, `session` and `backend`. Its memory is counted in `budget`, and `threads`
+//! decides where its connection runs. The change feed is served by `watch`, backups by `backup`, and
+//! the HTTP port by `probes`. [`own`] defines the methods that etcd does not have.
 
 pub(crate) mod backend;
 mod backup;
@@ -20,6 +20,7 @@ mod route;
 mod service;
 mod session;
 mod socket;
+mod threads;
 pub mod watch;
 mod watch_relay;
 
@@ -32,8 +33,8 @@ use budget::{Account, Budget};
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use service::Service;
+use threads::ConnectionThreads;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
 
 use crate::api::backend::Backend;
 use crate::config::Config;
@@ -46,8 +47,8 @@ use crate::runtime_thread::RuntimeThread;
 /// etcd's default `--max-request-bytes`.
 pub const REQUEST_BYTES_MAX: usize = 3 << 19;
 
-/// Most of the cost of a call is in waking a thread, and fewer threads wake less often.
-const THREADS_MAX: usize = 2;
+/// The most threads for connections. All but one sleep until the load needs them.
+const THREADS_MAX: usize = 4;
 /// How much of the memory limit it takes to allow one more connection, which idles at about 22 KiB.
 const MEMORY_BYTES_PER_CONNECTION: u64 = 128 << 10;
 /// How long open calls may take to finish when the server stops.
@@ -102,7 +103,7 @@ impl ApiServer {
         let acceptor = Acceptor {
             service: Arc::clone(&service),
             tls: listeners.tls,
-            threads: threads.iter().map(|thread| thread.handle().clone()).collect(),
+            threads: ConnectionThreads::new(threads.iter().map(|thread| thread.handle().clone())),
             connections_max: connections_max(config),
             budget: Budget::new(config.memory_limit_bytes as usize / 8),
         };
@@ -131,13 +132,12 @@ fn connections_max(config: &Config) -> usize {
     (config.memory_limit_bytes / MEMORY_BYTES_PER_CONNECTION).min(descriptors / 4 * 3) as usize
 }
 
-/// Accepts clients and assigns them to the threads in turn. A connection and all its calls stay on
-/// one thread, so they share no lock with another core, and the replies of one commit leave in one
-/// write.
+/// Accepts clients and hands them to the threads. A connection and all its calls are one task, so
+/// they share no lock with another core, and the replies of one commit leave in one write.
 struct Acceptor {
     service: Arc<Service>,
     tls: ClientTls,
-    threads: Vec<Handle>,
+    threads: Arc<ConnectionThreads>,
     connections_max: usize,
     budget: Arc<Budget>,
 }
@@ -147,7 +147,7 @@ impl Acceptor {
         let mut stopping = self.service.stopping.subscribe();
         // A connection can be displaced by a newer one until it makes its first call.
         let pool = ConnectionPool::new(self.connections_max);
-        for thread in self.threads.iter().cycle() {
+        for number in 0.. {
             let (socket, from) = tokio::select! {
                 accepted = accept(&listener) => accepted,
                 _ = stopping.wait_for(|stopping| *stopping) => return,
@@ -168,7 +168,8 @@ impl Acceptor {
                 account: self.budget.open_account(),
                 stopping: self.service.stopping.subscribe(),
             };
-            thread.spawn(client.serve(Arc::clone(&self.service), self.tls.clone()));
+            let connection = client.serve(Arc::clone(&self.service), self.tls.clone());
+            Arc::clone(&self.threads).spawn(number, Box::pin(connection));
         }
     }
 }
