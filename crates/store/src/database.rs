@@ -134,6 +134,21 @@ impl Database {
         result.map_err(|error| self.fail_if_damage(error))
     }
 
+    /// The names of RocksDB's present tables. It reads no directory.
+    pub fn table_names(&self) -> Result<Vec<String>, StoreError> {
+        let tables = self.rocks.db().live_files().at(self.path())?;
+        Ok(tables.iter().map(|table| table.name.trim_start_matches('/').to_owned()).collect())
+    }
+
+    /// Whether a table or blob file of this name is part of the state now. Unlike
+    /// [`Self::with_snapshot_files`], it holds no lock that applying has to wait for.
+    pub fn has_file(&self, name: &str) -> Result<bool, StoreError> {
+        if Path::new(name).extension().is_some_and(|extension| extension == "sst") {
+            return Ok(self.table_names()?.iter().any(|table| table == name));
+        }
+        Ok(self.blobs.has_file(name))
+    }
+
     /// Records `error` as this database's failure if it shows that its files are corrupt.
     pub fn fail_if_damage(&self, error: StoreError) -> StoreError {
         if error.is_damage() { self.rocks.fail(error) } else { error }

@@ -42,7 +42,7 @@ const SPENT_FILES_MAX: usize = 8;
 const EVICTION_PAUSE: Duration = Duration::from_micros(200);
 
 enum Command {
-    LinkTables(PathBuf),
+    LinkTables { database: PathBuf, tables: Vec<String> },
     Retire(Retired),
     Evict(PathBuf),
     EmptyTrash,
@@ -88,8 +88,9 @@ impl FileDeleter {
     }
 
     /// Links the new tables of the live database in `path`, and deletes those that it has dropped.
-    pub fn link_tables(&self, path: &Path) {
-        self.task.send(Command::LinkTables(path.to_owned()));
+    /// The caller names all its `tables`, because the directory may hold 100,000 blob files as well.
+    pub fn link_tables(&self, path: &Path, tables: Vec<String>) {
+        self.task.send(Command::LinkTables { database: path.to_owned(), tables });
     }
 
     /// Drops a file from the page cache.
@@ -134,7 +135,7 @@ impl Worker {
     /// Waits for one command, and carries it out.
     fn wait(&mut self, timeout: Duration) -> Result<(), Stopped> {
         match self.commands.recv_timeout(timeout)? {
-            Some(Command::LinkTables(database)) => self.link_tables(&database),
+            Some(Command::LinkTables { database, tables }) => self.link_tables(&database, &tables),
             Some(Command::Retire(retired)) => self.retired.push(retired),
             Some(Command::Evict(path)) => drop(evict(&path)),
             Some(Command::EmptyTrash) | None => {}
@@ -160,16 +161,14 @@ impl Worker {
     }
 
     /// A failure here only means that some file will be deleted abruptly.
-    fn link_tables(&self, database: &Path) {
+    fn link_tables(&self, database: &Path, tables: &[String]) {
         let (held, trash) = (self.directory.held(), self.directory.trash());
         let name =
             |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        let Ok(files) = list(database) else { return };
         let mut dropped: BTreeSet<PathBuf> = list(&held).unwrap_or_default().into_iter().collect();
-        for file in files {
+        for file in tables.iter().map(|table| database.join(table)) {
             let link = held.join(format!("{}-{}", name(database), name(&file)));
             if !dropped.remove(&link)
-                && file.extension().is_some_and(|it| it == "sst")
                 && fs::metadata(&file).is_ok_and(|it| it.len() > SMALL_FILE_BYTES_MAX)
             {
                 let _ = fs::hard_link(&file, &link);

@@ -59,8 +59,7 @@ impl Scrub {
 /// A read error counts only if the file is still part of the state. Compaction may have replaced it
 /// since the pass began, and it is then deleted or truncated on purpose.
 fn fail_if_live(database: &Database, file: &FileInfo, error: StoreError) -> Result<(), StoreError> {
-    let is_live = database.with_snapshot_files(|files| Ok(files.data.contains(file)))?;
-    if is_live { Err(database.rocks.fail_read(error)) } else { Ok(()) }
+    if database.has_file(&file.name)? { Err(database.rocks.fail_read(error)) } else { Ok(()) }
 }
 
 /// Verifies every byte of a stopped node's state in `path`, at full speed, and changes nothing.

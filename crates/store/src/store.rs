@@ -93,7 +93,7 @@ impl Store {
         let factory = DatabaseFactory { context, cache, guard };
         let view = open_view(&factory, &live)?;
         generations.iter().try_for_each(|replaced| directory.throw_away(&replaced.path))?;
-        deleter.link_tables(&live.path);
+        deleter.link_tables(&live.path, view.database().table_names()?);
 
         Ok(Self {
             blob_flusher: DatabaseJob::start("state-blobs", |database| database.blobs.flush_due())
@@ -234,7 +234,7 @@ impl Store {
         }
         let stats = before.refreshed(&database, snapshot, self.factory.cache.get_usage() as u64);
         if stats.have_files_changed_since(&before) {
-            self.deleter.link_tables(database.path());
+            self.deleter.link_tables(database.path(), database.table_names()?);
         }
         *self.stats.lock() = stats;
         Ok(stats)
@@ -389,7 +389,7 @@ impl Store {
         let opened = committed.and_then(|live| open_view(&self.factory, &live));
         let view = opened.inspect_err(|error| drop(old.rocks.fail(error.clone())))?;
         *self.stats.lock() = StoreStats { snapshot: view.applied(), ..StoreStats::default() };
-        self.deleter.link_tables(view.database().path());
+        self.deleter.link_tables(view.database().path(), view.database().table_names()?);
         self.publish(view);
         old.blobs.close();
         old.rocks.db().cancel_all_background_work(false);
@@ -438,7 +438,7 @@ impl Store {
         }
         self.collector.request(&database);
         self.compactor.request(&database);
-        self.deleter.link_tables(database.path());
+        self.deleter.link_tables(database.path(), database.table_names()?);
         self.checkpoints
             .give_up_if(|bytes| !self.has_space_for(PINNED_SHARE.saturating_mul(bytes)))?;
         self.expire_checkpoints(CHECKPOINT_IDLE_MAX, usize::MAX).map(drop)

@@ -117,6 +117,12 @@ impl BlobStore {
         self.catalog.with_list(task)
     }
 
+    /// Whether `name` is one of the two files of a blob file that has not been collected.
+    pub fn has_file(&self, name: &str) -> bool {
+        let number = super::list::number_of(Path::new(name));
+        self.catalog.files().iter().any(|file| Some(file.record().number) == number)
+    }
+
     pub fn horizon(&self) -> &Horizon {
         &self.horizon
     }
