@@ -74,3 +74,4 @@ These record measurements and test runs in the order in which they were made, th
 | [The large scenarios at `15d1cc7`](runs/scale-summary.md) | Restart, trimming, catch-up and a large state, with their plots. |
 | [Two failures of the harness](runs/flaky-harness.md) | Test failures that the harness caused, and their fixes. |
 | [The main job before and after the restructure](runs/restructure-speed.md) | Eight runs in turn on a busy host. |
+| [An outside check of the safety fixes](runs/check-of-the-safety-fixes.md) | Six holes that the developers' own tests had missed. |

@@ -153,3 +153,19 @@ committed: `faults --seed 7400 --runs 1 --rate 40000 --story rot`, which had 32,
 
 The same fixed 120 s are allowed for every healing, and seed 7200 [missed them](fault-checks.md#earlier-checks) in
 `accept-loss`, with 5.9 GB. That is recorded as a failure, and the test was not changed.
+
+## Changes that came with `init`, intents and the rules of recovery
+
+A checker who had written none of the code read each of these changes, up to `5b279f3`. The checker also searched the
+differences since `47201f2` for weakened checks that nobody had listed, and found none.
+
+| Commit | The change | Verdict |
+|---|---|---|
+| `bdee154` | After a power cut, a bare majority may wait if two of its nodes have a torn last write | **Weaker, and justified:** two damaged tails look like two torn writes. The excuse trusts the node's own intent, and nothing limits how often it applies |
+| `b40c97e` | The simulator counts, and does not fail, a run that destroys every synced copy of an unmarked commit | **The old test was not wrong.** This is an exception to the promises, added after seed 12211 failed. As first written it would have excused a real bug, and it was accepted only after `2486b8f`. The tests now allow one such run in their 3,000 seeds |
+| `2486b8f` | A cluster with two torn writes and two missing disks may wait for an operator | Weaker for availability, and needed for safety. Accepted |
+| `49da4ca` | The simulated operator empties a damaged founder's disk that blocks `init` | Accepted. It touches only founders without a committed cluster, or with a foreign one |
+| `b52b513` | The scenario that creates a cluster now runs `init` | As strict or stricter |
+| Several | A full disk no longer excuses an exit, and damage to the last write is no longer left out | Stricter |
+| `16f63ae` and before | A unit test required a node to give up a later term to an established recovery. That was a bug, and the test now requires the refusal | Stricter |
+| Several | Tests of members, watches, formats and the log followed changed signatures and messages | No weakening was found, but these were only skimmed |
