@@ -7,6 +7,7 @@
 //! | An append | Its entries, each a term (8 bytes), a kind (1), a length (4) and a payload |
 //! | A forwarded `KV` call | The request |
 //! | An answer to one, or a part of it | The response, or that part |
+//! | A ping that measures bandwidth | Zeroes |
 //!
 //! A call or an answer that cannot be understood fails that call alone. If it closed the connection
 //! instead, any client could depose the leader.
@@ -24,6 +25,7 @@ use tidemark_replica::{
 use crate::call::{Allowance, Operation, Reply};
 use crate::failure::Failure;
 use crate::message::PeerMessage;
+use crate::ping_message::PingMessage;
 use crate::reply_memory::Reservation;
 
 /// The start of every message. A variant is sent as its position in this list, so new ones go last.
@@ -44,6 +46,7 @@ enum Header {
     NextPart { id: u64 },
     Fence { to: DiskId, first: u64, through: u64 },
     Fenced { through: u64, cutoff: Position },
+    Ping(PingMessage),
 }
 
 /// The failures that a leader can give. As in [`Header`], new variants go last.
@@ -76,6 +79,7 @@ impl PeerMessage {
             Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. } => {
                 reply.body.iter().for_each(|piece| out.extend_from_slice(piece));
             }
+            Self::Ping(message) => out.put_bytes(0, message.padding()),
             Self::Part { bytes, .. } => out.extend_from_slice(bytes),
             _ => {}
         }
@@ -107,6 +111,7 @@ impl PeerMessage {
                 term: Term(0),
                 allowance: Allowance::default(),
             },
+            Self::Ping(message) => Header::Ping(message),
             Self::Cancel { id } => Header::Cancel { id },
             Self::Part { id, .. } => Header::Part { id },
             Self::NextPart { id } => Header::NextPart { id },
@@ -160,6 +165,7 @@ impl PeerMessage {
                 let reply = EncodedResponse { revision, body: vec![bytes] };
                 Self::Answer { id, answer: Ok(Reply::Encoded(reply, Reservation::default())) }
             }
+            Header::Ping(message) => Self::Ping(message),
             Header::Cancel { id } => Self::Cancel { id },
             // Without the copy, the part would keep the connection's whole receive buffer alive.
             Header::Part { id } => Self::Part { id, bytes: Bytes::copy_from_slice(&bytes) },

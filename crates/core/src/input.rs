@@ -1,5 +1,7 @@
 //! Everything that a host can tell the core.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tidemark_kv::{Cancellation, Draft, Prefetched, Progress};
 use tidemark_log::{Entry, Index, Notice, Position};
@@ -7,6 +9,7 @@ use tidemark_replica::{Name, Space, Stall};
 
 use crate::call::{Allowance, Answer, Operation, Origin};
 use crate::message::PeerMessage;
+use crate::pings::CpuTime;
 use crate::reads::Read;
 use crate::writes::{Drafting, Evaluation};
 
@@ -45,6 +48,11 @@ pub enum Input<'a, T> {
     },
     /// The disk can afford to retain this much more log than is configured.
     ExtraLogBytes(u64),
+    /// The time since the host started, as of the inputs that follow. It serves only to notice a
+    /// slow leader, and no answer's correctness depends on it.
+    Clock(Duration),
+    /// The CPU time of the thread that runs the core. A host that knows it gives it before each tick.
+    CpuTime(CpuTime),
     /// A tick interval has passed. After a pause the host gives one tick, not one for each that
     /// was missed, so that the node hears what has arrived before it takes the leader for dead.
     Tick,

@@ -34,8 +34,9 @@
 //! | `reads` | Makes reads linearizable with ReadIndex, on the leader and on a follower |
 //! | `forwarding` | Tracks the calls that a follower has passed to the leader, and finds out what became of them |
 //! | `admin` | Creates the cluster, and changes its members and its leader |
+//! | `pings` | Measures round trips and bandwidth, so that a slow leader can give way |
 //! | `outbox`, `reply_memory` | Send answers, and keep large ones from filling a link or the memory |
-//! | `message`, `codec` | Define what nodes send each other, and its bytes |
+//! | `message`, `ping_message`, `codec` | Define what nodes send each other, and its bytes |
 //! | [`recovery`] | Decides what a disk becomes when the cluster is recovered from it |
 //! | [`status`], [`watch`], [`watchdog`] | Pure logic that the host runs beside the core |
 
@@ -50,6 +51,8 @@ mod message;
 mod node;
 mod outbox;
 mod output;
+mod ping_message;
+mod pings;
 mod reads;
 pub mod recovery;
 mod reply_memory;
@@ -68,6 +71,7 @@ pub use self::input::Input;
 pub use self::message::PeerMessage;
 pub use self::node::Core;
 pub use self::output::Output;
+pub use self::pings::CpuTime;
 pub use self::reads::Read;
 pub use self::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation, SMALL_REPLY_BYTES_MAX};
 pub use self::writes::{Drafting, Encoding, Evaluation, Limits};

@@ -5,6 +5,7 @@ use tidemark_log::{Position, Term};
 use tidemark_replica::{DiskId, Electorate, Message};
 
 use crate::call::{Allowance, Answer, Operation, Reply};
+use crate::ping_message::PingMessage;
 
 /// A message from one node to another.
 ///
@@ -15,6 +16,8 @@ use crate::call::{Allowance, Answer, Operation, Reply};
 pub enum PeerMessage {
     /// A Raft message or a status exchange, from replica to replica.
     Replica(Message),
+    /// A measurement of the network, from which a leader learns that it is slow.
+    Ping(PingMessage),
     /// A follower passes a client's call to the leader of `term`.
     Forward { id: u64, to: DiskId, term: Term, operation: Operation, allowance: Allowance },
     /// A forwarded call has arrived in a form that this node cannot decode.
@@ -46,6 +49,7 @@ impl PeerMessage {
     pub fn is_bulk(&self) -> bool {
         match self {
             Self::Replica(message) => message.is_bulk(),
+            Self::Ping(message) => message.is_bulk(),
             Self::Forward { .. } | Self::Cancel { .. } => true,
             _ => false,
         }
@@ -56,6 +60,7 @@ impl PeerMessage {
         size_of::<Self>()
             + match self {
                 Self::Replica(message) => message.payload_bytes(),
+                Self::Ping(message) => message.padding(),
                 Self::Forward { operation: Operation::Kv(request), .. } => request.encoded_len(),
                 Self::Answer { answer: Ok(Reply::Kv(response)), .. } => response.encoded_len(),
                 Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. } => reply.body_len(),

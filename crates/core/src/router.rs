@@ -124,6 +124,7 @@ impl<T> Router<T> {
                 }
                 self.route(replica, call);
             }
+            PeerMessage::Ping(_) => unreachable!("the core keeps pings from the router"),
             PeerMessage::Unreadable { id } => {
                 self.answer(Origin::Peer(from.clone(), id), Err(Refusal::Malformed.into()));
             }

@@ -118,6 +118,14 @@ declare_mutants! {
     IgnoreSupersededMembership,
     /// A node whose state has stalled goes on leading and reading.
     IgnoreStall,
+    /// A leader with a slow link or too little CPU goes on leading.
+    IgnoreSlowLeader,
+    /// A slow leader gives way although the followers are as slow.
+    GiveWayWithoutComparing,
+    /// A leader gives way because of delays that its own load explains.
+    OverloadIsSlowness,
+    /// A slow leader gives way although the last change of leader did not help.
+    NoBackoff,
     /// An entry commits early when a bare majority has synced it.
     EarlyCommitByMajority,
     /// Entries commit early from a membership on, before that is adopted.

@@ -150,6 +150,12 @@ impl Consensus {
         self.step(RaftMessage { msg_type, from: successor.0, ..Default::default() });
     }
 
+    /// Like [`Self::transfer_leadership`], but does not wait for the successor to catch up.
+    pub fn transfer_leadership_now(&mut self, successor: DiskId) {
+        self.transfer_leadership(successor);
+        self.raft.send_timeout_now(successor.0);
+    }
+
     pub fn is_transferring_leadership(&self) -> bool {
         self.raft.lead_transferee.is_some()
     }

@@ -36,6 +36,7 @@
 //! | `catch_up`, `fetch` | What to apply, what to drop from the log, and where to get a checkpoint |
 //! | `audit` | Whether this node's state differs from a majority's |
 //! | `health`, `fitness` | What a node does about a stalled state or a full disk |
+//! | `slow_leader` | When a leader with a slow link or too little CPU gives way |
 //! | `watch_limit` | How far watchers may read the log |
 //! | `diagnosis`, `waiting` | Why a node cannot serve |
 //! | `identity`, `membership` | What is saved beside the term and vote |
@@ -73,6 +74,7 @@ mod replication;
 mod rivals;
 mod rollback;
 mod seats;
+mod slow_leader;
 mod status;
 mod status_exchange;
 mod succession;
@@ -97,6 +99,9 @@ pub use message::{Message, Pledge};
 pub use progress::{CommitStatus, Progress};
 pub use replica::Replica;
 pub use seats::{Change, ChangeError};
+pub use slow_leader::{
+    CpuShares, FollowerMeasurement, LeaderMeasurement, SlowLeaderPolicy, Symptom,
+};
 pub use succession::Refusal;
 pub use term_check::{Electorate, Round, TermCheck, TermCheckStatus, is_worth_a_round};
 pub use tidemark_kv::kind::Kind;

@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
 use crate::admission::{Attempt, Caller};
+use crate::cpu_time::ThreadCpu;
 use crate::error::{Exit, NodeError};
 use crate::event::Event;
 use crate::observe::metrics::{Metrics, Stage};
@@ -71,12 +72,18 @@ impl Driver {
         let mut ticks = tokio::time::interval(tick);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut events = Vec::new();
+        let (started, mut cpu) = (Instant::now(), ThreadCpu::of_this_thread());
         loop {
             let ticked = tokio::select! {
                 biased;
                 _ = ticks.tick() => true,
                 _ = inbox.recv_many(&mut events, EVENTS_PER_ROUND_MAX) => false,
             };
+            self.core.handle(Input::Clock(started.elapsed()));
+            cpu.count_round();
+            if ticked && let Some(time) = cpu.read() {
+                self.core.handle(Input::CpuTime(time));
+            }
             if let Break(ended) = self.run_round(ticked, &mut events) {
                 return ended;
             }

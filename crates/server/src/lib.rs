@@ -17,6 +17,7 @@
 mod admission;
 pub mod api;
 pub mod config;
+mod cpu_time;
 mod driver;
 mod error;
 mod event;

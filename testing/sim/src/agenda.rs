@@ -1,12 +1,18 @@
 //! The virtual clock, and the queue of events that are due at some time on it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// A moment or a duration on the virtual clock, in thousandths of a [`TICK`].
 pub type Time = u64;
 
 /// The period of a node's timer. The server's default is 25 ms.
 pub const TICK: Time = 1000;
+
+/// What a time stands for at the server's default tick.
+pub fn as_duration(time: Time) -> Duration {
+    Duration::from_micros(25 * time)
+}
 
 /// Events in the order of their times, and within one time in the order of their scheduling. The
 /// clock moves only when an event is taken, so a run never waits.

@@ -4,10 +4,12 @@
 use std::fmt;
 
 use fastrand::Rng;
-use tidemark_replica::{Name, Space};
+use tidemark_replica::{CpuShares, Name, Space};
 
 use crate::agenda::Time;
 use crate::host::process::Process;
+
+pub const AMPLE_CPU: CpuShares = CpuShares { running: 100, waiting: 10, rounds_per_second: 4000 };
 
 pub fn name_of(machine: usize) -> Name {
     format!("n{machine}").into()
@@ -34,6 +36,8 @@ pub struct Machine {
     pub io: IoDelays,
     /// What the process is told of the free space on its disk.
     pub space: Space,
+    /// What the process is told of its use of the CPU. This does not slow it down.
+    pub cpu: CpuShares,
 }
 
 impl Machine {
@@ -46,6 +50,7 @@ impl Machine {
             paused_until: 0,
             io: IoDelays::default(),
             space: Space::Ample,
+            cpu: AMPLE_CPU,
         }
     }
 

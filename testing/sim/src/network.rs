@@ -7,7 +7,7 @@ use bytes::BytesMut;
 use fastrand::Rng;
 use tidemark_core::PeerMessage;
 
-use crate::agenda::Time;
+use crate::agenda::{TICK, Time};
 use crate::latency::LatencyProfile;
 use crate::machine::MachineSet;
 use crate::violation::{Checked, crash};
@@ -38,7 +38,17 @@ struct ConnectionCut {
     until: Time,
 }
 
+/// What slows down all that one machine sends.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Uplink {
+    pub delay: Time,
+    /// The bandwidth of its bulk connections together.
+    pub bytes_per_tick: Option<u64>,
+}
+
 pub struct Network {
+    /// For each machine, its uplink and when that will have sent all that is queued.
+    uplinks: Vec<(Uplink, Time)>,
     /// By sender and then by receiver, the time until which messages are lost.
     cut_until: Vec<Vec<Time>>,
     connection_cut: Option<ConnectionCut>,
@@ -51,6 +61,7 @@ pub struct Network {
 impl Network {
     pub fn new(machines: usize) -> Self {
         Self {
+            uplinks: vec![Default::default(); machines],
             cut_until: vec![vec![0; machines]; machines],
             connection_cut: None,
             filter: None,
@@ -87,6 +98,22 @@ impl Network {
         self.filter = Some(Box::new(filter));
     }
 
+    #[cfg(test)]
+    pub fn set_uplink(&mut self, machine: usize, uplink: Uplink) {
+        self.uplinks[machine].0 = uplink;
+    }
+
+    /// Queues a packet on its sender's uplink, and returns how long that holds it up.
+    fn pass_uplink(&mut self, packet: &Packet) -> Time {
+        let (uplink, busy_until) = &mut self.uplinks[packet.from];
+        let Some(rate) = uplink.bytes_per_tick.filter(|_| packet.message.is_bulk()) else {
+            return uplink.delay;
+        };
+        let duration = packet.message.weight() as u64 * TICK / rate;
+        *busy_until = packet.sent_at.max(*busy_until) + duration;
+        uplink.delay + *busy_until - packet.sent_at
+    }
+
     pub fn remove_filter(&mut self) {
         self.filter = None;
     }
@@ -100,6 +127,7 @@ impl Network {
         self.end_partitions();
         self.remove_filter();
         self.connection_cut = None;
+        self.uplinks.fill(Default::default());
     }
 
     pub fn is_cut(&self, from: usize, to: usize, now: Time) -> bool {
@@ -129,7 +157,7 @@ impl Network {
         if may_repeat && rng.u32(..1000) < profile.repeated_per_mille {
             deliver(rng.u64(..=profile.network.stall_max), packet.clone());
         }
-        deliver(profile.network.draw(rng), packet);
+        deliver(self.pass_uplink(&packet) + profile.network.draw(rng), packet);
         Ok(())
     }
 

@@ -26,6 +26,7 @@ mod members;
 mod observability;
 mod recover;
 mod serving;
+mod slow_leader;
 mod stale_recovery;
 mod tls;
 mod tools;

@@ -10,6 +10,7 @@ use crate::boot::{self, Storage};
 use crate::input::Input;
 use crate::message::PeerMessage;
 use crate::output::Output;
+use crate::pings::Pings;
 use crate::reply_memory::ReplyMemory;
 use crate::router::Router;
 use crate::writes::Limits;
@@ -19,6 +20,7 @@ use crate::writes::Limits;
 pub struct Core<T> {
     replica: Replica,
     router: Router<T>,
+    pings: Pings,
     /// Empty between polls, and kept for its memory.
     actions: Vec<Action>,
     /// The last [`Output::SnapshotLimit`].
@@ -42,6 +44,7 @@ impl<T> Core<T> {
         let core = Self {
             replica,
             router,
+            pings: Pings::default(),
             actions: Vec::new(),
             snapshot_limit: None,
             watch_limit: None,
@@ -54,12 +57,15 @@ impl<T> Core<T> {
     // Inlined, so that the host's match and this one fold into one and the input is never built.
     #[inline]
     pub fn handle(&mut self, input: Input<'_, T>) {
-        let Self { replica, router, .. } = self;
+        let Self { replica, router, pings, .. } = self;
         match input {
             Input::Call { client, operation, allowance, cancellation } => {
                 router.handle_call(replica, client, operation, allowance, cancellation);
             }
 
+            Input::Message(from, PeerMessage::Ping(message)) => {
+                pings.handle_message(replica, router.outbox(), from, message);
+            }
             Input::Message(from, message) => router.handle_message(replica, from, message),
             Input::Connected(peer) => {
                 replica.handle_link_up(peer);
@@ -80,8 +86,11 @@ impl<T> Core<T> {
             }
             Input::TimeOfDay(micros) => replica.handle_time_of_day(micros),
             Input::ExtraLogBytes(bytes) => replica.set_extra_log_bytes(bytes),
+            Input::Clock(now) => pings.set_clock(now),
+            Input::CpuTime(cpu) => pings.set_cpu_time(cpu),
             Input::Tick => {
                 replica.tick();
+                pings.tick(replica, router.outbox());
                 router.tick(replica);
             }
             Input::StepDown => {
@@ -137,7 +146,13 @@ impl<T> Core<T> {
         // A sole voter confirms its leadership in the poll that asks, so its reads can go at once.
         self.poll_replica();
         self.router.poll_reads(&mut self.replica);
+        let first_new = outputs.len();
         self.router.outbox().drain_into(outputs);
+        for output in &outputs[first_new..] {
+            if let Output::Send(_, message) = output {
+                self.pings.note_sent(message);
+            }
+        }
 
         let snapshot_limit = self.replica.durable_commit();
         if self.snapshot_limit.replace(snapshot_limit) != Some(snapshot_limit) {

@@ -308,6 +308,24 @@ impl Replica {
     pub fn hand_over(&mut self, successor: Option<DiskId>) -> bool {
         let is_chosen =
             |_: &Context, voter: &Member| successor.is_none_or(|id| id == voter.public_id());
+        self.hand_over_if(is_chosen)
+    }
+
+    /// Passes leadership to the fittest of these disks. Returns whether any can take over.
+    pub fn hand_over_to_any(&mut self, successors: &[DiskId]) -> bool {
+        self.hand_over_if(|_, voter| successors.contains(&voter.disk))
+    }
+
+    /// Asks the voter with the longest log to campaign at once, without the entries that it lacks.
+    /// This is as safe as any election, but the entries that have not committed may be overwritten.
+    pub fn abdicate(&mut self) {
+        if let Some(leadership) = &self.leadership {
+            leadership.abdicate(&mut self.cx, &self.fitness);
+        }
+        self.reconcile();
+    }
+
+    fn hand_over_if(&mut self, is_chosen: impl Fn(&Context, &Member) -> bool) -> bool {
         let has_successor = (self.leadership.as_mut())
             .is_some_and(|it| it.hand_over(&mut self.cx, &self.fitness, is_chosen));
         self.reconcile();

@@ -7,13 +7,14 @@ use std::collections::BTreeMap;
 
 use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 use tidemark_core::{
-    Allowance, CALL_TICKS_MAX, Core, Drafting, Evaluation, Input, Output, PeerMessage, Read,
+    Allowance, CALL_TICKS_MAX, Core, CpuTime, Drafting, Evaluation, Input, Output, PeerMessage,
+    Read,
 };
 use tidemark_kv::{Cancellation, Cost};
 use tidemark_log::{Index, Position, Step, SteppedLog};
 use tidemark_replica::{Pledge, Stall};
 
-use crate::agenda::{TICK, Time};
+use crate::agenda::{TICK, Time, as_duration};
 use crate::checks::replicas::ReplicaSummary;
 use crate::checks::watchers::Watcher;
 use crate::clients::CallId;
@@ -100,6 +101,7 @@ pub struct Process {
     /// The machines that the core has been told are connected.
     links: MachineSet,
     ticks: u64,
+    cpu_time: CpuTime,
     /// The tick at which each open call arrived.
     open_calls: BTreeMap<CallId, u64>,
 }
@@ -120,6 +122,7 @@ impl Process {
             polling: false,
             links: MachineSet::NONE,
             ticks: 0,
+            cpu_time: CpuTime::default(),
             open_calls: BTreeMap::new(),
         }
     }
@@ -177,6 +180,7 @@ impl World {
 
     fn work(&mut self, process: &mut Process, work: Work) -> Checked {
         let machine = process.machine;
+        process.core.handle(Input::Clock(as_duration(self.now())));
         match work {
             Work::Poll => {
                 process.polling = false;
@@ -266,6 +270,11 @@ impl World {
         }
         let (space, stall) = (self.machines[machine].space, process.lanes.watchdog.tick());
         process.core.handle(Input::Health { space, stall });
+        let cpu = self.machines[machine].cpu;
+        process.cpu_time.running += as_duration(TICK * Time::from(cpu.running) / 1000);
+        process.cpu_time.waiting += as_duration(TICK * Time::from(cpu.waiting) / 1000);
+        process.cpu_time.rounds += u64::from(cpu.rounds_per_second) / 40;
+        process.core.handle(Input::CpuTime(process.cpu_time));
         process.core.handle(Input::Tick);
         if let Some((id, since)) = process.open_calls.first_key_value() {
             let in_time = process.ticks <= since + ANSWER_TICKS_MAX;

@@ -16,4 +16,5 @@ mod regressions;
 mod scenario;
 mod seeds;
 mod senders;
+mod slow_leader;
 mod watchers;

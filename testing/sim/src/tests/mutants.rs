@@ -7,7 +7,7 @@ use tidemark_mutant::Mutant;
 
 use super::scenario::CAUGHT;
 use super::seeds::threads;
-use super::{doubt, health, last_write, membership, outcomes, reads, recovery};
+use super::{doubt, health, last_write, membership, outcomes, reads, recovery, slow_leader};
 use crate::soak::Soak;
 
 /// The test whose scenario catches this mutant, if random seeds are not expected to.
@@ -71,6 +71,12 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::IgnoreStall => {
             health::a_leader_whose_state_hangs_hands_over_and_its_clients_are_served
         }
+        Mutant::IgnoreSlowLeader => slow_leader::a_distant_leader_gives_way_and_no_write_fails,
+        Mutant::GiveWayWithoutComparing => {
+            slow_leader::the_leader_stays_when_the_network_is_slow_for_everyone
+        }
+        Mutant::OverloadIsSlowness => slow_leader::an_overloaded_leader_stays,
+        Mutant::NoBackoff => slow_leader::a_change_of_leader_that_did_not_help_is_not_repeated,
         Mutant::EarlyCommitByMajority => {
             last_write::a_write_that_only_a_bare_majority_holds_is_marked_before_it_is_acknowledged
         }

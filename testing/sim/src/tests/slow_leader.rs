@@ -1,0 +1,169 @@
+//! A slow leader gives way, and leadership stays where it is when every node would be as slow.
+
+use tidemark_log::Mode::Strict;
+use tidemark_mutant::Mutant;
+use tidemark_replica::CpuShares;
+
+use super::scenario::{Scenario, breaks, heals};
+use crate::agenda::{TICK, Time};
+use crate::clients::{CallId, RequestKind};
+use crate::machine::AMPLE_CPU;
+use crate::network::Uplink;
+use crate::plan::Plan;
+use crate::violation::{Checked, Promise, require};
+use crate::world::World;
+
+const SECOND: Time = 40 * TICK;
+const DISTANT: Uplink = Uplink { delay: 2 * TICK, bytes_per_tick: None };
+/// It carries about half of the entries that [`write_for`] causes.
+const NARROW: Uplink = Uplink { delay: 0, bytes_per_tick: Some(2000) };
+/// Its backlog soon takes too long to send, even after writes have stopped.
+const VERY_NARROW: Uplink = Uplink { delay: 0, bytes_per_tick: Some(400) };
+const STARVED: CpuShares = CpuShares { running: 200, waiting: 700, ..AMPLE_CPU };
+const OVERLOADED: CpuShares = CpuShares { running: 950, waiting: 10, rounds_per_second: 200 };
+
+/// Starts a put through this machine in every tick, without waiting for the answers.
+fn write_for(world: &mut World, machine: usize, duration: Time) -> Checked<Vec<CallId>> {
+    let (end, mut calls) = (world.now() + duration, Vec::new());
+    while world.now() < end {
+        calls.push(world.request(machine, RequestKind::Put));
+        world.run_for(TICK)?;
+    }
+    Ok(calls)
+}
+
+fn expect_success(world: &mut World, calls: Vec<CallId>) -> Checked {
+    for call in calls {
+        let answer = world.answer_to(call)?;
+        require!(answer.is_ok(), Liveness, "a write failed: {answer:?}");
+    }
+    Ok(())
+}
+
+/// Handicaps the leader under load. Within four seconds there must be one election, and no
+/// write through a follower may fail.
+fn expect_it_to_give_way(world: &mut World, handicap: impl Fn(&mut World, usize)) -> Checked {
+    let leader = world.leader().expect("the scenario has a leader here");
+    let follower = (leader + 1) % world.plan.initial_members;
+    let term = world.node(follower).term().0;
+    handicap(world, leader);
+    let calls = write_for(world, follower, 4 * SECOND)?;
+    require!(world.leader().is_some_and(|it| it != leader), Liveness, "the slow node still leads");
+    let elections = world.node(follower).term().0 - term;
+    require!(elections == 1, Liveness, "there were {elections} elections");
+    expect_success(world, calls)
+}
+
+/// Counts the elections in fifteen seconds of load. `handicap` is given each machine in turn, and
+/// whether it leads.
+fn count_elections(world: &mut World, handicap: impl Fn(&mut World, usize, bool)) -> Checked<u64> {
+    let term = world.node(0).term().0;
+    for _ in 0..60 {
+        for machine in 0..5 {
+            handicap(world, machine, world.leader() == Some(machine));
+        }
+        write_for(world, 0, SECOND / 4)?;
+    }
+    Ok(world.node(0).term().0 - term)
+}
+
+#[test]
+pub fn a_distant_leader_gives_way_and_no_write_fails() {
+    let scenario: Scenario =
+        |world| expect_it_to_give_way(world, |it, at| it.network.set_uplink(at, DISTANT));
+    heals(&Plan::plain(Strict, 5), scenario);
+    heals(&Plan::plain(Strict, 3), scenario);
+    breaks(Promise::Liveness, Mutant::IgnoreSlowLeader, &Plan::plain(Strict, 5), scenario);
+}
+
+#[test]
+fn a_congested_leader_gives_way_and_no_write_fails() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        expect_it_to_give_way(world, |it, at| it.network.set_uplink(at, NARROW))
+    });
+}
+
+#[test]
+fn a_leader_gives_way_although_no_successor_can_catch_up() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        expect_it_to_give_way(world, |it, at| it.network.set_uplink(at, VERY_NARROW))
+    });
+}
+
+#[test]
+fn a_leader_whose_entries_reach_nobody_gives_way() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let lose_bulk = |world: &mut World, leader| {
+            world.network.drop_if(move |from, _, message| from == leader && message.is_bulk());
+        };
+        expect_it_to_give_way(world, lose_bulk)
+    });
+}
+
+#[test]
+fn starved_leaders_give_way_one_after_another_as_long_as_that_helps() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        for _ in 0..2 {
+            expect_it_to_give_way(world, |it, at| it.machines[at].cpu = STARVED)?;
+            world.run_for(4 * SECOND)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn slow_followers_cause_no_election() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let [leader, first, second, third, _] = world.leader_first::<5>();
+        let term = world.node(leader).term();
+        for follower in [first, second, third] {
+            world.network.set_uplink(follower, DISTANT);
+            let calls = write_for(world, leader, 4 * SECOND)?;
+            expect_success(world, calls)?;
+        }
+        require!(world.node(leader).term() == term, Liveness, "there was an election");
+        Ok(())
+    });
+}
+
+#[test]
+pub fn the_leader_stays_when_the_network_is_slow_for_everyone() {
+    let scenario: Scenario = |world| {
+        for uplink in [DISTANT, NARROW] {
+            let elections = count_elections(world, |it, at, _| it.network.set_uplink(at, uplink))?;
+            require!(elections == 0, Liveness, "there were {elections} elections");
+        }
+        Ok(())
+    };
+    heals(&Plan::plain(Strict, 5), scenario);
+    breaks(Promise::Liveness, Mutant::GiveWayWithoutComparing, &Plan::plain(Strict, 5), scenario);
+}
+
+/// Whoever leads is always busy, and its messages wait.
+#[test]
+pub fn an_overloaded_leader_stays() {
+    let scenario: Scenario = |world| {
+        let elections = count_elections(world, |world, machine, leads| {
+            world.machines[machine].cpu = if leads { OVERLOADED } else { AMPLE_CPU };
+            world.network.set_uplink(machine, if leads { DISTANT } else { Uplink::default() });
+        })?;
+        require!(elections == 0, Liveness, "there were {elections} elections");
+        Ok(())
+    };
+    heals(&Plan::plain(Strict, 5), scenario);
+    breaks(Promise::Liveness, Mutant::OverloadIsSlowness, &Plan::plain(Strict, 5), scenario);
+}
+
+/// Every node has a CPU quota that is enough to follow, but not to lead.
+#[test]
+pub fn a_change_of_leader_that_did_not_help_is_not_repeated() {
+    let scenario: Scenario = |world| {
+        let elections = count_elections(world, |world, machine, leads| {
+            world.machines[machine].cpu = if leads { STARVED } else { AMPLE_CPU };
+        })?;
+        require!(elections == 1, Liveness, "there were {elections} elections");
+        Ok(())
+    };
+    heals(&Plan::plain(Strict, 5), scenario);
+    breaks(Promise::Liveness, Mutant::NoBackoff, &Plan::plain(Strict, 5), scenario);
+}
