@@ -23,6 +23,7 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(20);
 pub struct Client {
     node: Arc<Node>,
     timeout: Duration,
+    metadata: &'static [(&'static str, &'static str)],
 }
 
 #[derive(Debug)]
@@ -50,13 +51,19 @@ impl Client {
             connection: Mutex::default(),
             dialler: tokio::sync::Mutex::default(),
         };
-        Self { node: Arc::new(node), timeout: Duration::from_secs(5) }
+        Self { node: Arc::new(node), timeout: Duration::from_secs(5), metadata: &[] }
     }
 
     /// A handle on the same connection whose calls, connecting included, time out after this long.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { node: Arc::clone(&self.node), timeout }
+        Self { timeout, ..self.clone() }
+    }
+
+    /// A handle on the same connection whose unary calls carry these keys and values as metadata.
+    #[must_use]
+    pub fn with_metadata(&self, metadata: &'static [(&'static str, &'static str)]) -> Self {
+        Self { metadata, ..self.clone() }
     }
 
     /// The node's `host:port`.
@@ -89,13 +96,15 @@ impl Client {
         let deadline = Instant::now() + self.timeout;
         let connection = self.node.connection(deadline).await?;
         let answers_before = connection.answers();
-        timeout_at(deadline, connection.call(path, frame)).await.unwrap_or_else(|_| {
-            // TCP takes minutes to notice a silent peer, and as long to notice its return.
-            if connection.answers() == answers_before {
-                connection.retire();
-            }
-            Err(CallError::NoAnswer(format!("timed out after {:?}", self.timeout)))
-        })
+        timeout_at(deadline, connection.call(path, self.metadata, frame)).await.unwrap_or_else(
+            |_| {
+                // TCP takes minutes to notice a silent peer, and as long to notice its return.
+                if connection.answers() == answers_before {
+                    connection.retire();
+                }
+                Err(CallError::NoAnswer(format!("timed out after {:?}", self.timeout)))
+            },
+        )
     }
 
     /// Calls a method that has many answers. The timeout is then for each of them.

@@ -92,9 +92,9 @@ impl Connection {
         self.answers.load(Relaxed)
     }
 
-    fn send(&self, path: &'static str, frame: Bytes) -> Result<ResponseFuture, CallError> {
+    fn send(&self, head: Request<()>, frame: Bytes) -> Result<ResponseFuture, CallError> {
         let (response, mut body) =
-            self.streams.clone().send_request(self.head(path), false).map_err(|error| {
+            self.streams.clone().send_request(head, false).map_err(|error| {
                 self.retire();
                 CallError::NotSent(error.to_string())
             })?;
@@ -103,8 +103,17 @@ impl Connection {
         Ok(response)
     }
 
-    pub(crate) async fn call(&self, path: &'static str, frame: Bytes) -> Result<Bytes, CallError> {
-        let answer = read_answer(self.send(path, frame)?).await?;
+    pub(crate) async fn call(
+        &self,
+        path: &'static str,
+        metadata: &[(&'static str, &'static str)],
+        frame: Bytes,
+    ) -> Result<Bytes, CallError> {
+        let mut head = self.head(path);
+        for (key, value) in metadata {
+            head.headers_mut().insert(*key, HeaderValue::from_static(value));
+        }
+        let answer = read_answer(self.send(head, frame)?).await?;
         self.answers.fetch_add(1, Relaxed);
         Ok(answer?)
     }
@@ -115,7 +124,7 @@ impl Connection {
         frame: Bytes,
         silence_max: Duration,
     ) -> Result<Answers, CallError> {
-        let (head, body) = self.send(path, frame)?.await.map_err(broken)?.into_parts();
+        let (head, body) = self.send(self.head(path), frame)?.await.map_err(broken)?.into_parts();
         match Status::read_from(&head.headers) {
             Some(refusal) => Err(refusal.into()),
             None => Ok(Answers { body, deframer: Deframer::new(ANSWER_BYTES_MAX), silence_max }),

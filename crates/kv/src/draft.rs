@@ -45,7 +45,7 @@ impl Draft {
         let at = view.applied().index;
         let named_revision = match request {
             Request::Txn(txn) => lowest_named_revision(txn, revision(at)),
-            Request::Range(range) => {
+            Request::Range(range) | Request::Page(range) => {
                 let request = Some(Op::RequestRange(range.clone()));
                 let txn = TxnRequest { success: vec![RequestOp { request }], ..Default::default() };
                 lowest_named_revision(&txn, revision(at))

@@ -16,7 +16,7 @@ use tidemark_log::Index;
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
 use crate::layer::{Latest, Layer, Layered};
 use crate::metered::Metered;
-use crate::range;
+use crate::range::{self, Count};
 use crate::txn::ops;
 use crate::{
     Cost, Effect, Keys, Meta, Meter, Refusal, Request, Response, Span, View, compare, revision,
@@ -53,7 +53,8 @@ pub(crate) fn evaluate(
         budget: ByteBudget::new(RESPONSE_BYTES_MAX),
     };
     let response = match request {
-        Request::Range(range) => Response::Range(evaluation.range(range)?),
+        Request::Range(range) => Response::Range(evaluation.range(range, Count::Exact)?),
+        Request::Page(range) => Response::Range(evaluation.range(range, Count::Skip)?),
         Request::Put(put) => Response::Put(evaluation.put(put)?),
         Request::DeleteRange(delete) => Response::DeleteRange(evaluation.delete(delete)?),
         Request::Txn(txn) => Response::Txn(evaluation.txn(txn)?),
@@ -95,13 +96,13 @@ impl<K: Keys> Evaluation<'_, K> {
         (Metered { keys, meter: self.before.meter }, &mut self.budget)
     }
 
-    fn range(&mut self, request: &RangeRequest) -> Result<RangeResponse, Refusal> {
+    fn range(&mut self, request: &RangeRequest, count: Count) -> Result<RangeResponse, Refusal> {
         self.check_revision(request)?;
         let response = if request.revision > 0 {
-            range::answer(&self.before, request, &mut self.budget)?
+            range::answer(&self.before, request, count, &mut self.budget)?
         } else {
             let (keys, budget) = self.now();
-            range::answer(&keys, request, budget)?
+            range::answer(&keys, request, count, budget)?
         };
         Ok(RangeResponse { header: Some(self.header()), ..response })
     }
@@ -216,7 +217,9 @@ impl<K: Keys> Evaluation<'_, K> {
         let mut responses = Vec::with_capacity(branch.len());
         for op in ops(branch) {
             let response = match op {
-                Op::RequestRange(range) => OpResponse::ResponseRange(self.range(range)?),
+                Op::RequestRange(range) => {
+                    OpResponse::ResponseRange(self.range(range, Count::Exact)?)
+                }
                 Op::RequestPut(put) => OpResponse::ResponsePut(self.put(put)?),
                 Op::RequestDeleteRange(delete) => {
                     OpResponse::ResponseDeleteRange(self.delete(delete)?)

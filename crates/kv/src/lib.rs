@@ -55,6 +55,7 @@ pub use memory::MemoryState;
 pub use meter::{Cancellation, Cost, Meter};
 pub use prefetch::{Prefetched, prefetch, prefetch_within};
 pub use progress::{HASH_INTERVAL, Membership, Progress};
+pub use range::NOT_COUNTED;
 pub use receipt::{RECEIPT_REPLY_BYTES_MAX, Receipt};
 pub use refusal::Refusal;
 pub use request::Request;

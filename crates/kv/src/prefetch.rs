@@ -69,7 +69,7 @@ impl<'a> Needs<'a> {
     fn of(request: &'a Request) -> Self {
         let mut needs = Self(Vec::new());
         match request {
-            Request::Range(range) => needs.range(range),
+            Request::Range(range) | Request::Page(range) => needs.range(range),
             Request::Put(put) => needs.put(put),
             Request::DeleteRange(delete) => needs.delete(delete),
             Request::Txn(txn) => needs.txn(txn),

@@ -9,21 +9,43 @@ use tidemark_etcd::pb::{RangeRequest, RangeResponse};
 use crate::budget::{ByteBudget, ROW_OVERHEAD_BYTES};
 use crate::{Keys, Meta, Refusal, Row, Span};
 
-/// The response to `request`, without its header.
-///
-/// As in etcd, `count` is the number of keys in the span whatever the limit and the filters, so
-/// every key of the span is visited. Large values are read only for the keys returned.
+/// The `count` of a response whose scan ended before its span did. No true count is negative, so a
+/// caller cannot take it for one.
+pub const NOT_COUNTED: i64 = -1;
+
+/// Whether a scan goes on after its page is full, only to count the keys.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Count {
+    /// As in etcd, `count` is the number of keys in the span, whatever the limit and the filters.
+    Exact,
+    /// The scan ends as soon as `kvs` and `more` are known.
+    Skip,
+}
+
+/// The response to `request`, without its header. Large values are read only for the keys returned.
 pub(crate) fn answer(
     keys: &impl Keys,
     request: &RangeRequest,
+    wanted: Count,
     budget: &mut ByteBudget,
 ) -> Result<RangeResponse, Refusal> {
     let mut selection = Selection::new(request, budget.remaining());
     let mut count = 0;
-    keys.scan(Span::new(&request.key, &request.range_end), &mut |row| {
+    let scanned = keys.scan(Span::new(&request.key, &request.range_end), &mut |row| {
         count += 1;
-        if request.count_only { Ok(()) } else { selection.offer(keys, row) }
-    })?;
+        if !request.count_only {
+            selection.offer(keys, row)?;
+        }
+        if wanted == Count::Skip && selection.is_final() {
+            count = NOT_COUNTED;
+            // Only an error ends a scan. This one goes no further.
+            return Err(Refusal::Cancelled);
+        }
+        Ok(())
+    });
+    if count != NOT_COUNTED {
+        scanned?;
+    }
     selection.keep_best();
 
     let mut unread = Vec::new();
@@ -98,6 +120,11 @@ impl<'a> Selection<'a> {
         Self { request, limit, candidates_max, in_order, matched: 0, hits, bytes: 0, bytes_max }
     }
 
+    /// Whether no further row can change the hits, or whether there are more than the limit.
+    fn is_final(&self) -> bool {
+        self.matched > self.candidates_max
+    }
+
     fn offer(&mut self, keys: &impl Keys, row: Row<'_>) -> Result<(), Refusal> {
         let request = self.request;
         let within = |value, min, max| (min == 0 || value >= min) && (max == 0 || value <= max);
@@ -108,7 +135,7 @@ impl<'a> Selection<'a> {
             return Ok(());
         }
         self.matched += 1;
-        if self.matched > self.candidates_max {
+        if self.is_final() {
             return Ok(());
         }
 

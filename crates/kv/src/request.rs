@@ -12,6 +12,7 @@ pub(crate) const TAG_RANGE: u8 = 1;
 pub(crate) const TAG_PUT: u8 = 2;
 pub(crate) const TAG_DELETE_RANGE: u8 = 3;
 pub(crate) const TAG_TXN: u8 = 4;
+const TAG_PAGE: u8 = 5;
 
 /// A transaction with more compares and operations than this is [wide](Request::is_wide).
 const NARROW_KEYS_MAX: usize = 8;
@@ -24,6 +25,9 @@ pub enum Request {
     Put(PutRequest),
     DeleteRange(DeleteRangeRequest),
     Txn(TxnRequest),
+    /// A `Range` whose caller does not need `count`. If it has a limit and is in key order, the scan
+    /// ends at the first match beyond the limit, and `count` is then [`NOT_COUNTED`](crate::NOT_COUNTED).
+    Page(RangeRequest),
 }
 
 impl Request {
@@ -37,7 +41,7 @@ impl Request {
     /// which another member has validated.
     pub fn validate_parts(&self) -> Result<(), Refusal> {
         match self {
-            Self::Range(range) => validate::range(range),
+            Self::Range(range) | Self::Page(range) => validate::range(range),
             Self::Put(put) => validate::put(put),
             Self::DeleteRange(delete) => validate::key(&delete.key),
             Self::Txn(txn) => validate::txn(txn),
@@ -47,7 +51,7 @@ impl Request {
     /// Whether no branch of it writes, so that any node can answer it with `read`.
     pub fn is_read_only(&self) -> bool {
         match self {
-            Self::Range(_) => true,
+            Self::Range(_) | Self::Page(_) => true,
             Self::Put(_) | Self::DeleteRange(_) => false,
             Self::Txn(txn) => only_reads(txn, |_| true),
         }
@@ -56,7 +60,7 @@ impl Request {
     /// Whether some branch of it puts a key, and so needs space on the disk.
     pub fn may_put(&self) -> bool {
         match self {
-            Self::Range(_) | Self::DeleteRange(_) => false,
+            Self::Range(_) | Self::Page(_) | Self::DeleteRange(_) => false,
             Self::Put(_) => true,
             Self::Txn(txn) => has_put(txn),
         }
@@ -67,7 +71,7 @@ impl Request {
     /// A transaction of compares alone has nowhere to say so, and stays linearizable.
     pub fn is_serializable(&self) -> bool {
         match self {
-            Self::Range(range) => range.serializable,
+            Self::Range(range) | Self::Page(range) => range.serializable,
             Self::Put(_) | Self::DeleteRange(_) => false,
             Self::Txn(txn) => {
                 only_reads(txn, |range| range.serializable) && !only_reads(txn, |_| false)
@@ -79,7 +83,7 @@ impl Request {
     /// more than a few values in memory.
     pub fn is_wide(&self) -> bool {
         match self {
-            Self::Range(range) => !range.range_end.is_empty(),
+            Self::Range(range) | Self::Page(range) => !range.range_end.is_empty(),
             Self::Put(_) => false,
             Self::DeleteRange(delete) => !delete.range_end.is_empty(),
             Self::Txn(txn) => {
@@ -99,7 +103,7 @@ impl Request {
     /// The number of bytes that [`Self::encode`] writes.
     pub fn encoded_len(&self) -> usize {
         1 + match self {
-            Self::Range(range) => range.encoded_len(),
+            Self::Range(range) | Self::Page(range) => range.encoded_len(),
             Self::Put(put) => put.encoded_len(),
             Self::DeleteRange(delete) => delete.encoded_len(),
             Self::Txn(txn) => txn.encoded_len(),
@@ -110,6 +114,7 @@ impl Request {
     pub fn encode(&self, out: &mut impl BufMut) {
         match self {
             Self::Range(range) => encode_tagged(TAG_RANGE, range, out),
+            Self::Page(range) => encode_tagged(TAG_PAGE, range, out),
             Self::Put(put) => encode_tagged(TAG_PUT, put, out),
             Self::DeleteRange(delete) => encode_tagged(TAG_DELETE_RANGE, delete, out),
             Self::Txn(txn) => encode_tagged(TAG_TXN, txn, out),
@@ -120,6 +125,7 @@ impl Request {
     pub fn decode(mut bytes: Bytes) -> Result<Self, Refusal> {
         match bytes.try_get_u8() {
             Ok(TAG_RANGE) => Message::decode(bytes).map(Self::Range),
+            Ok(TAG_PAGE) => Message::decode(bytes).map(Self::Page),
             Ok(TAG_PUT) => Message::decode(bytes).map(Self::Put),
             Ok(TAG_DELETE_RANGE) => Message::decode(bytes).map(Self::DeleteRange),
             Ok(TAG_TXN) => Message::decode(bytes).map(Self::Txn),

@@ -120,7 +120,7 @@ impl EncodedResponse {
     /// Reads it as a client would that had sent `request`.
     pub fn decode(&self, request: &Request) -> Option<Response> {
         let mut bytes = vec![match request {
-            Request::Range(_) => TAG_RANGE,
+            Request::Range(_) | Request::Page(_) => TAG_RANGE,
             Request::Put(_) => TAG_PUT,
             Request::DeleteRange(_) => TAG_DELETE_RANGE,
             Request::Txn(_) => TAG_TXN,

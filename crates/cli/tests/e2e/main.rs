@@ -7,6 +7,7 @@ mod cluster;
 mod intruder;
 mod leader_loss;
 mod node;
+mod paging;
 mod program;
 
 mod backup;

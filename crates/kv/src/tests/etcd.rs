@@ -48,7 +48,9 @@ impl Etcd {
     async fn call(&self, request: &Request) -> Result<Response, CallError> {
         use tidemark_etcd::method::{DELETE_RANGE, PUT, RANGE, TXN};
         let mut response = match request {
-            Request::Range(range) => Response::Range(self.client.call(RANGE, range).await?),
+            Request::Range(range) | Request::Page(range) => {
+                Response::Range(self.client.call(RANGE, range).await?)
+            }
             Request::Put(put) => Response::Put(self.client.call(PUT, put).await?),
             Request::DeleteRange(delete) => {
                 Response::DeleteRange(self.client.call(DELETE_RANGE, delete).await?)

@@ -4,3 +4,4 @@ mod drafts;
 mod etcd;
 mod limits;
 mod overlay;
+mod pages;

@@ -98,7 +98,8 @@ pub(super) async fn serve(
                     admitted += 1;
                     // Without `unconstrained`, a batch of replies would use up the budget that Tokio
                     // gives this task for one turn, and leave none for writing them.
-                    calls.push(unconstrained(route(&service, &session, Method::of(&head), call)));
+                    let method = Method::of(&head, service.range_count);
+                    calls.push(unconstrained(route(&service, &session, method, call)));
                 }
                 true
             });

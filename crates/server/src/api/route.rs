@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use http::HeaderValue;
 use http::request::Parts;
 use prost::Message;
 use tidemark_core::Failure;
@@ -13,6 +14,10 @@ use super::call::Call;
 use super::service::{Service, not_served};
 use super::session::{CallState, Session, parse_timeout};
 use super::{decode, own};
+use crate::config::RangeCount;
+
+/// The metadata with which a caller overrides `--range-count`.
+const RANGE_COUNT_KEY: &str = "tidemark-range-count";
 
 type Decode = fn(bytes::Bytes) -> Result<Request, Failure>;
 
@@ -39,7 +44,7 @@ pub(super) enum Other {
 }
 
 impl Method {
-    pub(super) fn of(head: &Parts) -> Self {
+    pub(super) fn of(head: &Parts, default_count: RangeCount) -> Self {
         let kv = |decode: Decode| Self::Kv {
             decode,
             timeout: head.headers.get("grpc-timeout").and_then(parse_timeout),
@@ -47,7 +52,13 @@ impl Method {
         Self::Other(match head.uri.path() {
             method::PUT => return kv(|bytes| decode::flat(bytes).map(Request::Put)),
             method::TXN => return kv(|bytes| decode::txn(bytes).map(Request::Txn)),
-            method::RANGE => return kv(|bytes| decode::flat(bytes).map(Request::Range)),
+            method::RANGE => match range_count(head, default_count) {
+                Ok(RangeCount::Exact) => {
+                    return kv(|bytes| decode::flat(bytes).map(Request::Range));
+                }
+                Ok(RangeCount::Skip) => return kv(|bytes| decode::flat(bytes).map(Request::Page)),
+                Err(why) => Other::Refused(why),
+            },
             method::DELETE_RANGE => {
                 return kv(|bytes| decode::flat(bytes).map(Request::DeleteRange));
             }
@@ -66,6 +77,15 @@ impl Method {
             method::MEMBER_REMOVE => Other::MemberRemove,
             path => Other::Refused(not_served(path)),
         })
+    }
+}
+
+fn range_count(head: &Parts, default: RangeCount) -> Result<RangeCount, Failure> {
+    match head.headers.get(RANGE_COUNT_KEY).map(HeaderValue::as_bytes) {
+        None => Ok(default),
+        Some(b"exact") => Ok(RangeCount::Exact),
+        Some(b"skip") => Ok(RangeCount::Skip),
+        Some(_) => Err(Failure::Invalid(format!("{RANGE_COUNT_KEY} must be `exact` or `skip`"))),
     }
 }
 

@@ -19,7 +19,7 @@ use super::session::{CallState, Session};
 use super::watch_relay::Relay;
 use crate::admission::Attempt;
 use crate::api::backend::{Backend, mismatched_reply};
-use crate::config::Config;
+use crate::config::{Config, RangeCount};
 use crate::observe::metrics::{Metrics, Stage};
 
 /// Clients choose what to send by the server's version, so we give that of the API that we follow.
@@ -40,6 +40,8 @@ pub(super) struct Service {
     pub(super) stopping: watch::Sender<bool>,
     /// The deadline of a call that names none.
     pub(super) call_timeout: Duration,
+    /// What a `Range` does about `count` if its caller does not say.
+    pub(super) range_count: RangeCount,
     unreserved_reply_bytes: usize,
     client_scheme: &'static str,
     peer_scheme: &'static str,
@@ -62,6 +64,7 @@ impl Service {
             readers,
             stopping: watch::Sender::new(false),
             call_timeout: config.call_timeout(),
+            range_count: config.range_count,
             unreserved_reply_bytes: config.unreserved_reply_bytes(),
             client_scheme: scheme(config.client_tls.is_some()),
             peer_scheme: scheme(config.peer_tls.is_some()),

@@ -69,6 +69,8 @@ pub struct Config {
     pub client_tls: Option<TlsFiles>,
     /// Mutual TLS between members. Its `ca` is always given.
     pub peer_tls: Option<TlsFiles>,
+    /// What a `Range` does about `count` if its caller does not say.
+    pub range_count: RangeCount,
     /// How log messages are written.
     pub log_format: LogFormat,
     /// The least severe log message shown.
@@ -113,6 +115,16 @@ impl fmt::Display for Durability {
             Self::Relaxed => "relaxed",
         })
     }
+}
+
+/// Whether a `Range` with a limit counts the keys beyond it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum RangeCount {
+    /// Count every key in the range, as etcd does
+    #[default]
+    Exact,
+    /// Stop once the page is full, and give a count of -1
+    Skip,
 }
 
 /// How log messages are written.
@@ -191,6 +203,7 @@ impl Config {
                 given.peer_key_file,
                 given.peer_ca_file,
             )?,
+            range_count: given.range_count.unwrap_or_default(),
             log_format: given.log_format.unwrap_or_default(),
             log_level: given.log_level.unwrap_or(tracing::Level::INFO),
         };

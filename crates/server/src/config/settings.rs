@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use bytesize::ByteSize;
 use clap::{Args, Command, FromArgMatches};
 
-use super::{Address, ConfigError, Durability, LogFormat};
+use super::{Address, ConfigError, Durability, LogFormat, RangeCount};
 
 /// The flags of `tidemark serve`.
 #[derive(Args, Clone, Debug, Default)]
@@ -70,6 +70,10 @@ pub struct Settings {
     /// Bytes a second that are reread to find corruption; 0 turns that off [default: 8MiB]
     #[arg(long, env = "TIDEMARK_SCRUB_RATE", value_name = "SIZE", value_parser = rate)]
     pub scrub_rate: Option<ByteSize>,
+    /// Whether a range with a limit counts the keys beyond it, unless its caller says so in the
+    /// metadata `tidemark-range-count` [default: exact]
+    #[arg(long, env = "TIDEMARK_RANGE_COUNT")]
+    pub range_count: Option<RangeCount>,
     /// The PEM certificate chain shown to clients; turns on TLS for them
     #[arg(long, env = "TIDEMARK_CERT_FILE", value_name = "FILE")]
     pub cert_file: Option<PathBuf>,
@@ -115,7 +119,7 @@ impl Settings {
         Ok(either!(
             config name data_dir runtime_dir listen_client listen_peer listen_http advertise_client
             initial_cluster join durability segment_size log_retain memory_limit election_timeout
-            background_rate scrub_rate cert_file key_file client_ca_file peer_cert_file
+            background_rate scrub_rate range_count cert_file key_file client_ca_file peer_cert_file
             peer_key_file peer_ca_file log_format log_level disk_reserve
         ))
     }
