@@ -108,6 +108,11 @@ pub enum Input<'a, T> {
     CheckpointFailed,
     /// Like [`Self::CheckpointFailed`], but the fetch made progress that the next one will keep.
     CheckpointInterrupted,
+    /// Like [`Self::CheckpointFailed`], but only because the disk has no room for the checkpoint.
+    CheckpointTooLarge {
+        /// Whether it would have room if the present state were gone.
+        fits_without_state: bool,
+    },
 
     /// The result of `Output::Prefetch`.
     Prefetched(Evaluation<T>, Prefetched),

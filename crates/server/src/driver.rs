@@ -127,6 +127,7 @@ impl Driver {
         self.core.handle(Input::Tick);
         self.links.connect_to(self.core.replica().addresses());
         self.reporter.tick(self.core.replica());
+        self.catch_up.transfer.keep_free(self.space.latest().transfer_margin_bytes());
         self.catch_up.throttle.set_suspended(self.core.is_regrowing());
     }
 
@@ -166,6 +167,10 @@ impl Driver {
             Event::CatchUp(CatchUpEvent::FetchFailed) => self.core.handle(Input::CheckpointFailed),
             Event::CatchUp(CatchUpEvent::FetchInterrupted) => {
                 self.core.handle(Input::CheckpointInterrupted);
+            }
+            Event::CatchUp(CatchUpEvent::FetchTooLarge(bytes)) => {
+                let fits_without_state = self.space.latest().fits_only_without_state(bytes);
+                self.core.handle(Input::CheckpointTooLarge { fits_without_state });
             }
             Event::SyncWanted => self.core.handle(Input::SnapshotBlocked),
             Event::StepDown(done) => {
@@ -298,6 +303,10 @@ impl Driver {
 
             Output::SteppedDown => self.stepped_down = None,
             Output::Restart => return Break(Ok(Exit::Restart)),
+            Output::RestartWithoutState => {
+                tracing::warn!("giving up this node's state, to make room for the majority's");
+                return Break(Ok(Exit::RestartWithoutState));
+            }
             Output::Quit(why) => return Break(Err(NodeError::Refused(why))),
         }
         Continue(())

@@ -27,6 +27,7 @@ pub(crate) struct Storage {
     pub log: Arc<Log>,
     pub applier: Arc<Applier>,
     pub barrier: Arc<SnapshotBarrier>,
+    store: Arc<Store>,
     /// This is `None` with `--scrub-rate 0`.
     scrubber: Option<Scrubber>,
 }
@@ -61,7 +62,13 @@ impl Storage {
             Scrubber::start(store.clone(), log.reader(), throttle.clone(), scrub, report)
         };
         let scrubber = config.for_scrub().map(start_scrubber).transpose()?;
-        let storage = Self { log: Arc::new(log), applier: Arc::new(applier), barrier, scrubber };
+        let storage = Self {
+            log: Arc::new(log),
+            applier: Arc::new(applier),
+            barrier,
+            store: store.clone(),
+            scrubber,
+        };
         Ok((storage, store, core))
     }
 
@@ -70,9 +77,9 @@ impl Storage {
     /// This is needed after a failure too, because the state's last snapshot would otherwise wait
     /// at the barrier for ever. It uses another thread, so that a hung disk cannot prevent the exit.
     pub fn close(self, outcome: Result<Exit, NodeError>) -> Result<Exit, NodeError> {
-        let allow_snapshot = matches!(outcome, Ok(Exit::Stopped));
+        let exit = outcome.as_ref().ok().copied();
         let (report, closed) = mpsc::channel();
-        let close = move |_| drop(report.send(self.close_in_order(allow_snapshot)));
+        let close = move |_| drop(report.send(self.close_in_order(exit)));
         BackgroundTask::<()>::spawn("close", close)?.detach();
         let closed = closed.recv_timeout(CLOSE_TIME_MAX);
         match (outcome?, closed) {
@@ -80,7 +87,7 @@ impl Storage {
             (exit, Ok(Err(error))) if error.is_shortage() => Ok(exit),
             (exit, Ok(closed)) => closed.map(|()| exit),
             // A slow disk is no reason to stay down.
-            (Exit::Restart, Err(_)) => Ok(Exit::Restart),
+            (Exit::Restart | Exit::RestartWithoutState, Err(_)) => Ok(Exit::Restart),
             (Exit::Stopped, Err(_)) => Err(NodeError::Refused(
                 "the disk does not answer; stopping without a last sync".into(),
             )),
@@ -88,15 +95,19 @@ impl Storage {
     }
 
     /// Closes the log first, so that everything in the state's last snapshot is durable in the log.
-    fn close_in_order(self, allow_snapshot: bool) -> Result<(), NodeError> {
+    fn close_in_order(self, exit: Option<Exit>) -> Result<(), NodeError> {
         drop(self.scrubber);
         let reader = self.log.reader();
         let closed = Arc::into_inner(self.log).map_or(Ok(()), Log::close);
-        if closed.is_ok() && allow_snapshot {
+        if closed.is_ok() && exit == Some(Exit::Stopped) {
             self.barrier.open_through(reader.terms().last().index);
         }
         self.barrier.shut();
-        drop(self.applier);
+        // An applier that still ran would apply its next entries to the empty state.
+        let has_stopped_applying = Arc::into_inner(self.applier).map(Applier::stop).is_some();
+        if has_stopped_applying && exit == Some(Exit::RestartWithoutState) {
+            self.store.discard()?;
+        }
         Ok(closed?)
     }
 }

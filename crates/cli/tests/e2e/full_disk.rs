@@ -305,3 +305,52 @@ async fn a_node_outlasts_a_lack_of_file_descriptors() {
     cluster.nodes[0].await_status("a snapshot", |it| is_recent(it.state_flushed_index)).await;
     cluster.assert_nothing_is_lost().await;
 }
+
+/// Puts `count` values of 1 MiB under `bulk/`, over the same keys each time.
+async fn put_bulk(node: &Node, count: usize) {
+    let client = node.connect().await;
+    for key in (0..count).map(|number| format!("bulk/{number:03}")) {
+        let put = async || client.kv_client().put(key.as_str(), random_value(1 << 20), None).await;
+        eventually("a put", put).await;
+    }
+}
+
+#[tokio::test]
+async fn a_follower_that_was_too_full_to_take_the_deletes_gets_its_space_back() {
+    let Some(Rig { disks, cluster }) = &mut Rig::start(3, 256).await else { return };
+    let (leader, full) = (cluster.leader().await, cluster.follower().await);
+    fs::write(disks[full].path.join("filler"), vec![1; 120 << 20]).unwrap();
+    put_bulk(&cluster.nodes[leader], 135).await;
+    cluster.nodes[full].await_message("takes no new entries").await;
+
+    delete_bulk(&cluster.nodes[leader]).await;
+    cluster.nodes[full].await_status("space given back", |it| it.disk_free_bytes > 64 << 20).await;
+    cluster.leader().await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn an_old_state_makes_way_for_a_new_one_but_only_while_a_majority_has_that() {
+    let Some(Rig { disks, cluster }) = &mut Rig::start(3, 384).await else { return };
+    let (leader, behind) = (cluster.leader().await, cluster.follower().await);
+    let other = 3 - leader - behind;
+    put_bulk(&cluster.nodes[leader], 120).await;
+    let applied = cluster.nodes[leader].status().await.applied_index;
+    cluster.nodes[behind].await_status("the puts", |it| it.applied_index >= applied).await;
+    cluster.nodes[behind].kill();
+    cluster.write(800, 64 << 10).await;
+    cluster.nodes[leader].await_status("a trimmed log", |it| it.first_index > applied + 9).await;
+    // This leaves room for one state of 170 MiB, but not beside the old one of 120 MiB.
+    fs::write(disks[behind].path.join("filler"), vec![1; 70 << 20]).unwrap();
+
+    cluster.nodes[other].kill();
+    cluster.nodes[behind].start();
+    let refusals = || cluster.nodes[behind].messages().matches("bytes still to come").count();
+    eventually("two tries", async || if refusals() >= 2 { Ok(()) } else { Err(refusals()) }).await;
+    assert!(!cluster.nodes[behind].messages().contains("giving up this node's state"));
+
+    cluster.nodes[other].start();
+    cluster.nodes[behind].await_message("installed a checkpoint").await;
+    cluster.leader().await;
+    cluster.assert_nothing_is_lost().await;
+}

@@ -367,6 +367,7 @@ impl World {
                 self.begin_fetch(process, (number_of(&from), disk), at_least)?;
             }
             Output::Restart => process.ended = Some(Stop::Clean),
+            Output::RestartWithoutState => unreachable!("a simulated checkpoint always fits"),
             Output::Quit(why) => return broken!(NoCrash, "n{machine} asked to quit: {why}"),
             Output::SteppedDown => unreachable!("the simulator never asks a core to step down"),
         }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use tidemark_log::Index;
-use tidemark_store::{IncomingFile, Listing, StagedCheckpoint};
+use tidemark_store::{IncomingFile, Listing, StagedCheckpoint, StoreError};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::want::Want;
@@ -13,6 +13,7 @@ use super::{Fetching, Transfer, TransferError};
 
 /// Each try costs the donor a snapshot, so a node that has no room does not try again at once.
 const NO_ROOM_PAUSE: Duration = Duration::from_secs(3);
+const NO_ROOM_PAUSE_PER_FILE: Duration = Duration::from_millis(1);
 
 impl Transfer {
     /// Pulls a checkpoint that has applied `at_least` from the disk `donor`, at the other end
@@ -26,15 +27,19 @@ impl Transfer {
         let _running = Running(self);
         let mut wire = Wire::new(stream, self.config.silence_max);
         let listing = self.ask(&mut wire, at_least).await?;
-        let mut incoming = wire.busy(self.on_disk(move |store| store.receive(listing))).await?;
+        let (file_count, total_bytes) = (listing.files.len(), listing.bytes());
+        let mut incoming = match wire.busy(self.on_disk(|store| store.receive(listing))).await {
+            Err(TransferError::Store(StoreError::Full { .. })) => {
+                return Err(turn_down(wire, file_count, total_bytes).await);
+            }
+            incoming => incoming?,
+        };
 
-        let (listing, want) = (incoming.listing(), Want::of(&incoming));
-        let (index, total_bytes) = (listing.progress.position.index, listing.bytes());
+        let (index, want) = (incoming.listing().progress.position.index, Want::of(&incoming));
         let done_bytes = total_bytes.saturating_sub(incoming.missing_bytes());
         let mut left_bytes = total_bytes - done_bytes;
-        if !self.store.has_space_for(left_bytes) {
-            drop((wire, incoming));
-            return Err(no_room(left_bytes).await);
+        if !self.has_room_for(left_bytes) {
+            return Err(turn_down(wire, file_count, left_bytes).await);
         }
         tracing::info!(donor, index = index.0, done_bytes, total_bytes, "receiving a peer's state");
         let began = (Instant::now(), done_bytes);
@@ -44,9 +49,8 @@ impl Transfer {
 
         for number in incoming.missing().to_vec() {
             // The log grows meanwhile, and may have taken the room that there was at the start.
-            if !self.store.has_space_for(left_bytes) {
-                drop((wire, incoming));
-                return Err(no_room(left_bytes).await);
+            if !self.has_room_for(left_bytes) {
+                return Err(TransferError::NoRoom { bytes: left_bytes });
             }
             let offset = want.offset(number).expect("a missing file is wanted");
             let bytes = incoming.listing().files[number].size - offset;
@@ -125,8 +129,18 @@ impl Transfer {
     }
 }
 
-async fn no_room(bytes: u64) -> TransferError {
-    tokio::time::sleep(NO_ROOM_PAUSE).await;
+/// Tells the donor to let go of a checkpoint of which `bytes` do not fit, and then pauses. The next
+/// try gets a new checkpoint, which may be smaller.
+async fn turn_down(
+    mut wire: Wire<impl AsyncRead + AsyncWrite + Unpin>,
+    file_count: usize,
+    bytes: u64,
+) -> TransferError {
+    // If the donor does not hear this, it hears it at the next try.
+    if wire.send_long(Kind::Want, &Want::nothing(file_count).encode()).await.is_ok() {
+        let _ = wire.send(Kind::Done, &[]).await;
+    }
+    tokio::time::sleep(NO_ROOM_PAUSE + NO_ROOM_PAUSE_PER_FILE * file_count as u32).await;
     TransferError::NoRoom { bytes }
 }
 

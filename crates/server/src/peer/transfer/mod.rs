@@ -24,6 +24,7 @@ mod wire;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -147,6 +148,7 @@ pub struct Transfer {
     receivers: Semaphore,
     progress: Mutex<TransferProgress>,
     last_fetch: Mutex<Instant>,
+    margin_bytes: AtomicU64,
     /// The last donor, and the least that any fetch from it has had still to come.
     least_left: Mutex<Option<(u64, u64)>>,
 }
@@ -155,13 +157,22 @@ impl Transfer {
     /// Creates both ends. No work starts until one of the methods is called.
     pub fn new(store: Arc<Store>, throttle: Arc<IoThrottle>, config: TransferConfig) -> Self {
         let (receivers, last_fetch) = (Semaphore::new(RECEIVERS_MAX), Mutex::new(Instant::now()));
-        let (progress, least_left) = Default::default();
-        Self { store, throttle, config, receivers, progress, last_fetch, least_left }
+        let (progress, margin_bytes, least_left) = Default::default();
+        Self { store, throttle, config, receivers, progress, last_fetch, margin_bytes, least_left }
     }
 
     /// Returns the progress of the current fetch, and the totals so far.
     pub fn progress(&self) -> TransferProgress {
         *self.progress.lock()
+    }
+
+    /// Sets how much of the disk a fetch must leave free.
+    pub fn keep_free(&self, bytes: u64) {
+        self.margin_bytes.store(bytes, Relaxed);
+    }
+
+    fn has_room_for(&self, bytes: u64) -> bool {
+        self.store.has_space_for(bytes.saturating_add(self.margin_bytes.load(Relaxed)))
     }
 
     /// Deletes what abandoned transfers left on either end. It never returns.

@@ -15,11 +15,16 @@ pub(super) struct Want {
 
 impl Want {
     pub fn of(incoming: &Incoming) -> Self {
-        let mut bits = vec![0; incoming.listing().files.len().div_ceil(8)];
+        let mut bits = Self::nothing(incoming.listing().files.len()).bits;
         for number in incoming.missing() {
             bits[number / 8] |= 1 << (number % 8);
         }
         Self { bits, partial: incoming.partial() }
+    }
+
+    /// Asks for none of a listing's `count` files.
+    pub fn nothing(count: usize) -> Self {
+        Self { bits: vec![0; count.div_ceil(8)], partial: None }
     }
 
     /// The offset from which the file at this place in the listing is wanted, if it is.

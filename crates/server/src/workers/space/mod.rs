@@ -66,6 +66,7 @@ pub(crate) struct Reading {
     pub space: Space,
     pub free_bytes: u64,
     pub reserve_bytes: u64,
+    pub state_bytes: u64,
     /// How much log the disk can afford beyond `--log-retain`. It is 0 if that flag is set.
     pub extra_log_bytes: u64,
 }
@@ -83,6 +84,21 @@ impl Reading {
         let pause_min = if is_filling { PAUSE_MIN_WHILE_FILLING } else { PAUSE_MIN };
         let headroom = self.free_bytes.saturating_sub(self.reserve_bytes);
         Duration::from_secs_f64(headroom as f64 / FILL_BYTES_PER_SEC).clamp(pause_min, PAUSE_MAX)
+    }
+
+    /// What a state transfer must leave free, so that the node can still follow the log.
+    pub fn transfer_margin_bytes(self) -> u64 {
+        self.reserve_bytes / 4
+    }
+
+    /// Whether a transfer of `bytes` has no room now, but would have without this node's state.
+    ///
+    /// It must then end well clear of the alarm. Otherwise a node whose disk is too small would drop
+    /// its state, fetch it, fill up and drop it again, for ever.
+    pub fn fits_only_without_state(self, bytes: u64) -> bool {
+        let needed_bytes = bytes.saturating_add(self.reserve_bytes + self.reserve_bytes / 2);
+        bytes.saturating_add(self.transfer_margin_bytes()) > self.free_bytes
+            && needed_bytes <= self.free_bytes + self.state_bytes
     }
 
     /// What the operator should know, if the disk is nearly full.
@@ -212,8 +228,8 @@ impl Worker {
         store.set_free_space(free_bytes, Instant::now() < self.short_until);
         let extra_log_bytes =
             self.extra_log_bytes(budget.spare_bytes(free_bytes), stats.disk_bytes);
-        let reading =
-            Reading { space, free_bytes, reserve_bytes: budget.reserve_bytes(), extra_log_bytes };
+        let (reserve_bytes, state_bytes) = (budget.reserve_bytes(), stats.disk_bytes);
+        let reading = Reading { space, free_bytes, reserve_bytes, state_bytes, extra_log_bytes };
         *monitor.latest.lock() = reading;
         if space != before {
             self.log.upgrade().inspect(|log| log.set_short_of_space(space != Space::Ample));
@@ -298,12 +314,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_state_is_worth_giving_up_only_if_that_is_both_needed_and_enough() {
+        let disk =
+            Reading { free_bytes: 50, reserve_bytes: 20, state_bytes: 100, ..Reading::default() };
+        let verdicts = [45, 46, 120, 121].map(|bytes| disk.fits_only_without_state(bytes));
+        assert_eq!(verdicts, [false, true, true, false]);
+    }
+
+    #[test]
     fn a_disk_near_its_reserve_is_measured_often_only_while_it_fills() {
         let with_free = |free_bytes| Reading {
             space: Space::Tight,
             free_bytes,
             reserve_bytes: 100,
-            extra_log_bytes: 0,
+            ..Reading::default()
         };
         assert_eq!(with_free(200).pause_after(with_free(300)), PAUSE_MIN_WHILE_FILLING);
         assert_eq!(with_free(200).pause_after(with_free(200)), PAUSE_MIN);
