@@ -108,6 +108,11 @@ pub enum Input<'a, T> {
     CheckpointFailed,
     /// Like [`Self::CheckpointFailed`], but the fetch made progress that the next one will keep.
     CheckpointInterrupted,
+    /// Before the first tick: the last process left part of a checkpoint on the disk.
+    CheckpointUnfinished {
+        /// About how long it would take to fetch that checkpoint afresh.
+        ticks: u64,
+    },
     /// Like [`Self::CheckpointFailed`], but only because the disk has no room for the checkpoint.
     CheckpointTooLarge {
         /// Whether it would have room if the present state were gone.

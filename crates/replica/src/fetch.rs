@@ -27,6 +27,8 @@ pub(crate) struct Fetch {
     failures: u32,
     /// When the last fetch ended that had got somewhere.
     progressed_at: Option<u64>,
+    /// How long the fetch may have run before this process started.
+    earlier_ticks: u64,
 }
 
 impl Fetch {
@@ -40,6 +42,15 @@ impl Fetch {
     pub fn handle_interrupted(&mut self, now: u64) {
         self.handle_ended(false, now);
         self.failures = 0;
+        self.progressed_at = Some(now);
+    }
+
+    /// The last process left a transfer unfinished, which may have taken `ticks` so far.
+    ///
+    /// After a power cut, the donor may come back a minute later than this node. Without this, the
+    /// node would wait for it no longer than for a donor that has sent nothing.
+    pub fn note_unfinished(&mut self, ticks: u64, now: u64) {
+        self.earlier_ticks = ticks;
         self.progressed_at = Some(now);
     }
 
@@ -116,7 +127,8 @@ impl Fetch {
     }
 
     fn wait_ends(&self, since: u64) -> u64 {
-        since + (since - self.began_at).clamp(DONOR_WAIT_TICKS_MIN, DONOR_WAIT_TICKS_MAX)
+        let sending_ticks = self.earlier_ticks.saturating_add(since - self.began_at);
+        since + sending_ticks.clamp(DONOR_WAIT_TICKS_MIN, DONOR_WAIT_TICKS_MAX)
     }
 }
 
@@ -181,6 +193,15 @@ mod tests {
         }
         let donors = [(); 10].map(|()| failed_fetch(&mut fetch, &mut cx, &[1, 2]));
         assert_eq!(donors, [1, 1, 1, 1, 1, 1, 1, 1, 1, 2].map(|node| Some(name(node))));
+    }
+
+    #[test]
+    fn the_donor_of_a_long_transfer_is_awaited_after_a_restart_too() {
+        let (mut fetch, mut cx) = (Fetch::default(), context(Mode::Strict, 3));
+        cx.identity.donor = Some(name(1));
+        fetch.note_unfinished(cx.now + 20 * ELECTION_TICKS, cx.now);
+        assert_eq!([(); 9].map(|()| failed_fetch(&mut fetch, &mut cx, &[2])), [const { None }; 9]);
+        assert_eq!(failed_fetch(&mut fetch, &mut cx, &[1, 2]), Some(name(1)));
     }
 
     #[test]

@@ -129,6 +129,7 @@ impl<T> Core<T> {
             }
             Input::CheckpointFailed => replica.handle_fetch_ended(false),
             Input::CheckpointInterrupted => replica.handle_fetch_interrupted(),
+            Input::CheckpointUnfinished { ticks } => replica.handle_unfinished_fetch(ticks),
             Input::CheckpointTooLarge { fits_without_state } => {
                 let may_discard = replica.handle_fetch_too_large();
                 if may_discard && fits_without_state {

@@ -180,6 +180,11 @@ impl Replica {
         self.fetch.handle_interrupted(self.cx.now);
     }
 
+    /// The last process left a transfer unfinished, which may have taken this many ticks so far.
+    pub fn handle_unfinished_fetch(&mut self, ticks: u64) {
+        self.fetch.note_unfinished(ticks, self.cx.now);
+    }
+
     /// That fetch has ended because this node's disk has no room for the checkpoint. Returns whether
     /// the host may discard the state to make room. It must then restart the node.
     pub fn handle_fetch_too_large(&mut self) -> bool {
