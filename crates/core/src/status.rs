@@ -46,6 +46,8 @@ pub struct Status {
     pub state_flush_ms: u64,
     /// The size of its state on disk.
     pub state_bytes: u64,
+    /// Identifies the files of its state, which backups share. It changes when those are replaced.
+    pub state_id: u64,
     /// The members of the latest membership that it knows to be committed.
     pub members: Vec<MemberStatus>,
     /// Its log may have lost acknowledged entries, and it has not caught up since.

@@ -296,6 +296,11 @@ impl Store {
         self.checkpoints.create(&self.database(), &self.factory)
     }
 
+    /// The [`Listing::source`] of this state's checkpoints. It changes when the state is replaced.
+    pub fn source(&self) -> u64 {
+        self.view.read().database().source
+    }
+
     /// A checkpoint made earlier, if it is still there and the state has not been replaced since.
     pub fn find_checkpoint(&self, id: u64) -> Option<Checkpoint> {
         self.checkpoints.find(id, &self.database())

@@ -46,6 +46,66 @@ async fn a_restored_cluster_has_the_data_a_new_identity_and_only_new_revisions()
     new.assert_nothing_is_lost().await;
 }
 
+/// Takes a backup with these flags, and returns how many bytes the node sent.
+async fn bytes_sent(cluster: &Cluster, to: &Path, flags: &str) -> usize {
+    let said = back_up(cluster, Path::new(&format!("{} {flags}", to.display()))).await.unwrap();
+    said.split_once("The node sent ").unwrap().1.split(' ').next().unwrap().parse().unwrap()
+}
+
+async fn assert_restores(backup: &Path, old: &Cluster) {
+    let mut new = Cluster::plan(1, "127.0.0.1", "");
+    restore(backup, &new, 0).await.unwrap();
+    new.start_all().await;
+    new.acknowledged = old.acknowledged.clone();
+    new.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn a_backup_copies_only_what_its_base_lacks_and_then_does_without_it() {
+    let mut cluster = Cluster::start(3, "").await;
+    let [first, second, third] = ["1", "2", "3"].map(|name| cluster.dir.path().join(name));
+    cluster.write(100, 50_000).await;
+    back_up(&cluster, &first).await.unwrap();
+    cluster.write(10, 50_000).await;
+    let sent = bytes_sent(&cluster, &second, &format!("--base {}", first.display())).await;
+    assert!((500_000..1_000_000).contains(&sent), "{sent} bytes were sent");
+    fs::remove_dir_all(&first).unwrap();
+    assert_restores(&second, &cluster).await;
+
+    let (file, _) = contents(&second).into_iter().max_by_key(|(_, it)| it.len()).unwrap();
+    flip_a_bit(&file, 1000);
+    let flags = format!("{} --base {}", third.display(), second.display());
+    assert_says(&back_up(&cluster, Path::new(&flags)).await.unwrap_err(), "may be damaged");
+    assert!(!third.exists());
+}
+
+#[tokio::test]
+async fn a_backup_whose_node_is_killed_resumes_with_the_files_that_it_has() {
+    let mut cluster = Cluster::start(1, "--background-rate 4MiB").await;
+    cluster.write(40, 500_000).await;
+    let backup = cluster.dir.path().join("backup");
+    let partial = backup.with_extension("partial");
+    let line = format!("backup --endpoints {} --resume {}", cluster.endpoints(), backup.display());
+    let kill = async {
+        let is_large = |it: fs::DirEntry| {
+            it.path().extension().is_some() && it.metadata().is_ok_and(|it| it.len() > 1_000_000)
+        };
+        let has_a_file = || fs::read_dir(&partial).is_ok_and(|it| it.flatten().any(is_large));
+        eventually("a file", async || has_a_file().then_some(()).ok_or(())).await;
+        cluster.nodes[0].kill();
+    };
+    tokio::join!(tidemark(&line), kill).0.unwrap_err();
+    assert!(!backup.exists());
+    tidemark(&format!("verify {}", partial.display())).await.unwrap_err();
+
+    cluster.start_all().await;
+    let sent = bytes_sent(&cluster, &backup, "--resume").await;
+    let total: usize = contents(&backup).into_iter().map(|(_, bytes)| bytes.len()).sum();
+    assert!(sent + 1_000_000 < total, "{sent} of {total} bytes were sent");
+    assert!(!partial.exists());
+    assert_restores(&backup, &cluster).await;
+}
+
 #[tokio::test]
 async fn without_a_majority_a_backup_must_be_asked_for_as_local() {
     let mut cluster = Cluster::start(3, "").await;

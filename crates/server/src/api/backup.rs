@@ -1,6 +1,7 @@
 //! The server's side of `tidemark backup`. It sends the list of a checkpoint's files, and then the
-//! files in that order.
+//! files in that order, except for those that the client has.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,31 +25,38 @@ const SILENCE_MAX: Duration = Duration::from_mins(1);
 /// Accepts a backup call, unless one is running, and hands it to the thread that reads files.
 pub(super) async fn start(service: &Arc<Service>, mut call: Call<'_>) {
     let admitted = async {
-        let request: BackupRequest = decode::small(call.request().await?)?;
+        // Its one repeated field has a fixed width, so it is no larger once decoded.
+        let request: BackupRequest = decode::flat(call.request().await?)?;
         let busy = |_| Failure::Unavailable("this node is sending another backup".to_owned());
         let backup_permit = Arc::clone(&service.backups).try_acquire_owned().map_err(busy)?;
-        Ok((backup_permit, if request.local { 0 } else { service.latest_revision().await? }))
+        let at_least = if request.local { 0 } else { service.latest_revision().await? };
+        Ok((backup_permit, at_least, request.held))
     };
-    let (backup_permit, at_least) = match admitted.await {
+    let (backup_permit, at_least, held) = match admitted.await {
         Ok(admitted) => admitted,
         Err(why) => return call.fail(&why),
     };
     let Some((_, mut replies)) = call.into_stream() else { return };
     let backend = Arc::clone(&service.backend);
     service.readers.spawn(async move {
-        let outcome = send(&backend, at_least, &mut replies).await;
+        let outcome = send(&backend, at_least, held, &mut replies).await;
         drop(backup_permit);
         replies.end(&outcome);
     });
 }
 
-async fn send(backend: &Backend, at_least: u64, replies: &mut Replies) -> Result<(), Failure> {
+async fn send(
+    backend: &Backend,
+    at_least: u64,
+    held: Vec<u64>,
+    replies: &mut Replies,
+) -> Result<(), Failure> {
     let mut applied = backend.applied.clone();
     let caught_up = timeout(CATCH_UP_TIME_MAX, applied.wait_for(|applied| *applied >= at_least));
     let _ = caught_up.await.map(drop);
     let checkpoint = Arc::new(on_disk(backend, Store::checkpoint).await?);
     let sent = if checkpoint.listing().progress.position.index.0 >= at_least {
-        send_files(backend, &checkpoint, replies).await
+        send_files(backend, &checkpoint, &held.into_iter().collect(), replies).await
     } else {
         Err(Failure::Unavailable("this node is too far behind".to_owned()))
     };
@@ -59,10 +67,16 @@ async fn send(backend: &Backend, at_least: u64, replies: &mut Replies) -> Result
 async fn send_files(
     backend: &Backend,
     checkpoint: &Arc<Checkpoint>,
+    held: &HashSet<u64>,
     replies: &mut Replies,
 ) -> Result<(), Failure> {
-    send_piece(checkpoint.listing().encode().into(), replies).await?;
-    for number in 0..checkpoint.listing().files.len() {
+    let listing = checkpoint.listing();
+    send_piece(listing.encode().into(), replies).await?;
+    let (omitted, wanted): (Vec<_>, Vec<_>) = (0..listing.files.len())
+        .partition(|number| held.contains(&listing.fingerprint(&listing.files[*number])));
+    let linked = Arc::clone(checkpoint);
+    on_disk(backend, move |store| store.release_checkpoint_files(&linked, &omitted)).await?;
+    for number in wanted {
         let opened = Arc::clone(checkpoint);
         let open = move |_: &Store| {
             let file = opened.touch().and_then(|()| opened.open(&opened.listing().files[number]));
@@ -87,7 +101,7 @@ async fn send_files(
 async fn send_piece(bytes: Bytes, replies: &mut Replies) -> Result<(), Failure> {
     let silent = |_| Failure::Unavailable("the client does not read".to_owned());
     let batch_permit = timeout(SILENCE_MAX, replies.batch_permit()).await.map_err(silent)?;
-    replies.send_batch(grpc::encode(&BackupPiece { bytes }), batch_permit)
+    replies.send_batch(grpc::encode(&BackupPiece { bytes, omits_held: true }), batch_permit)
 }
 
 async fn on_disk<T: Send + 'static>(

@@ -38,13 +38,19 @@ pub struct InitReply {
     pub waiting: Option<String>,
 }
 
+/// How many files a [`BackupRequest`] can name, within the size of a request.
+pub const HELD_FILES_MAX: usize = 180_000;
+
 /// What `tidemark backup` asks for.
-#[derive(Clone, Copy, PartialEq, prost::Message)]
+#[derive(Clone, PartialEq, prost::Message)]
 pub struct BackupRequest {
     /// Take this node's state as it is, though it may lack acknowledged writes. It needs no
     /// majority.
     #[prost(bool, tag = "1")]
     pub local: bool,
+    /// The [fingerprints](tidemark_store::Listing::fingerprint) of files that the client has.
+    #[prost(fixed64, repeated, tag = "2")]
+    pub held: Vec<u64>,
 }
 
 /// One piece of a backup. The first piece is the list of a checkpoint's files. The others are the
@@ -54,4 +60,7 @@ pub struct BackupPiece {
     /// The next bytes.
     #[prost(bytes = "bytes", tag = "1")]
     pub bytes: Bytes,
+    /// Whether the files that the client has are left out. Earlier releases send them all.
+    #[prost(bool, tag = "2")]
+    pub omits_held: bool,
 }

@@ -104,6 +104,7 @@ impl StatusReporter {
         let state = self.sources.store.stats();
         status.state_flush_ms = state.snapshot_time.as_millis() as u64;
         status.state_bytes = state.disk_bytes;
+        status.state_id = self.sources.store.source();
         status.transfer = self.sources.transfer.progress().fetching.map(|fetching| {
             let donor = replica.identity().membership.member(DiskId(fetching.donor));
             TransferStatus {

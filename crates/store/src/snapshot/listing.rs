@@ -44,6 +44,13 @@ impl Listing {
         self.files.iter().fold(0, |sum, file| sum.saturating_add(file.size))
     }
 
+    /// Identifies one of its files among those of every checkpoint, of this database or another.
+    pub fn fingerprint(&self, file: &FileInfo) -> u64 {
+        let numbers = [self.source, file.size, file.crc.into()].map(u64::to_le_bytes);
+        let bytes = [numbers.as_flattened(), file.name.as_bytes()].concat();
+        crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &bytes)
+    }
+
     /// The listing as it is sent and stored.
     pub fn encode(&self) -> Vec<u8> {
         let Progress { position: Position { term, index }, hash } = self.progress;
