@@ -6,10 +6,13 @@
 //! raft-rs draws its election timeouts from the thread's random generator. To stay deterministic we
 //! never tick it as a follower. We count the ticks, and tell it when to campaign.
 //!
-//! The first voter campaigns after 13 to 18 ticks of silence, once the others' leases of 12 have
-//! run out. A campaign that fails must not cost that long again, so two kinds are repeated early:
-//! a pre-vote, which a voter whose lease still ran will have ignored, and a vote that was split.
+//! A voter campaigns as soon as its connection to the leader breaks, or after 13 ticks of silence,
+//! when the others' leases of 12 have run out. [`first_round`] keeps them from splitting the vote.
+//! Later timeouts are random, from 13 to 18 ticks. A campaign that fails must not cost that long
+//! again, so two kinds are repeated early: a pre-vote, which a voter whose lease still ran will have
+//! ignored, and a vote that was split.
 
+mod first_round;
 mod forecast;
 mod tally;
 
@@ -20,6 +23,7 @@ use raft::eraftpb::MessageType;
 use tidemark_log::{Mode, Position, Term};
 use tidemark_mutant::mutant;
 
+use self::first_round::{FirstRound, Response};
 pub(crate) use self::forecast::Forecast;
 use self::tally::{Ballot, Outcome, judge};
 use crate::config::ELECTION_TICKS;
@@ -32,6 +36,8 @@ use crate::message::{RaftMessage, position};
 
 /// On disks so slow that a vote outlasts the timeout, each failure doubles it, up to this often.
 const BACKOFFS_MAX: u32 = 4;
+/// The ticks of silence after which the first round begins.
+const FIRST_TIMEOUT_TICKS: u64 = ELECTION_TICKS + 1;
 /// When a campaign is repeated early. It leaves time for a round trip and an fsync, after which a
 /// rival that has won after all will have said so.
 const RETRY_TICKS: u64 = 3;
@@ -46,8 +52,9 @@ struct Grant {
 }
 
 pub(crate) struct Election {
-    /// The ticks of silence after which this node campaigns.
+    /// The ticks of silence after which this node campaigns, except in the first round.
     timeout: u64,
+    first_round: FirstRound,
     /// The candidacies that have timed out since a leader was last known.
     failures: u32,
     /// The campaign that `grants` belong to.
@@ -63,6 +70,7 @@ impl Election {
         Self {
             // There is no leader to wait for yet, and a pre-vote cannot disturb one.
             timeout: rng.u64(1..=ELECTION_TICKS / 2),
+            first_round: FirstRound::default(),
             failures: 0,
             campaign: (RaftRole::Follower, Term(0)),
             grants: BTreeMap::new(),
@@ -76,29 +84,43 @@ impl Election {
         self.won_in_doubt
     }
 
-    /// Counts a tick on a node that does not lead, and campaigns if it is time.
+    /// Counts a tick on a node that does not lead.
+    pub fn tick(&mut self, cx: &mut Context, rng: &mut Rng) {
+        if cx.raft.leader().is_some() {
+            self.note_leader(rng);
+        }
+        // Time spent on our own disk is not the others' silence.
+        if !cx.durability.is_saving() {
+            cx.raft.set_silent_ticks(cx.raft.silent_ticks() + 1);
+        }
+    }
+
+    /// Answers the pre-votes that were held, and campaigns if it is time. This follows a tick and
+    /// the loss of the leader.
     ///
     /// A voter that `would_lead_better` only delays the campaign. This node may have the only log
     /// that can win, and then it must lead for long enough to pass that log on.
-    pub fn tick(
+    pub fn campaign_if_due(
         &mut self,
         cx: &mut Context,
         rng: &mut Rng,
         would_lead_better: impl Fn(&Context, &Member) -> bool,
     ) {
-        if cx.raft.leader().is_some() && (self.failures > 0 || self.timeout < ELECTION_TICKS) {
-            self.failures = 0;
-            self.draw_timeout(rng);
+        if !has_lease(cx) {
+            for request in self.first_round.take_held(cx.now) {
+                self.handle_request(cx, request);
+            }
         }
-        // Time spent on our own disk is not the others' silence.
-        if cx.durability.is_saving() {
-            return;
-        }
-        let silence = cx.raft.silent_ticks() + 1;
-        cx.raft.set_silent_ticks(silence);
-        let is_retry = cx.raft.role() == RaftRole::PreCandidate || self.is_best_of_split_vote(cx);
-        let timeout = if is_retry { RETRY_TICKS } else { self.timeout };
-        if silence < timeout {
+        let silence = cx.raft.silent_ticks();
+        let timeout = if cx.raft.role() == RaftRole::PreCandidate || self.is_best_of_split_vote(cx)
+        {
+            RETRY_TICKS
+        } else if self.first_round.is_ahead() {
+            FIRST_TIMEOUT_TICKS
+        } else {
+            self.timeout
+        };
+        if silence < timeout || cx.durability.is_saving() {
             return;
         }
         cx.raft.forget_leader();
@@ -113,28 +135,51 @@ impl Election {
         self.grants.clear();
         self.rival = None;
         cx.raft.set_silent_ticks(0);
+        self.first_round.note_campaign(cx.now + RETRY_TICKS);
         cx.raft.campaign();
     }
 
-    /// The leader is known to be gone. The voters campaign a tick apart, in the order of their
-    /// ids, rather than wait out the timeout.
-    pub fn handle_leader_lost(&self, cx: &mut Context) {
-        let leader = cx.raft.leader();
-        let is_ahead = |voter: &&Member| voter.disk < cx.disk() && Some(voter.disk) != leader;
-        let turn = cx.membership().voters().filter(is_ahead).count() as u64 + 1;
+    /// The leader is known to be gone, so a campaign is due without any further silence.
+    pub fn handle_leader_lost(&mut self, cx: &mut Context, rng: &mut Rng) {
+        self.note_leader(rng);
         cx.raft.forget_leader();
-        cx.raft.set_silent_ticks(self.timeout.saturating_sub(turn));
+        cx.raft.set_silent_ticks(FIRST_TIMEOUT_TICKS);
     }
 
     /// Takes a request for a vote or a pre-vote.
     pub fn handle_request(&mut self, cx: &mut Context, request: RaftMessage) {
-        let last = position(request.log_term, request.index);
-        if request.msg_type == MessageType::MsgRequestVote {
-            self.rival = self.rival.max(Some((Term(request.term), last, DiskId(request.from))));
+        let (last, from) = (position(request.log_term, request.index), DiskId(request.from));
+        let is_pre_vote = request.msg_type == MessageType::MsgRequestPreVote;
+        if !is_pre_vote {
+            self.rival = self.rival.max(Some((Term(request.term), last, from)));
         }
-        if cx.identity.doubt.allows_vote_for(last, cx.mode()) {
-            cx.raft.step(request);
+        if !cx.identity.doubt.allows_vote_for(last, cx.mode()) {
+            return;
         }
+        if is_pre_vote && Term(request.term) > cx.raft.term() {
+            if has_lease(cx) {
+                return self.first_round.hold(request, cx.now);
+            }
+            if last >= cx.last()
+                && matches!(cx.raft.role(), RaftRole::Follower | RaftRole::PreCandidate)
+            {
+                match self.first_round.respond((cx.last(), cx.disk()), (last, from), cx.now) {
+                    Response::Grant => {}
+                    Response::GiveWay => self.give_way(cx),
+                    Response::Ignore => return,
+                }
+            }
+        }
+        cx.raft.step(request);
+    }
+
+    /// Leaves another candidate time to win. If it does not, the voters campaign a tick apart, in
+    /// the order of their ids.
+    fn give_way(&mut self, cx: &mut Context) {
+        let turn = cx.membership().voters().filter(|voter| voter.disk < cx.disk()).count() as u64;
+        self.grants.clear();
+        cx.raft.become_follower(cx.raft.term());
+        cx.raft.set_silent_ticks(self.timeout.saturating_sub(RETRY_TICKS + turn));
     }
 
     /// Takes the leader's request that this node succeed it at once.
@@ -178,6 +223,14 @@ impl Election {
             if (cx.raft.role(), cx.raft.term()) == self.campaign {
                 cx.raft.step(grant.message);
             }
+        }
+    }
+
+    fn note_leader(&mut self, rng: &mut Rng) {
+        self.first_round.note_leader();
+        if self.failures > 0 || self.timeout < ELECTION_TICKS {
+            self.failures = 0;
+            self.draw_timeout(rng);
         }
     }
 
@@ -245,6 +298,11 @@ impl Election {
     }
 }
 
+/// Whether this node has heard from its leader so recently that raft-rs would ignore a campaign.
+fn has_lease(cx: &Context) -> bool {
+    cx.raft.leader().is_some() && cx.raft.silent_ticks() < ELECTION_TICKS
+}
+
 /// The vote of a node that has lost entries counts only once we have its status from this open.
 ///
 /// That status would tell us of a membership that we have missed, and so of a new voter that may
@@ -272,7 +330,8 @@ mod tests {
         let mut rng = Rng::with_seed(1);
         let mut election = Election::new(&mut rng);
         let ticks = (1..100).find(|_| {
-            election.tick(cx, &mut rng, |_, _| defers);
+            election.tick(cx, &mut rng);
+            election.campaign_if_due(cx, &mut rng, |_, _| defers);
             cx.raft.role() != RaftRole::Follower
         });
         (election, ticks.expect("it campaigns"))

@@ -50,7 +50,11 @@ impl Replica {
                 }
             }
         } else if self.leader().is_some_and(|leader| leader.name == *name) {
-            self.election.handle_leader_lost(&mut self.cx);
+            self.election.handle_leader_lost(&mut self.cx, &mut self.rng);
+            if self.takes_part() {
+                self.campaign_if_due();
+                self.reconcile();
+            }
         }
     }
 
@@ -338,7 +342,7 @@ impl Replica {
         let had_leader = self.leader().is_some();
         adoption::adopt(&mut self.cx, membership);
         if had_leader && self.leader().is_none() {
-            self.election.handle_leader_lost(&mut self.cx);
+            self.election.handle_leader_lost(&mut self.cx, &mut self.rng);
         }
         let cx = &self.cx;
         if cx.me().is_none() && cx.identity.has_joined && cx.has_seat_in(cx.membership()) {

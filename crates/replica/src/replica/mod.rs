@@ -18,7 +18,7 @@ use tidemark_mutant::mutant;
 use crate::audit::Audit;
 use crate::bootstrap::{self, InitError, RollCall};
 use crate::catch_up::StateTracker;
-use crate::config::STATUS_TICKS;
+use crate::config::{HEARTBEAT_TICKS, STATUS_TICKS};
 use crate::consensus::RaftRole;
 use crate::context::Context;
 use crate::doubt::CatchUpTarget;
@@ -109,9 +109,8 @@ impl Replica {
                 self.tick_leader();
             } else {
                 self.term_checks.tick(&mut self.cx);
-                self.election.tick(&mut self.cx, &mut self.rng, |cx, voter| {
-                    self.state.is_far_behind(cx, voter) || self.fitness.is_healthier(cx, voter)
-                });
+                self.election.tick(&mut self.cx, &mut self.rng);
+                self.campaign_if_due();
             }
             self.reconcile();
         }
@@ -161,6 +160,12 @@ impl Replica {
             self.target = Some(CatchUpTarget::new(term, opening));
             self.leadership = Some(leadership);
         }
+    }
+
+    fn campaign_if_due(&mut self) {
+        self.election.campaign_if_due(&mut self.cx, &mut self.rng, |cx, voter| {
+            self.state.is_far_behind(cx, voter) || self.fitness.is_healthier(cx, voter)
+        });
     }
 
     fn tick_leader(&mut self) {
@@ -399,6 +404,12 @@ impl Replica {
     /// Whether this node is the leader.
     pub fn is_leader(&self) -> bool {
         self.leadership.is_some()
+    }
+
+    /// Whether this node has no leader, or has missed two of its heartbeats.
+    pub fn misses_leader(&self) -> bool {
+        !self.is_leader()
+            && (self.leader().is_none() || self.cx.raft.silent_ticks() > 2 * HEARTBEAT_TICKS)
     }
 
     /// Whether this node is asking for votes, past the pre-vote.

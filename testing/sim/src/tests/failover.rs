@@ -5,7 +5,7 @@ use tidemark_log::{Index, Mode};
 
 use crate::agenda::{TICK, Time};
 use crate::clients::RequestKind;
-use crate::faults::Fault;
+use crate::faults::{Fault, Stop};
 use crate::latency::Latency;
 use crate::plan::Plan;
 use crate::violation::Checked;
@@ -103,4 +103,46 @@ fn a_write_passed_to_a_silent_leader_that_has_no_successor_yet_waits_for_its_wor
         assert!(!matches!(answer, Err(Failure::OutcomeUnknown(_))), "seed {seed}: {answer:?}");
     }
     Ok(())
+}
+
+/// From the moment that the leader is lost under load until a write through a follower succeeds.
+fn pause_under_load(seed: u64, is_killed: bool) -> Checked<Time> {
+    let mut world = idle_cluster(5, seed)?;
+    let [old, followers @ ..] = world.leader_first::<5>();
+    world.run_for(seed % TICK)?;
+    for follower in followers.repeat(2) {
+        world.request(follower, RequestKind::Put);
+        world.run_for(TICK / 20)?;
+    }
+    world.inject(if is_killed {
+        Fault::Stop { machine: old, how: Stop::Kill, down: 100 * TICK }
+    } else {
+        Fault::Pause { machine: old, lasts: 100 * TICK }
+    })?;
+    let lost_at = world.now();
+    if is_killed {
+        // A real connection ends after its last message, which here may arrive later.
+        world.run_for(TICK / 10)?;
+        for follower in followers {
+            world.break_connection(follower, old);
+        }
+    }
+    world.write(followers[0], 1)?;
+    Ok(world.now() - lost_at)
+}
+
+/// The median, the 90th and the 99th percentile of the pause, in milliseconds at the default tick.
+fn pauses_ms(is_killed: bool) -> [Time; 3] {
+    let mut pauses: Vec<_> =
+        (0..500).map(|seed| pause_under_load(seed, is_killed).unwrap()).collect();
+    pauses.sort_unstable();
+    [250, 450, 495].map(|rank| pauses[rank] * 25 / TICK)
+}
+
+/// Each message and each step of a disk takes up to 2.5 ms here, so an election takes about 30 ms.
+#[test]
+fn the_voters_campaign_at_once_and_seldom_split_their_votes() {
+    let [after_kill, after_silence] = [true, false].map(pauses_ms);
+    assert!(after_kill[1] <= 55, "{after_kill:?}");
+    assert!(after_silence[1] <= 365, "{after_silence:?}");
 }

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidemark_core::{Failure, Input, Operation, PeerMessage};
+use tidemark_core::{Failure, Operation, PeerMessage};
 use tidemark_etcd::pb::PutRequest;
 use tidemark_kv::Request;
 use tidemark_log::Mode::{Relaxed, Strict};
@@ -92,13 +92,6 @@ fn a_deposed_leader_sends_its_own_clients_overwritten_writes_to_its_successor() 
     });
 }
 
-/// Tells a node that its connection from `peer` has broken.
-fn break_connection(world: &mut World, machine: usize, peer: usize) {
-    let name = world.machines[peer].name.clone();
-    let process = world.machines[machine].process.as_mut().expect("it runs");
-    process.core.handle(Input::MessagesLost(&name));
-}
-
 fn is_answer(message: &PeerMessage) -> bool {
     matches!(message, PeerMessage::Answer { .. })
 }
@@ -125,7 +118,7 @@ pub fn a_write_that_was_delayed_on_a_broken_connection_is_not_proposed() {
     catches(Mutant::IgnoreFence, &Plan::plain(Strict, 3), |world| {
         let [leader, follower, _] = world.leader_first();
         let (call, delayed) = delayed_put(world, follower)?;
-        break_connection(world, follower, leader);
+        world.break_connection(follower, leader);
         all_succeed(world, [call])?;
         world.agenda.after(0, Event::Packet(delayed));
         world.run_for(5 * TICK)
@@ -158,7 +151,7 @@ pub fn a_fence_is_answered_only_after_the_writes_before_it_have_committed() {
         world.hang_syncs(&[0, 1, 2], 8 * TICK)?;
         let call = world.request(follower, RequestKind::Put);
         world.run_for(TICK)?;
-        break_connection(world, follower, leader);
+        world.break_connection(follower, leader);
         all_succeed(world, [call])
     });
 }
@@ -176,7 +169,7 @@ pub fn a_follower_that_lags_searches_up_to_the_cutoff_before_it_sends_a_write_ag
     let scenario: Scenario = |world| {
         let [leader, follower, _] = world.leader_first();
         let call = commit_unseen(world, follower)?;
-        break_connection(world, follower, leader);
+        world.break_connection(follower, leader);
         world.run_for(8 * TICK)?;
         world.network.remove_filter();
         all_succeed(world, [call])
@@ -203,7 +196,7 @@ pub fn a_write_whose_entry_may_be_in_a_checkpoint_is_not_sent_again() {
             world.write(leader, 1)?;
         }
         world.network.remove_filter();
-        break_connection(world, follower, leader);
+        world.break_connection(follower, leader);
         ends_unknown(world, call)
     });
 }
@@ -231,7 +224,7 @@ pub fn a_write_whose_reply_is_too_large_for_its_receipt_is_not_sent_again() {
         let second = swap(world);
         world.run_for(5 * TICK)?;
         world.network.remove_filter();
-        break_connection(world, follower, leader);
+        world.break_connection(follower, leader);
         ends_unknown(world, second)
     });
 }

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use tidemark_core::{Answer, Operation, PeerMessage};
+use tidemark_core::{Answer, Input, Operation, PeerMessage};
 use tidemark_log::{Index, Position};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Pledge, Replica};
@@ -13,6 +13,7 @@ use crate::clients::{CallId, RequestKind};
 use crate::coverage::CoverageMark;
 use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, Stop, corrupt_log};
+use crate::host::process::Work;
 use crate::machine::MachineSet;
 use crate::operator::MISTAKEN_CLUSTER_ID;
 use crate::plan::Plan;
@@ -147,6 +148,14 @@ impl World {
     pub fn isolate_only(&mut self, side: &[usize]) {
         self.network.end_partitions();
         self.isolate(side);
+    }
+
+    /// Tells a node that its connection from `peer` has broken.
+    pub fn break_connection(&mut self, machine: usize, peer: usize) {
+        let name = self.machines[peer].name.clone();
+        let process = self.machines[machine].process.as_mut().expect("it runs");
+        process.core.handle(Input::MessagesLost(&name));
+        self.schedule(machine, 0, Work::Poll);
     }
 
     pub fn hang_syncs(&mut self, machines: &[usize], lasts: Time) -> Checked {
