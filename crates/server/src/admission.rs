@@ -4,21 +4,33 @@
 //! therefore costs the driver and the leader nothing, and no queue grows without limit.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use tidemark_core::{Allowance, Answer};
 use tidemark_kv::Cancellation;
+use tidemark_replica::ELECTION_TICKS;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 /// The memory that an open call takes in addition to its request.
 const CALL_OVERHEAD_BYTES: usize = 2 << 10;
 
-/// The most writes that one node has open. The leader's queue holds five times as many, so the
-/// writes of a five-node cluster always fit in it.
+/// The most writes that one node has open while it has a leader. This bounds their latency under
+/// overload.
 pub(crate) const WRITES_MAX: usize = 3072;
 
-/// Counts the open calls of one node, and decides whether there is capacity for another.
+/// The most writes that one node has open during a change of leader, when none can complete. At
+/// 10,000 writes/s through one node it lasts for 600 ms. The leader's queue holds five times as many,
+/// so the writes of a five-node cluster always fit in it.
+pub(crate) const FAILOVER_WRITES_MAX: usize = 2 * WRITES_MAX;
+
+/// For how long the higher limit holds once there is a leader again, while that leader works off the
+/// writes that have gathered.
+const FAILOVER_DRAIN_TICKS: u64 = 4 * ELECTION_TICKS;
+
+/// Counts the open calls of one node, and decides whether there is capacity for another. Clones
+/// share their counts.
+#[derive(Clone)]
 pub(crate) struct Admission {
     usage: Arc<Usage>,
     bytes_max: usize,
@@ -28,6 +40,8 @@ pub(crate) struct Admission {
 struct Usage {
     bytes: AtomicUsize,
     writes: AtomicUsize,
+    /// The ticks for which [`FAILOVER_WRITES_MAX`] still holds.
+    failover_ticks: AtomicU64,
 }
 
 /// The capacity that one admitted call holds. Dropping the permit releases it.
@@ -42,6 +56,17 @@ impl Admission {
     /// Allows the open calls to take `bytes_max` bytes of memory in all.
     pub fn new(bytes_max: usize) -> Self {
         Self { usage: Arc::default(), bytes_max }
+    }
+
+    /// Marks the passing of one tick. Only the driver calls this.
+    pub fn tick(&self, misses_leader: bool) {
+        let left = self.usage.failover_ticks.load(Relaxed).saturating_sub(1);
+        let ticks = if misses_leader { FAILOVER_DRAIN_TICKS } else { left };
+        self.usage.failover_ticks.store(ticks, Relaxed);
+    }
+
+    fn writes_max(&self) -> usize {
+        if self.usage.failover_ticks.load(Relaxed) > 0 { FAILOVER_WRITES_MAX } else { WRITES_MAX }
     }
 
     /// Returns a permit for a call, or `None` if the node is overloaded.
@@ -62,7 +87,7 @@ impl Admission {
         let permit = Permit { usage: Arc::clone(&self.usage), bytes, writes };
 
         let has_memory = bytes_before + other_units * CALL_OVERHEAD_BYTES <= self.bytes_max;
-        let has_slot = !is_write || writes_before + other_units < WRITES_MAX;
+        let has_slot = !is_write || writes_before + other_units < self.writes_max();
         (has_memory && has_slot).then_some(permit)
     }
 }
@@ -124,6 +149,19 @@ mod tests {
         assert!(admission.admit(0, false, 0).is_some());
         open.pop();
         assert!(admission.admit(0, true, 0).is_some());
+    }
+
+    #[test]
+    fn more_writes_are_admitted_during_a_change_of_leader_and_for_a_while_after_it() {
+        let admission = Admission::new(usize::MAX);
+        let capacity =
+            || std::iter::from_fn(|| admission.admit(0, true, 0)).collect::<Vec<_>>().len();
+        admission.tick(true);
+        for _ in 0..FAILOVER_DRAIN_TICKS {
+            assert_eq!(capacity(), FAILOVER_WRITES_MAX);
+            admission.tick(false);
+        }
+        assert_eq!(capacity(), WRITES_MAX);
     }
 
     #[test]

@@ -16,7 +16,7 @@ use tidemark_store::StagedCheckpoint;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
-use crate::admission::{Attempt, Caller};
+use crate::admission::{Admission, Attempt, Caller};
 use crate::cpu_time::ThreadCpu;
 use crate::error::{Exit, NodeError};
 use crate::event::Event;
@@ -36,6 +36,7 @@ const EVENTS_PER_ROUND_MAX: usize = 1024;
 
 pub(crate) struct Driver {
     pub core: Core<Caller>,
+    pub admission: Admission,
     pub log: Arc<Log>,
     pub applier: Arc<Applier>,
     pub barrier: Arc<SnapshotBarrier>,
@@ -126,6 +127,7 @@ impl Driver {
         self.core.handle(Input::TimeOfDay(time_of_day.as_micros() as u64));
         self.core.handle(Input::Tick);
         self.links.connect_to(self.core.replica().addresses());
+        self.admission.tick(self.core.replica().misses_leader());
         self.reporter.tick(self.core.replica());
         self.catch_up.transfer.keep_free(self.space.latest().transfer_margin_bytes());
         self.catch_up.throttle.set_suspended(self.core.is_regrowing());

@@ -73,9 +73,10 @@ impl Node {
         let (applied, applied_watch) = watch::channel(replica.applied().0);
         let (watch_limit, watched_limit) = watch::channel(replica.watch_limit());
         let status = Arc::new(SharedStatus::default());
+        let admission = Admission::new(4 * config.queue_bytes_max());
         let backend = Backend {
             calls: inbox.mailbox(|(caller, operation)| Event::Call(caller, operation)),
-            admission: Admission::new(4 * config.queue_bytes_max()),
+            admission: admission.clone(),
             call_time_max: config.tick() * CALL_TICKS_MAX as u32,
             status: status.clone(),
             applied: applied_watch,
@@ -113,6 +114,7 @@ impl Node {
         );
         let driver = Driver {
             core,
+            admission,
             log: log.clone(),
             applier: applier.clone(),
             barrier: barrier.clone(),

@@ -67,7 +67,7 @@ impl Config {
     }
 
     /// The size of reply that a write may have without a reservation. If every open write had one,
-    /// they would take an eighth of the limit.
+    /// they would take an eighth of the limit, or a quarter just after a change of leader.
     pub(crate) fn unreserved_reply_bytes(&self) -> usize {
         let bytes = self.memory_limit_bytes as usize / 8 / admission::WRITES_MAX;
         bytes.clamp(SMALL_REPLY_BYTES_MAX, PART_BYTES_MAX)
@@ -131,7 +131,7 @@ impl Config {
 
     pub(crate) fn for_core(&self) -> Limits {
         Limits {
-            queue_max: 5 * admission::WRITES_MAX,
+            queue_max: 5 * admission::FAILOVER_WRITES_MAX,
             queue_bytes_max: 2 * self.queue_bytes_max(),
             window_max: 2048,
             unapplied_max: 8192,
