@@ -95,7 +95,7 @@ pub(super) fn leader_kill(harness: &mut Harness) -> Result<()> {
         }
         nodes.sleep(EVENT_SPACING)
     })?;
-    harness.results.at_most("longest pause in writes, ms", report.longest_gap_ms, 300.0);
+    harness.results.at_most("longest pause in writes, ms", report.longest_gap_ms, 50.0);
     Ok(())
 }
 
@@ -113,7 +113,7 @@ pub(super) fn leader_silent(harness: &mut Harness) -> Result<()> {
         }
         nodes.sleep(EVENT_SPACING)
     })?;
-    harness.results.at_most("longest pause in writes, ms", report.longest_gap_ms, 700.0);
+    harness.results.at_most("longest pause in writes, ms", report.longest_gap_ms, 350.0);
     Ok(())
 }
 
