@@ -73,10 +73,9 @@ impl Node {
         let (applied, applied_watch) = watch::channel(replica.applied().0);
         let (watch_limit, watched_limit) = watch::channel(replica.watch_limit());
         let status = Arc::new(SharedStatus::default());
-        let admission = Admission::new(4 * config.queue_bytes_max());
         let backend = Backend {
             calls: inbox.mailbox(|(caller, operation)| Event::Call(caller, operation)),
-            admission: admission.clone(),
+            admission: Admission::new(4 * config.queue_bytes_max()),
             call_time_max: config.tick() * CALL_TICKS_MAX as u32,
             status: status.clone(),
             applied: applied_watch,
@@ -112,18 +111,15 @@ impl Node {
             &watchdog,
             &core.reply_memory(),
         );
+        let links =
+            Links::new(handshake, inbox.mailbox(Event::Peer), 2 * config.queue_bytes_max(), sender);
         let driver = Driver {
             core,
-            admission,
+            admission: backend.admission.clone(),
             log: log.clone(),
             applier: applier.clone(),
             barrier: barrier.clone(),
-            links: Links::new(
-                handshake,
-                inbox.mailbox(Event::Peer),
-                2 * config.queue_bytes_max(),
-                sender,
-            ),
+            links,
             roster,
             readers,
             catch_up: catch_up.clone(),
