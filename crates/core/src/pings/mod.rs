@@ -59,6 +59,8 @@ struct Leading {
 struct Survey {
     began: Duration,
     ends: Duration,
+    /// What the leader was [waiting to commit](first_uncommitted) when it began.
+    uncommitted: Option<Index>,
     answers: BTreeMap<DiskId, FollowerMeasurement>,
 }
 
@@ -66,8 +68,8 @@ struct Survey {
 struct HandOver {
     successors: Vec<DiskId>,
     deadline: Duration,
-    /// The commit index at the last attempt.
-    committed: Option<Index>,
+    /// What the leader was waiting to commit when the last attempt, or else the last survey, began.
+    uncommitted: Option<Index>,
 }
 
 /// A follower's part in a survey.
@@ -174,10 +176,9 @@ impl Pings {
         outbox: &mut Outbox<T>,
     ) {
         let now = self.usage.at;
-        if let Some(successors) = self.conclude_survey(leading) {
+        if let Some(hand_over) = self.conclude_survey(leading) {
             broadcast(replica, outbox, PingMessage::GivingWay { trials: self.policy.trials() });
-            let deadline = now + HAND_OVER_TIME_MAX;
-            leading.hand_over = Some(HandOver { successors, deadline, committed: None });
+            leading.hand_over = Some(hand_over);
         }
         leading.hand_over.take_if(|hand_over| !hand_over.pursue(replica, now));
         if leading.history.back().is_some_and(|last| now < last.at + PING_INTERVAL) {
@@ -191,21 +192,24 @@ impl Pings {
         if let Some(symptom) = symptom.filter(|_| is_free && now >= leading.next_survey) {
             let tick = now.saturating_sub(self.last_tick);
             let ends = now + SURVEY_TIME + tick + measurement.round_trip.min(WINDOW);
-            leading.survey = Some(Survey { began: now, ends, answers: BTreeMap::new() });
+            let uncommitted = first_uncommitted(replica);
+            leading.survey =
+                Some(Survey { began: now, ends, uncommitted, answers: BTreeMap::new() });
             let with_burst = symptom == Symptom::Congested;
             broadcast(replica, outbox, PingMessage::Survey { began: now, with_burst });
         }
     }
 
-    /// Ends the survey if its time is up, and returns the successors if it has found any.
-    fn conclude_survey(&mut self, leading: &mut Leading) -> Option<Vec<DiskId>> {
+    /// Ends the survey if its time is up, and returns a hand-over if it has found successors.
+    fn conclude_survey(&mut self, leading: &mut Leading) -> Option<HandOver> {
         let now = self.usage.at;
         let survey = leading.survey.take_if(|survey| now >= survey.ends)?;
         let successors = self.policy.conclude_survey(&survey.answers, now);
         if !self.policy.has_contender() {
             leading.next_survey = now + SURVEY_PAUSE;
         }
-        successors
+        let deadline = now + HAND_OVER_TIME_MAX;
+        Some(HandOver { successors: successors?, deadline, uncommitted: survey.uncommitted })
     }
 
     fn tick_follower<T>(&mut self, replica: &Replica, outbox: &mut Outbox<T>) {
@@ -254,20 +258,26 @@ impl HandOver {
     /// Makes the next attempt if the last has ended. Returns whether there will be more.
     ///
     /// A successor is normally sent the whole log first, so that no write is lost. If that takes
-    /// too long, or nothing has committed during a whole attempt, the last entries are left behind.
+    /// too long, or nothing has committed during a whole survey or attempt, the last entries are
+    /// left behind.
     fn pursue(&mut self, replica: &mut Replica, now: Duration) -> bool {
         if replica.is_handing_over() {
             return true;
         }
-        let committed = replica.committed().index;
-        let is_stuck = self.committed.replace(committed) == Some(committed)
-            && committed < replica.progress().last;
+        let uncommitted = first_uncommitted(replica);
+        let is_stuck = uncommitted.is_some() && uncommitted == self.uncommitted;
+        self.uncommitted = uncommitted;
         if is_stuck || now >= self.deadline {
             replica.abdicate();
             return false;
         }
         replica.hand_over_to_any(&self.successors)
     }
+}
+
+/// The first entry in the log that has not committed, if there is one.
+fn first_uncommitted(replica: &Replica) -> Option<Index> {
+    Some(replica.committed().index + 1).filter(|index| *index < replica.next_index())
 }
 
 fn other_voters(replica: &Replica) -> impl Iterator<Item = &Member> {
