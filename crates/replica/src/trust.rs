@@ -45,6 +45,18 @@ pub(crate) fn believes(cx: &Context, name: &Name) -> bool {
     !cx.has_cluster() || cx.membership().has_name(name) || is_newly_listed
 }
 
+/// A member takes no membership from a disk that is a member neither of that one nor of its own.
+///
+/// A's disk is replaced while the cluster is down. A staging copy of the cluster calls A first, and
+/// the empty disk takes up its membership. If the others believed A when they return, they would all
+/// give up their seats.
+pub(crate) fn is_hearsay(cx: &Context, status: &PeerStatus) -> bool {
+    let sender = status.stamp.disk;
+    cx.me().is_some()
+        && cx.membership().member(sender).is_none()
+        && status.membership.member(sender).is_none()
+}
+
 /// Whether to believe an outsider whose later membership has a seat for it and for this node.
 ///
 /// A cluster is created on A and grows to five. A's volume is then rolled back to when it was
@@ -114,6 +126,18 @@ mod tests {
         assert!(is_claimed(&cx));
         hear(&mut cx, 1, |_| {});
         assert!(!is_claimed(&cx));
+    }
+
+    #[test]
+    fn a_member_takes_no_membership_from_a_disk_that_belongs_to_neither() {
+        let mut cx = context(Mode::Strict, 3);
+        hear(&mut cx, 1, |_| {});
+        let mut status = cx.occupant(&name(1)).unwrap().clone();
+        assert!(!is_hearsay(&cx, &status));
+        status.stamp.disk = disk(9);
+        assert!(is_hearsay(&cx, &status));
+        status.membership.members[1].disk = disk(9);
+        assert!(!is_hearsay(&cx, &status));
     }
 
     #[test]

@@ -223,7 +223,8 @@ impl Replica {
                 return self.rejoin(Rejoin::NewId, &why);
             }
             // An empty disk joins a cluster only on the word of a node that it has itself dialled.
-            if echoed.is_some() || self.cx.has_cluster() {
+            if (echoed.is_some() || self.cx.has_cluster()) && !trust::is_hearsay(&self.cx, &status)
+            {
                 self.learn_membership(&status.membership);
             }
             if self.cx.membership().shares_history_with(&status.membership) {
