@@ -22,7 +22,9 @@ fn connect(node: &Node) -> Client {
 async fn cluster(flags: &str) -> (Cluster, Client, u64) {
     let cluster = Cluster::start(3, &format!("--durability relaxed {flags}")).await;
     let follower = &cluster.nodes[cluster.follower().await];
-    let (client, term) = (connect(follower), follower.status().await.term);
+    // A follower shows a term only once it has saved it, which the leader did before it led.
+    let term = cluster.nodes[cluster.leader().await].status().await.term;
+    let client = connect(follower);
     (cluster, client, term)
 }
 
