@@ -97,3 +97,7 @@ So only two kinds of node believe an outsider: a sole member, which has nobody e
 member and hears none. Two limits remain. If a majority of the voters is rolled back together, to before every
 other running member joined, nobody whom they believe can tell them. And a cluster of one can be misled by a fork of
 itself, or by a removed member whose certificate does not carry its name.
+
+A later check found a third route for a fork. While production was down, one node started on an empty or copied disk,
+and took up the membership of a staging copy that called it. The real voters then believed that membership because it came
+under a member's name. A member now takes a membership only from a disk that belongs to that membership or to its own.
