@@ -190,7 +190,9 @@ impl Worker {
         if monitor.is_exhausted() {
             self.check_room_to_restart(reading);
         }
-        if Instant::now() >= self.reclaim_at {
+        // Checkpoints are given up here, and a second's delay could cost the disk its reserve.
+        let has_become_short = previous.space == Space::Ample && reading.space != Space::Ample;
+        if has_become_short || Instant::now() >= self.reclaim_at {
             self.reclaim_at = Instant::now() + RECLAIM_INTERVAL;
             if let Some(Err(error)) = self.store.upgrade().map(|store| store.manage_space()) {
                 tracing::debug!(%error, "cannot give space back yet");
