@@ -16,13 +16,13 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-/// The time over which one thread's load is measured. A burst must be noticed before its backlog
-/// has used up the latency budget.
-const SAMPLE_PERIOD: Duration = Duration::from_millis(8);
+/// The time over which one thread's load is measured. It is short enough to notice a burst, and
+/// long enough to overlook the batch of replies that follows one slow fsync.
+const SAMPLE_PERIOD: Duration = Duration::from_millis(24);
 /// A shorter gap between two polls was spent in the runtime and not asleep, so it counts as busy.
 const BUSY_GAP_MAX: Duration = Duration::from_micros(5);
 /// A thread that is busy for this share of a sample is saturated.
-const SATURATED_LOAD: f64 = 0.88;
+const SATURATED_LOAD: f64 = 0.9;
 /// Connections gather on half as many threads if each of those would have less load than this.
 const GATHERED_LOAD_MAX: f64 = 0.75;
 /// The least and the most time over which the load is averaged before connections gather.
@@ -226,23 +226,23 @@ mod tests {
         let at = |micros| start + Duration::from_micros(micros);
         let mut meter = LoadMeter::new(start);
         assert!(meter.add(at(1000), at(2000)).is_none() && meter.add(at(2002), at(3000)).is_none());
-        assert_eq!(meter.add(at(8000), at(9000)).unwrap().busy, Duration::from_millis(3));
+        assert_eq!(meter.add(at(24_000), at(25_000)).unwrap().busy, Duration::from_millis(3));
     }
 
     #[test]
     fn threads_are_added_at_once_and_only_as_needed() {
         let mut node = Node::new();
         assert_eq!(node.offer(0.8, 5000), 1);
-        assert_eq!(node.offer(1.5, 8), 2);
+        assert_eq!(node.offer(1.5, 24), 2);
         assert_eq!(node.offer(1.5, 5000), 2);
-        assert_eq!(node.offer(9.0, 8), 4);
+        assert_eq!(node.offer(9.0, 24), 4);
         assert_eq!(node.offer(9.0, 5000), 4);
     }
 
     #[test]
     fn connections_gather_only_once_fewer_threads_would_have_time_to_spare() {
         let mut node = Node::new();
-        assert_eq!(node.offer(9.0, 16), 4);
+        assert_eq!(node.offer(9.0, 48), 4);
         assert_eq!(node.offer(0.8, 500), 4);
         assert_eq!(node.offer(0.8, 5000), 2);
         assert_eq!(node.offer(0.6, 2500), 1);
