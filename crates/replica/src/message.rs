@@ -99,6 +99,12 @@ impl Message {
         raft.entries.iter().map(|entry| entry.data.len()).sum()
     }
 
+    /// The index of the last entry that it carries, if it has any.
+    pub fn last_entry(&self) -> Option<Index> {
+        let Body::Addressed { content: Content::Raft(raft, _), .. } = &self.0 else { return None };
+        raft.entries.last().map(|entry| Index(entry.index))
+    }
+
     /// Whether it belongs to the stream of entries, which must stay in order and may be long.
     /// Everything else is small, and must not wait behind that stream.
     pub fn is_bulk(&self) -> bool {

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Instant;
 
 use tidemark_core::{Allowance, Answer};
 use tidemark_kv::Cancellation;
@@ -120,7 +121,8 @@ pub(crate) struct Attempt {
 #[derive(Debug)]
 pub(crate) struct Caller {
     answer: oneshot::Sender<Answer>,
-    _permit: Permit,
+    permit: Permit,
+    admitted_at: Instant,
     pub attempt: Attempt,
 }
 
@@ -128,7 +130,12 @@ impl Caller {
     /// Returns the caller, and the channel on which its answer will arrive.
     pub fn new(permit: Permit, attempt: Attempt) -> (Self, oneshot::Receiver<Answer>) {
         let (answer, answered) = oneshot::channel();
-        (Self { answer, _permit: permit, attempt }, answered)
+        (Self { answer, permit, admitted_at: Instant::now(), attempt }, answered)
+    }
+
+    /// When the call was admitted, if it is a write.
+    pub fn write_admitted_at(&self) -> Option<Instant> {
+        (self.permit.writes > 0).then_some(self.admitted_at)
     }
 
     /// Delivers the answer, if the client still waits, and releases the permit.

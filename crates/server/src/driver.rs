@@ -23,6 +23,7 @@ use crate::event::Event;
 use crate::observe::metrics::{Metrics, Stage};
 use crate::observe::reporter::StatusReporter;
 use crate::observe::stage_timer::StageTimer;
+use crate::observe::write_trace::WriteTrace;
 use crate::peer::catch_up::{CatchUp, CatchUpEvent};
 use crate::peer::{Links, PeerEvent, RosterPublisher};
 use crate::workers::apply::{Applier, Report};
@@ -46,6 +47,7 @@ pub(crate) struct Driver {
     pub catch_up: CatchUp,
     pub reporter: StatusReporter,
     pub stage_timer: StageTimer,
+    pub write_trace: Option<WriteTrace>,
     pub throttle_feedback: LatencyFeedback,
     pub watchdog: Watchdog,
     pub space: Arc<SpaceMonitor>,
@@ -202,6 +204,9 @@ impl Driver {
                         break;
                     }
                     self.stage_timer.received(&message, now);
+                    if let Some(trace) = &mut self.write_trace {
+                        trace.note_message(&from.name, &message);
+                    }
                     self.core.handle(Input::Message(&from.name, message));
                 }
             }
@@ -221,6 +226,9 @@ impl Driver {
         {
             self.stage_timer.appended(*ticket, now);
             self.throttle_feedback.appended(*ticket, now);
+        }
+        if let Some(trace) = &mut self.write_trace {
+            trace.note_notice(&notice);
         }
         self.core.handle(Input::Log(notice));
         Continue(())
@@ -268,6 +276,9 @@ impl Driver {
     }
 
     fn perform(&mut self, output: Output<Caller>, now: Instant) -> Flow {
+        if let Some(trace) = &mut self.write_trace {
+            trace.note_output(&output);
+        }
         match output {
             Output::Answer(caller, answer) => caller.answer(answer),
             Output::Send(to, message) => {

@@ -26,6 +26,7 @@ use crate::observe::reporter::{StatusReporter, StatusSources};
 use crate::observe::set_aside::SetAside;
 use crate::observe::shared_status::SharedStatus;
 use crate::observe::stage_timer::StageTimer;
+use crate::observe::write_trace::WriteTrace;
 use crate::peer::catch_up::CatchUp;
 use crate::peer::transfer::{Transfer, TransferConfig};
 use crate::peer::{Handshake, Links, PeerListener, RosterPublisher};
@@ -125,6 +126,7 @@ impl Node {
             catch_up: catch_up.clone(),
             reporter,
             stage_timer: StageTimer::new(metrics.clone()),
+            write_trace: config.trace_writes.map(WriteTrace::new),
             throttle_feedback: LatencyFeedback::new(throttle),
             watchdog,
             space,

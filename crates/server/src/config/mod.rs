@@ -75,6 +75,8 @@ pub struct Config {
     pub log_format: LogFormat,
     /// The least severe log message shown.
     pub log_level: tracing::Level,
+    /// One write in this many has its steps logged.
+    pub trace_writes: Option<std::num::NonZeroU64>,
 }
 
 /// One entry of `--initial-cluster`.
@@ -206,6 +208,7 @@ impl Config {
             range_count: given.range_count.unwrap_or_default(),
             log_format: given.log_format.unwrap_or_default(),
             log_level: given.log_level.unwrap_or(tracing::Level::INFO),
+            trace_writes: given.trace_writes,
         };
         config.check()?;
         Ok(config)

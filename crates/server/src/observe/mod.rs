@@ -6,3 +6,4 @@ pub(crate) mod reporter;
 pub(crate) mod set_aside;
 pub(crate) mod shared_status;
 pub(crate) mod stage_timer;
+pub(crate) mod write_trace;

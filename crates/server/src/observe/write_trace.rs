@@ -1,0 +1,186 @@
+//! Logs each step that a sample of the writes takes through this node, for `--trace-writes`.
+//!
+//! A write is sampled if the index of its entry is a multiple of the flag's value. So every node
+//! picks the same writes without being told, and no message carries anything extra.
+//! `scripts/merge-traces` joins the nodes' logs by that index.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU64;
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
+
+use tidemark_core::{Answer, Operation, Output, PeerMessage, Reply};
+use tidemark_log::{Index, Notice, Op, Ticket};
+use tidemark_replica::{Name, Pledge};
+
+use crate::admission::Caller;
+
+/// A node that catches up passes many sampled indexes at once. Only the last few are logged.
+const SAMPLES_PER_STEP_MAX: usize = 16;
+/// The most forwarded calls, and the most appends, whose start is remembered.
+const OPEN_MAX: usize = 16 << 10;
+
+/// Is shown the core's inputs and outputs, and logs those that concern a sampled write.
+pub(crate) struct WriteTrace {
+    sampler: Sampler,
+    /// The last index of each append that the log has yet to sync.
+    appends: VecDeque<(Ticket, Index)>,
+    /// When each forwarded write that has no answer yet was sent to that peer, or came from it.
+    forwards: BTreeMap<(Name, u64), Instant>,
+}
+
+impl WriteTrace {
+    /// Traces one entry in `period`.
+    pub fn new(period: NonZeroU64) -> Self {
+        Self { sampler: Sampler::new(period), appends: VecDeque::new(), forwards: BTreeMap::new() }
+    }
+
+    pub fn note_message(&mut self, from: &Name, message: &PeerMessage) {
+        let steps = ["append_received", "ack_received", "forward_sent", "answer_received"];
+        self.note_peer_message(from, message, steps);
+    }
+
+    pub fn note_notice(&mut self, notice: &Notice) {
+        let (step, ticket) = match *notice {
+            Notice::Written { ticket } => ("written", ticket),
+            Notice::Synced { ticket } | Notice::Durable { ticket } => ("synced", ticket),
+            _ => return,
+        };
+        let done = self.appends.partition_point(|(append, _)| *append <= ticket);
+        if let Some(&(_, last)) = self.appends.range(..done).next_back() {
+            self.reach(step, None, last);
+        }
+        if step == "synced" {
+            self.appends.drain(..done);
+        }
+    }
+
+    pub fn note_output(&mut self, output: &Output<Caller>) {
+        match output {
+            Output::Send(to, message) => {
+                let steps = ["append_sent", "ack_sent", "forward_received", "answer_sent"];
+                self.note_peer_message(to, message, steps);
+            }
+            Output::Log { op: Op::Append(entries), ticket } => {
+                let Some(last) = entries.last() else { return };
+                if self.appends.len() < OPEN_MAX {
+                    self.appends.push_back((*ticket, last.index));
+                }
+                self.reach("submitted", None, last.index);
+            }
+            Output::Apply { through, .. } => self.reach("committed", None, *through),
+            Output::Answer(caller, answer) => {
+                if let (Some(admitted), Some(index)) =
+                    (caller.write_admitted_at(), self.sampled_revision(answer))
+                {
+                    log_step(index, "admitted", None, admitted);
+                    log_step(index, "answered", None, Instant::now());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// The index of a forwarded write is known only from its answer, so both are logged then.
+    fn note_peer_message(&mut self, peer: &Name, message: &PeerMessage, steps: [&'static str; 4]) {
+        let [append_step, ack_step, forward_step, answer_step] = steps;
+        match message {
+            PeerMessage::Replica(message) => {
+                if let Some(last) = message.last_entry() {
+                    self.reach(append_step, Some(peer), last);
+                }
+                if let Pledge::Synced(_, last) | Pledge::Entries(_, last) = message.pledge() {
+                    self.reach(ack_step, Some(peer), last.index);
+                }
+            }
+            PeerMessage::Forward { id, operation: Operation::Kv(request), .. }
+                if !request.is_read_only() =>
+            {
+                if self.forwards.len() >= OPEN_MAX {
+                    self.forwards.clear();
+                }
+                self.forwards.insert((peer.clone(), *id), Instant::now());
+            }
+            PeerMessage::Answer { id, answer } => {
+                let began = self.forwards.remove(&(peer.clone(), *id));
+                if let (Some(began), Some(index)) = (began, self.sampled_revision(answer)) {
+                    log_step(index, forward_step, Some(peer), began);
+                    log_step(index, answer_step, Some(peer), Instant::now());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Logs `step` for the sampled entries up to `last` that have not taken it before.
+    fn reach(&mut self, step: &'static str, peer: Option<&Name>, last: Index) {
+        for index in self.sampler.advance(step, peer, last) {
+            log_step(index, step, peer, Instant::now());
+        }
+    }
+
+    /// The revision of a write is the index of its entry.
+    fn sampled_revision(&self, answer: &Answer) -> Option<Index> {
+        let revision = match answer {
+            Ok(Reply::Kv(response)) => response.revision(),
+            Ok(Reply::Encoded(response, _)) => response.revision,
+            _ => return None,
+        };
+        u64::try_from(revision).ok().map(Index).filter(|index| self.sampler.includes(*index))
+    }
+}
+
+fn log_step(index: Index, step: &str, peer: Option<&Name>, at: Instant) {
+    let since_epoch = (SystemTime::now() - at.elapsed()).duration_since(UNIX_EPOCH);
+    let micros = since_epoch.unwrap_or_default().as_micros();
+    let peer = peer.map_or("-", |name| name);
+    tracing::info!("write trace: {index} {step} {peer} {micros}");
+}
+
+/// Picks the sampled indexes out of positions that advance by whole batches.
+struct Sampler {
+    period: NonZeroU64,
+    /// For each step and peer, how many periods have been passed.
+    passed: BTreeMap<(&'static str, Option<Name>), u64>,
+}
+
+impl Sampler {
+    fn new(period: NonZeroU64) -> Self {
+        Self { period, passed: BTreeMap::new() }
+    }
+
+    fn includes(&self, index: Index) -> bool {
+        index.0 % self.period == 0
+    }
+
+    /// The sampled indexes up to `last` that this step has not reached before, newest first.
+    fn advance(
+        &mut self,
+        step: &'static str,
+        peer: Option<&Name>,
+        last: Index,
+    ) -> impl Iterator<Item = Index> + use<> {
+        let (period, now) = (self.period.get(), last.0 / self.period);
+        let passed = self.passed.entry((step, peer.cloned())).or_default();
+        let before = std::mem::replace(passed, now.max(*passed));
+        (before + 1..=now).rev().take(SAMPLES_PER_STEP_MAX).map(move |count| Index(count * period))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_sampled_index_takes_each_step_once_for_each_peer() {
+        let mut sampler = Sampler::new(NonZeroU64::new(10).unwrap());
+        let mut send = |peer: &str, last| -> Vec<u64> {
+            sampler.advance("sent", Some(&peer.into()), Index(last)).map(|it| it.0).collect()
+        };
+        assert_eq!(send("a", 9), [0; 0]);
+        assert_eq!(send("a", 30), [30, 20, 10]);
+        assert_eq!(send("a", 25), [0; 0]);
+        assert_eq!(send("a", 41), [40]);
+        assert_eq!(send("b", 12), [10]);
+        assert_eq!(send("b", 1_000_000).len(), SAMPLES_PER_STEP_MAX);
+    }
+}
