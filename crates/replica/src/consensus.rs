@@ -23,10 +23,10 @@ use crate::message::{RaftMessage, position};
 use crate::progress::CommitStatus;
 
 /// The most that one append carries.
-const APPEND_BYTES_MAX: u64 = 512 << 10;
-/// The most appends that a follower may have yet to acknowledge. Its log takes them one fsync at a
-/// time anyway, so more would only mean more system calls.
-const APPENDS_IN_FLIGHT_MAX: usize = 8;
+const APPEND_BYTES_MAX: u64 = 256 << 10;
+/// The most appends that a follower may have yet to acknowledge. It bounds the memory that a
+/// slow follower takes. The leader paces its appends, so a healthy follower stays below it.
+const APPENDS_IN_FLIGHT_MAX: usize = 32;
 
 /// What a leader knows about the replication to one member.
 #[derive(Clone, Copy, Debug)]
@@ -392,6 +392,17 @@ impl Consensus {
 
     pub fn send_append(&mut self, follower: DiskId) {
         self.raft.send_append(follower.0);
+    }
+
+    /// Sends appends until the follower has been sent the whole log, or may be sent no more.
+    pub fn send_all_that_fits(&mut self, follower: DiskId) {
+        let next = |this: &Self| this.progress(follower).map(|progress| progress.next);
+        while let Some(before) = next(self).filter(|next| *next < self.next_index()) {
+            self.send_append(follower);
+            if next(self) == Some(before) {
+                break;
+            }
+        }
     }
 
     /// Sends entries that were read back from the log, to those of `followers` that need them next.

@@ -24,6 +24,10 @@ use crate::status::LeaderDirective;
 
 /// How many appends of old entries one follower may have yet to acknowledge. They are large.
 const OLD_APPENDS_IN_FLIGHT_MAX: usize = 4;
+/// With fewer appends than this in flight to a follower, new entries are sent at once.
+const UNPACED_APPENDS: usize = 4;
+/// Into about how many appends a steady stream of entries is cut, for each round trip and fsync.
+const APPENDS_PER_ROUND_TRIP: u64 = 16;
 /// How long a corrupt entry is given to commit through the followers that already have it.
 const CORRUPT_ENTRY_TICKS_MAX: u64 = 2 * ELECTION_TICKS;
 
@@ -139,7 +143,7 @@ impl Leadership {
         let has_new_entries = self.announced < last;
         self.announced = last;
         if has_new_entries {
-            self.send_to_quorum_first(cx);
+            self.send_new_entries(cx);
         }
         self.read_index.poll(cx, has_new_entries);
         self.read_old_entries(cx, floor);
@@ -152,21 +156,14 @@ impl Leadership {
         }
     }
 
-    /// The followers that are furthest along get every entry at once, as many as a commit needs. The
-    /// rest get theirs when they have acknowledged the last, and so in fewer and larger batches.
-    fn send_to_quorum_first(&self, cx: &mut Context) {
-        let mut followers: Vec<_> = (cx.raft.followers())
-            .map(|(disk, progress)| (self.synced_on(cx, disk), disk, progress.in_flight))
-            .collect();
-        followers.sort_unstable();
-        let voters = cx.membership().voters().count();
-        let needed = match early_commit::quorum(voters) {
-            quorum if cx.mode() == Mode::Strict && quorum <= voters => quorum - 1,
-            _ => voters / 2,
-        };
-        for (place, (_, disk, in_flight)) in followers.into_iter().rev().enumerate() {
-            if place < needed || in_flight == 0 {
-                cx.raft.send_append(disk);
+    /// Sends new entries to every follower that is due an append. Any of them may turn out to be
+    /// the one that completes the quorum, so none is preferred.
+    fn send_new_entries(&self, cx: &mut Context) {
+        let last = cx.last().index;
+        let followers: Vec<(DiskId, FollowerProgress)> = cx.raft.followers().collect();
+        for (disk, progress) in followers {
+            if is_append_due(progress, self.synced_on(cx, disk), last) {
+                cx.raft.send_all_that_fits(disk);
             }
         }
     }
@@ -380,6 +377,18 @@ impl Leadership {
     }
 }
 
+/// Paces the appends to a follower that has synced the log up to `synced`, without using a clock.
+///
+/// An append for every poll would cost too many system calls at a high rate. A small limit on the
+/// appends in flight would be used up just after each acknowledgement, and later entries would
+/// wait for the next one. So entries wait until they amount to a fixed share of those in flight,
+/// which takes that share of a round trip. If no more come, the next acknowledgement sends them.
+fn is_append_due(progress: FollowerProgress, synced: Index, last: Index) -> bool {
+    let sent = progress.next.0.saturating_sub(1);
+    let (unsent, unsynced) = (last.0.saturating_sub(sent), sent.saturating_sub(synced.0));
+    progress.in_flight < UNPACED_APPENDS || unsent * APPENDS_PER_ROUND_TRIP >= unsynced
+}
+
 /// The position up to which a majority has both state and log. A follower that restarts its log
 /// there gives up nothing that the cluster could come to need.
 fn safe_to_skip(cx: &Context, state: &StateTracker) -> Option<Position> {
@@ -398,6 +407,20 @@ mod tests {
     use super::*;
     use crate::log_writer::{LogWriter, NewEntries};
     use crate::testing::{ACK_WINDOW, at, disk, hear, leader_context, store_new_entries};
+
+    #[test]
+    fn entries_wait_only_until_they_are_a_small_share_of_those_in_flight() {
+        let is_due = |in_flight, unsynced: u64, unsent: u64| {
+            let (matched, next) = (Index(0), Index(1001));
+            let progress =
+                FollowerProgress { matched, next, in_flight, is_probing: false, is_paused: false };
+            is_append_due(progress, Index(1000 - unsynced), Index(1000 + unsent))
+        };
+        assert!(is_due(UNPACED_APPENDS - 1, 800, 1), "a lone write follows a burst at once");
+        assert!(is_due(12, 12, 1), "at a low rate nothing waits");
+        assert!(!is_due(12, 160, 9));
+        assert!(is_due(12, 160, 10));
+    }
 
     #[test]
     fn a_leader_elected_in_doubt_voids_a_whole_ack_window_and_reports_the_loss() {
