@@ -28,6 +28,7 @@ use crate::fitness::Fitness;
 use crate::log_writer::{LogWriter, NewEntries};
 use crate::make_room::SittingOut;
 use crate::outbox::Outbox;
+use crate::relay::RelayQueue;
 use crate::replication::Leadership;
 use crate::rivals::Rivals;
 use crate::rollback::RollbackDetector;
@@ -46,6 +47,7 @@ pub struct Replica {
     rng: Rng,
     log_writer: LogWriter,
     outbox: Outbox,
+    relay_queue: RelayQueue,
     election: Election,
     /// Present while this node leads.
     leadership: Option<Leadership>,
@@ -76,6 +78,7 @@ impl Replica {
         let mut replica = Self {
             log_writer: LogWriter::new(&cx),
             outbox: Outbox::default(),
+            relay_queue: RelayQueue::default(),
             election,
             leadership: None,
             target: None,
@@ -132,7 +135,10 @@ impl Replica {
             let floor = self.state.readable_floor(&self.cx).index;
             leadership.poll(&mut self.cx, floor);
         }
-        self.outbox.poll(&mut self.cx);
+        if self.takes_part() {
+            self.relay_queue.poll(&mut self.cx);
+        }
+        self.outbox.poll(&mut self.cx, self.leadership.as_ref().map(Leadership::routes));
         self.state.poll(&mut self.cx, self.target);
         self.assert_invariants();
         actions.append(&mut self.cx.actions);

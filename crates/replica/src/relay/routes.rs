@@ -1,0 +1,213 @@
+//! Pairs the followers into relays and recipients, and gives up a route that does not deliver.
+//!
+//! Only voters are paired, and a relay serves one recipient. So the leader and the voters that it
+//! reaches directly are always a majority, and commits go on even if no relay passes anything on.
+
+use std::collections::BTreeMap;
+
+use raft::eraftpb::MessageType;
+use tidemark_log::{Index, Term};
+use tidemark_mutant::mutant;
+
+use super::saturation::{Observation, SaturationDetector};
+use crate::config::{ELECTION_TICKS, RelayPolicy};
+use crate::context::Context;
+use crate::ids::DiskId;
+use crate::message::{RaftMessage, RelayRequest, position};
+
+/// A route has failed once its recipient has made no progress for this long.
+const STALLED_TICKS_MAX: u64 = 3;
+/// A route has also failed once its relay has been behind the commit index for this long.
+const RELAY_BEHIND_TICKS_MAX: u64 = 8;
+/// How long a route that has failed is not used again.
+const BAR_TICKS: u64 = 8 * ELECTION_TICKS;
+
+struct Route {
+    relay: DiskId,
+    /// How far the recipient had synced at the last tick.
+    synced_before: Index,
+    stalled_ticks: u64,
+    relay_behind_ticks: u64,
+}
+
+/// The leader's choice of relays. It is dropped with the term.
+pub(crate) struct Routes {
+    /// Present if the policy is to relay only while the link is full.
+    detector: Option<SaturationDetector>,
+    by_recipient: BTreeMap<DiskId, Route>,
+    /// Until which tick each relay may not serve each recipient.
+    barred: BTreeMap<(DiskId, DiskId), u64>,
+    /// The size of the entries that have committed since the last tick.
+    committed_bytes: u64,
+    /// The end of the log at the last tick.
+    last_before: Index,
+    /// The commit index at the last tick.
+    committed_before: Index,
+}
+
+impl Routes {
+    pub fn new(policy: RelayPolicy) -> Self {
+        let detector = match policy {
+            RelayPolicy::WhenSaturated { bytes_per_tick_min } => {
+                Some(SaturationDetector::new(bytes_per_tick_min))
+            }
+            RelayPolicy::Never | RelayPolicy::Always => None,
+        };
+        Self {
+            detector,
+            by_recipient: BTreeMap::new(),
+            barred: BTreeMap::new(),
+            committed_bytes: 0,
+            last_before: Index(0),
+            committed_before: Index(0),
+        }
+    }
+
+    pub fn note_committed(&mut self, bytes: usize) {
+        self.committed_bytes += bytes as u64;
+    }
+
+    /// The relay for this message and what to ask of it, unless the message should go directly.
+    ///
+    /// An append without entries is relayed too. It would otherwise overtake the others, and the
+    /// recipient would refuse it.
+    pub fn divert(&self, cx: &Context, message: &RaftMessage) -> Option<(DiskId, RelayRequest)> {
+        let to = DiskId(message.to);
+        let route = self.by_recipient.get(&to)?;
+        let previous = position(message.log_term, message.index);
+        if message.msg_type != MessageType::MsgAppend
+            || cx.raft.progress(to)?.is_probing
+            || previous.index + 1 < cx.log().first_recent()
+        {
+            return None;
+        }
+        let last = message.entries.last().map_or(previous, |it| position(it.term, it.index));
+        let (term, commit) = (Term(message.term), Index(message.commit));
+        Some((route.relay, RelayRequest { to, term, previous, last, commit }))
+    }
+
+    /// `synced` says how far each of the other voters has synced the log.
+    pub fn tick(&mut self, cx: &mut Context, synced: &BTreeMap<DiskId, Index>) {
+        if self.should_relay(cx) {
+            self.barred.retain(|_, until| *until > cx.now);
+            self.drop_failed_routes(cx, synced);
+            self.add_routes(cx, synced);
+        } else {
+            self.by_recipient.clear();
+        }
+        self.last_before = cx.last().index;
+        self.committed_before = cx.raft.commit_index();
+    }
+
+    fn should_relay(&mut self, cx: &Context) -> bool {
+        let bytes = std::mem::take(&mut self.committed_bytes);
+        let followers_lag = cx.raft.commit_index() < self.last_before
+            && self.last_before <= cx.durability.synced().index();
+        match &mut self.detector {
+            Some(detector) => detector.tick(cx.now, Observation { bytes, followers_lag }),
+            None => cx.config.relay == RelayPolicy::Always,
+        }
+    }
+
+    /// A recipient whose route does not deliver is sent its entries directly again.
+    ///
+    /// B relays for C, and then B dies or the link between them breaks. C still answers heartbeats,
+    /// so nothing else would tell the leader that C gets no entries and can serve no reads.
+    fn drop_failed_routes(&mut self, cx: &mut Context, synced: &BTreeMap<DiskId, Index>) {
+        mutant!(KeepFailedRelay => return);
+        self.by_recipient.retain(|&recipient, route| {
+            let (Some(&reached), Some(&relay_reached)) =
+                (synced.get(&recipient), synced.get(&route.relay))
+            else {
+                return false;
+            };
+            let is_stalled = reached <= route.synced_before && reached < self.last_before;
+            let is_relay_behind = relay_reached < self.committed_before;
+            route.synced_before = reached;
+            route.stalled_ticks = if is_stalled { route.stalled_ticks + 1 } else { 0 };
+            route.relay_behind_ticks =
+                if is_relay_behind { route.relay_behind_ticks + 1 } else { 0 };
+            let works = route.stalled_ticks < STALLED_TICKS_MAX
+                && route.relay_behind_ticks < RELAY_BEHIND_TICKS_MAX;
+            if !works {
+                self.barred.insert((route.relay, recipient), cx.now + BAR_TICKS);
+                cx.raft.probe(recipient);
+                cx.raft.send_append(recipient);
+            }
+            works
+        });
+    }
+
+    /// The voters that are furthest along become the relays of those that are least so.
+    fn add_routes(&mut self, cx: &Context, synced: &BTreeMap<DiskId, Index>) {
+        let is_free = |disk: DiskId| {
+            let is_paired =
+                self.by_recipient.iter().any(|(to, it)| disk == *to || disk == it.relay);
+            let is_streaming = (cx.raft.progress(disk))
+                .is_some_and(|it| !it.is_probing && it.next >= cx.log().first_recent());
+            is_streaming && !is_paired
+        };
+        let mut free: Vec<(Index, DiskId)> =
+            synced.iter().filter(|it| is_free(*it.0)).map(|(disk, at)| (*at, *disk)).collect();
+        free.sort_unstable();
+        while let Some((_, relay)) = free.pop_if(|(at, _)| *at >= self.committed_before) {
+            let is_allowed = |it: &(Index, DiskId)| !self.barred.contains_key(&(relay, it.1));
+            if let Some(place) = free.iter().position(is_allowed) {
+                let (synced_before, recipient) = free.remove(place);
+                let route = Route { relay, synced_before, stalled_ticks: 0, relay_behind_ticks: 0 };
+                self.by_recipient.insert(recipient, route);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::Mode;
+
+    use super::*;
+    use crate::testing::{disk, leader_context, message_from, store_new_entries};
+
+    /// The leader of five, whose followers all take entries, and whose log ends at index 11.
+    fn leader() -> (Context, Routes) {
+        let mut cx = leader_context(Mode::Strict, 5);
+        store_new_entries(&mut cx);
+        for node in 1..5 {
+            let ack = message_from(node, MessageType::MsgAppendResponse, 2);
+            cx.raft.step(RaftMessage { index: 10, ..ack });
+        }
+        cx.config.relay = RelayPolicy::Always;
+        (cx, Routes::new(RelayPolicy::Always))
+    }
+
+    /// Ticks with nodes 1 to 4 at these indexes, and returns each recipient with its relay.
+    fn tick(cx: &mut Context, routes: &mut Routes, synced: [u64; 4]) -> Vec<(DiskId, DiskId)> {
+        cx.now += 1;
+        routes.tick(cx, &(1..5).map(disk).zip(synced.map(Index)).collect());
+        routes.by_recipient.iter().map(|(to, route)| (*to, route.relay)).collect()
+    }
+
+    #[test]
+    fn two_followers_relay_for_the_other_two_until_a_recipient_stalls() {
+        let (mut cx, mut routes) = leader();
+        let both = [(disk(1), disk(4)), (disk(2), disk(3))];
+        for _ in 0..STALLED_TICKS_MAX {
+            assert_eq!(tick(&mut cx, &mut routes, [10, 11, 11, 11]), both);
+        }
+        assert_eq!(tick(&mut cx, &mut routes, [10, 11, 11, 11]), both[1..]);
+        assert!(cx.raft.progress(disk(1)).unwrap().is_probing);
+    }
+
+    #[test]
+    fn only_appends_are_diverted() {
+        let (mut cx, mut routes) = leader();
+        tick(&mut cx, &mut routes, [10, 11, 11, 11]);
+        let relay = |msg_type, to| {
+            let message = RaftMessage { msg_type, to: disk(to).0, index: 10, ..Default::default() };
+            routes.divert(&cx, &message).map(|(relay, _)| relay)
+        };
+        assert_eq!(relay(MessageType::MsgAppend, 1), Some(disk(4)));
+        assert_eq!(relay(MessageType::MsgAppend, 4), None);
+        assert_eq!(relay(MessageType::MsgHeartbeat, 1), None);
+    }
+}
