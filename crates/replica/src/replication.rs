@@ -28,7 +28,7 @@ const OLD_APPENDS_IN_FLIGHT_MAX: usize = 4;
 /// With fewer appends than this in flight to a follower, new entries are sent at once.
 const UNPACED_APPENDS: usize = 4;
 /// Into about how many appends a steady stream of entries is cut, for each round trip and fsync.
-const APPENDS_PER_ROUND_TRIP: u64 = 16;
+const APPENDS_PER_ROUND_TRIP: u64 = 8;
 /// How long a corrupt entry is given to commit through the followers that already have it.
 const CORRUPT_ENTRY_TICKS_MAX: u64 = 2 * ELECTION_TICKS;
 
@@ -428,9 +428,9 @@ mod tests {
             is_append_due(progress, Index(1000 - unsynced), Index(1000 + unsent))
         };
         assert!(is_due(UNPACED_APPENDS - 1, 800, 1), "a lone write follows a burst at once");
-        assert!(is_due(12, 12, 1), "at a low rate nothing waits");
-        assert!(!is_due(12, 160, 9));
-        assert!(is_due(12, 160, 10));
+        assert!(is_due(6, 6, 1), "at a low rate nothing waits");
+        assert!(!is_due(8, 80, 9));
+        assert!(is_due(8, 80, 10));
     }
 
     #[test]

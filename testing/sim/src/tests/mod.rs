@@ -13,6 +13,7 @@ mod raft_rs;
 mod reads;
 mod recovery;
 mod regressions;
+mod relay;
 mod scenario;
 mod seeds;
 mod senders;
