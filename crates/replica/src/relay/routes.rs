@@ -130,6 +130,12 @@ impl Routes {
             let works = route.stalled_ticks < STALLED_TICKS_MAX
                 && route.relay_behind_ticks < RELAY_BEHIND_TICKS_MAX;
             if !works {
+                let name = |disk| cx.membership().member(disk).map_or("?", |it| &*it.name);
+                tracing::info!(
+                    "{} no longer relays for {}: one of them has fallen behind",
+                    name(route.relay),
+                    name(recipient)
+                );
                 self.barred.insert((route.relay, recipient), cx.now + BAR_TICKS);
                 cx.raft.probe(recipient);
                 cx.raft.send_append(recipient);

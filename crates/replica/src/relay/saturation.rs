@@ -9,8 +9,11 @@
 const SATURATED_TICKS: u64 = 6;
 /// Relaying is judged after each period of this many ticks.
 const PERIOD_TICKS: u64 = 64;
+/// Relaying is given up after this many periods in a row in which it has not helped. To give it up
+/// wrongly refuses writes, and to keep it wrongly only adds a hop, so one bad period is not enough.
+const UNHELPFUL_PERIODS_MAX: u64 = 4;
 /// How long relaying is not tried again after it has failed to help.
-const PAUSE_TICKS: u64 = 16 * PERIOD_TICKS;
+const PAUSE_TICKS: u64 = 8 * PERIOD_TICKS;
 /// After this many ticks the leader finds out whether it still needs relays, in case the cause was
 /// a passing one. That costs a moment of high latency, so each time the interval grows.
 const RECHECK_TICKS: [u64; 3] = [2_000, 20_000, 120_000];
@@ -61,13 +64,20 @@ pub(super) struct SaturationDetector {
     bytes_per_tick_min: u64,
     state: State,
     period: Period,
+    unhelpful_periods: u64,
     rechecks: usize,
 }
 
 impl SaturationDetector {
     /// A link that carries fewer bytes of entries than this to each follower is never taken as full.
     pub fn new(bytes_per_tick_min: u64) -> Self {
-        Self { bytes_per_tick_min, state: State::Direct, period: Period::default(), rechecks: 0 }
+        Self {
+            bytes_per_tick_min,
+            state: State::Direct,
+            period: Period::default(),
+            unhelpful_periods: 0,
+            rechecks: 0,
+        }
     }
 
     /// Takes the observation of tick `now`, and returns whether to relay.
@@ -98,7 +108,13 @@ impl SaturationDetector {
             State::Relaying { .. } if period.ticks < PERIOD_TICKS => None,
             State::Relaying { direct_rate, until } => {
                 let still_lags = period.lagging_ticks > period.ticks * 3 / 4;
-                if still_lags && rate < direct_rate + direct_rate / 8 {
+                if !still_lags || rate >= direct_rate + direct_rate / 8 {
+                    self.unhelpful_periods = 0;
+                } else if self.unhelpful_periods + 1 < UNHELPFUL_PERIODS_MAX {
+                    self.unhelpful_periods += 1;
+                    return Some(self.state);
+                } else {
+                    self.unhelpful_periods = 0;
                     tracing::info!("relaying entries has not helped; sending them directly");
                     return Some(State::Paused { until: now + PAUSE_TICKS });
                 }
@@ -159,6 +175,7 @@ mod tests {
     #[test]
     fn relaying_that_does_not_help_is_given_up_for_a_while() {
         let mut leader = Leader::saturated();
+        assert!(leader.relays_after((UNHELPFUL_PERIODS_MAX - 1) * PERIOD_TICKS, 700, true));
         assert!(!leader.relays_after(PERIOD_TICKS, 1000, true));
         assert!(!leader.relays_after(PAUSE_TICKS, 1000, true));
         assert!(leader.relays_after(SATURATED_TICKS, 1000, true));
