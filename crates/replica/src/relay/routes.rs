@@ -17,17 +17,54 @@ use crate::message::{RaftMessage, RelayRequest, position};
 
 /// A route has failed once its recipient has made no progress for this long.
 const STALLED_TICKS_MAX: u64 = 3;
-/// A route has also failed once its relay has been behind the commit index for this long.
-const RELAY_BEHIND_TICKS_MAX: u64 = 8;
+/// The same limit while the relay works through a queue, in which the requests may be waiting.
+const QUEUED_TICKS_MAX: u64 = 4 * ELECTION_TICKS;
+/// A route has also failed once its relay has been slower than the other followers for this long.
+const RELAY_BEHIND_TICKS_MAX: u64 = ELECTION_TICKS;
 /// How long a route that has failed is not used again.
 const BAR_TICKS: u64 = 8 * ELECTION_TICKS;
 
+/// How far the relay and the recipient of a route have synced.
+#[derive(Clone, Copy)]
+struct Reached {
+    relay: Index,
+    recipient: Index,
+}
+
+/// What a follower that keeps up has synced by now: the leader's log as of the last tick.
+#[derive(Clone, Copy, Default)]
+struct Expected {
+    last: Index,
+    committed: Index,
+}
+
 struct Route {
     relay: DiskId,
-    /// How far the recipient had synced at the last tick.
-    synced_before: Index,
+    /// As of the last tick.
+    reached: Reached,
     stalled_ticks: u64,
     relay_behind_ticks: u64,
+}
+
+impl Route {
+    fn new(relay: DiskId, reached: Reached) -> Self {
+        Self { relay, reached, stalled_ticks: 0, relay_behind_ticks: 0 }
+    }
+
+    /// Takes one tick's progress, and returns whether the route still works.
+    ///
+    /// Behind a full link every route is slow. Giving one up would only make the link fuller.
+    fn tick(&mut self, reached: Reached, expected: Expected, all_lag: bool) -> bool {
+        let before = std::mem::replace(&mut self.reached, reached);
+        let is_stalled = reached.recipient <= before.recipient && reached.recipient < expected.last;
+        self.stalled_ticks = if is_stalled { self.stalled_ticks + 1 } else { 0 };
+        let is_behind = reached.relay < expected.committed && !all_lag;
+        self.relay_behind_ticks = if is_behind { self.relay_behind_ticks + 1 } else { 0 };
+
+        let has_queue = all_lag || (before.relay < reached.relay && reached.relay < expected.last);
+        let stalled_ticks_max = if has_queue { QUEUED_TICKS_MAX } else { STALLED_TICKS_MAX };
+        self.stalled_ticks < stalled_ticks_max && self.relay_behind_ticks < RELAY_BEHIND_TICKS_MAX
+    }
 }
 
 /// The leader's choice of relays. It is dropped with the term.
@@ -39,10 +76,7 @@ pub(crate) struct Routes {
     barred: BTreeMap<(DiskId, DiskId), u64>,
     /// The size of the entries that have committed since the last tick.
     committed_bytes: u64,
-    /// The end of the log at the last tick.
-    last_before: Index,
-    /// The commit index at the last tick.
-    committed_before: Index,
+    expected: Expected,
 }
 
 impl Routes {
@@ -58,8 +92,7 @@ impl Routes {
             by_recipient: BTreeMap::new(),
             barred: BTreeMap::new(),
             committed_bytes: 0,
-            last_before: Index(0),
-            committed_before: Index(0),
+            expected: Expected::default(),
         }
     }
 
@@ -95,14 +128,13 @@ impl Routes {
         } else {
             self.by_recipient.clear();
         }
-        self.last_before = cx.last().index;
-        self.committed_before = cx.raft.commit_index();
+        self.expected = Expected { last: cx.last().index, committed: cx.raft.commit_index() };
     }
 
     fn should_relay(&mut self, cx: &Context) -> bool {
         let bytes = std::mem::take(&mut self.committed_bytes);
-        let followers_lag = cx.raft.commit_index() < self.last_before
-            && self.last_before <= cx.durability.synced().index();
+        let followers_lag = cx.raft.commit_index() < self.expected.last
+            && self.expected.last <= cx.durability.synced().index();
         match &mut self.detector {
             Some(detector) => detector.tick(cx.now, Observation { bytes, followers_lag }),
             None => cx.config.relay == RelayPolicy::Always,
@@ -115,20 +147,14 @@ impl Routes {
     /// so nothing else would tell the leader that C gets no entries and can serve no reads.
     fn drop_failed_routes(&mut self, cx: &mut Context, synced: &BTreeMap<DiskId, Index>) {
         mutant!(KeepFailedRelay => return);
+        let committed = cx.raft.commit_index();
+        let all_lag = self.expected.committed < committed && committed < self.expected.last;
         self.by_recipient.retain(|&recipient, route| {
-            let (Some(&reached), Some(&relay_reached)) =
-                (synced.get(&recipient), synced.get(&route.relay))
+            let (Some(&relay), Some(&reached)) = (synced.get(&route.relay), synced.get(&recipient))
             else {
                 return false;
             };
-            let is_stalled = reached <= route.synced_before && reached < self.last_before;
-            let is_relay_behind = relay_reached < self.committed_before;
-            route.synced_before = reached;
-            route.stalled_ticks = if is_stalled { route.stalled_ticks + 1 } else { 0 };
-            route.relay_behind_ticks =
-                if is_relay_behind { route.relay_behind_ticks + 1 } else { 0 };
-            let works = route.stalled_ticks < STALLED_TICKS_MAX
-                && route.relay_behind_ticks < RELAY_BEHIND_TICKS_MAX;
+            let works = route.tick(Reached { relay, recipient: reached }, self.expected, all_lag);
             if !works {
                 let name = |disk| cx.membership().member(disk).map_or("?", |it| &*it.name);
                 tracing::info!(
@@ -156,11 +182,11 @@ impl Routes {
         let mut free: Vec<(Index, DiskId)> =
             synced.iter().filter(|it| is_free(*it.0)).map(|(disk, at)| (*at, *disk)).collect();
         free.sort_unstable();
-        while let Some((_, relay)) = free.pop_if(|(at, _)| *at >= self.committed_before) {
+        while let Some((relay_at, relay)) = free.pop_if(|(at, _)| *at >= self.expected.committed) {
             let is_allowed = |it: &(Index, DiskId)| !self.barred.contains_key(&(relay, it.1));
             if let Some(place) = free.iter().position(is_allowed) {
-                let (synced_before, recipient) = free.remove(place);
-                let route = Route { relay, synced_before, stalled_ticks: 0, relay_behind_ticks: 0 };
+                let (recipient_at, recipient) = free.remove(place);
+                let route = Route::new(relay, Reached { relay: relay_at, recipient: recipient_at });
                 self.by_recipient.insert(recipient, route);
             }
         }
@@ -202,6 +228,24 @@ mod tests {
         }
         assert_eq!(tick(&mut cx, &mut routes, [10, 11, 11, 11]), both[1..]);
         assert!(cx.raft.progress(disk(1)).unwrap().is_probing);
+    }
+
+    #[test]
+    fn a_queue_on_the_way_to_the_relay_excuses_a_stall_for_a_while() {
+        let reached = |relay| Reached { relay: Index(relay), recipient: Index(0) };
+        let mut route = Route::new(disk(1), reached(0));
+        let expected = Expected { last: Index(1000), committed: Index(900) };
+        assert!((1..QUEUED_TICKS_MAX).all(|tick| route.tick(reached(tick), expected, true)));
+        assert!(!route.tick(reached(QUEUED_TICKS_MAX), expected, true));
+    }
+
+    #[test]
+    fn a_relay_that_is_slower_than_the_rest_is_given_up() {
+        let reached = |at| Reached { relay: Index(at), recipient: Index(at) };
+        let mut route = Route::new(disk(1), reached(0));
+        let expected = Expected { last: Index(1000), committed: Index(1000) };
+        assert!((1..RELAY_BEHIND_TICKS_MAX).all(|tick| route.tick(reached(tick), expected, false)));
+        assert!(!route.tick(reached(RELAY_BEHIND_TICKS_MAX), expected, false));
     }
 
     #[test]
