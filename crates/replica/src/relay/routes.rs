@@ -77,6 +77,8 @@ pub(crate) struct Routes {
     /// The size of the entries that have committed since the last tick.
     committed_bytes: u64,
     expected: Expected,
+    /// Until this tick, commits count as going on but late, as they are behind a full link.
+    all_lag_until: u64,
 }
 
 impl Routes {
@@ -93,6 +95,7 @@ impl Routes {
             barred: BTreeMap::new(),
             committed_bytes: 0,
             expected: Expected::default(),
+            all_lag_until: 0,
         }
     }
 
@@ -148,7 +151,10 @@ impl Routes {
     fn drop_failed_routes(&mut self, cx: &mut Context, synced: &BTreeMap<DiskId, Index>) {
         mutant!(KeepFailedRelay => return);
         let committed = cx.raft.commit_index();
-        let all_lag = self.expected.committed < committed && committed < self.expected.last;
+        if self.expected.committed < committed && committed < self.expected.last {
+            self.all_lag_until = cx.now + STALLED_TICKS_MAX;
+        }
+        let all_lag = cx.now < self.all_lag_until;
         self.by_recipient.retain(|&recipient, route| {
             let (Some(&relay), Some(&reached)) = (synced.get(&route.relay), synced.get(&recipient))
             else {
