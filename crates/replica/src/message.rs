@@ -79,9 +79,10 @@ impl Message {
         let raft = match content {
             Content::Raft(raft, _) => raft,
             Content::Relay(request) => return Pledge::Term(request.term),
-            Content::Relayed { .. } => return Pledge::Part,
             Content::Synced { term, last } => return Pledge::Synced(*term, *last),
-            Content::Confirm { .. } | Content::Confirmed { .. } => return Pledge::Part,
+            Content::Relayed { .. } | Content::Confirm { .. } | Content::Confirmed { .. } => {
+                return Pledge::Part;
+            }
         };
         let term = Term(raft.term);
         match raft.msg_type {
