@@ -80,3 +80,10 @@ About as many first failures were the checks' fault. Each taught something about
   itself. The cluster must now catch up first without a single write.
 - **A disk that comes back** (unmounted, then mounted) was added late, and found its bug in the
   first 2,000 seeds.
+
+## Open: a recovery beside a cluster that a second `init` left behind
+
+Seed 16325 at `1bba78a` fails to heal. Two runs of `init` around a swapped disk left a second cluster, which never committed
+anything. Two empty disks later joined that one, so the recovery of the real cluster could not get its majority. No answer
+was wrong, and each node said that a data directory is in the wrong cluster and should be emptied. The simulated operator
+does not follow that advice after a recovery. Neither the server nor the simulator has been changed for it.
