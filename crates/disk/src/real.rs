@@ -157,6 +157,18 @@ impl File for RealFile {
         self.file.set_len(len)
     }
 
+    fn allocate(&self, len: u64) -> io::Result<()> {
+        platform::allocate(&self.file, len)
+    }
+
+    fn written_len(&self) -> io::Result<u64> {
+        platform::first_hole(&self.file).map_or_else(|| Ok(self.stat()?.len), Ok)
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        platform::free_bytes(&self.file)
+    }
+
     fn stat(&self) -> io::Result<Stat> {
         self.file.metadata().map(|metadata| stat(&metadata))
     }

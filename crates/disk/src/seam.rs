@@ -61,6 +61,22 @@ pub trait File: Debug + Send + Sync {
     }
     /// Truncates the file, or extends it with a hole.
     fn set_len(&self, len: u64) -> io::Result<()>;
+    /// Extends the file to at least `len` bytes, and reserves the space for all of them. The new
+    /// bytes read as zeroes. After an error, the file may have been extended by any part of them.
+    ///
+    /// It fails with [`io::ErrorKind::Unsupported`] where space cannot be reserved.
+    fn allocate(&self, _len: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+    /// How much of the file has been written, as opposed to only allocated. It is an estimate, on
+    /// which nothing but speed may depend.
+    fn written_len(&self) -> io::Result<u64> {
+        Ok(self.stat()?.len)
+    }
+    /// The free space on the file's file system, if that is known.
+    fn free_bytes(&self) -> Option<u64> {
+        None
+    }
     /// Describes the file, even if it has no name any more.
     fn stat(&self) -> io::Result<Stat>;
     /// Drops the file's clean pages from the page cache.

@@ -83,11 +83,17 @@ pub(super) struct Content {
     /// Pages that a failed sync marked clean without writing them.
     abandoned: BTreeSet<u64>,
     last_write: Range<u64>,
+    /// The end of the furthest write since the file was last truncated below it.
+    written_end: u64,
 }
 
 impl Content {
     pub fn len(&self) -> u64 {
         self.len
+    }
+
+    pub fn written_len(&self) -> u64 {
+        self.written_end.min(self.len)
     }
 
     pub fn read(&self, offset: u64, buf: &mut [u8], direct: bool) -> usize {
@@ -112,9 +118,11 @@ impl Content {
         }
         self.last_write = offset..offset + bytes.len() as u64;
         self.len = self.len.max(self.last_write.end);
+        self.written_end = self.written_end.max(self.last_write.end);
     }
 
     pub fn set_len(&mut self, len: u64) {
+        self.written_end = self.written_len().min(len);
         if len < self.len {
             for (&number, page) in self.cached.0.range(len / PAGE..) {
                 self.dirty.insert(number, Some(page.clone()));
@@ -172,7 +180,8 @@ impl Content {
     pub fn forget_unsynced(&mut self) {
         self.durable.truncate(self.durable_len);
         let (durable, len) = (self.durable.clone(), self.durable_len);
-        *self = Self { cached: durable.clone(), len, durable, durable_len: len, ..Self::default() };
+        let (cached, written_end) = (durable.clone(), self.written_end);
+        *self = Self { cached, len, durable, durable_len: len, written_end, ..Self::default() };
     }
 
     pub fn lose_power(&mut self, rng: &mut Rng, garble: bool) {

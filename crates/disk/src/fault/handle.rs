@@ -191,6 +191,20 @@ impl File for Handle {
         Ok(())
     }
 
+    fn allocate(&self, len: u64) -> io::Result<()> {
+        // A hole counts towards this disk's capacity, so extending a file reserves its space.
+        self.set_len(len.max(self.stat()?.len))
+    }
+
+    fn written_len(&self) -> io::Result<u64> {
+        Ok(self.looking()?.tree.content(self.inode)?.written_len())
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        let state = self.looking().ok()?;
+        state.capacity_bytes.map(|capacity| capacity.saturating_sub(state.tree.used_bytes()))
+    }
+
     fn stat(&self) -> io::Result<Stat> {
         Ok(self.looking()?.tree.stat(self.inode))
     }

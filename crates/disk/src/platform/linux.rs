@@ -2,7 +2,8 @@
 
 use std::{fs, io};
 
-use rustix::fs::{Advice, OFlags};
+use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
+use rustix::io::retry_on_intr;
 
 pub(crate) const DIRECT_FLAG: Option<i32> = Some(OFlags::DIRECT.bits().cast_signed());
 
@@ -13,6 +14,20 @@ pub(crate) fn disable_read_ahead(file: &fs::File) {
 
 pub(crate) fn evict_from(file: &fs::File, offset: u64) -> io::Result<()> {
     Ok(rustix::fs::fadvise(file, offset, None, Advice::DontNeed)?)
+}
+
+pub(crate) fn allocate(file: &fs::File, len: u64) -> io::Result<()> {
+    Ok(retry_on_intr(|| rustix::fs::fallocate(file, FallocateFlags::empty(), 0, len))?)
+}
+
+/// Blocks that are allocated and were never written count as a hole, unless they are cached.
+pub(crate) fn first_hole(file: &fs::File) -> Option<u64> {
+    rustix::fs::seek(file, SeekFrom::Hole(0)).ok()
+}
+
+pub(crate) fn free_bytes(file: &fs::File) -> Option<u64> {
+    let disk = rustix::fs::fstatvfs(file).ok().filter(|disk| disk.f_blocks > 0)?;
+    Some(disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 pub(crate) fn boot_uuid() -> Option<String> {

@@ -17,6 +17,18 @@ pub(crate) fn evict_from(_file: &fs::File, _offset: u64) -> io::Result<()> {
     Ok(())
 }
 
+pub(crate) fn allocate(_file: &fs::File, _len: u64) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+pub(crate) fn first_hole(_file: &fs::File) -> Option<u64> {
+    None
+}
+
+pub(crate) fn free_bytes(_file: &fs::File) -> Option<u64> {
+    None
+}
+
 /// It is asked for only once, because that starts a process.
 pub(crate) fn boot_uuid() -> Option<String> {
     static UUID: OnceLock<Option<String>> = OnceLock::new();

@@ -17,7 +17,7 @@ use tidemark_disk::{AlignedBuf, Disk, OpenMode};
 
 use super::Engine;
 use crate::error::{Context, unless_shortage};
-use crate::format::list::Segment;
+use crate::format::list::{Segment, SegmentId};
 use crate::format::{BLOCK, head};
 use crate::layout::is_shared;
 use crate::mirrored::MirroredFile;
@@ -42,6 +42,10 @@ const DELETION_BYTES_BUSY: u64 = 1 << 20;
 const DELETION_BYTES_QUIET: u64 = 16 << 20;
 /// This many entries in one such pause make a log busy.
 const BUSY_ENTRIES: u64 = 100;
+/// A segment that was sealed early gives back its unused space in pieces too. That must not take
+/// long, because the space can no longer be given back once the host shares the segment.
+const SHORTENING_PAUSE: Duration = Duration::from_millis(10);
+const SHORTENING_BYTES: u64 = 2 << 20;
 
 /// When the allocator wants its next step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,10 +66,14 @@ pub(crate) struct SegmentAllocator {
     next_number: u64,
     /// Sealed segments that are in the page cache, as (number, how far), the oldest first.
     cached: VecDeque<(u64, u64)>,
+    /// Segments that were sealed well before they were full, and still hold their unused space.
+    oversized: VecDeque<SegmentId>,
     zeroes: AlignedBuf,
     /// The durable index at the last deletion.
     deleted_at: u64,
     closed: bool,
+    /// Whether a shortage or a change of the list has come since the spares' space was last reserved.
+    reservation_is_due: bool,
     /// The number of a spare whose creation met a shortage. Its file may exist, and its name may
     /// not be durable.
     unfinished_spare: Option<u64>,
@@ -85,9 +93,11 @@ impl SegmentAllocator {
             free,
             next_number,
             cached: VecDeque::new(),
+            oversized: VecDeque::new(),
             zeroes,
             deleted_at: 0,
             closed: false,
+            reservation_is_due: false,
             unfinished_spare: None,
             shortage: None,
             full_at_spare: None,
@@ -98,12 +108,15 @@ impl SegmentAllocator {
     pub fn step(&mut self, engine: &Engine) -> Result<NextStep> {
         self.shortage = None;
         engine.guarded(|| {
+            self.reserve_spares(engine)?;
             let next_step = if self.closed {
                 NextStep::Idle
             } else if self.update_list(engine)? {
                 NextStep::After(LIST_PAUSE)
             } else if self.evict(engine) {
                 NextStep::After(EVICTION_PAUSE)
+            } else if let Some(pause) = self.shorten_oversized(engine)? {
+                NextStep::After(pause)
             } else if let Some(pause) = self.prepare(engine)? {
                 NextStep::After(pause)
             } else if let Some(pause) = self.delete(engine)? {
@@ -138,12 +151,16 @@ impl SegmentAllocator {
     }
 
     /// For a writer that met a full disk: carries out the prefix truncation that is due, deletes
-    /// the free files and shrinks the spares. Returns whether any space was freed.
+    /// the free files, and shrinks the spares and the segments that were sealed early.
+    /// Returns whether any space was freed.
     pub(super) fn make_room(&mut self, engine: &Engine) -> Result<bool> {
         engine.guarded(|| {
             let mut freed = self.give_up_zeroes(engine)?;
             self.update_list(engine)?;
             freed |= self.give_up_zeroes(engine)?;
+            while !self.oversized.is_empty() {
+                freed |= self.shorten_oldest(engine, u64::MAX)?;
+            }
             while let Some((_, number)) = self.free.pop() {
                 let path = layout::segment_path(&engine.config.dir, number);
                 ignore_missing(engine.disk.remove_file(&path)).context("delete", &path)?;
@@ -151,6 +168,18 @@ impl SegmentAllocator {
             }
             Ok(freed)
         })
+    }
+
+    /// Reserves the space of spares that were made or shrunk during a shortage, once it has passed.
+    fn reserve_spares(&mut self, engine: &Engine) -> Result<()> {
+        let is_short = self.is_short_of_space(engine);
+        // A refused reservation is tried again only when something has changed.
+        let is_due = std::mem::replace(&mut self.reservation_is_due, is_short);
+        if self.closed || is_short || !is_due {
+            return Ok(());
+        }
+        let spares = engine.catalog.lock().spares.clone();
+        spares.iter().try_for_each(|spare| spare.reserve(engine.config.file_len()))
     }
 
     /// Shrinks the spares and stops filling them. Returns whether any space was freed.
@@ -202,7 +231,7 @@ impl SegmentAllocator {
             drop(catalog);
             self.list_files.save(&list.encode())?;
             self.set_free(&dropped);
-            list.sealed.last().map_or(Ok(()), |last| shorten(&*engine.disk, &engine.config, last))
+            Ok(())
         })
     }
 
@@ -256,6 +285,7 @@ impl SegmentAllocator {
         self.list_files.save(&list.encode())?;
 
         engine.catalog.lock().spares.extend(spare.map(Arc::new));
+        self.reservation_is_due = true;
         if !dropped.is_empty() {
             engine.notify(Notice::PrefixTruncated { base: list.terms.base() });
             self.set_free(&dropped);
@@ -271,7 +301,7 @@ impl SegmentAllocator {
             None => self.prepare_new_number(disk, config)?,
         };
         self.cached.retain(|&(cached, _)| cached != number);
-        let created = Spare::create(disk, config, number);
+        let created = Spare::create(disk, config, number, !self.is_short_of_space(engine));
         if self.unfinished_spare == Some(number) {
             self.unfinished_spare.take_if(|_| created.is_ok());
         } else if created.is_err() {
@@ -317,6 +347,9 @@ impl SegmentAllocator {
             drop(catalog);
             open.file.write(head::INDEX_OFFSET, &open.points.encode(open.file.id.salt))?;
             self.cached.push_back((open.file.id.number, open.segment.end));
+            if is_oversized(&engine.config, &open.segment, engine.config.file_len()) {
+                self.oversized.push_back(open.file.id);
+            }
             let mut catalog = engine.catalog.lock();
             catalog.open.pop_front();
             catalog.sealed.push_back(open.segment);
@@ -378,6 +411,32 @@ impl SegmentAllocator {
         Ok(Some(Duration::from_secs_f64(if ahead { 8.0 * seconds } else { seconds })))
     }
 
+    /// Gives back a piece of a segment that was sealed early, and says how long to pause. Freeing
+    /// it all at once would stall the disk just when a new leader's first entries arrive.
+    fn shorten_oversized(&mut self, engine: &Engine) -> Result<Option<Duration>> {
+        if self.oversized.is_empty() {
+            return Ok(None);
+        }
+        let is_urgent = self.is_short_of_space(engine);
+        self.shorten_oldest(engine, if is_urgent { u64::MAX } else { SHORTENING_BYTES })?;
+        Ok(Some(if is_urgent { LIST_PAUSE } else { SHORTENING_PAUSE }))
+    }
+
+    /// Takes up to `bytes` off the oldest oversized segment. Returns whether any space was freed.
+    ///
+    /// The segment must still be in the catalog under the same salt. Otherwise its file may have
+    /// been reused since, and shortening it would cut off newer entries.
+    fn shorten_oldest(&mut self, engine: &Engine, bytes: u64) -> Result<bool> {
+        let Some(id) = self.oversized.pop_front() else { return Ok(false) };
+        let sealed = engine.catalog.lock().sealed.iter().rfind(|it| it.id == id).copied();
+        let Some(segment) = sealed else { return Ok(false) };
+        let freed = shorten(&*engine.disk, &engine.config, &segment, bytes)?;
+        if freed {
+            self.oversized.push_front(id);
+        }
+        Ok(freed)
+    }
+
     /// Deletes a piece of a file that is not worth keeping. If a power loss undoes that, it is
     /// free again. Says how long to pause.
     fn delete(&mut self, engine: &Engine) -> Result<Option<Duration>> {
@@ -416,18 +475,38 @@ fn take_spent(disk: &dyn Disk, config: &Config, number: u64) -> Result<()> {
     Ok(())
 }
 
-/// Gives back the unused part of a segment that was sealed early. Otherwise every restart and every
-/// cut would hold on to a whole segment's space.
-pub(crate) fn shorten(disk: &dyn Disk, config: &Config, segment: &Segment) -> Result<()> {
+/// Whether a file of `file_len` bytes has enough unused space behind `segment` to be worth shortening.
+fn is_oversized(config: &Config, segment: &Segment, file_len: u64) -> bool {
+    file_len > segment.end.next_multiple_of(BLOCK) + config.segment_size / 8
+}
+
+/// Gives back up to `bytes` of the unused part of a segment that was sealed early. Otherwise every
+/// restart and every suffix truncation would hold on to a whole segment's space. Returns whether
+/// any space was freed.
+pub(crate) fn shorten(
+    disk: &dyn Disk,
+    config: &Config,
+    segment: &Segment,
+    bytes: u64,
+) -> Result<bool> {
     let path = layout::segment_path(&config.dir, segment.id.number);
     if is_shared(disk, &path) {
-        return Ok(());
+        return Ok(false);
     }
-    let len = segment.end.next_multiple_of(BLOCK);
+    let used_len = segment.end.next_multiple_of(BLOCK);
+    let mut freed = false;
     let shortened = disk.open(&path, OpenMode::Write).and_then(|file| {
-        if file.stat()?.len > len + config.segment_size / 8 { file.set_len(len) } else { Ok(()) }
+        let len = file.stat()?.len;
+        // Once a piece is gone, the rest follows, however little it is.
+        let has_begun = used_len < len && len < config.file_len();
+        if has_begun || is_oversized(config, segment, len) {
+            file.set_len(used_len.max(len.saturating_sub(bytes)))?;
+            freed = true;
+        }
+        Ok(())
     });
-    unless_shortage(ignore_missing(shortened).context("shorten", &path)).map(drop)
+    unless_shortage(ignore_missing(shortened).context("shorten", &path))?;
+    Ok(freed)
 }
 
 fn ignore_missing(outcome: io::Result<()>) -> io::Result<()> {

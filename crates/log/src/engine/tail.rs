@@ -18,6 +18,8 @@ use crate::{Entry, Index, Result};
 pub(super) struct Tail {
     /// The segment, including the entries that are still in the buffer.
     pub open: OpenSegment,
+    /// Whether the file has its full length, and the space for it.
+    pub is_reserved: bool,
     file_len: u64,
     buffer: AlignedBuf,
     /// The offset in the file of the buffer's first byte.
@@ -34,7 +36,8 @@ impl Tail {
         let (points, file) = (Points::new(first), spare.file.clone());
         let open = OpenSegment { segment, points, file, prepared: spare.take() };
         let buffer = before.map_or_else(|| AlignedBuf::zeroed(0), |tail| tail.buffer);
-        Self { open, file_len, buffer, start: head::LEN, filled: 0, written: 0 }
+        let is_reserved = spare.is_reserved();
+        Self { open, is_reserved, file_len, buffer, start: head::LEN, filled: 0, written: 0 }
     }
 
     fn offset(&self) -> u64 {
@@ -46,7 +49,7 @@ impl Tail {
     }
 
     /// Whether the next write would go to blocks that were never written.
-    pub fn is_growing(&self) -> bool {
+    pub fn is_in_unwritten_blocks(&self) -> bool {
         self.offset() >= self.open.prepared
     }
 

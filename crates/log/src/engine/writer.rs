@@ -141,11 +141,14 @@ impl Writer {
         let config = &engine.config;
         // A batch in two files needs two syncs.
         let straddles = batch_bytes > tail.room() && tail.room() < config.segment_size / 16;
-        let next_is_prepared = || {
-            let catalog = engine.catalog.lock();
-            catalog.spares.front().is_some_and(|spare| spare.prepared() == config.file_len())
+        // A busy log gets new and recycled files in turn. If it left each new one for the next
+        // recycled one, it would reserve and give back a whole segment every time.
+        let next_is_better = || {
+            engine.catalog.lock().spares.front().is_some_and(|spare| {
+                spare.prepared() == config.file_len() && !(spare.is_recycled && tail.is_reserved)
+            })
         };
-        if straddles || (tail.is_growing() && next_is_prepared()) {
+        if straddles || (tail.is_in_unwritten_blocks() && next_is_better()) {
             self.roll(engine, tail.open.segment.last + 1)?;
         }
         Ok(())

@@ -112,7 +112,7 @@ impl RepairPlan {
             unless_shortage(written.context("write", &path))?;
         }
         if let Some(last) = survey.list.sealed.last() {
-            engine::shorten(&*disk, &config, last)?;
+            engine::shorten(&*disk, &config, last, u64::MAX)?;
         }
 
         let allocator = allocator(&*disk, dir, survey.list_files, survey.list.numbers().collect())?;
@@ -133,7 +133,10 @@ fn allocator(
     for name in disk.list(dir).context("list", dir)? {
         if let Some(number) = layout::segment_number(&name).filter(|&n| numbers.insert(n)) {
             let path = dir.join(name);
-            free.push((disk.stat(&path).context("examine", &path)?.len, number));
+            let len = disk.stat(&path).context("examine", &path)?.len;
+            // The file with the most written blocks is used first, because its fsyncs are cheapest.
+            let written_len = disk.open(&path, OpenMode::Read).and_then(|file| file.written_len());
+            free.push((written_len.unwrap_or(len), number));
         }
     }
     Ok(SegmentAllocator::new(list_files, free, numbers.pop_last().map_or(1, |number| number + 1)))
