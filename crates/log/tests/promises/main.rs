@@ -7,6 +7,7 @@ mod hostile;
 mod kill;
 mod last_write;
 mod refusals;
+mod reservations;
 mod rig;
 mod salvage;
 mod segments;
