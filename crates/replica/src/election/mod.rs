@@ -60,7 +60,8 @@ pub(crate) struct Election {
     /// The campaign that `grants` belong to.
     campaign: (RaftRole, Term),
     grants: BTreeMap<DiskId, Grant>,
-    /// The best other candidate since this node last campaigned: its term, its log and its id.
+    /// The best other candidate since this node last campaigned or knew a leader: its term, its log
+    /// and its id.
     rival: Option<(Term, Position, DiskId)>,
     won_in_doubt: bool,
 }
@@ -228,6 +229,8 @@ impl Election {
 
     fn note_leader(&mut self, rng: &mut Rng) {
         self.first_round.note_leader();
+        // Otherwise this leader's death would look like the split vote that came before it.
+        self.rival = None;
         if self.failures > 0 || self.timeout < ELECTION_TICKS {
             self.failures = 0;
             self.draw_timeout(rng);
@@ -367,6 +370,21 @@ mod tests {
         assert!(!wins_with(&mut cx, &mut election, 1, Some(at(1, 5))));
         assert!(wins_with(&mut cx, &mut election, 2, Some(at(1, 5))));
         assert!(election.won_in_doubt());
+    }
+
+    /// This node and node 1 both stood in term 2, and node 2 won. When node 2 dies, the split vote
+    /// is long over, and must not let this node campaign early.
+    #[test]
+    fn a_split_vote_is_forgotten_once_its_term_has_a_leader() {
+        let mut cx = context(Mode::Strict, 3);
+        let (mut election, _) = campaign(&mut cx, false);
+        assert!(wins_with(&mut cx, &mut election, 1, None));
+        election.handle_request(&mut cx, message_from(1, MessageType::MsgRequestVote, 2));
+        assert!(election.is_best_of_split_vote(&cx));
+
+        cx.raft.step(message_from(2, MessageType::MsgHeartbeat, 2));
+        election.handle_leader_lost(&mut cx, &mut Rng::with_seed(1));
+        assert!(!election.is_best_of_split_vote(&cx));
     }
 
     #[test]
