@@ -241,11 +241,16 @@ impl World {
         let progress = process.as_ref().map(|it| it.core.replica().progress());
         let has_unsynced = progress.is_some_and(|it| it.written > it.durable);
         if let Some(process) = process.filter(|_| how == Stop::Clean) {
-            let Process { core, log, applier, last, .. } = *process;
+            let Process { core, log, mut applier, last, .. } = *process;
+            // As in the server, the log closes first, so that the last snapshot can cover all of it.
+            let closed = log.close();
+            if closed.is_ok() {
+                applier.raise_snapshot_limit(last.index);
+            }
             if let Some(state) = applier.final_snapshot() {
                 self.disks[machine].snapshot = state;
             }
-            match log.close() {
+            match closed {
                 Ok(()) => self.history.note_durable(core.replica().identity().disk, last),
                 Err(error) => how = self.stop_after_failure(machine, &error)?,
             }
