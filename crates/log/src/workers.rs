@@ -209,8 +209,7 @@ impl Shared {
                 // A sync that held the lock meanwhile has carried the ack mark.
                 if *self.mark_at.lock() == mark_at {
                     syncer.sync_mark(&self.engine)?;
-                    *self.mark_at.lock() =
-                        syncer.mark_is_stale().then(|| Instant::now() + MARK_DELAY);
+                    *self.mark_at.lock() = None;
                 }
             } else {
                 self.syncer_wakeup.wait(mark_at);
@@ -240,7 +239,7 @@ impl Shared {
         if syncer.sync_batch(&self.engine, &batch)? {
             let now = Instant::now();
             self.engine.stats.lock().sync_micros.record((now - started).as_micros() as u64);
-            // With no delay the mark is urgent, and the timer is left with the second block.
+            // If a notice waits for the ack mark and no delay is set, it is synced below instead.
             self.plan_mark(now + if mark_delay.is_zero() { MARK_DELAY } else { *mark_delay });
         }
         // If another batch is about to be synced, its fsync writes the ack mark at no extra cost.
@@ -248,7 +247,6 @@ impl Shared {
             self.engine.has_handed_over() || (*mode == Mode::Strict && self.engine.has_queued());
         if syncer.mark_is_urgent() && !sync_follows {
             syncer.sync_mark(&self.engine)?;
-            self.plan_mark(Instant::now() + MARK_DELAY);
         }
         Ok(())
     }

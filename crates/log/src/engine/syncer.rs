@@ -95,9 +95,13 @@ impl Syncer {
         })
     }
 
-    /// Whether a block is behind. At rest both are current, so that either may be damaged.
+    /// Whether the ack mark on disk is behind the last synced entry.
+    ///
+    /// One current block is enough. The other was written with the last fsync of entries, and names
+    /// the same entry as its intent. If the current block is damaged, recovery takes that intent as
+    /// the ack mark, so either block alone shows how far the log had reached.
     pub fn mark_is_stale(&self) -> bool {
-        self.marked.is_some() && self.blocks.iter().any(|block| block.mark != self.durable)
+        self.marked.is_some() && self.blocks.iter().all(|block| block.mark != self.durable)
     }
 
     /// Whether the ack mark should get a sync of its own at once, unless entries are about to

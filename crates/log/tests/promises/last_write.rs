@@ -135,3 +135,19 @@ fn without_the_wait_for_the_ack_mark_a_reported_loss_reaches_the_last_fsync() {
     let Verdict::PossiblyLost { exact_mark, .. } = found.verdict else { panic!("{found:?}") };
     assert_eq!(exact_mark, Some(entry(11).position()));
 }
+
+#[test]
+fn a_quiet_log_spends_two_fsyncs_on_an_entry_and_either_block_then_proves_it() {
+    let rig = Rig::new();
+    let mut log = rig.open();
+    for index in 1..=11 {
+        fill(&mut log, index..=index);
+    }
+    assert_eq!((log.stats().sync_entries.count, log.stats().mark_syncs), (11, 11));
+    let path = rig.inspect().tail.unwrap().path;
+    for block in [0, 4096] {
+        let rig = rig.fork();
+        rig.disk.flip_bit(&path, block + 30).unwrap();
+        assert_eq!(rig.inspect().synced_mark, entry(11).position());
+    }
+}

@@ -147,7 +147,7 @@ fn the_timers_sync_entries_and_then_the_mark_and_then_the_log_is_still() {
         let becomes_idle = (0..HANG.as_millis() / 100).any(|_| {
             let changes = rig.disk.changes();
             std::thread::sleep(Duration::from_millis(100));
-            log.stats().mark_syncs == 2 && rig.disk.changes() == changes
+            log.stats().mark_syncs == 1 && rig.disk.changes() == changes
         });
         assert!(becomes_idle);
         rig.disk.power_loss();
