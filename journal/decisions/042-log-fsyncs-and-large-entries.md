@@ -15,7 +15,17 @@ It brings the second ack mark block up to date. That should no longer be needed,
 entry as its intent, which recovery takes as the ack mark when the other block is unreadable. Without it, the log's tests and
 5,000 simulator seeds passed. But the changed timing made two simulator scenarios fail at seed 14:
 `a_node_whose_state_hangs_is_not_elected_while_another_can_be` and
-`a_node_starts_with_its_state_ahead_of_any_commit_that_it_knows`. Until those are explained, the third fsync stays.
+`a_node_starts_with_its_state_ahead_of_any_commit_that_it_knows`. Both are now explained, neither test was changed, and
+the third fsync is gone.
+
+- **The first was a bug in the election.** A node that had stood in a split vote remembered its rival for the whole
+  term. When that term's leader died, it took the silence for the same split vote, and used the retry timeout of 3 ticks.
+  That cost a stalled node half of the delay that lets a healthy one win. A node now forgets the rival once it knows a leader.
+- **The second was a gap between the simulator and the server.** We had guessed that the test assumed too much. In fact
+  the server closes its log before its last snapshot, so that snapshot covers all that was applied. The simulator
+  skipped the snapshot if the node had applied an entry that its own ack mark did not cover yet. It now does as the server does.
+
+With both fixes, the two scenarios pass under the very timing that had failed them.
 
 ## 64 KB entries at 10,000/s
 

@@ -17,7 +17,8 @@ pub struct Config {
     pub runtime_dir: PathBuf,
     /// When the host may acknowledge an entry. Default: strict.
     pub mode: Mode,
-    /// The room for entries in a segment, from 4 KiB to 1 GiB. Default: 64 MiB.
+    /// The room for entries in a segment, from 4 KiB to 1 GiB. It is reserved before the segment's
+    /// first entry, unless the disk is nearly full. Default: 64 MiB.
     pub segment_size: u64,
     /// A batch takes no further operation once it is this large. Default: 4 MiB.
     pub batch_bytes_max: u64,

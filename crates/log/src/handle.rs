@@ -69,7 +69,8 @@ impl Handle {
     }
 
     /// Tells the log whether its disk is nearly full. While it is, the log deletes truncated
-    /// segments at once instead of keeping them for reuse, and does not fill new ones with zeroes.
+    /// segments at once instead of keeping them for reuse, and neither reserves the space of new
+    /// ones nor fills them with zeroes.
     pub fn set_short_of_space(&self, short: bool) {
         self.shared.set_short_of_space(short);
     }
