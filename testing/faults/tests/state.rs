@@ -336,7 +336,7 @@ fn the_power_cuts_would_notice_a_disk_that_does_not_sync() {
     let fixture = Fixture::new();
     let ignored: [fn(&Path) -> bool; 5] = [
         |path| path.extension().is_some_and(|extension| extension == "values"),
-        |path| path.ends_with("part"),
+        |path| path.ends_with("part") || path.parent().is_some_and(|dir| dir.ends_with("partial")),
         |path| path.ends_with("state"),
         |path| path.extension().is_some_and(|extension| extension == "slots"),
         |path| path.ends_with("VALUES.next"),
