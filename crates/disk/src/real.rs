@@ -46,9 +46,6 @@ impl Disk for RealDisk {
         options.create(mode == OpenMode::Create).mode(FILE_MODE);
         let wants_direct = matches!(mode, OpenMode::ReadDirect | OpenMode::WriteDirect);
         if let Some(flag) = platform::DIRECT_FLAG.filter(|_| wants_direct) {
-            let is_dsync = mode == OpenMode::WriteDirect
-                && std::env::var("TIDEMARK_RIVAL").is_ok_and(|it| it == "dsync");
-            let flag = if is_dsync { flag | 0o10000 } else { flag };
             match options.clone().custom_flags(flag).open(path) {
                 // This file system has no direct I/O.
                 Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}

@@ -46,8 +46,6 @@ mod open;
 mod position;
 mod progress;
 mod reader;
-#[doc(hidden)]
-pub mod rival;
 mod runtime;
 mod salvage;
 mod scanner;

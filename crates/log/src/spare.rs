@@ -27,7 +27,6 @@ pub(crate) struct SegmentFile {
     pub id: SegmentId,
     pub path: PathBuf,
     pub handle: Arc<dyn File>,
-    pub direct: Arc<dyn File>,
 }
 
 impl SegmentFile {
@@ -46,9 +45,6 @@ impl SegmentFile {
     /// The last free space must stay free. The host needs it to write the snapshot that lets it
     /// truncate the log, and could otherwise never get out of a full disk.
     fn reserve(&self, file_len: u64) -> Result<bool> {
-        if crate::rival::is("growing") {
-            return Ok(false);
-        }
         let len = self.handle.stat().context("examine", &self.path)?.len;
         let missing = file_len.saturating_sub(len);
         if missing > 0 && self.handle.free_bytes().is_some_and(|free| free < missing + file_len) {
@@ -90,12 +86,7 @@ impl Spare {
             handle.set_len(config.file_len()).context("shorten", &path)?;
         }
         let written_len = handle.written_len().context("examine", &path)?;
-        let file = SegmentFile {
-            id: SegmentId { number, salt: Salt(disk.nonce()) },
-            path,
-            handle,
-            direct: filler.clone(),
-        };
+        let file = SegmentFile { id: SegmentId { number, salt: Salt(disk.nonce()) }, path, handle };
         let is_reserved = reserve && file.reserve(config.file_len())?;
         // The third block is there so that writing the index will need no space.
         for offset in head::MARK_OFFSETS.into_iter().chain([head::INDEX_OFFSET]) {

@@ -162,14 +162,9 @@ impl Shared {
         let (engine, config) = (&self.engine, &self.engine.config);
         let strict = config.mode == Mode::Strict;
         let mut sync_at = None;
-        let mut began = Instant::now();
         loop {
             let closing = self.is_closing()?;
             if engine.has_queued() {
-                if crate::rival::is("paced") {
-                    std::thread::sleep(Duration::from_micros(900).saturating_sub(began.elapsed()));
-                    began = Instant::now();
-                }
                 writer.step(engine)?;
             } else if closing {
                 return writer.close(engine);
@@ -250,9 +245,7 @@ impl Shared {
         // If another batch is about to be synced, its fsync writes the ack mark at no extra cost.
         let sync_follows =
             self.engine.has_handed_over() || (*mode == Mode::Strict && self.engine.has_queued());
-        if syncer.mark_is_urgent() && !sync_follows && crate::rival::is("lazy-mark") {
-            self.plan_mark(Instant::now() + Duration::from_micros(500));
-        } else if syncer.mark_is_urgent() && !sync_follows {
+        if syncer.mark_is_urgent() && !sync_follows {
             syncer.sync_mark(&self.engine)?;
         }
         Ok(())

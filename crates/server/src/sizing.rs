@@ -93,15 +93,6 @@ impl Config {
         // Entries usually commit before they are marked, and an fsync for the mark alone would
         // hold up the next batch. The replica asks for one at once when a commit needs it.
         config.mark_delay = std::time::Duration::from_millis(2);
-        if tidemark_log::rival::is("lazy-mark") {
-            config.mark_delay = Duration::from_millis(10);
-        }
-        if tidemark_log::rival::is("prewritten") {
-            config.prepare_bytes_per_second = 256 * MIB as u64;
-        }
-        if ["ahead", "direct", "dsync"].into_iter().any(tidemark_log::rival::is) {
-            config.prepare_bytes_per_second = 0;
-        }
         config
     }
 

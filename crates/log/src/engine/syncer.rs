@@ -150,14 +150,9 @@ impl Syncer {
             self.older = 0;
         }
         assert!(batch.last.index > self.durable.index, "a synced entry is never written again");
-        if crate::rival::is("dsync") {
-            // A lower bound, and not safe: the entries' own write was the sync, and has no ack mark.
-            self.blocks = [MarkBlock { mark: self.durable, intent: batch.last }; 2];
-        } else {
-            self.write_mark(newest, batch.last)?;
-            for file in &batch.files {
-                file.sync()?;
-            }
+        self.write_mark(newest, batch.last)?;
+        for file in &batch.files {
+            file.sync()?;
         }
         self.durable = batch.last;
         if engine.config.mode == Mode::Strict {

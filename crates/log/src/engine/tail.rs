@@ -75,22 +75,7 @@ impl Tail {
     pub fn write(&mut self) -> Result<()> {
         let padded = self.filled.next_multiple_of(BLOCK as usize);
         self.buffer[self.filled..padded].fill(0);
-        let file = &self.open.file;
-        if crate::rival::is("direct") || crate::rival::is("dsync") {
-            use crate::error::Context;
-            file.direct
-                .write_at(self.start, &self.buffer[..padded])
-                .context("write", &file.path)?;
-        } else {
-            file.write(self.start, &self.buffer[..padded])?;
-        }
-        let end = self.start + padded as u64;
-        if crate::rival::is("ahead") && end > self.open.prepared {
-            static ZEROES: [u8; 512 << 10] = [0; 512 << 10];
-            let len = (ZEROES.len() as u64).min(self.file_len - end);
-            file.write(end, &ZEROES[..len as usize])?;
-            self.open.prepared = end + len;
-        }
+        self.open.file.write(self.start, &self.buffer[..padded])?;
         let whole = self.filled - self.filled % BLOCK as usize;
         self.buffer.copy_within(whole..self.filled, 0);
         self.start += whole as u64;

@@ -30,9 +30,6 @@ pub(super) fn share(
     path: &Path,
     blobs: &[&Blob],
 ) -> Result<Option<SharedSegment>, StoreError> {
-    if tidemark_log::rival::is("recycled") {
-        return Ok(None);
-    }
     let linked =
         log.link_segment(segment, path).map_err(io::Error::other).and_then(|payload_offsets| {
             let slot = |blob: &&Blob| {
