@@ -121,5 +121,6 @@ impl Catalog {
         stats.segments = (self.sealed.len() + self.open.len()) as u64;
         stats.log_bytes = sealed_bytes + open_bytes;
         stats.disk_bytes = sealed_bytes + unsealed * file_len + self.free_bytes;
+        stats.recycled_bytes = self.free_bytes;
     }
 }

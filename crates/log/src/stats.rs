@@ -30,6 +30,8 @@ pub struct Stats {
     pub log_bytes: u64,
     /// About how much the log takes on disk, with the segments that wait to be used.
     pub disk_bytes: u64,
+    /// The part of that in recycled segments, which the log deletes when space is short.
+    pub recycled_bytes: u64,
     /// How many segments hold entries.
     pub segments: u64,
     /// How long each sync of entries took, in microseconds. A stepped log has no clock, and

@@ -67,6 +67,8 @@ pub(crate) struct Reading {
     pub free_bytes: u64,
     pub reserve_bytes: u64,
     pub state_bytes: u64,
+    /// The log's recycled segments, which it deletes as soon as space is short.
+    pub recycled_bytes: u64,
     /// How much log the disk can afford beyond `--log-retain`. It is 0 if that flag is set.
     pub extra_log_bytes: u64,
 }
@@ -98,7 +100,7 @@ impl Reading {
     pub fn fits_only_without_state(self, bytes: u64) -> bool {
         let needed_bytes = bytes.saturating_add(self.reserve_bytes + self.reserve_bytes / 2);
         bytes.saturating_add(self.transfer_margin_bytes()) > self.free_bytes
-            && needed_bytes <= self.free_bytes + self.state_bytes
+            && needed_bytes <= self.free_bytes + self.state_bytes + self.recycled_bytes
     }
 
     /// What the operator should know, if the disk is nearly full.
@@ -231,7 +233,15 @@ impl Worker {
         let extra_log_bytes =
             self.extra_log_bytes(budget.spare_bytes(free_bytes), stats.disk_bytes);
         let (reserve_bytes, state_bytes) = (budget.reserve_bytes(), stats.disk_bytes);
-        let reading = Reading { space, free_bytes, reserve_bytes, state_bytes, extra_log_bytes };
+        let recycled_bytes = self.log.upgrade().map_or(0, |log| log.stats().recycled_bytes);
+        let reading = Reading {
+            space,
+            free_bytes,
+            reserve_bytes,
+            state_bytes,
+            recycled_bytes,
+            extra_log_bytes,
+        };
         *monitor.latest.lock() = reading;
         if space != before {
             self.log.upgrade().inspect(|log| log.set_short_of_space(space != Space::Ample));
@@ -321,6 +331,7 @@ mod tests {
             Reading { free_bytes: 50, reserve_bytes: 20, state_bytes: 100, ..Reading::default() };
         let verdicts = [45, 46, 120, 121].map(|bytes| disk.fits_only_without_state(bytes));
         assert_eq!(verdicts, [false, true, true, false]);
+        assert!(Reading { recycled_bytes: 1, ..disk }.fits_only_without_state(121));
     }
 
     #[test]
