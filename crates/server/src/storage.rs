@@ -102,8 +102,12 @@ impl Storage {
     fn close_in_order(self, exit: Option<Exit>) -> Result<(), NodeError> {
         drop(self.scrubber);
         let reader = self.log.reader();
-        let closed = Arc::into_inner(self.log).map_or(Ok(()), Log::close);
-        if closed.is_ok() && exit == Some(Exit::Stopped) {
+        // The metrics and the space monitor borrow the log for a moment. If one still has it, the
+        // log closes later, and what it holds may not be durable yet.
+        let log = Arc::into_inner(self.log);
+        let is_closed_here = log.is_some();
+        let closed = log.map_or(Ok(()), Log::close);
+        if is_closed_here && closed.is_ok() && exit == Some(Exit::Stopped) {
             self.barrier.open_through(reader.terms().last().index);
         }
         self.barrier.shut();
