@@ -10,8 +10,8 @@ growing file takes three trips to the disk. The disk added 1.45 ms to a write, w
 
 Five nodes on one 32-core AMD EPYC VM, with one virtio disk and ext4, ran `tidemark-perf scenario harbor --seconds 3` at
 40,000 writes/s. Each cell is p50 / p99 in ms. The two halves of the table alternated, and the order within each rotated.
-The floor was 0.87 to 1.06 / 1.36 to 1.98. No answer was wrong, and the sender was never late. Commit `RIVALS` has all
-the designs, chosen by the environment variable `TIDEMARK_RIVAL`.
+The floor was 0.87 to 1.06 / 1.36 to 1.98. No answer was wrong, and the sender was never late. Commit `84fcb83` has all
+the designs, chosen by the environment variable `TIDEMARK_RIVAL`, and `c93a1ac` removed them.
 
 | Design | Run 1 | Run 2 | Run 3 | Disk bytes a write |
 |---|---|---|---|---|
