@@ -34,16 +34,7 @@ pub struct Round(pub(crate) u64);
 /// for up to two round trips. Under this rule a lone read goes at once, and a stream of reads is cut
 /// into a few rounds that are evenly spread over the round trip, however long that is.
 pub fn is_worth_a_round(waiting: usize, in_flight: usize) -> bool {
-    waiting > 0 && waiting * switch(0, ROUNDS_PER_ROUND_TRIP) >= in_flight
-}
-
-/// An experiment: `TIDEMARK_READS=rounds,spare,claims` overrides how rounds are batched.
-pub(crate) fn switch(which: usize, default: usize) -> usize {
-    static GIVEN: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| {
-        let given = std::env::var("TIDEMARK_READS").unwrap_or_default();
-        given.split(',').filter_map(|it| it.parse().ok()).collect()
-    });
-    GIVEN.get(which).copied().unwrap_or(default)
+    waiting > 0 && waiting * ROUNDS_PER_ROUND_TRIP >= in_flight
 }
 
 /// A voter confirms a term only if it has seen no later one.
@@ -87,7 +78,7 @@ impl Survey {
         if let Recipients::Enough = whom {
             let needed = cx.membership().majority().saturating_sub(unasked.len());
             others.sort_by_key(|disk| Reverse(self.answered.get(disk)));
-            others.truncate(if needed == 0 { 0 } else { needed + switch(1, 1) });
+            others.truncate(if needed == 0 { 0 } else { needed + 1 });
         }
         for voter in others {
             cx.send(voter, Content::Confirm { term: cx.raft.term(), round: round.0 });

@@ -280,9 +280,6 @@ impl Replica {
 
     /// Like [`Self::read_index`], for a write that changed nothing. The round may wait for a commit.
     pub fn round_for_no_op(&mut self) -> Option<Round> {
-        if crate::term_check::switch(2, 0) == 1 {
-            return self.read_index().map(|(_, round)| round);
-        }
         self.latest_commit()?;
         Some(self.leadership.as_mut()?.read_index_mut().request_with_next_commit())
     }
