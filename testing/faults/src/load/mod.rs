@@ -51,6 +51,9 @@ pub struct Progress {
     pub revision: i64,
     /// For each node, when the newest write that it acknowledged was sent.
     pub last_write_sent: Vec<Time>,
+    /// For each node, how many writes it has answered with an error that the loss of a leader does
+    /// not excuse.
+    pub unexcused_errors: Vec<u64>,
 }
 
 /// Errors from nodes, with their digits masked, and how often each came.
@@ -93,8 +96,11 @@ struct Shared {
 impl Load {
     /// Starts sending this many writes a second, and reads beside them, over all the endpoints.
     pub fn start(endpoints: &[String], clock: Clock, seed: u64, rate: u32, sizes: Sizes) -> Self {
-        let progress =
-            Progress { last_write_sent: vec![Time(0); endpoints.len()], ..Progress::default() };
+        let progress = Progress {
+            last_write_sent: vec![Time(0); endpoints.len()],
+            unexcused_errors: vec![0; endpoints.len()],
+            ..Progress::default()
+        };
         let shared = Arc::new(Shared {
             clock,
             sizes,
@@ -242,6 +248,7 @@ impl Shared {
                 if !request.may_write() || matches!(error, CallError::NotSent(_)) {
                     return Err(error);
                 }
+                progress.unexcused_errors[node] += u64::from(is_unexcused(&error));
                 let certain = error.certainly_not_applied();
                 (if certain { Outcome::NotApplied } else { Outcome::Unknown }, Err(error))
             }
@@ -249,6 +256,13 @@ impl Shared {
         recording.operations.push(Operation { id, node, sent, returned, request, outcome });
         result
     }
+}
+
+/// Whether this is a node's error that its clients should not see when another node is lost. A
+/// reply that is too large for the log is lost with the leader, and a slow machine misses deadlines.
+fn is_unexcused(error: &CallError) -> bool {
+    const EXCUSES: [&str; 3] = ["the reply to the write at revision", "deadline", "cancelled"];
+    matches!(error, CallError::Status(it) if !EXCUSES.iter().any(|words| it.message.contains(words)))
 }
 
 impl Recording {

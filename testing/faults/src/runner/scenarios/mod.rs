@@ -46,7 +46,7 @@ const fn scenario(
     Scenario { name, needs, play }
 }
 
-pub(super) static SCENARIOS: [Scenario; 45] = [
+pub(super) static SCENARIOS: [Scenario; 46] = [
     scenario("kill", Needs::Nothing, processes::kill),
     scenario("kill-all", Needs::Nothing, processes::kill_all),
     scenario("pause", Needs::Nothing, processes::pause),
@@ -96,6 +96,7 @@ pub(super) static SCENARIOS: [Scenario; 45] = [
     scenario("shared-tails-damaged", Needs::Churn, disks::shared_tails_damaged),
     scenario("stale-recovery", Needs::Tidemark, operator::stale_recovery),
     scenario("damaged-last-writes", Needs::Tidemark, disks::damaged_last_writes),
+    scenario("leader-loss", Needs::Tidemark, processes::leader_loss),
 ];
 
 impl Harness {

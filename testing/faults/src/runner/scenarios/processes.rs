@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 
+use crate::check::Promise;
 use crate::runner::harness::{ALL, Harness, MAJORITY, NODES};
 
 /// A minority is killed, and the rest serve.
@@ -13,6 +14,31 @@ pub(super) fn kill(harness: &mut Harness) -> Result<()> {
     harness.expect_service()?;
     victims.iter().try_for_each(|&node| harness.inspect_entries(node))?;
     harness.wait(0..1500)
+}
+
+/// The leader is killed or frozen, and the other nodes answer their clients' writes without errors.
+pub(super) fn leader_loss(harness: &mut Harness) -> Result<()> {
+    // The calls of an earlier scenario may still fail.
+    harness.run.load.drain();
+    let [leader, others @ ..] = harness.leader_first();
+    let errors = |harness: &Harness| {
+        let counts = harness.run.load.progress().unexcused_errors;
+        others.iter().map(|&node| counts[node]).sum::<u64>()
+    };
+    let before = errors(harness);
+    if harness.rng.bool() {
+        harness.kill(&[leader])?;
+    } else {
+        harness.pause(&[leader]);
+    }
+    harness.expect_service()?;
+    harness.run.load.drain();
+    let failed = errors(harness) - before;
+    if failed > 0 {
+        let description = format!("losing the leader failed {failed} writes at the other nodes");
+        return Err(harness.report_violation(Promise::Heals, &description));
+    }
+    Ok(())
 }
 
 /// All nodes are killed at once, which loses nothing in either mode. Two nodes are not enough to
