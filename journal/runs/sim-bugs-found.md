@@ -87,3 +87,13 @@ Seed 16325 at `1bba78a` fails to heal. Two runs of `init` around a swapped disk 
 anything. Two empty disks later joined that one, so the recovery of the real cluster could not get its majority. No answer
 was wrong, and each node said that a data directory is in the wrong cluster and should be emptied. The simulated operator
 does not follow that advice after a recovery. Neither the server nor the simulator has been changed for it.
+
+## Two seeds from builds that were never on main
+
+Later changes shifted every seed, so neither can be replayed.
+
+- A removed node went on reporting its last leader as working, and so a stuck cluster refused its recovery for ever. A node
+  that is no member now reports no leader. A unit test covers this.
+- **Open:** in relaxed mode a sound learner was told to discard its data, because the leader's note that it had diverged
+  outlived the checkpoint that had repaired it. That costs a second transfer, and loses nothing. An earlier soak likewise saw a
+  relaxed learner take a new id needlessly (seed 126736 at about `b40c97e`).

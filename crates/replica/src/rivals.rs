@@ -223,8 +223,13 @@ fn is_sole_recovered_member(cx: &Context) -> bool {
     ours.members.len() == 1 && ours.epoch.id() == Some(cx.disk()) && cx.identity.loss.is_some()
 }
 
+/// A node that was removed hears nothing more from its last leader, and never times it out. If that
+/// leader counted, the node would tell the others for ever that the cluster works.
 fn has_working_leader(cx: &Context, state: &StateTracker) -> bool {
-    cx.leader().is_some() && cx.membership().is_established() && state.is_complete(cx)
+    cx.me().is_some()
+        && cx.leader().is_some()
+        && cx.membership().is_established()
+        && state.is_complete(cx)
 }
 
 /// Whether every address that we know answers, and every seat of `membership`.
@@ -239,10 +244,11 @@ fn answers(cx: &Context, name: &Name) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use raft::eraftpb::MessageType;
     use tidemark_log::{Index, Mode, Position};
 
     use super::*;
-    use crate::testing::{at, context, disk, hear, name};
+    use crate::testing::{at, context, disk, hear, message_from, name};
 
     /// Hears a recovery of a disk that held this much, for long enough to decide.
     fn judge(held: Position) -> (bool, Option<Dispute>) {
@@ -256,6 +262,15 @@ mod tests {
         });
         assert!(!joins[0], "a node listens first");
         (joins[1], rivals.dispute(&cx))
+    }
+
+    #[test]
+    fn the_last_leader_of_a_removed_node_does_not_count_as_working() {
+        let (mut cx, state) = (context(Mode::Strict, 3), StateTracker::new(Index(10)));
+        cx.raft.step(message_from(1, MessageType::MsgHeartbeat, 5));
+        assert!(has_working_leader(&cx, &state));
+        cx.identity.membership.members.remove(0);
+        assert!(!has_working_leader(&cx, &state));
     }
 
     #[test]
