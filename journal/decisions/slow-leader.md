@@ -40,6 +40,9 @@ Only this design was built. These were rejected on paper:
   had been elected. It was ignored, and leadership moved three times. `GivingWay` is now accepted from any voter.
 - **Samples can expire after a fixed time.** With an election timeout over 7 s, a tick is longer than that time, so a
   healthy leader would have had no samples and would have given way. This was found by reading, and has a unit test.
+- **Pings on their own connection do not wait behind entries.** That holds on emulated links, but a real link has one
+  queue. On five machines with every link capped at 1.5 Gbit/s, a busy leader measured 11 ms and gave way in two runs of
+  four. A nearer follower must now also show that its link has room. This has a unit test, but was not run on those machines.
 
 ## Measurements
 

@@ -21,6 +21,10 @@ const ROUND_TRIP_GAIN_MIN: Duration = Duration::from_millis(5);
 const QUEUE_DELAY_MIN: Duration = Duration::from_millis(20);
 /// A link that is full at more bytes a second than this is busy, not slow.
 const SLOW_LINK_RATE_MAX: u64 = 150_000_000;
+/// A leader that sends fewer bytes a second than this is taken not to fill its link.
+const IDLE_LINK_RATE_MAX: u64 = 5_000_000;
+/// A burst is too short to time a fast link. This much delay on one is taken for distance.
+const FAST_LINK_GAIN_MIN: Duration = Duration::from_millis(16);
 /// A change of leader has helped once the new leader has had no trouble for this long.
 const PROOF_TIME: Duration = Duration::from_secs(3);
 /// How long a leader stays after a change that did not help. Each further one doubles it.
@@ -136,6 +140,24 @@ impl LeaderMeasurement {
         self.cpu.is_saturated() || (is_congested && self.send_rate > SLOW_LINK_RATE_MAX)
     }
 
+    /// Whether a distant leader's own traffic may be what delays its messages.
+    ///
+    /// A full link queues the packets of all connections together, so that even pings wait. If every
+    /// link is as narrow, each follower looks nearer only until it leads. So it must also show that
+    /// its link has room for what the leader sends.
+    fn may_be_delayed_by_own_traffic(&self, follower: &FollowerMeasurement) -> bool {
+        let is_far_on_fast_link =
+            self.send_rate > SLOW_LINK_RATE_MAX && self.gain_from(follower) >= FAST_LINK_GAIN_MIN;
+        self.send_rate > IDLE_LINK_RATE_MAX
+            && follower.send_rate / 2 <= self.send_rate
+            && !is_far_on_fast_link
+    }
+
+    /// By how much the leader's round trip exceeds twice the follower's.
+    fn gain_from(&self, follower: &FollowerMeasurement) -> Duration {
+        self.round_trip.saturating_sub(follower.round_trip.saturating_mul(2))
+    }
+
     /// Whether a follower is far better in the respect in which the leader is slow.
     ///
     /// When the whole network is slow, every leader has the symptom. Without this comparison each
@@ -144,10 +166,7 @@ impl LeaderMeasurement {
         mutant!(GiveWayWithoutComparing => return true);
         let is_as_near = follower.round_trip < self.round_trip.saturating_add(ROUND_TRIP_GAIN_MIN);
         let is_better = match symptom {
-            Symptom::Distant => {
-                let gain = self.round_trip.saturating_sub(follower.round_trip.saturating_mul(2));
-                gain >= ROUND_TRIP_GAIN_MIN
-            }
+            Symptom::Distant => self.gain_from(follower) >= ROUND_TRIP_GAIN_MIN,
             Symptom::Congested => follower.send_rate / 2 > self.send_rate,
             Symptom::Starved => {
                 let limit = (self.cpu.contention() / 4.0).min(0.5);
@@ -200,7 +219,9 @@ impl SlowLeaderPolicy {
         now: Duration,
     ) -> Option<Vec<DiskId>> {
         let (symptom, leader) = self.suspicion?;
+        let checks_link = symptom == Symptom::Distant && self.wants_burst();
         self.wins = (answers.iter())
+            .filter(|(_, follower)| !checks_link || !leader.may_be_delayed_by_own_traffic(follower))
             .filter(|(_, follower)| leader.is_outdone_by(follower, symptom))
             .map(|(disk, _)| (*disk, self.wins.get(disk).map_or(1, |wins| wins + 1)))
             .collect();
@@ -215,6 +236,18 @@ impl SlowLeaderPolicy {
         self.gave_way = Some(now);
         self.forget_measurements();
         Some(successors)
+    }
+
+    /// Whether the followers should measure their bandwidth in the next survey. A distant leader
+    /// asks only once one of them has proved nearer, which spares a cluster that is spread far apart.
+    pub fn wants_burst(&self) -> bool {
+        match self.suspicion {
+            Some((Symptom::Congested, _)) => true,
+            Some((Symptom::Distant, leader)) => {
+                self.has_contender() && leader.send_rate > IDLE_LINK_RATE_MAX
+            }
+            _ => false,
+        }
     }
 
     /// Whether some follower outdid the leader in the last survey.
@@ -336,6 +369,21 @@ mod tests {
         ] {
             assert_eq!(surveys_until_it_gives_way(leader, follower), None);
         }
+    }
+
+    #[test]
+    fn a_leader_whose_pings_wait_behind_its_own_traffic_stays_if_every_link_is_as_narrow() {
+        let surveys = |round_trip, send_rate, link_rate| {
+            let leader = LeaderMeasurement { round_trip: ms(round_trip), send_rate, ..DISTANT };
+            surveys_until_it_gives_way(
+                leader,
+                FollowerMeasurement { send_rate: link_rate, ..QUICK },
+            )
+        };
+        assert_eq!(surveys(11, 170_000_000, 180_000_000), None);
+        assert_eq!(surveys(50, 35_000_000, 37_000_000), None);
+        assert_eq!(surveys(21, 260_000_000, 300_000_000), Some(4));
+        assert_eq!(surveys(21, 1_000_000, 0), Some(4));
     }
 
     #[test]

@@ -11,7 +11,6 @@ use std::time::Duration;
 use tidemark_log::{Index, Term};
 use tidemark_replica::{
     DiskId, FollowerMeasurement, LeaderMeasurement, Member, Name, Replica, SlowLeaderPolicy,
-    Symptom,
 };
 
 pub use self::samples::CpuTime;
@@ -189,13 +188,13 @@ impl Pings {
         let Some(measurement) = leading.measure(self.usage, peers_needed(replica)) else { return };
         let symptom = self.policy.observe(measurement, now);
         let is_free = leading.survey.is_none() && !replica.is_handing_over();
-        if let Some(symptom) = symptom.filter(|_| is_free && now >= leading.next_survey) {
+        if symptom.is_some() && is_free && now >= leading.next_survey {
             let tick = now.saturating_sub(self.last_tick);
             let ends = now + SURVEY_TIME + tick + measurement.round_trip.min(WINDOW);
             let uncommitted = first_uncommitted(replica);
             leading.survey =
                 Some(Survey { began: now, ends, uncommitted, answers: BTreeMap::new() });
-            let with_burst = symptom == Symptom::Congested;
+            let with_burst = self.policy.wants_burst();
             broadcast(replica, outbox, PingMessage::Survey { began: now, with_burst });
         }
     }
