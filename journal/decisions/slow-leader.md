@@ -63,3 +63,19 @@ as they ran.
 
 There was no election with every link capped at 300 Mbit/s under 10,000 writes/s, with a round trip of 20 ms between all
 members, at twice the capacity, or with any of the five handicaps of `slow-follower`. Each was run once.
+
+### On a quiet machine
+
+The final rules were run once each on 32 idle cores, with emulated links. There was one election in every run.
+
+| The leader's handicap | Writes/s | Another node leads after, s | Latency is back after, s | Failed writes |
+|---|---|---|---|---|
+| 20 ms of delay | 10,000 | 2.99 | 2.89 | 0 |
+| 20 ms of delay | 40,000 | 1.89 | 1.78 | 0 |
+| 300 Mbit/s | 10,000 | 1.77 | 1.78 | 0 |
+| Large packets dropped | 10,000 | 1.25 | 1.28 | 1,056 refused |
+| 40% of its CPU | 10,000 | 2.33 | 2.20 | 0 |
+| 40% of its CPU | 40,000 | 2.55 | 2.60 | 12,815 refused |
+
+At 40,000 writes/s, a lossy follower changed the others' typical p99 by a factor of 0.96, and a frozen one by 1.17. No
+write failed. The run of `overload` was cut off before it had found the capacity.
