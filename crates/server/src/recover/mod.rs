@@ -272,6 +272,12 @@ impl fmt::Display for Preview {
                 writeln!(f, "- {} was seen to have committed revision {seen}", member.name)?;
             }
         }
+        writeln!(
+            f,
+            "- if the others elected a leader while this node was cut off, its last entries may never \
+             have been committed. They are kept, and replace any acknowledged writes at the same \
+             revisions, which the reported loss does not cover"
+        )?;
         f.write_str(
             "- every other node sets its data aside and copies this one's, unless the cluster can \
              go on without a recovery",
