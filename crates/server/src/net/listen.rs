@@ -42,7 +42,25 @@ fn advice(cause: &io::Error) -> &'static str {
 
 /// Binds `address`, which came from `flag`. The socket is non-blocking, as tokio needs.
 pub fn listen(flag: &'static str, address: &Address) -> Result<TcpListener, ListenError> {
-    bind(address).map_err(|cause| ListenError::Bind { flag, address: address.clone(), cause })
+    bind_once_free(address).map_err(|cause| ListenError::Bind {
+        flag,
+        address: address.clone(),
+        cause,
+    })
+}
+
+/// A node that was killed a moment ago may still hold the port, so a busy port is tried again.
+fn bind_once_free(address: &Address) -> io::Result<TcpListener> {
+    const TRIES: u32 = 20;
+    const PAUSE: Duration = Duration::from_millis(100);
+    let is_busy = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
+    for _ in 1..TRIES {
+        match bind(address) {
+            Err(error) if is_busy(&error) => std::thread::sleep(PAUSE),
+            bound => return bound,
+        }
+    }
+    bind(address)
 }
 
 fn bind(address: &Address) -> io::Result<TcpListener> {
