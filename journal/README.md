@@ -54,6 +54,14 @@ the next number.
 | 40 | [How quickly the NOSPACE alarm must act](decisions/040-alarm-latency.md) | The alarm acts at once, and is consulted for each put. |
 | 41 | [Recovery in the simulator](decisions/041-recovery-in-the-simulator.md) | A simulated operator recovers a stuck cluster, which must then heal. |
 | 42 | [The log: how many fsyncs, and why 64 KB entries are slow](decisions/042-log-fsyncs-and-large-entries.md) | What the ack mark costs the log alone, beside other logs. |
+| 43 | [Finding out what became of a forwarded write](decisions/043-forwarded-writes.md) | A node reads the log to learn what became of a write that it forwarded. |
+| 44 | [Reads in one round trip](decisions/044-one-round-trip-reads.md) | A follower asks the leader and the other voters at the same time. |
+| 45 | [Paging without a count](decisions/045-paging-without-a-count.md) | A caller may skip the count of a range. |
+| 46 | [Catch-up and state transfer at 2 TB](decisions/046-catch-up-at-scale.md) | Retention follows the free disk, and transfers and backups resume. |
+| 47 | [A slow leader gives way](decisions/047-slow-leader.md) | A leader gives way to a follower that measures better. |
+| 48 | [The CPU that a write costs, and the hand-offs between threads](decisions/048-cpu-and-hand-offs.md) | Connections share one thread until it is saturated. The aim of 125 µs is missed. |
+| 49 | [Pacing appends, and relaying them when the leader's link is full](decisions/049-paced-appends-and-relays.md) | Two followers relay entries when the leader's link is full. |
+| 50 | [Reserving segments, and seven designs for a cheaper fsync](decisions/050-segment-reservation.md) | Segments are reserved in full. No rival made the fsync cheaper. |
 
 ## Run logs
 
@@ -75,3 +83,5 @@ These record measurements and test runs in the order in which they were made, th
 | [Two failures of the harness](runs/flaky-harness.md) | Test failures that the harness caused, and their fixes. |
 | [The main job before and after the restructure](runs/restructure-speed.md) | Eight runs in turn on a busy host. |
 | [An outside check of the safety fixes](runs/check-of-the-safety-fixes.md) | Six holes that the developers' own tests had missed. |
+| [An outside check of the work on speed and failover](runs/check-of-speed-and-failover.md) | No promise was broken. One bug in `recover` is open. |
+| [The main job at `94142aa`, against `47201f2`](runs/main-job-against-47201f2.md) | Reads and failover are faster, and writes are slower. |

@@ -1,6 +1,6 @@
 # 4. Keeping segment housekeeping away from appends
 
-**Partly superseded by [the reservation of segments](segment-reservation.md):** the log now calls `fallocate`.
+**Partly superseded by [the reservation of segments](050-segment-reservation.md):** the log now calls `fallocate`.
 
 The log's median is close to a bare flush. What spoiled its p99 was background work.
 Figures are time to durable in µs, three runs each, with `harbor` sizes at

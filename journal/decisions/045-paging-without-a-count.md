@@ -1,4 +1,4 @@
-# Paging without a count
+# 45. Paging without a count
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# Reads in one round trip
+# 44. Reads in one round trip
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# The CPU that a write costs, and the hand-offs between threads
+# 48. The CPU that a write costs, and the hand-offs between threads
 
 **The problem.** A `harbor` write cost about 270 µs of CPU over the five nodes at 40,000 writes/s. The aim was 125.
 **The aim is missed.** This entry says where the time goes, and what each way of saving it costs.

@@ -1,4 +1,4 @@
-# Pacing appends, and relaying them when the leader's link is full
+# 49. Pacing appends, and relaying them when the leader's link is full
 
 ## The problem
 

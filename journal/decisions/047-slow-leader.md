@@ -1,4 +1,4 @@
-# A slow leader gives way
+# 47. A slow leader gives way
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# Catch-up and state transfer at 2 TB
+# 46. Catch-up and state transfer at 2 TB
 
 **The problem.** Scale models of a 2 TB node showed four failures. A reboot of 63 s outran the retained log, and cost a
 transfer of the whole state. Three connection resets discarded a transfer. A donor kept every file of its checkpoint, and

@@ -1,4 +1,4 @@
-# Reserving segments, and seven designs for a cheaper fsync
+# 50. Reserving segments, and seven designs for a cheaper fsync
 
 ## The problem
 

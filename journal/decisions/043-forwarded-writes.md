@@ -1,4 +1,4 @@
-# Finding out what became of a forwarded write
+# 43. Finding out what became of a forwarded write
 
 At 40,000 writes/s, killing the leader failed 1,500 writes of the other nodes' clients, and freezing it failed 14,000. Many
 ended as "outcome unknown" although they had committed. The Node.js client resends on that code, so the only buyer of a slot
