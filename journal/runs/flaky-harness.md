@@ -23,3 +23,11 @@ unrelated program on those ports would look the same.
 The fix covers both. Every server is started through `Process`, which waits for the process when it is
 dropped. A claim also probes each port of its range, and moves on if anything listens there. There are
 now 227 ranges.
+
+## A cluster that another `init` had created
+
+At `bd18534` one end-to-end test failed in its set-up, because `init` was told that the cluster already existed. A node gives
+that answer only when the cluster's id differs from the one in the request, so a second `init` had reached it. We had killed an
+earlier run of the suite 67 s before. The suite's `init` commands keep trying for 80 s, are not ended with it, and point at port
+ranges that are reused. We did not see those processes, since they had expired when we looked. The server was right to refuse.
+After killing the suite, wait for them to end before running it again.
