@@ -100,3 +100,11 @@ receiver's own. The new checkpoint must be no older than the last. Several donor
 
 A day away would cost the tables, about 64 GB, and the values written that day that are still live. We did not build it
 because steps 4 and 5 can lose or confuse values if they are wrong, and need a model of blobs in the simulator first.
+
+## A node with room refused to make way
+
+After the outside check, `an_old_state_makes_way_for_a_new_one_but_only_while_a_majority_has_that` failed once more. The node
+kept its old state for good, although the new one would have fitted in its place. The rule asked for one and a half reserves to
+be left afterwards, and by our arithmetic that disk was within a few segments of the limit. We did not log the exact figures. The
+rule now asks for one reserve, which still leaves the node far from the level at which it stops taking entries. The test is
+unchanged. It passed seven times of seven afterwards, which is too few to prove the cause.

@@ -95,10 +95,10 @@ impl Reading {
 
     /// Whether a transfer of `bytes` has no room now, but would have without this node's state.
     ///
-    /// It must then end well clear of the alarm. Otherwise a node whose disk is too small would drop
+    /// It must then end with the whole reserve free. Otherwise a node whose disk is too small would drop
     /// its state, fetch it, fill up and drop it again, for ever.
     pub fn fits_only_without_state(self, bytes: u64) -> bool {
-        let needed_bytes = bytes.saturating_add(self.reserve_bytes + self.reserve_bytes / 2);
+        let needed_bytes = bytes.saturating_add(self.reserve_bytes);
         bytes.saturating_add(self.transfer_margin_bytes()) > self.free_bytes
             && needed_bytes <= self.free_bytes + self.state_bytes + self.recycled_bytes
     }
@@ -329,9 +329,9 @@ mod tests {
     fn a_state_is_worth_giving_up_only_if_that_is_both_needed_and_enough() {
         let disk =
             Reading { free_bytes: 50, reserve_bytes: 20, state_bytes: 100, ..Reading::default() };
-        let verdicts = [45, 46, 120, 121].map(|bytes| disk.fits_only_without_state(bytes));
+        let verdicts = [45, 46, 130, 131].map(|bytes| disk.fits_only_without_state(bytes));
         assert_eq!(verdicts, [false, true, true, false]);
-        assert!(Reading { recycled_bytes: 1, ..disk }.fits_only_without_state(121));
+        assert!(Reading { recycled_bytes: 1, ..disk }.fits_only_without_state(131));
     }
 
     #[test]
