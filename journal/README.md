@@ -60,7 +60,7 @@ the next number.
 | 46 | [Catch-up and state transfer at 2 TB](decisions/046-catch-up-at-scale.md) | Retention follows the free disk, and transfers and backups resume. |
 | 47 | [A slow leader gives way](decisions/047-slow-leader.md) | A leader gives way to a follower that measures better. |
 | 48 | [The CPU that a write costs, and the hand-offs between threads](decisions/048-cpu-and-hand-offs.md) | Connections share one thread until it is saturated. The aim of 125 µs is missed. |
-| 49 | [Pacing appends, and relaying them when the leader's link is full](decisions/049-paced-appends-and-relays.md) | Two followers relay entries when the leader's link is full. |
+| 49 | [Pacing appends, and relaying them when the leader's link is full](decisions/049-paced-appends-and-relays.md) | Appends are paced. Relaying was built, and then removed. |
 | 50 | [Reserving segments, and seven designs for a cheaper fsync](decisions/050-segment-reservation.md) | Segments are reserved in full. No rival made the fsync cheaper. |
 
 ## Run logs

@@ -76,3 +76,16 @@ The target is missed by far. In turn with `47201f2`, the floor took 3.5 to 4.8 a
 
 On the one crowded VM, the newer build's median was above that of `47201f2` in 14 of 18 pairs, typically by 1 ms. The sending policy did
 not explain that. The wait for [a fourth fsync](027-last-write.md) may.
+
+## Relaying was removed
+
+`84ff2b0` is the last published commit that has it, in `crates/replica/src/relay`. Pacing stays.
+
+- Only slow test networks needed it. The peak takes 2.2 Gbit/s, which an ordinary 10 Gbit/s link carries four times over.
+- `auto` was unreliable: it served the peak in one of the three runs above that had clients at all nodes.
+- An audit found that `always` made failover two to four times slower with the members 30 ms apart. We did not repeat that measurement.
+- It cost about 750 shipped lines, two kinds of message, and two control loops that worked against the one for
+  [a slow leader](047-slow-leader.md). A relayed append was also the only message that one member sent in another's name.
+
+[Operating](../../docs/operating.md#the-leaders-link) now says what bandwidth a leader needs. Our wrong guess was that a limit of the
+machines on which we measured was a limit that the product had to overcome.

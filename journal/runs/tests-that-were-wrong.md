@@ -169,3 +169,13 @@ differences since `47201f2` for weakened checks that nobody had listed, and foun
 | Several | A full disk no longer excuses an exit, and damage to the last write is no longer left out | Stricter |
 | `16f63ae` and before | A unit test required a node to give up a later term to an established recovery. That was a bug, and the test now requires the refusal | Stricter |
 | Several | Tests of members, watches, formats and the log followed changed signatures and messages | No weakening was found, but these were only skimmed |
+
+## Tests that went with relaying
+
+[Relaying was removed](../decisions/049-paced-appends-and-relays.md#relaying-was-removed), and with it three of the simulator's scenarios.
+
+| Scenario | What covers it now |
+|---|---|
+| `followers_that_cannot_reach_each_other_are_sent_their_entries_directly` | `followers_that_reach_only_the_leader_keep_up` has the same fault, writes and checks, without the mutant of the removed rule |
+| `the_leader_of_five_sends_an_entry_twice_and_its_followers_send_it_twice` | Nothing. It had no fault, and counted relayed appends |
+| `a_late_request_does_not_relay_the_entry_of_a_later_leader` | Nothing. The message that it delayed no longer exists |

@@ -79,7 +79,6 @@ pub fn replica_config(seed: u64) -> Config {
         recent_bytes_max: 1 << 20,
         backlog_bytes_max: 1 << 20,
         lag_entries_max: 1024,
-        relay: tidemark_replica::RelayPolicy::Never,
         seed,
     }
 }

@@ -70,10 +70,6 @@ declare_mutants! {
     ForgetDoubt,
     /// The leader still believes what a follower acknowledged before it restarted.
     NoRewind,
-    /// A relay passes on whatever entries it has at the indexes that the leader names.
-    RelayAnyEntries,
-    /// The leader goes on sending a follower's entries through a relay that does not deliver them.
-    KeepFailedRelay,
     /// A doubt ends before the log has reached the leader's target.
     EndDoubtEarly,
     /// A doubt ends when the target is in the log, but not yet durable.

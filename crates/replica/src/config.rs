@@ -16,20 +16,6 @@ pub(crate) const STATUS_TICKS: u64 = 4;
 /// at the highest rate measured.
 pub const WINDOW_DEFAULT: u64 = 32_768;
 
-/// When a leader has followers pass its entries on to each other, to spare its own link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RelayPolicy {
-    /// It sends every entry to every follower itself.
-    Never,
-    /// While its link seems full, and for as long as relaying helps.
-    WhenSaturated {
-        /// The link is not taken as full while fewer bytes than this commit in each tick.
-        bytes_per_tick_min: u64,
-    },
-    /// Whenever two followers are fit for it.
-    Always,
-}
-
 /// A replica's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -58,8 +44,6 @@ pub struct Config {
     pub backlog_bytes_max: usize,
     /// A node this many entries behind is *far behind*.
     pub lag_entries_max: u64,
-    /// When this node, as the leader, has its entries relayed.
-    pub relay: RelayPolicy,
     /// The source of every random choice. It must differ from boot to boot.
     pub seed: u64,
 }

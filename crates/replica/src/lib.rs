@@ -28,7 +28,6 @@
 //! | `outbox` | When a Raft message may leave |
 //! | `replication`, `read_index` | The leader's work for writes and for reads |
 //! | `term_check` | Whether a majority confirms the leader's term, for a read on any node |
-//! | `relay` | When followers pass the leader's entries on to each other, to spare its link |
 //! | `bootstrap` | When a cluster may be created |
 //! | `seats`, `adoption` | How the membership changes, and when a change takes effect |
 //! | `status_exchange`, `trust`, `peers` | Who is answered, who is believed, and what they have said |
@@ -72,7 +71,6 @@ mod outbox;
 mod peers;
 mod progress;
 mod read_index;
-mod relay;
 mod replica;
 mod replication;
 mod rivals;
@@ -93,7 +91,7 @@ mod wire;
 pub use action::Action;
 pub use boot::{Boot, BootError, Start, StateFound, boot};
 pub use bootstrap::InitError;
-pub use config::{Config, ELECTION_TICKS, RelayPolicy, WINDOW_DEFAULT};
+pub use config::{Config, ELECTION_TICKS, WINDOW_DEFAULT};
 pub use doubt::Doubt;
 pub use health::{Space, Stall};
 pub use identity::{FormerIdentity, Identity, Loss, Rejoin};

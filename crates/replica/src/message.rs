@@ -3,7 +3,6 @@
 use std::fmt;
 
 use raft::eraftpb::MessageType;
-use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Position, Term};
 
 use crate::DiskId;
@@ -39,20 +38,6 @@ pub(crate) enum Content {
     Confirm { term: Term, round: u64 },
     /// A voter answers that it has seen no later term.
     Confirmed { term: Term, round: u64 },
-    /// The leader asks a follower to pass an append on to another.
-    Relay(RelayRequest),
-    /// A follower passes on an append from the leader, whose disk had been opened that often.
-    Relayed { leader_opens: u64, append: RaftMessage },
-}
-
-/// An append without its entries, which are those after `previous` and up to `last`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct RelayRequest {
-    pub to: DiskId,
-    pub term: Term,
-    pub previous: Position,
-    pub last: Position,
-    pub commit: Index,
 }
 
 /// What a message commits its sender to, for a simulator that holds the sender to it.
@@ -78,9 +63,8 @@ impl Message {
         let Body::Addressed { from, to, content, .. } = &self.0 else { return Pledge::Nothing };
         let raft = match content {
             Content::Raft(raft, _) => raft,
-            Content::Relay(request) => return Pledge::Term(request.term),
             Content::Synced { term, last } => return Pledge::Synced(*term, *last),
-            Content::Relayed { .. } | Content::Confirm { .. } | Content::Confirmed { .. } => {
+            Content::Confirm { .. } | Content::Confirmed { .. } => {
                 return Pledge::Part;
             }
         };
@@ -113,31 +97,21 @@ impl Message {
 
     /// The size of the entries that it carries.
     pub fn payload_bytes(&self) -> usize {
-        let Some(raft) = self.raft() else { return 0 };
+        let Body::Addressed { content: Content::Raft(raft, _), .. } = &self.0 else { return 0 };
         raft.entries.iter().map(|entry| entry.data.len()).sum()
     }
 
     /// The index of the last entry that it carries, if it has any.
     pub fn last_entry(&self) -> Option<Index> {
-        self.raft()?.entries.last().map(|entry| Index(entry.index))
+        let Body::Addressed { content: Content::Raft(raft, _), .. } = &self.0 else { return None };
+        raft.entries.last().map(|entry| Index(entry.index))
     }
 
     /// Whether it belongs to the stream of entries, which must stay in order and may be long.
     /// Everything else is small, and must not wait behind that stream.
     pub fn is_bulk(&self) -> bool {
-        matches!(self.0, Body::Addressed { content: Content::Relay(_), .. })
-            || self.raft().is_some_and(|raft| raft.msg_type == MessageType::MsgAppend)
-    }
-
-    /// The Raft message in it, whether that is the sender's own or one that it relays.
-    pub(crate) fn raft(&self) -> Option<&RaftMessage> {
-        match &self.0 {
-            Body::Addressed {
-                content: Content::Raft(raft, _) | Content::Relayed { append: raft, .. },
-                ..
-            } => Some(raft),
-            _ => None,
-        }
+        let Body::Addressed { content: Content::Raft(raft, _), .. } = &self.0 else { return false };
+        raft.msg_type == MessageType::MsgAppend
     }
 }
 
@@ -151,10 +125,6 @@ impl fmt::Display for Message {
             }
             Body::Addressed { content: Content::Raft(raft, furthest_lost), .. } => {
                 (raft, furthest_lost)
-            }
-            Body::Addressed { content: Content::Relayed { append, .. }, .. } => {
-                write!(f, "Relayed ")?;
-                (append, &None)
             }
             Body::Addressed { content, .. } => return write!(f, "{content:?}"),
         };

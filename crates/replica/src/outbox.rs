@@ -13,7 +13,6 @@ use crate::context::Context;
 use crate::early_commit;
 use crate::ids::DiskId;
 use crate::message::Content;
-use crate::relay::Routes;
 
 /// Raft resends what matters, so a hung disk need not make messages pile up.
 const HELD_MAX: usize = 1024;
@@ -43,8 +42,8 @@ impl Outbox {
         }
     }
 
-    /// Takes what raft-rs wants to send, and sends all that may go now. A leader gives its `routes`.
-    pub fn poll(&mut self, cx: &mut Context, routes: Option<&Routes>) {
+    /// Takes what raft-rs wants to send, and sends all that may go now.
+    pub fn poll(&mut self, cx: &mut Context) {
         let (term, furthest_lost) = (cx.raft.term(), cx.identity.doubt.furthest_lost());
         cx.raft.drain_messages(|outgoing| match outgoing {
             Outgoing::AckDue { leader, index } => self.queue_ack(leader, term, index),
@@ -67,14 +66,7 @@ impl Outbox {
         }
         if may_send(cx) {
             for (to, content) in self.held.drain(..) {
-                let diverted = match (&content, routes) {
-                    (Content::Raft(message, _), Some(routes)) => routes.divert(cx, message),
-                    _ => None,
-                };
-                match diverted {
-                    Some((relay, request)) => cx.send(relay, Content::Relay(request)),
-                    None => cx.send(to, content),
-                }
+                cx.send(to, content);
             }
         }
     }
@@ -143,7 +135,7 @@ mod tests {
             if let Some(notice) = notice {
                 writer.handle_notice(&mut cx, notice);
             }
-            outbox.poll(&mut cx, None);
+            outbox.poll(&mut cx);
             let pledge = |it| if let Action::Send(_, it) = it { Some(it.pledge()) } else { None };
             cx.actions.drain(..).filter_map(pledge).collect()
         };

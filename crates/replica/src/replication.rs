@@ -20,7 +20,6 @@ use crate::identity::Loss;
 use crate::ids::DiskId;
 use crate::membership::Member;
 use crate::read_index::ReadIndex;
-use crate::relay::Routes;
 use crate::status::LeaderDirective;
 
 /// How many appends of old entries one follower may have yet to acknowledge. They are large.
@@ -58,7 +57,6 @@ pub(crate) struct Leadership {
     announced: Index,
     read_index: ReadIndex,
     followers: BTreeMap<DiskId, Follower>,
-    routes: Routes,
     /// The sizes of the proposals that are not yet committed.
     uncommitted: VecDeque<(Index, usize)>,
     uncommitted_bytes: usize,
@@ -78,7 +76,6 @@ impl Leadership {
             announced: first,
             read_index: ReadIndex::default(),
             followers: BTreeMap::new(),
-            routes: Routes::new(cx.config.relay),
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
             unreadable: None,
@@ -122,10 +119,6 @@ impl Leadership {
         &mut self.read_index
     }
 
-    pub fn routes(&self) -> &Routes {
-        &self.routes
-    }
-
     pub fn propose(&mut self, cx: &mut Context, kind: Kind, payload: Bytes) -> Position {
         let bytes = payload.len();
         let position = cx.raft.append_as_leader(kind as u8, payload);
@@ -146,7 +139,6 @@ impl Leadership {
         assert!(self.announced <= last, "a leader's log only grows");
         while let Some((_, bytes)) = self.uncommitted.pop_front_if(|it| it.0 <= committed) {
             self.uncommitted_bytes -= bytes;
-            self.routes.note_committed(bytes);
         }
         let has_new_entries = self.announced < last;
         self.announced = last;
@@ -159,9 +151,6 @@ impl Leadership {
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.read_index.tick(cx);
-        let others = cx.membership().voters().filter(|voter| voter.disk != cx.disk());
-        let synced = others.map(|voter| (voter.disk, self.synced_on(cx, voter.disk))).collect();
-        self.routes.tick(cx, &synced);
         if cx.now.is_multiple_of(ELECTION_TICKS) {
             self.probe_stalled_followers(cx);
         }

@@ -52,7 +52,6 @@ fn config(mode: Mode, nodes: u64) -> Config {
         recent_bytes_max: 1000,
         backlog_bytes_max: 1000,
         lag_entries_max: 2,
-        relay: crate::RelayPolicy::Never,
         seed: 0,
     }
 }

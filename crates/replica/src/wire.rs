@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Position, Term};
 
 use crate::log_view::{kind_of, raft_entry};
-use crate::message::{Body, Content, RaftMessage, RelayRequest};
+use crate::message::{Body, Content, RaftMessage};
 use crate::status::PeerStatus;
 use crate::{DiskId, Message};
 
@@ -61,8 +61,6 @@ enum ContentHeader {
     Confirm { term: Term, round: u64 },
     Confirmed { term: Term, round: u64 },
     Synced { term: Term, last: Position },
-    Relay(RelayRequest),
-    Relayed { leader: DiskId, leader_opens: u64, append: RaftHeader },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,11 +87,6 @@ impl Message {
             Content::Raft(ref raft, furthest_lost) => {
                 ContentHeader::Raft(RaftHeader::of(raft, furthest_lost))
             }
-            Content::Relay(request) => ContentHeader::Relay(request),
-            Content::Relayed { leader_opens, ref append } => {
-                let (leader, append) = (DiskId(append.from), RaftHeader::of(append, None));
-                ContentHeader::Relayed { leader, leader_opens, append }
-            }
             Content::Synced { term, last } => ContentHeader::Synced { term, last },
             Content::Confirm { term, round } => ContentHeader::Confirm { term, round },
             Content::Confirmed { term, round } => ContentHeader::Confirmed { term, round },
@@ -103,7 +96,7 @@ impl Message {
 
     /// Passes the term, the kind and the payload of each of this message's entries to `visit`.
     pub fn for_each_entry(&self, mut visit: impl FnMut(Term, u8, &[u8])) {
-        if let Some(raft) = self.raft() {
+        if let Body::Addressed { content: Content::Raft(raft, _), .. } = &self.0 {
             for entry in &raft.entries {
                 visit(Term(entry.term), kind_of(entry), &entry.data);
             }
@@ -122,20 +115,6 @@ impl Message {
         let content = match content {
             ContentHeader::Raft(header) => {
                 Content::Raft(header.message(from, to, entries)?, header.furthest_lost)
-            }
-            ContentHeader::Relay(request) => {
-                if request.previous.index > request.last.index || request.last.index.0 > NUMBER_MAX
-                {
-                    return Err(WireError("impossible range of entries"));
-                }
-                Content::Relay(request)
-            }
-            ContentHeader::Relayed { leader, leader_opens, append } => {
-                let append = append.message(leader, to, entries)?;
-                if append.msg_type != MessageType::MsgAppend {
-                    return Err(WireError("only appends are relayed"));
-                }
-                Content::Relayed { leader_opens, append }
             }
             ContentHeader::Synced { term, last } => Content::Synced { term, last },
             ContentHeader::Confirm { term, round } => Content::Confirm { term, round },

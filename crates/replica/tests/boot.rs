@@ -31,7 +31,6 @@ fn config(mode: Mode) -> Config {
         recent_bytes_max: 0,
         backlog_bytes_max: 0,
         lag_entries_max: 0,
-        relay: tidemark_replica::RelayPolicy::Never,
         seed: 1,
     }
 }

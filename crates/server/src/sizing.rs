@@ -14,11 +14,10 @@ use std::time::Duration;
 
 use tidemark_core::{Limits, PART_BYTES_MAX, SMALL_REPLY_BYTES_MAX};
 use tidemark_log::Mode;
-use tidemark_replica::{ELECTION_TICKS, RelayPolicy, WINDOW_DEFAULT};
+use tidemark_replica::{ELECTION_TICKS, WINDOW_DEFAULT};
 use tidemark_store::{Store, StoreConfig};
 
 use crate::admission;
-use crate::config::Relay;
 use crate::config::{Config, Durability};
 use crate::workers::apply::ApplyConfig;
 use crate::workers::scrub::ScrubConfig;
@@ -33,9 +32,6 @@ const MIB: usize = 1 << 20;
 /// The largest log entry, which holds the effects of the largest request and their framing. It is
 /// the same on every node, and fits in the smallest segment that a node may have.
 const ENTRY_BYTES_MAX: usize = 2 * MIB - (64 << 10);
-/// Four followers take 770 Mbit/s at this rate of entries. A link that is full below it is faulty,
-/// and the leader should give way instead of relaying.
-const RELAY_BYTES_PER_SEC_MIN: f64 = 24e6;
 
 impl From<Durability> for Mode {
     fn from(durability: Durability) -> Self {
@@ -129,14 +125,6 @@ impl Config {
             recent_bytes_max: self.memory_limit_bytes as usize / 64,
             backlog_bytes_max: self.queue_bytes_max(),
             lag_entries_max: 10_000,
-            relay: match self.relay {
-                Relay::Auto => RelayPolicy::WhenSaturated {
-                    bytes_per_tick_min: (RELAY_BYTES_PER_SEC_MIN * self.tick().as_secs_f64())
-                        as u64,
-                },
-                Relay::Always => RelayPolicy::Always,
-                Relay::Never => RelayPolicy::Never,
-            },
             seed,
         }
     }

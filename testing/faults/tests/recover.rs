@@ -139,7 +139,6 @@ impl Machine {
             recent_bytes_max: 0,
             backlog_bytes_max: 0,
             lag_entries_max: 0,
-            relay: tidemark_replica::RelayPolicy::Never,
             seed: 0,
         };
         let membership = store.membership().unwrap().map(|it| it.payload);

@@ -7,7 +7,6 @@ use fastrand::Rng;
 use tidemark_core::Limits;
 use tidemark_log::Mode;
 use tidemark_mutant::Mutant;
-use tidemark_replica::RelayPolicy;
 
 use crate::agenda::{TICK, Time};
 use crate::latency::LatencyProfile;
@@ -33,8 +32,6 @@ pub struct Plan {
     pub recent_bytes_max: usize,
     pub backlog_bytes_max: usize,
     pub lag_entries_max: u64,
-    /// When a leader has its entries relayed.
-    pub relay: RelayPolicy,
     /// The core's limits on queued and unapplied writes.
     pub limits: Limits,
     /// One call in this many is made as a costly one, so that drafts meet every fault and check.
@@ -69,7 +66,6 @@ impl Plan {
             recent_bytes_max: 1 << 20,
             backlog_bytes_max: 1 << 20,
             lag_entries_max: 64,
-            relay: RelayPolicy::Never,
             limits: Self::limits(64, 64),
             costly_every: None,
             snapshot_entries: 1 << 30,
@@ -82,7 +78,6 @@ impl Plan {
     /// The plan of a random run.
     pub fn draw(seed: u64, mutant: Option<Mutant>) -> Self {
         let rng = &mut Rng::with_seed(seed);
-        let adaptive = RelayPolicy::WhenSaturated { bytes_per_tick_min: 0 };
         Self {
             seed,
             mutant,
@@ -104,7 +99,6 @@ impl Plan {
             latency: LatencyProfile::draw(rng),
             segment_size: pick(rng, [4 << 10, 4 << 10, 12 << 10, 32 << 10]),
             power_losses_tried: pick(rng, [1, 4]),
-            relay: pick(rng, [adaptive, adaptive, RelayPolicy::Never, RelayPolicy::Always]),
         }
     }
 

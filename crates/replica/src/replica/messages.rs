@@ -76,12 +76,6 @@ impl Replica {
     fn handle_addressed(&mut self, from: DiskId, content: Content) {
         match content {
             Content::Raft(message, furthest_lost) => self.handle_raft(message, furthest_lost),
-            Content::Relay(request) => self.relay_queue.push(&self.cx, from, request),
-            Content::Relayed { leader_opens, append } => {
-                if self.note_opens(DiskId(append.from), leader_opens) {
-                    self.handle_raft(append, None);
-                }
-            }
             Content::Confirm { term, round } if may_confirm(&self.cx, term) => {
                 self.cx.send(from, Content::Confirmed { term, round });
             }

@@ -28,7 +28,6 @@ use crate::fitness::Fitness;
 use crate::log_writer::{LogWriter, NewEntries};
 use crate::make_room::SittingOut;
 use crate::outbox::Outbox;
-use crate::relay::RelayQueue;
 use crate::replication::Leadership;
 use crate::rivals::Rivals;
 use crate::rollback::RollbackDetector;
@@ -47,7 +46,6 @@ pub struct Replica {
     rng: Rng,
     log_writer: LogWriter,
     outbox: Outbox,
-    relay_queue: RelayQueue,
     election: Election,
     /// Present while this node leads.
     leadership: Option<Leadership>,
@@ -78,7 +76,6 @@ impl Replica {
         let mut replica = Self {
             log_writer: LogWriter::new(&cx),
             outbox: Outbox::default(),
-            relay_queue: RelayQueue::default(),
             election,
             leadership: None,
             target: None,
@@ -135,10 +132,7 @@ impl Replica {
             let floor = self.state.readable_floor(&self.cx).index;
             leadership.poll(&mut self.cx, floor);
         }
-        if self.takes_part() {
-            self.relay_queue.poll(&mut self.cx);
-        }
-        self.outbox.poll(&mut self.cx, self.leadership.as_ref().map(Leadership::routes));
+        self.outbox.poll(&mut self.cx);
         self.state.poll(&mut self.cx, self.target);
         self.assert_invariants();
         actions.append(&mut self.cx.actions);

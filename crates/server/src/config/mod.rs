@@ -75,8 +75,6 @@ pub struct Config {
     pub log_format: LogFormat,
     /// The least severe log message shown.
     pub log_level: tracing::Level,
-    /// When followers relay this node's entries.
-    pub relay: Relay,
     /// One write in this many has its steps logged.
     pub trace_writes: Option<std::num::NonZeroU64>,
 }
@@ -129,19 +127,6 @@ pub enum RangeCount {
     Exact,
     /// Stop once the page is full, and give a count of -1
     Skip,
-}
-
-/// When followers pass the leader's entries on to each other. That halves what the leader of five
-/// nodes sends, and adds a hop to most writes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
-pub enum Relay {
-    /// While the leader's link seems full, and for as long as it helps
-    #[default]
-    Auto,
-    /// Always, for a link that is known to be too slow for the peak
-    Always,
-    /// Never
-    Never,
 }
 
 /// How log messages are written.
@@ -223,7 +208,6 @@ impl Config {
             range_count: given.range_count.unwrap_or_default(),
             log_format: given.log_format.unwrap_or_default(),
             log_level: given.log_level.unwrap_or(tracing::Level::INFO),
-            relay: given.relay.unwrap_or_default(),
             trace_writes: given.trace_writes,
         };
         config.check()?;

@@ -98,9 +98,6 @@ pub struct Settings {
     /// The least severe message shown: error, warn, info, debug or trace [default: info]
     #[arg(long, env = "TIDEMARK_LOG_LEVEL", value_name = "LEVEL")]
     pub log_level: Option<tracing::Level>,
-    /// When followers pass this node's entries on to each other while it leads [default: auto]
-    #[arg(long, env = "TIDEMARK_RELAY", value_name = "WHEN")]
-    pub relay: Option<super::Relay>,
     /// Log every step of one write in N, to find where the time goes [default: none]
     #[arg(long, env = "TIDEMARK_TRACE_WRITES", value_name = "N")]
     pub trace_writes: Option<std::num::NonZeroU64>,
@@ -126,7 +123,7 @@ impl Settings {
             config name data_dir runtime_dir listen_client listen_peer listen_http advertise_client
             initial_cluster join durability segment_size log_retain memory_limit election_timeout
             background_rate scrub_rate range_count cert_file key_file client_ca_file peer_cert_file
-            peer_key_file peer_ca_file log_format log_level relay trace_writes disk_reserve
+            peer_key_file peer_ca_file log_format log_level trace_writes disk_reserve
         ))
     }
 

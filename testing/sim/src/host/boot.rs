@@ -215,7 +215,6 @@ impl World {
             recent_bytes_max: plan.recent_bytes_max,
             backlog_bytes_max: plan.backlog_bytes_max,
             lag_entries_max: plan.lag_entries_max,
-            relay: plan.relay,
             seed: self.rng.u64(..),
         }
     }

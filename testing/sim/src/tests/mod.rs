@@ -13,7 +13,6 @@ mod raft_rs;
 mod reads;
 mod recovery;
 mod regressions;
-mod relay;
 mod scenario;
 mod seeds;
 mod senders;

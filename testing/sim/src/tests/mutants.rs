@@ -7,7 +7,7 @@ use tidemark_mutant::Mutant;
 
 use super::scenario::CAUGHT;
 use super::seeds::threads;
-use super::{doubt, health, last_write, membership, outcomes, reads, recovery, relay, slow_leader};
+use super::{doubt, health, last_write, membership, outcomes, reads, recovery, slow_leader};
 use crate::soak::Soak;
 
 /// The test whose scenario catches this mutant, if random seeds are not expected to.
@@ -36,12 +36,6 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         }
         Mutant::NoRewind => {
             doubt::a_follower_that_lost_its_tail_catches_up_in_an_idle_cluster
-        }
-        Mutant::RelayAnyEntries => {
-            relay::a_late_request_does_not_relay_the_entry_of_a_later_leader
-        }
-        Mutant::KeepFailedRelay => {
-            relay::followers_that_cannot_reach_each_other_are_sent_their_entries_directly
         }
         Mutant::TrustStaleMark => {
             doubt::a_log_that_lost_its_marks_may_have_acknowledged_more_than_those_that_are_left

@@ -4,7 +4,7 @@ use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
 use tidemark_replica::CpuShares;
 
-use super::scenario::{Scenario, breaks, heals};
+use super::scenario::{A_WHILE, Scenario, breaks, heals};
 use crate::agenda::{TICK, Time};
 use crate::clients::{CallId, RequestKind};
 use crate::machine::AMPLE_CPU;
@@ -122,6 +122,20 @@ fn slow_followers_cause_no_election() {
             expect_success(world, calls)?;
         }
         require!(world.node(leader).term() == term, Liveness, "there was an election");
+        Ok(())
+    });
+}
+
+#[test]
+fn followers_that_reach_only_the_leader_keep_up() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let [leader, ..] = world.leader_first::<5>();
+        world.run_for(A_WHILE)?;
+        world.network.drop_if(move |from, to, _| from != leader && to != leader);
+        for _ in 0..20 {
+            world.write(leader, 1)?;
+            world.catch_up()?;
+        }
         Ok(())
     });
 }
