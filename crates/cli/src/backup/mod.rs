@@ -1,8 +1,8 @@
 //! `tidemark backup`: a copy of one node's state, taken while it serves.
 //!
 //! A backup is a directory with a checkpoint's files and their listing. It gets its name only once
-//! all of it is synced and has been read back, so a backup that has its name is complete. It
-//! needs no other backup, even if it shares files with the one that it was based on.
+//! all of it is synced and has been read back and opened, so a backup that has its name restores.
+//! It needs no other backup, even if it shares files with the one that it was based on.
 
 mod partial;
 
@@ -129,7 +129,7 @@ async fn receive(mut pieces: Answers, partial: &mut Partial) -> anyhow::Result<u
     Ok(missing_bytes)
 }
 
-/// Reads every byte of a backup against its checksum, and returns its revision.
+/// Reads every byte of a backup against its checksum, opens it, and returns its revision.
 pub fn check(dir: &Path) -> anyhow::Result<u64> {
     check_files(dir, |_| {})
 }
@@ -144,5 +144,6 @@ fn check_files(dir: &Path, on_failure: impl Fn(&str)) -> anyhow::Result<u64> {
             progress.advance(piece.len());
         }
     }
+    checkpoint.check_opens()?;
     Ok(listing.progress.position.index.0)
 }

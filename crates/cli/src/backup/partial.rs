@@ -6,8 +6,9 @@
 //! ```
 //!
 //! Every other file is finished and is in `PENDING`. A file is known by its
-//! [fingerprint](Listing::fingerprint), so none is taken for a file of the same name from another
-//! node. Nothing here is trusted: the whole backup is read against its checksums at the end.
+//! [fingerprint](Listing::fingerprints), so none is taken for a file of the same name from another
+//! node. Nothing here is trusted: the whole backup is read against its checksums at the end,
+//! and then opened.
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
@@ -54,8 +55,8 @@ impl Partial {
 
     fn hold(&mut self, dir: &Path, listing: &Listing) {
         self.source = Some(listing.source);
-        for file in &listing.files {
-            let (fingerprint, path) = (listing.fingerprint(file), dir.join(&file.name));
+        for (file, fingerprint) in listing.fingerprints() {
+            let path = dir.join(&file.name);
             let has_room = self.held.len() < HELD_FILES_MAX || self.held.contains_key(&fingerprint);
             if has_room && fs::metadata(&path).is_ok_and(|it| it.len() == file.size) {
                 self.held.insert(fingerprint, path);
@@ -83,8 +84,8 @@ impl Partial {
         listing: &'a Listing,
         encoded: &[u8],
     ) -> anyhow::Result<Vec<&'a FileInfo>> {
-        let held = |file| self.held.get(&listing.fingerprint(file));
-        let kept: HashSet<_> = listing.files.iter().filter_map(held).collect();
+        let kept: HashSet<_> =
+            listing.fingerprints().filter_map(|(_, it)| self.held.get(&it)).collect();
         for entry in fs::read_dir(&self.dir)? {
             let path = entry?.path();
             if !kept.contains(&path) && !path.ends_with(PENDING) {
@@ -96,7 +97,8 @@ impl Partial {
         io::Write::write_all(&mut part, encoded)?;
         self.keep_part(&part, PENDING)?;
 
-        Ok(listing.files.iter().filter(|file| held(file).is_none()).collect())
+        let missing = listing.fingerprints().filter(|(_, it)| !self.held.contains_key(it));
+        Ok(missing.map(|(file, _)| file).collect())
     }
 
     fn link_or_copy(&self, original: &Path, name: &str) -> io::Result<()> {
@@ -120,8 +122,8 @@ impl Partial {
     /// Adds the base's files, and makes the directory a backup. That comes last, because copying
     /// them can take hours, and the node does not wait that long for its client.
     pub fn finish(&self, listing: &Listing) -> io::Result<()> {
-        for file in &listing.files {
-            let held = self.held.get(&listing.fingerprint(file));
+        for (file, fingerprint) in listing.fingerprints() {
+            let held = self.held.get(&fingerprint);
             if let Some(original) = held.filter(|path| **path != self.dir.join(&file.name)) {
                 self.link_or_copy(original, &file.name)?;
             }

@@ -106,6 +106,61 @@ async fn a_backup_whose_node_is_killed_resumes_with_the_files_that_it_has() {
     assert_restores(&backup, &cluster).await;
 }
 
+/// Short values leave the blob list at the same length, though it is for another index each time.
+#[tokio::test]
+async fn a_backup_of_short_values_restores_whatever_its_base() {
+    let mut cluster = Cluster::start(1, "").await;
+    let [first, second] = ["1", "2"].map(|name| cluster.dir.path().join(name));
+    cluster.write(10, 10).await;
+    back_up(&cluster, &first).await.unwrap();
+    cluster.write(10, 10).await;
+    bytes_sent(&cluster, &second, &format!("--base {}", first.display())).await;
+    assert_restores(&second, &cluster).await;
+}
+
+/// The new term's first entry is all that has changed.
+#[tokio::test]
+async fn a_backup_restores_if_its_base_is_from_before_a_restart_of_the_leader() {
+    let mut cluster = Cluster::start(1, "").await;
+    let [first, second] = ["1", "2"].map(|name| cluster.dir.path().join(name));
+    cluster.write(10, 50_000).await;
+    back_up(&cluster, &first).await.unwrap();
+    cluster.nodes[0].stop().await;
+    cluster.start_all().await;
+    bytes_sent(&cluster, &second, &format!("--base {}", first.display())).await;
+    assert_restores(&second, &cluster).await;
+}
+
+#[tokio::test]
+async fn a_backup_that_was_interrupted_before_its_last_step_restores_once_it_is_resumed() {
+    let mut cluster = Cluster::start(1, "").await;
+    let backup = cluster.dir.path().join("backup");
+    cluster.write(10, 10).await;
+    back_up(&cluster, &backup.with_extension("partial")).await.unwrap();
+    cluster.write(10, 10).await;
+    bytes_sent(&cluster, &backup, "--resume").await;
+    assert_restores(&backup, &cluster).await;
+}
+
+/// Every blob list has the same CRC, since it ends with its own.
+#[tokio::test]
+async fn verify_opens_a_backup_and_changes_nothing() {
+    let mut cluster = Cluster::start(1, "").await;
+    let [first, second] = ["1", "2"].map(|name| cluster.dir.path().join(name));
+    for backup in [&first, &second] {
+        cluster.write(10, 10).await;
+        back_up(&cluster, backup).await.unwrap();
+    }
+    let (before, verify) = (contents(&second), format!("verify {}", second.display()));
+    let listed = tidemark_store::Checkpoint::load(&second).unwrap().listing().files.len();
+    assert_eq!(before.len(), listed + 1, "a backup holds its files and their listing");
+    tidemark(&verify).await.unwrap();
+    assert!(contents(&second) == before);
+
+    fs::copy(first.join("VALUES"), second.join("VALUES")).unwrap();
+    assert_says(&tidemark(&verify).await.unwrap_err(), "VALUES");
+}
+
 #[tokio::test]
 async fn without_a_majority_a_backup_must_be_asked_for_as_local() {
     let mut cluster = Cluster::start(3, "").await;

@@ -72,8 +72,8 @@ async fn send_files(
 ) -> Result<(), Failure> {
     let listing = checkpoint.listing();
     send_piece(listing.encode().into(), replies).await?;
-    let (omitted, wanted): (Vec<_>, Vec<_>) = (0..listing.files.len())
-        .partition(|number| held.contains(&listing.fingerprint(&listing.files[*number])));
+    let is_held: Vec<_> = listing.fingerprints().map(|(_, it)| held.contains(&it)).collect();
+    let (omitted, wanted): (Vec<_>, Vec<_>) = (0..is_held.len()).partition(|it| is_held[*it]);
     let linked = Arc::clone(checkpoint);
     on_disk(backend, move |store| store.release_checkpoint_files(&linked, &omitted)).await?;
     for number in wanted {

@@ -48,8 +48,9 @@ pub struct BackupRequest {
     /// majority.
     #[prost(bool, tag = "1")]
     pub local: bool,
-    /// The [fingerprints](tidemark_store::Listing::fingerprint) of files that the client has.
-    #[prost(fixed64, repeated, tag = "2")]
+    /// The [fingerprints](tidemark_store::Listing::fingerprints) of files that the client has.
+    /// Tag 2 had fingerprints of an earlier kind, here and in [`BackupPiece::omits_held`].
+    #[prost(fixed64, repeated, tag = "3")]
     pub held: Vec<u64>,
 }
 
@@ -61,6 +62,6 @@ pub struct BackupPiece {
     #[prost(bytes = "bytes", tag = "1")]
     pub bytes: Bytes,
     /// Whether the files that the client has are left out. Earlier releases send them all.
-    #[prost(bool, tag = "2")]
+    #[prost(bool, tag = "3")]
     pub omits_held: bool,
 }

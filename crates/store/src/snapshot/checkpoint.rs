@@ -17,14 +17,16 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use tidemark_disk::RealDisk;
 
-use super::listing::Listing;
+use super::listing::{Listing, is_linked_from_state};
 use crate::blobs::LIST_FILE;
 use crate::checksum::{CheckedFile, FileInfo, crc32c};
+use crate::config::StoreConfig;
 use crate::database::{Database, DatabaseFactory};
 use crate::deleter::FileDeleter;
 use crate::directory::StateDirectory;
 use crate::durable;
 use crate::error::{At, StoreError};
+use crate::rocks::options::block_cache;
 
 pub(super) const LISTING: &str = Checkpoint::LISTING;
 
@@ -58,6 +60,13 @@ impl Checkpoint {
     /// Starts reading one of its files.
     pub fn open(&self, file: &FileInfo) -> Result<CheckedFile, StoreError> {
         CheckedFile::open(Arc::new(RealDisk), &self.path, file)
+    }
+
+    /// Checks that its files open as the database that it lists, as a restore will. It changes
+    /// nothing. Files that each match their checksum need not belong together.
+    pub fn check_opens(&self) -> Result<(), StoreError> {
+        let config = StoreConfig::small();
+        self.listing.check_database(&self.path, &config, &block_cache(&config))
     }
 
     /// Whether its directory is gone.
@@ -214,10 +223,4 @@ impl Checkpoints {
 /// The space that removing this link would free.
 fn pinned_bytes(path: &Path) -> u64 {
     fs::metadata(path).ok().filter(|file| file.nlink() == 1).map_or(0, |file| file.len())
-}
-
-/// Tables and blob files are links. The rest is written for each checkpoint, so giving one up for
-/// their sake would gain nothing.
-fn is_linked_from_state(path: &Path) -> bool {
-    path.extension().is_some()
 }

@@ -111,23 +111,24 @@ impl CheckpointReceiver {
         let files = path.join(FILES);
         fs::create_dir_all(&files).at(&files)?;
 
-        let before: HashSet<_> = before.iter().flat_map(|before| &before.files).collect();
-        let (mut kept, mut missing) = (HashSet::new(), Vec::new());
-        for (number, file) in listing.files.iter().enumerate() {
+        let before = before.iter().flat_map(Listing::fingerprints);
+        let before: HashSet<_> = before.map(|(_, fingerprint)| fingerprint).collect();
+        let (mut kept, mut missing, mut unchanged) = (HashSet::new(), Vec::new(), Vec::new());
+        for (number, (file, fingerprint)) in listing.fingerprints().enumerate() {
             let path = files.join(&file.name);
-            if before.contains(file) && fs::metadata(&path).is_ok_and(|had| had.len() == file.size)
-            {
+            if !before.contains(&fingerprint) {
+                missing.push(number);
+            } else if fs::metadata(&path).is_ok_and(|had| had.len() == file.size) {
                 kept.insert(path);
             } else {
                 missing.push(number);
+                unchanged.push(number);
             }
         }
         for stale in durable::list(&RealDisk, &files)?.iter().filter(|path| !kept.contains(*path)) {
             self.deleter.delete(stale)?;
         }
 
-        let is_unchanged = |number: &&usize| before.contains(&listing.files[**number]);
-        let unchanged: Vec<_> = missing.iter().filter(is_unchanged).copied().collect();
         let partial = self.find_partial(&listing, &unchanged)?;
 
         let part = path.join("part");
@@ -169,16 +170,11 @@ impl CheckpointReceiver {
     ) -> Result<StagedCheckpoint, StoreError> {
         let Incoming { path, listing, claim, .. } = incoming;
         let files = path.join(FILES);
-        let checked = factory.progress_of(&files).and_then(|progress| {
-            if progress != listing.progress {
-                return Err(StoreError::damaged(&files, "it is not at the position announced"));
-            }
-            Ok(progress)
-        });
+        let checked = listing.check_database(&files, &factory.context.config, &factory.cache);
         if checked.as_ref().is_err_and(StoreError::is_damage) {
             self.deleter.delete(&path)?;
         }
-        Ok(StagedCheckpoint { files, progress: checked?, _claim: claim })
+        checked.map(|()| StagedCheckpoint { files, progress: listing.progress, _claim: claim })
     }
 
     fn claim(&self) -> Result<Arc<Claim>, StoreError> {

@@ -9,16 +9,19 @@
 //! Later versions may change the body, and nothing around it. Version 1 had only the body and the
 //! checksum.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
 use prost::encoding::encode_varint;
+use rust_rocksdb::Cache;
 use tidemark_formats::{BACKUP, STATE};
 use tidemark_kv::Progress;
 use tidemark_log::{Index, Position, Term};
 
 use crate::blobs::LIST_FILE;
 use crate::checksum::{FileInfo, crc32c};
+use crate::config::StoreConfig;
+use crate::database::ReadOnlyDatabase;
 use crate::error::StoreError;
 use crate::varint::numbers;
 
@@ -44,11 +47,50 @@ impl Listing {
         self.files.iter().fold(0, |sum, file| sum.saturating_add(file.size))
     }
 
-    /// Identifies one of its files among those of every checkpoint, of this database or another.
-    pub fn fingerprint(&self, file: &FileInfo) -> u64 {
-        let numbers = [self.source, file.size, file.crc.into()].map(u64::to_le_bytes);
-        let bytes = [numbers.as_flattened(), file.name.as_bytes()].concat();
-        crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &bytes)
+    /// Each of its files, with a number that identifies the file's contents among those of every
+    /// checkpoint. A receiver may keep a file from an earlier checkpoint only if the two are equal.
+    ///
+    /// A CRC finds damage, but does not identify contents: all data of one length that ends with
+    /// its own CRC has the same one. So each file is identified by where its contents come from.
+    ///
+    /// | File | Identified by | Otherwise |
+    /// |---|---|---|
+    /// | One that is written for each checkpoint | The checkpoint | Monday's blob list, which ends with its own CRC, passes for Tuesday's |
+    /// | `.values` | The database, and the `.slots` file that says which blobs it holds | An old disk image uses a name again, and the clients' values end with their own CRCs |
+    /// | A table, or `.slots` | The database | Two copies of a database use the same names |
+    pub fn fingerprints(&self) -> impl Iterator<Item = (&FileInfo, u64)> {
+        let slots: HashMap<_, _> = (self.files.iter())
+            .filter_map(|file| Some((file.name.strip_suffix(".slots")?, file.crc)))
+            .collect();
+        self.files.iter().map(move |file| {
+            let origin =
+                if is_linked_from_state(Path::new(&file.name)) { self.source } else { self.id };
+            let slots_crc = file.name.strip_suffix(".values").and_then(|number| slots.get(number));
+            let numbers =
+                [origin, slots_crc.copied().unwrap_or(0).into(), file.size, file.crc.into()];
+            let bytes =
+                [numbers.map(u64::to_le_bytes).as_flattened(), file.name.as_bytes()].concat();
+            (file, crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &bytes))
+        })
+    }
+
+    /// Checks that the files in `path` open as a database, and as the one that is listed here. It
+    /// changes nothing, and does not read the tables or blob files through.
+    pub(super) fn check_database(
+        &self,
+        path: &Path,
+        config: &StoreConfig,
+        cache: &Cache,
+    ) -> Result<(), StoreError> {
+        let database = ReadOnlyDatabase::open(path, config, cache)?;
+        if database.progress != self.progress {
+            return Err(StoreError::damaged(path, "it is not at the position announced"));
+        }
+        let listed: HashSet<_> = self.files.iter().collect();
+        match database.files()?.data.iter().find(|file| !listed.contains(file)) {
+            Some(file) => Err(StoreError::damaged(&path.join(&file.name), "it is not as listed")),
+            None => Ok(()),
+        }
     }
 
     /// The listing as it is sent and stored.
@@ -116,6 +158,11 @@ impl Listing {
             files,
         })
     }
+}
+
+/// Tables and blob files are links, and never change. The rest is written for each checkpoint.
+pub(super) fn is_linked_from_state(path: &Path) -> bool {
+    path.extension().is_some()
 }
 
 /// Whether `name` is one that a checkpoint holds. No such name leads out of its directory.

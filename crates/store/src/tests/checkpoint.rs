@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tidemark_kv::kind;
+use tidemark_kv::testing::put;
 
 use super::{History, Serial, copy, eventually, files, files_named, open};
+use crate::checksum::crc32c;
 use crate::{Checkpoint, FileInfo, Incoming, Listing, PIECE_BYTES, StagedCheckpoint, Store};
 
 fn receive_file(checkpoint: &Checkpoint, incoming: &Incoming, number: usize) {
@@ -85,12 +87,53 @@ fn files_are_kept_for_the_same_database_only() {
     donor.apply(&model.fill(&mut rng, 100)).unwrap();
     let newer = donor.checkpoint().unwrap();
     let missing = |listing| receiver.receive(listing).unwrap().missing().len();
-    // The second snapshot's table, values and slots, and the longer MANIFEST and blob list.
-    assert_eq!((missing(newer.listing().clone()), newer.listing().files.len()), (5, 9));
+    // The second snapshot's table, values and slots, and the three files of each checkpoint.
+    assert_eq!((missing(newer.listing().clone()), newer.listing().files.len()), (6, 9));
     assert_eq!(missing(Listing { source: 7, ..newer.listing().clone() }), 9);
 
     assert_eq!(receiver.install(receive(&newer, &receiver)), Ok(true));
     assert_eq!(model.assert_prefix(&receiver), 200);
+}
+
+#[test]
+fn a_transfer_that_goes_on_with_a_later_checkpoint_takes_that_ones_blob_list() {
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (donor, receiver) = (open(dirs[0].path()), open(dirs[1].path()));
+    let (mut model, mut rng) = (Serial::default(), Rng::with_seed(6));
+    donor.apply(&model.fill_below(10, &mut rng, 10)).unwrap();
+    drop(receive(&donor.checkpoint().unwrap(), &receiver));
+
+    donor.apply(&model.fill_below(10, &mut rng, 10)).unwrap();
+    assert_eq!(receiver.install(receive(&donor.checkpoint().unwrap(), &receiver)), Ok(true));
+    assert_eq!(model.assert_prefix(&receiver), 20);
+}
+
+/// A disk that is put back to an old image uses the same file names again. If every value ends
+/// with its own CRC, all `.values` files of one size have the same CRC too.
+#[test]
+fn a_blob_file_is_not_taken_for_one_with_the_same_name_size_and_crc() {
+    let dirs = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let [original, image, receiver] = dirs.each_ref().map(tempfile::TempDir::path);
+    let mut model = Serial::default();
+    for number in 0..3 {
+        let mut value = vec![number; 1000];
+        value.extend(crc32c(&value).to_le_bytes());
+        model.run(&put(format!("key{number}"), value)).unwrap();
+    }
+    drop(open(original));
+    copy(original, image);
+    let receiver = open(receiver);
+    let transfer = |donor, batches: &[&[_]]| {
+        let donor = open(donor);
+        for batch in batches {
+            donor.apply(batch).unwrap();
+            donor.snapshot_and_wait().unwrap();
+        }
+        receive(&donor.checkpoint().unwrap(), &receiver)
+    };
+    drop(transfer(original, &[&model.log[..1], &model.log[1..2]]));
+    assert_eq!(receiver.install(transfer(image, &[&model.log[..2], &model.log[2..]])), Ok(true));
+    assert_eq!(model.assert_prefix(&receiver), 3);
 }
 
 #[test]
