@@ -76,6 +76,10 @@ impl StatusExchange {
                 tracing::error!("{why}");
             }
             self.stranger = Some((why, cx.now));
+            // Nobody dials a vacant seat, so only our status can tell its node what is wrong.
+            if status.membership.cluster.is_none() && claims_seat(cx, from, status) {
+                self.admit_caller(cx, from, status);
+            }
             return false;
         }
         cx.config.initial_cluster.contains_key(from)
