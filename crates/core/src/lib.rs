@@ -71,6 +71,7 @@ pub use self::input::Input;
 pub use self::message::PeerMessage;
 pub use self::node::Core;
 pub use self::output::Output;
+pub use self::ping_message::PingMessage;
 pub use self::pings::CpuTime;
 pub use self::reads::Read;
 pub use self::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation, SMALL_REPLY_BYTES_MAX};

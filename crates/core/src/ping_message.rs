@@ -21,6 +21,7 @@ pub enum PingKind {
 
 /// A message that only measures. Every time in it is on the clock of the node that asks.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants describe their fields")]
 pub enum PingMessage {
     /// Asks for a `Pong`. `trials` is the sender's count of changes of leader that have not helped.
     Ping { kind: PingKind, sent: Duration, trials: u32 },

@@ -97,7 +97,7 @@ pub use health::{Space, Stall};
 pub use identity::{FormerIdentity, Identity, Loss, Rejoin};
 pub use ids::{DiskId, Name};
 pub use membership::{ClusterConfig, Member, Membership, RecoveryEpoch, Role};
-pub use message::{Message, Pledge};
+pub use message::{Message, MessageKind, Pledge};
 pub use progress::{CommitStatus, Progress};
 pub use replica::Replica;
 pub use seats::{Change, ChangeError};

@@ -57,7 +57,51 @@ pub enum Pledge {
     Synced(Term, Position),
 }
 
+/// What a message is, for a simulator that must exercise every kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each is a kind of content above, or one of Raft's messages")]
+pub enum MessageKind {
+    Status,
+    Append,
+    AppendResponse,
+    Heartbeat,
+    HeartbeatResponse,
+    PreVote,
+    PreVoteResponse,
+    Vote,
+    VoteResponse,
+    TimeoutNow,
+    Synced,
+    Confirm,
+    Confirmed,
+}
+
 impl Message {
+    /// What it is.
+    pub fn kind(&self) -> MessageKind {
+        let content = match &self.0 {
+            Body::Status(_) => return MessageKind::Status,
+            Body::Addressed { content, .. } => content,
+        };
+        match content {
+            Content::Raft(raft, _) => match raft.msg_type {
+                MessageType::MsgAppend => MessageKind::Append,
+                MessageType::MsgAppendResponse => MessageKind::AppendResponse,
+                MessageType::MsgHeartbeat => MessageKind::Heartbeat,
+                MessageType::MsgHeartbeatResponse => MessageKind::HeartbeatResponse,
+                MessageType::MsgRequestPreVote => MessageKind::PreVote,
+                MessageType::MsgRequestPreVoteResponse => MessageKind::PreVoteResponse,
+                MessageType::MsgRequestVote => MessageKind::Vote,
+                MessageType::MsgRequestVoteResponse => MessageKind::VoteResponse,
+                MessageType::MsgTimeoutNow => MessageKind::TimeoutNow,
+                other => unreachable!("{other:?} never crosses the wire"),
+            },
+            Content::Synced { .. } => MessageKind::Synced,
+            Content::Confirm { .. } => MessageKind::Confirm,
+            Content::Confirmed { .. } => MessageKind::Confirmed,
+        }
+    }
+
     /// What it commits its sender to.
     pub fn pledge(&self) -> Pledge {
         let Body::Addressed { from, to, content, .. } = &self.0 else { return Pledge::Nothing };

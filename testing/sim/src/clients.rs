@@ -5,14 +5,15 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use fastrand::Rng;
+use tidemark_core::Operation;
 use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{
     Compare, DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest,
 };
-use tidemark_kv::Request;
+use tidemark_kv::{RECEIPT_REPLY_BYTES_MAX, Request};
 
-use crate::agenda::Time;
+use crate::agenda::{TICK, Time};
 use crate::plan::Plan;
 
 /// A call's number. A call is one request from a client or an operator to one node.
@@ -20,6 +21,11 @@ pub type CallId = usize;
 
 /// A request that would otherwise write no value also writes this key, to leave its number.
 const RECEIPT: &str = "receipt";
+
+/// How often a [`RequestKind::PutAndList`] reads every slot.
+const LISTINGS: usize = 100;
+/// Enough for the reply to any request.
+pub const LARGE_REPLY_BYTES_MAX: usize = 1 << 20;
 
 /// What a client can ask of a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +38,8 @@ pub enum RequestKind {
     Release,
     /// Touch it without a new value, which is refused if it is free.
     Renew,
+    /// Overwrite it, and read every slot so often that the reply may have to travel in parts.
+    PutAndList,
     /// Read every slot, linearizably.
     Read,
     /// Read every slot from whatever state the node has.
@@ -41,6 +49,7 @@ pub enum RequestKind {
 impl RequestKind {
     fn draw(rng: &mut Rng) -> Self {
         match rng.u8(..16) {
+            0 if rng.u8(..8) == 0 => Self::PutAndList,
             0..4 => Self::Put,
             4..8 => Self::Claim,
             8..11 => Self::Release,
@@ -99,14 +108,25 @@ impl Clients {
         (if leads(second) { second } else { first }, RequestKind::draw(rng))
     }
 
+    /// How long the client of the next call waits, if it gives up early.
+    pub fn draw_patience(rng: &mut Rng) -> Option<Time> {
+        (rng.u8(..24) == 0).then(|| rng.u64(..2 * TICK))
+    }
+
     /// A request of that kind for a random slot.
     pub fn draw_request(&self, kind: RequestKind, id: CallId, rng: &mut Rng) -> Request {
         let key = Bytes::from(vec![b'a' + rng.u8(..self.keys)]);
         let mut value = Vec::new();
         value.put_u64(id as u64);
         value.resize(rng.usize(8..=self.value_bytes_max), b'.');
+        if kind == RequestKind::PutAndList {
+            // The server's segments have room for the largest receipt, but ours do not.
+            value.resize(value.len().max(RECEIPT_REPLY_BYTES_MAX / LISTINGS + 1), b'.');
+        }
         let put = PutRequest { key: key.clone(), value: value.into(), ..PutRequest::default() };
         let receipt = Op::RequestPut(PutRequest { key: RECEIPT.into(), ..put.clone() });
+        let all =
+            RangeRequest { key: "a".into(), range_end: "{".into(), ..RangeRequest::default() };
         match kind {
             RequestKind::Put => Request::Put(PutRequest { prev_kv: true, ..put }),
             RequestKind::Claim => {
@@ -122,12 +142,12 @@ impl Clients {
                 let touch = PutRequest { key, ignore_value: true, ..PutRequest::default() };
                 txn(vec![], vec![Op::RequestPut(touch), receipt], vec![])
             }
-            RequestKind::Read | RequestKind::ReadLocally => Request::Range(RangeRequest {
-                key: "a".into(),
-                range_end: "{".into(),
-                serializable: kind == RequestKind::ReadLocally,
-                ..RangeRequest::default()
-            }),
+            RequestKind::PutAndList => {
+                let listings = std::iter::repeat_n(Op::RequestRange(all), LISTINGS);
+                txn(vec![], [Op::RequestPut(put)].into_iter().chain(listings).collect(), vec![])
+            }
+            RequestKind::Read => Request::Range(all),
+            RequestKind::ReadLocally => Request::Range(RangeRequest { serializable: true, ..all }),
         }
     }
 }
@@ -135,6 +155,12 @@ impl Clients {
 /// The call that wrote this value.
 pub fn writer_of(mut value: impl Buf) -> CallId {
     value.get_u64() as CallId
+}
+
+/// Whether this is a [`RequestKind::PutAndList`].
+pub fn has_large_reply(operation: &Operation) -> bool {
+    let Operation::Kv(request) = operation else { return false };
+    matches!(&**request, Request::Txn(txn) if txn.success.len() > LISTINGS)
 }
 
 fn is_free(key: Bytes) -> Compare {

@@ -1,6 +1,8 @@
 //! Coverage marks: the rare things that a run can reach. Counting them shows what a soak has really
 //! tried, and the nemesis uses some as triggers for its faults.
 
+use crate::variants::VariantSet;
+
 macro_rules! coverage_marks {
     ($($name:ident: $words:literal,)+) => {
         /// Something worth counting.
@@ -71,11 +73,17 @@ coverage_marks! {
 pub struct Coverage {
     counts: [u64; CoverageMark::ALL.len()],
     latest: Vec<(usize, CoverageMark)>,
+    /// The inputs, outputs and messages that were exercised.
+    pub variants: VariantSet,
 }
 
 impl Default for Coverage {
     fn default() -> Self {
-        Self { counts: [0; CoverageMark::ALL.len()], latest: Vec::new() }
+        Self {
+            counts: [0; CoverageMark::ALL.len()],
+            latest: Vec::new(),
+            variants: VariantSet::default(),
+        }
     }
 }
 
@@ -107,6 +115,7 @@ impl Coverage {
     /// Adds the counts of another run.
     pub fn merge(&mut self, other: &Self) {
         self.counts.iter_mut().zip(other.counts).for_each(|(sum, count)| *sum += count);
+        self.variants.merge(&other.variants);
     }
 }
 

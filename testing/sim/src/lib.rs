@@ -13,7 +13,7 @@
 //! | `clients`, `operator`, `recovery` | The people who use the cluster, and the operator's last resort |
 //! | `faults` | Injects faults, which the `nemesis` chooses in a random run |
 //! | `checks`, `cluster`, `violation` | Hold the cluster to its promises |
-//! | `coverage`, `trace` | Count and describe what a run did |
+//! | `coverage`, `variants`, `trace` | Count and describe what a run did |
 //! | `tests` | Scenarios, which are scripted runs, and the search for each mutant |
 
 mod agenda;
@@ -36,6 +36,7 @@ mod soak;
 #[cfg(test)]
 mod tests;
 mod trace;
+mod variants;
 mod violation;
 mod world;
 
@@ -103,6 +104,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     for (mark, words) in CoverageMark::ALL {
         println!("{:12}  {words}", soak.coverage.count(*mark));
     }
+    println!("never exercised: {:?}", soak.coverage.variants.missing());
     let (runs, failed) = (soak.runs, soak.failures.len());
     println!("{runs} seeds and {} steps in {:.0?}: {failed} failed", soak.steps, began.elapsed());
     for (seed, violation) in &soak.failures {

@@ -4,7 +4,7 @@
 use std::fmt;
 
 use fastrand::Rng;
-use tidemark_replica::{CpuShares, Name, Space};
+use tidemark_replica::{CpuShares, DiskId, Name, Space};
 
 use crate::agenda::Time;
 use crate::host::process::Process;
@@ -36,6 +36,10 @@ pub struct Machine {
     pub io: IoDelays,
     /// What the process is told of the free space on its disk.
     pub space: Space,
+    /// The disk that holds part of a checkpoint, from a fetch that has not been installed.
+    pub partly_fetched_on: Option<DiskId>,
+    /// The operator gives the next process the wrong `--durability`.
+    pub will_be_misconfigured: bool,
     /// What the process is told of its use of the CPU. This does not slow it down.
     pub cpu: CpuShares,
 }
@@ -50,6 +54,8 @@ impl Machine {
             paused_until: 0,
             io: IoDelays::default(),
             space: Space::Ample,
+            partly_fetched_on: None,
+            will_be_misconfigured: false,
             cpu: AMPLE_CPU,
         }
     }

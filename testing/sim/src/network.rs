@@ -51,6 +51,8 @@ pub struct Network {
     uplinks: Vec<(Uplink, Time)>,
     /// By sender and then by receiver, the time until which messages are lost.
     cut_until: Vec<Vec<Time>>,
+    /// By sender and then by receiver, the time before which a reset has lost what was sent.
+    reset_at: Vec<Vec<Time>>,
     connection_cut: Option<ConnectionCut>,
     filter: Option<MessageFilter>,
     /// For each machine, when it sent the latest of its messages that any process has received.
@@ -63,6 +65,7 @@ impl Network {
         Self {
             uplinks: vec![Default::default(); machines],
             cut_until: vec![vec![0; machines]; machines],
+            reset_at: vec![vec![0; machines]; machines],
             connection_cut: None,
             filter: None,
             latest_received: vec![0; machines],
@@ -90,6 +93,15 @@ impl Network {
     /// Cuts one connection of each pair. This replaces any earlier cut of a single connection.
     pub fn cut_connection(&mut self, to: MachineSet, connection: Connection, until: Time) {
         self.connection_cut = Some(ConnectionCut { to, connection, until });
+    }
+
+    /// Loses the messages in one direction that are on their way now.
+    pub fn reset(&mut self, from: usize, to: usize, now: Time) {
+        self.reset_at[from][to] = now;
+    }
+
+    pub fn was_reset(&self, packet: &Packet) -> bool {
+        packet.sent_at < self.reset_at[packet.from][packet.to]
     }
 
     /// Drops every message for which `filter` is true, in place of any earlier filter.
@@ -189,6 +201,14 @@ impl Network {
     pub fn fingerprint(&self) -> u64 {
         self.encoded.finish()
     }
+}
+
+/// What the receiver makes of a message whose end it does not understand.
+pub fn with_unknown_field(message: &PeerMessage) -> Checked<PeerMessage> {
+    let mut bytes = BytesMut::new();
+    message.encode(&mut bytes);
+    bytes.extend_from_slice(&[0xff]);
+    PeerMessage::decode(bytes.freeze()).map_err(crash)
 }
 
 #[cfg(test)]

@@ -32,6 +32,10 @@ pub struct Plan {
     pub recent_bytes_max: usize,
     pub backlog_bytes_max: usize,
     pub lag_entries_max: u64,
+    /// How much more log than `retain_bytes` a disk with ample room can afford.
+    pub extra_log_bytes: u64,
+    /// How often a follower forwards a request that the leader cannot decode, as if it ran a later release.
+    pub unreadable_per_mille: u32,
     /// The core's limits on queued and unapplied writes.
     pub limits: Limits,
     /// One call in this many is made as a costly one, so that drafts meet every fault and check.
@@ -67,6 +71,8 @@ impl Plan {
             backlog_bytes_max: 1 << 20,
             lag_entries_max: 64,
             limits: Self::limits(64, 64),
+            extra_log_bytes: 0,
+            unreadable_per_mille: 0,
             costly_every: None,
             snapshot_entries: 1 << 30,
             value_bytes_max: 300,
@@ -99,10 +105,12 @@ impl Plan {
             latency: LatencyProfile::draw(rng),
             segment_size: pick(rng, [4 << 10, 4 << 10, 12 << 10, 32 << 10]),
             power_losses_tried: pick(rng, [1, 4]),
+            extra_log_bytes: pick(rng, [0, 0, 0, 16 << 10]),
+            unreadable_per_mille: pick(rng, [0, 0, 0, 50]),
         }
     }
 
-    fn limits(window_max: usize, unapplied_max: u64) -> Limits {
+    pub fn limits(window_max: usize, unapplied_max: u64) -> Limits {
         Limits {
             queue_max: 4 * window_max,
             queue_bytes_max: 1 << 20,

@@ -20,7 +20,7 @@ use crate::faults::Fault;
 use crate::host::process::Work;
 use crate::latency::LatencyProfile;
 use crate::machine::Machine;
-use crate::network::{Network, Packet};
+use crate::network::{Network, Packet, with_unknown_field};
 use crate::operator::{Operator, RACING_CLUSTER_IDS};
 use crate::plan::Plan;
 use crate::trace::{self, detail};
@@ -173,7 +173,10 @@ impl World {
             Event::Boot(machine) if self.machines[machine].boot_at.is_some_and(|at| at <= now) => {
                 self.boot(machine)?;
             }
-            Event::Packet(packet) if self.machines[packet.to].process.is_some() => {
+            Event::Packet(packet)
+                if self.machines[packet.to].process.is_some()
+                    && !self.network.was_reset(&packet) =>
+            {
                 self.network.note_received(&packet);
                 self.run(packet.to, Work::PeerMessage(packet.from, packet.message))?;
             }
@@ -185,7 +188,7 @@ impl World {
             Event::Clients => self.run_clients(),
             Event::Init(cluster_id) => self.repeat_init(cluster_id),
             Event::Fault(fault) => self.inject(fault)?,
-            // The start was postponed, or the process that this was meant for has ended.
+            // The start was postponed, or the process or connection that this was meant for has ended.
             Event::Boot(_) | Event::Packet(_) | Event::Work { .. } => {}
         }
         Ok(())
@@ -213,7 +216,13 @@ impl World {
     }
 
     /// A node sends a message to another.
-    pub fn send(&mut self, from: usize, to: usize, message: PeerMessage) -> Checked {
+    pub fn send(&mut self, from: usize, to: usize, mut message: PeerMessage) -> Checked {
+        if let PeerMessage::Forward { operation: Operation::Kv(request), .. } = &message
+            && self.rng.u32(..1000) < self.plan.unreadable_per_mille
+        {
+            self.calls.note_unreadable(request);
+            message = with_unknown_field(&message)?;
+        }
         let packet = Packet { from, to, sent_at: self.now(), message };
         let deliver = |delay, packet| self.agenda.after(delay, Event::Packet(packet));
         self.network.send(packet, &self.latency, &mut self.rng, deliver)
@@ -260,7 +269,10 @@ impl World {
                 process.is_some_and(|it| it.core.replica().is_leader())
             };
             let (machine, kind) = self.clients.draw_call(&mut self.rng, leads);
-            self.request(machine, kind);
+            let id = self.request(machine, kind);
+            if let Some(patience) = Clients::draw_patience(&mut self.rng) {
+                self.schedule(machine, patience, Work::Cancel(id));
+            }
         }
     }
 

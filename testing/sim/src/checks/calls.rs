@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use tidemark_core::{Answer, Failure, Operation, Reply};
 use tidemark_kv::{
-    Effects, MemoryState, Outcome, Receipt, Refusal, Request, Response, Sequencer, View, prefetch,
-    read,
+    Cancellation, Effects, MemoryState, Outcome, Receipt, Refusal, Request, Response, Sequencer,
+    View, prefetch, read,
 };
 use tidemark_log::{Index, Position};
 use tidemark_replica::{Identity, Membership, Role};
@@ -27,6 +27,10 @@ use crate::violation::{Checked, broken, require};
 pub struct Call {
     pub operation: Operation,
     pub began: Time,
+    /// Set once the client has stopped waiting. The answer is checked all the same.
+    pub cancellation: Cancellation,
+    /// Whether it has reached a leader in a form that the leader could not decode.
+    was_unreadable: bool,
     /// The latest write that any answer had shown when the call began.
     floor: Index,
     /// The entry that it became, and the answer that goes with that.
@@ -88,6 +92,8 @@ impl CallChecker {
         self.all.push(Call {
             operation,
             began: now,
+            cancellation: Cancellation::default(),
+            was_unreadable: false,
             floor,
             committed: None,
             denied: false,
@@ -96,11 +102,16 @@ impl CallChecker {
         self.all.len() - 1
     }
 
-    /// Says whether a scenario has filled a majority of the disks. Only then may a put be refused
-    /// for lack of space.
-    #[cfg(test)]
+    /// Says whether so many disks are full or silent that no majority may have room. Only then may a
+    /// put be refused for lack of space.
     pub fn set_majority_lacks_room(&mut self, lacks_room: bool) {
         self.majority_lacks_room = lacks_room;
+    }
+
+    /// The call with this request may be refused as malformed.
+    pub fn note_unreadable(&mut self, request: &Arc<Request>) {
+        let is_it = |call: &&mut Call| matches!(&call.operation, Operation::Kv(it) if Arc::ptr_eq(it, request));
+        self.all.iter_mut().rfind(is_it).expect("a client has made it").was_unreadable = true;
     }
 
     /// Whether that machine has answered a linearizable call that began after `time`.
@@ -273,7 +284,9 @@ fn check_refusal(
         let mut records = history.committed_at(index).peekable();
         records.peek().is_some().then_some(records)
     });
-    let justified = refusal.is_transient() || candidates.any(|mut records| records.any(gives));
+    let justified = refusal.is_transient()
+        || (refusal == Refusal::Malformed && call.was_unreadable)
+        || candidates.any(|mut records| records.any(gives));
     require!(justified, Linearizability, "no state during call {id} gives: {refusal}");
     Ok(())
 }

@@ -5,14 +5,15 @@
 
 pub mod nemesis;
 
-use tidemark_core::Operation;
+use tidemark_core::{Input, Operation};
 use tidemark_disk::Fault as IoFault;
 use tidemark_log::Index;
-use tidemark_replica::{Change, DiskId};
+use tidemark_replica::{Change, DiskId, ELECTION_TICKS, Space};
 
-use crate::agenda::Time;
+use crate::agenda::{TICK, Time};
 use crate::cluster::Cluster;
 use crate::disks::DiskFault;
+use crate::host::process::Work;
 use crate::machine::{Io, MachineSet, address_of};
 use crate::network::Connection;
 use crate::operator::{MISTAKEN_CLUSTER_ID, member_id};
@@ -35,6 +36,8 @@ pub enum Stop {
 pub enum Fault {
     /// The process ends, and another starts after `down`.
     Stop { machine: usize, how: Stop, down: Time },
+    /// The process gets SIGTERM, so it passes its leadership on before it stops. Another starts at once.
+    Terminate { machine: usize },
     /// The disk suffers this just before the machine's next boot.
     Disk { machine: usize, fault: DiskFault },
     /// The process dies in the middle of an operation, after so many changes to its disk. If the
@@ -49,6 +52,8 @@ pub enum Fault {
     Isolate { side: MachineSet, lasts: Time },
     /// Of the two connections from each peer, only one is cut.
     CutOneConnection { to: MachineSet, connection: Connection, lasts: Time },
+    /// A connection is reset, and both ends notice. What was on its way is lost, or arrives late.
+    Reset { from: usize, to: usize, loses: bool },
 
     /// Each operation of the log takes up to `step`. A large step is a hung disk.
     SlowDisk { machine: usize, step: Time, lasts: Time },
@@ -58,6 +63,10 @@ pub enum Fault {
     HungState { machine: usize, lasts: Time },
     /// No I/O under the state returns: applying, snapshots and reads all hang. The log works.
     HungStateDisk { machine: usize, lasts: Time },
+    /// The state's compaction is this many percent of the way to stalling, until the process ends.
+    CompactionBehind { machine: usize, percent: u8 },
+    /// The disk has this much room from now on.
+    Room { machine: usize, space: Space },
     /// The disk has no free space.
     FullDisk { machine: usize, lasts: Time },
     /// An operation of this kind returns an error, once `after` of them have succeeded.
@@ -77,6 +86,8 @@ pub enum Fault {
     Init { machine: usize },
     /// The operator asks for this machine to lead.
     MoveLeader { machine: usize },
+    /// If this spare has never run, the operator gives its first process the wrong `--durability`.
+    Misconfigure { machine: usize },
     /// The operator adds a member, and starts its machine if that is a spare.
     Add { machine: usize, learner: bool },
     /// The operator makes a learner a voter.
@@ -88,7 +99,7 @@ pub enum Fault {
 impl Fault {
     /// Whether this ends an earlier fault, and so happens even while the cluster heals.
     pub fn is_repair(self) -> bool {
-        matches!(self, Self::RestoreCapacity { .. })
+        matches!(self, Self::RestoreCapacity { .. } | Self::CompactionBehind { percent: 0, .. })
     }
 
     /// Makes the fault happen now.
@@ -101,6 +112,10 @@ impl Fault {
                     world.stop(machine, how)?;
                     world.boot_after(machine, down);
                 }
+            }
+            Self::Terminate { machine } => {
+                world.schedule(machine, 0, Work::Input(Input::StepDown));
+                world.schedule(machine, 2 * ELECTION_TICKS * TICK, Work::Exit);
             }
             Self::Disk { machine, fault } => world.disks[machine].suffer_at_next_boot(fault),
             Self::CrashAfter { machine, changes } => match world.machines[machine].process {
@@ -117,6 +132,13 @@ impl Fault {
             Self::CutOneConnection { to, connection, lasts } => {
                 world.network.cut_connection(to, connection, now + lasts);
             }
+            Self::Reset { from, to, loses } => {
+                if loses {
+                    world.network.reset(from, to, now);
+                }
+                world.schedule_with(from, world.latency.network, Work::OutboundClosed(to));
+                world.schedule_with(to, world.latency.network, Work::InboundClosed(from));
+            }
 
             Self::SlowDisk { machine, step, lasts } => {
                 world.machines[machine].io.slow_down_log(step, now + lasts);
@@ -130,6 +152,17 @@ impl Fault {
             Self::HungStateDisk { machine, lasts } => {
                 world.machines[machine].io.hang(Io::Apply, now + lasts);
                 world.machines[machine].io.hang(Io::State, now + lasts);
+            }
+            Self::CompactionBehind { machine, percent } => {
+                let pressure = Input::CompactionPressure(f32::from(percent) / 100.0);
+                world.schedule(machine, 0, Work::Input(pressure));
+            }
+            Self::Room { machine, space } => {
+                world.machines[machine].space = space;
+                // One full disk is enough, if the nodes that have room are silent.
+                if !space.has_room_for_puts() {
+                    world.calls.set_majority_lacks_room(true);
+                }
             }
             Self::FullDisk { machine, lasts } => {
                 world.disks[machine].fill(now + lasts);
@@ -156,6 +189,10 @@ impl Fault {
                 }
             }
             Self::MoveLeader { machine } => command_on(world, machine, Operation::MoveLeader),
+            Self::Misconfigure { machine } => {
+                let it = &mut world.machines[machine];
+                it.will_be_misconfigured = !it.has_ever_started() && it.boot_at.is_none();
+            }
             Self::Add { machine, learner } => add_member(world, machine, learner),
             Self::Promote { machine } => {
                 command_on(world, machine, |id| Operation::Change(Change::Promote(id)));

@@ -7,6 +7,7 @@
 use fastrand::Rng;
 use tidemark_disk::{Fault as IoFault, Restore};
 use tidemark_log::Mode;
+use tidemark_replica::Space;
 
 use crate::agenda::{TICK, Time};
 use crate::coverage::CoverageMark;
@@ -22,11 +23,15 @@ use crate::world::World;
 type FaultPlan = fn(&mut Nemesis, &mut World);
 
 /// A plan that is listed twice is twice as likely.
-const FAULT_PLANS: [FaultPlan; 23] = [
+const FAULT_PLANS: [FaultPlan; 27] = [
     Nemesis::crash,
     Nemesis::crash_several,
     Nemesis::crash_several,
+    Nemesis::restart_in_turn,
     Nemesis::pause,
+    Nemesis::reset_connections,
+    Nemesis::run_out_of_room,
+    Nemesis::hold_up_compaction,
     Nemesis::partition,
     Nemesis::partition,
     Nemesis::degrade_disk,
@@ -241,6 +246,38 @@ impl Nemesis {
         }
     }
 
+    /// A rolling restart, by an operator who does not always wait for one node before the next.
+    fn restart_in_turn(&mut self, world: &mut World) {
+        let mut delay = 0;
+        for machine in self.voters(world) {
+            world.inject_after(delay, Fault::Terminate { machine });
+            delay += self.draw_duration() / 4;
+        }
+    }
+
+    fn reset_connections(&mut self, world: &mut World) {
+        for _ in 0..self.rng.u8(1..8) {
+            let (from, to) = (self.victim(world), self.victim(world));
+            if from != to {
+                let fault = Fault::Reset { from, to, loses: self.rng.bool() };
+                world.inject_after(self.rng.u64(..10 * TICK), fault);
+            }
+        }
+    }
+
+    fn run_out_of_room(&mut self, world: &mut World) {
+        let machine = self.victim(world);
+        let space = pick(&mut self.rng, [Space::Tight, Space::Low, Space::Critical]);
+        world.inject_after(0, Fault::Room { machine, space });
+        world.inject_after(2 * self.draw_duration(), Fault::Room { machine, space: Space::Ample });
+    }
+
+    fn hold_up_compaction(&mut self, world: &mut World) {
+        let (machine, percent) = (self.victim(world), pick(&mut self.rng, [30, 70, 100]));
+        world.inject_after(0, Fault::CompactionBehind { machine, percent });
+        world.inject_after(self.draw_duration(), Fault::CompactionBehind { machine, percent: 0 });
+    }
+
     fn pause(&mut self, world: &mut World) {
         let fault = Fault::Pause { machine: self.victim(world), lasts: self.draw_duration() };
         world.inject_after(0, fault);
@@ -344,6 +381,9 @@ impl Nemesis {
             }
             Some(_) => Fault::Remove { machine },
         };
+        if seat.is_none() && self.rng.u8(..4) == 0 {
+            world.inject_after(0, Fault::Misconfigure { machine });
+        }
         world.inject_after(0, fault);
     }
 

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_core::{Core, LogDirectory, Storage};
+use tidemark_core::{Core, Input, LogDirectory, Storage};
 use tidemark_kv::Progress;
-use tidemark_log::{Error, Found, Log, Loss, Step, SteppedLog, Verdict};
+use tidemark_log::{Error, Found, Log, Loss, Mode, Step, SteppedLog, Verdict};
 use tidemark_replica::{BootError, Config, Start};
 
 use crate::agenda::{TICK, Time};
@@ -124,13 +124,24 @@ impl World {
 
     /// The outer result is a broken promise, and the inner one a disk that failed.
     fn open(&mut self, machine: usize) -> Checked<Result<Process, Error>> {
-        let config = self.replica_config(machine);
+        let mut config = self.replica_config(machine);
+        let is_misconfigured = std::mem::take(&mut self.machines[machine].will_be_misconfigured);
+        if is_misconfigured {
+            config.mode = if config.mode == Mode::Strict { Mode::Relaxed } else { Mode::Strict };
+        }
         let limits = self.plan.limits;
         let mut storage = MachineStorage { world: self, machine, has_lost_vote: false };
         match Core::boot(&mut storage, config, limits) {
             Ok((core, log)) => {
                 let applier = Applier::new(self.disks[machine].snapshot.clone());
-                Ok(Ok(Process::new(machine, core, log, applier)))
+                let mut process = Process::new(machine, core, log, applier);
+                process.is_misconfigured = is_misconfigured;
+                let disk = process.core.replica().identity().disk;
+                if self.machines[machine].partly_fetched_on == Some(disk) {
+                    let ticks = self.plan.latency.fetch.usual_max / TICK;
+                    process.core.handle(Input::CheckpointUnfinished { ticks });
+                }
+                Ok(Ok(process))
             }
             Err(BootFailure::Disk(error)) => Ok(Err(error)),
             Err(BootFailure::Refused(why)) => {
@@ -257,8 +268,7 @@ impl World {
         note!("n{machine} is down: {how:?}");
         let now = self.now();
         if how == Stop::PowerLoss {
-            let may_lose_acknowledged =
-                has_unsynced && self.plan.mode == tidemark_log::Mode::Relaxed;
+            let may_lose_acknowledged = has_unsynced && self.plan.mode == Mode::Relaxed;
             let worst_of = may_lose_acknowledged.then_some(self.plan.power_losses_tried);
             self.disks[machine].lose_power(worst_of, &mut self.rng);
         }
@@ -277,6 +287,10 @@ impl World {
         // Its kernel closes its connections.
         for peer in 0..self.machines.len() {
             self.schedule_with(peer, Latency::QUICK, Work::Link(machine));
+            if !self.network.is_cut(machine, peer, now) {
+                // A connection ends after its last message.
+                self.schedule(peer, self.latency.network.usual_max, Work::InboundClosed(machine));
+            }
         }
         Ok(())
     }

@@ -10,22 +10,23 @@ use tidemark_core::{
     Allowance, CALL_TICKS_MAX, Core, CpuTime, Drafting, Evaluation, Input, Output, PeerMessage,
     Read,
 };
-use tidemark_kv::{Cancellation, Cost};
+use tidemark_kv::Cost;
 use tidemark_log::{Index, Position, Step, SteppedLog};
-use tidemark_replica::{Pledge, Stall};
+use tidemark_replica::{Pledge, Space, Stall};
 
 use crate::agenda::{TICK, Time, as_duration};
 use crate::checks::replicas::ReplicaSummary;
 use crate::checks::watchers::Watcher;
-use crate::clients::CallId;
+use crate::clients::{CallId, LARGE_REPLY_BYTES_MAX, has_large_reply};
 use crate::coverage::CoverageMark;
 use crate::faults::Stop;
 use crate::host::log::LogThreads;
 use crate::host::state::{Applier, StateWork};
 use crate::latency::Latency;
 use crate::machine::{Io, MachineSet, number_of};
-use crate::trace::detail;
-use crate::violation::{Checked, broken, require};
+use crate::trace::{detail, note};
+use crate::variants::RecordingCore;
+use crate::violation::{Checked, require};
 use crate::world::{Event, World};
 
 /// The core's deadline does not run while a call is with a reader, which can stall several times.
@@ -37,8 +38,16 @@ pub enum Work {
     Poll,
     PeerMessage(usize, PeerMessage),
     Call(CallId),
+    /// The client of this call stops waiting for it.
+    Cancel(CallId),
     /// The connection to that machine may have come up or gone down.
     Link(usize),
+    /// The connection to that machine has been reset, and is dialled again.
+    OutboundClosed(usize),
+    /// The connection from that machine has ended.
+    InboundClosed(usize),
+    /// The process has stepped down, or has waited long enough for that, and shuts down.
+    Exit,
     Log(Step),
     /// The relaxed mode's timer fires, and the log is synced.
     SyncTimer,
@@ -85,7 +94,7 @@ impl Lanes {
 /// One run of a node, from its boot to its stop.
 pub struct Process {
     pub machine: usize,
-    pub core: Core<CallId>,
+    pub core: RecordingCore,
     pub log: SteppedLog,
     pub applier: Applier,
     pub watcher: Watcher,
@@ -95,6 +104,8 @@ pub struct Process {
     /// The end of the log, with all that was submitted.
     pub last: Position,
     pub log_threads: LogThreads,
+    /// It was started with the wrong `--durability`.
+    pub is_misconfigured: bool,
     lanes: Lanes,
     /// Whether a [`Work::Poll`] is on the agenda.
     polling: bool,
@@ -113,11 +124,12 @@ impl Process {
             watcher: Watcher::new(core.replica().identity().disk.0),
             seen: ReplicaSummary::at_boot(core.replica()),
             last: log.reader().terms().last(),
-            core,
+            core: RecordingCore::new(core),
             log,
             applier,
             ended: None,
             log_threads: LogThreads::default(),
+            is_misconfigured: false,
             lanes: Lanes::new(),
             polling: false,
             links: MachineSet::NONE,
@@ -172,6 +184,7 @@ impl World {
             process.watcher.run(machine, &process.log, &self.history, &mut self.coverage)
         });
         self.plan_log_steps(&mut process);
+        self.coverage.variants.merge(process.core.exercised());
         let ended = process.ended;
         self.machines[machine].process = Some(process);
         worked?;
@@ -193,17 +206,23 @@ impl World {
                 }
                 process.core.handle(Input::Message(&self.machines[from].name, message));
             }
-            Work::Call(id) => {
-                process.open_calls.insert(id, process.ticks);
-                let allowance = Allowance {
-                    costly: self.plan.costly_every.is_some_and(|every| id.is_multiple_of(every)),
-                    ..Allowance::default()
-                };
-                let operation = self.calls[id].operation.clone();
-                let cancellation = Cancellation::default();
-                process.core.handle(Input::Call { client: id, operation, allowance, cancellation });
+            Work::Call(id) => self.begin_call(process, id),
+            Work::Cancel(id) => {
+                self.calls[id].cancellation.cancel();
+                return Ok(());
             }
             Work::Link(peer) => self.follow_link(process, peer),
+            Work::OutboundClosed(peer) => {
+                self.lose_link(process, peer);
+                self.schedule_with(machine, self.latency.network, Work::Link(peer));
+            }
+            Work::InboundClosed(peer) => {
+                process.core.handle(Input::MessagesLost(&self.machines[peer].name));
+            }
+            Work::Exit => {
+                process.ended = Some(Stop::Clean);
+                return Ok(());
+            }
 
             Work::Log(step) => {
                 process.log_threads.stepping[step as usize] = false;
@@ -260,6 +279,20 @@ impl World {
         }
     }
 
+    /// Half of the calls with a large reply come as the server's second attempt, which has room for it.
+    fn begin_call(&mut self, process: &mut Process, id: CallId) {
+        process.open_calls.insert(id, process.ticks);
+        let (operation, cancellation) =
+            (self.calls[id].operation.clone(), self.calls[id].cancellation.clone());
+        let allowance = if has_large_reply(&operation) && self.rng.bool() {
+            Allowance { costly: true, reply_bytes: LARGE_REPLY_BYTES_MAX }
+        } else {
+            let costly = self.plan.costly_every.is_some_and(|every| id.is_multiple_of(every));
+            Allowance { costly, ..Allowance::default() }
+        };
+        process.core.handle(Input::Call { client: id, operation, allowance, cancellation });
+    }
+
     fn tick(&mut self, process: &mut Process) -> Checked {
         let machine = process.machine;
         let jitter = self.rng.u64(..TICK / 10);
@@ -270,6 +303,9 @@ impl World {
         }
         let (space, stall) = (self.machines[machine].space, process.lanes.watchdog.tick());
         process.core.handle(Input::Health { space, stall });
+        let extra_log_bytes = if space == Space::Ample { self.plan.extra_log_bytes } else { 0 };
+        process.core.handle(Input::ExtraLogBytes(extra_log_bytes));
+        process.core.handle(Input::TimeOfDay(0));
         let cpu = self.machines[machine].cpu;
         process.cpu_time.running += as_duration(TICK * Time::from(cpu.running) / 1000);
         process.cpu_time.waiting += as_duration(TICK * Time::from(cpu.waiting) / 1000);
@@ -291,15 +327,20 @@ impl World {
     fn follow_link(&mut self, process: &mut Process, peer: usize) {
         let other = &self.machines[peer];
         let up = other.process.is_some() && !self.network.is_cut(process.machine, peer, self.now());
-        if up == process.links.has(peer) {
-            return;
-        }
         if !up {
-            process.links.remove(peer);
-            process.core.handle(Input::Disconnected(&other.name));
-        } else if process.core.replica().addresses().contains_key(&other.name) {
+            self.lose_link(process, peer);
+        } else if !process.links.has(peer)
+            && process.core.replica().addresses().contains_key(&other.name)
+        {
             process.links.add(peer);
             process.core.handle(Input::Connected(&other.name));
+        }
+    }
+
+    fn lose_link(&self, process: &mut Process, peer: usize) {
+        if process.links.has(peer) {
+            process.links.remove(peer);
+            process.core.handle(Input::Disconnected(&self.machines[peer].name));
         }
     }
 
@@ -368,8 +409,12 @@ impl World {
             }
             Output::Restart => process.ended = Some(Stop::Clean),
             Output::RestartWithoutState => unreachable!("a simulated checkpoint always fits"),
-            Output::Quit(why) => return broken!(NoCrash, "n{machine} asked to quit: {why}"),
-            Output::SteppedDown => unreachable!("the simulator never asks a core to step down"),
+            Output::Quit(why) => {
+                require!(process.is_misconfigured, NoCrash, "n{machine} asked to quit: {why}");
+                note!("quits: {why}");
+                process.ended = Some(Stop::Clean);
+            }
+            Output::SteppedDown => self.schedule_with(machine, Latency::QUICK, Work::Exit),
         }
         Ok(())
     }

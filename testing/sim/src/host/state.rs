@@ -60,8 +60,8 @@ pub enum StateWork {
     SaveSnapshot(State),
     /// Ask the donor for a checkpoint.
     Fetch(Fetch),
-    /// This checkpoint arrives from the donor.
-    Fetched(State),
+    /// The last of this checkpoint arrives from that disk in that machine, unless it is out of reach.
+    Fetched((usize, DiskId), State),
     /// Replace the state by this checkpoint.
     Install(State),
     /// The oldest of the reports reaches the core.
@@ -198,7 +198,10 @@ impl World {
                 }
             }
             StateWork::Fetch(fetch) => self.ask_donor(process, fetch),
-            StateWork::Fetched(state) => {
+            StateWork::Fetched(donor, _) if !self.can_donate(donor, process.machine) => {
+                self.report(process, Input::CheckpointInterrupted);
+            }
+            StateWork::Fetched(_, state) => {
                 process.core.handle(Input::CheckpointFetched(state.position().index));
                 process.applier.fetched = Some(state);
                 return Ok(true);
@@ -224,7 +227,9 @@ impl World {
                 self.coverage.hit(process.machine, CoverageMark::LogCorruptionFound);
             }
             Input::CheckpointInstalled { .. } => process.applier.fetching = false,
-            Input::CheckpointFailed => {
+            Input::CheckpointFailed
+            | Input::CheckpointInterrupted
+            | Input::CheckpointTooLarge { .. } => {
                 process.applier.fetching = false;
                 self.coverage.hit(process.machine, CoverageMark::FetchFailed);
             }
@@ -341,20 +346,22 @@ impl World {
         Ok(())
     }
 
+    /// Whether that disk in that machine is running, has a sound state, and can reach the receiver.
+    fn can_donate(&self, (machine, disk): (usize, DiskId), receiver: usize) -> bool {
+        let is_able =
+            |it: &Process| it.core.replica().identity().disk == disk && !it.applier.is_corrupt();
+        self.cluster().process(machine).is_some_and(is_able)
+            && !self.network.is_cut(receiver, machine, self.now())
+            && !self.network.is_cut(machine, receiver, self.now())
+    }
+
     fn ask_donor(&mut self, process: &mut Process, fetch: Fetch) {
         let Fetch { donor, mut at_least, mut is_snapshot_requested, until } = fetch;
         let machine = process.machine;
-        let reachable = !self.network.is_cut(machine, donor.0, self.now())
-            && !self.network.is_cut(donor.0, machine, self.now());
-        let in_time = self.now() < until;
-        let donor_machine = &mut self.machines[donor.0];
-        let serving = donor_machine
-            .process
-            .as_mut()
-            .filter(|it| it.core.replica().identity().disk == donor.1 && !it.applier.is_corrupt());
-        let Some(serving) = serving.filter(|_| reachable && in_time) else {
+        if !self.can_donate(donor, machine) || self.now() >= until {
             return self.report(process, Input::CheckpointFailed);
-        };
+        }
+        let serving = self.machines[donor.0].process.as_mut().expect("it can donate");
         // The donor takes a snapshot first, so it sends at least what it has applied by now.
         let applied = serving.applier.applied().index;
         if !is_snapshot_requested && applied >= at_least {
@@ -363,7 +370,12 @@ impl World {
             serving.applier.request_snapshot();
         }
         if is_snapshot_requested && self.disks[donor.0].snapshot.position().index >= at_least {
-            let fetched = StateWork::Fetched(self.disks[donor.0].snapshot.clone());
+            if !self.machines[machine].space.has_room_for_puts() {
+                let report = Input::CheckpointTooLarge { fits_without_state: false };
+                return self.report(process, report);
+            }
+            self.machines[machine].partly_fetched_on = Some(process.core.replica().identity().disk);
+            let fetched = StateWork::Fetched(donor, self.disks[donor.0].snapshot.clone());
             return self.schedule_with(machine, self.latency.fetch, Work::State(fetched));
         }
         let fetch = Fetch { donor, at_least, is_snapshot_requested, until };
@@ -393,6 +405,7 @@ impl World {
             self.disks[machine].mark_damaged();
         }
         self.disks[machine].snapshot = state.clone();
+        self.machines[machine].partly_fetched_on = None;
         applier.state = state;
         applier.halted = false;
         applier.blocked_snapshot = None;

@@ -160,3 +160,12 @@ fn an_old_copy_does_not_wait_for_news_from_another_old_copy() {
         })
     });
 }
+
+/// The node exits with the reason, and the operator starts it again with the right flag.
+#[test]
+fn a_new_member_with_the_wrong_durability_is_told_so() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        world.inject(Fault::Misconfigure { machine: world.plan.initial_members })?;
+        world.add_learner().map(drop)
+    });
+}

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use tidemark_core::{Answer, Input, Operation, PeerMessage};
+use tidemark_core::{Answer, Operation, PeerMessage};
 use tidemark_log::{Index, Position};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Pledge, Replica};
@@ -152,10 +152,7 @@ impl World {
 
     /// Tells a node that its connection from `peer` has broken.
     pub fn break_connection(&mut self, machine: usize, peer: usize) {
-        let name = self.machines[peer].name.clone();
-        let process = self.machines[machine].process.as_mut().expect("it runs");
-        process.core.handle(Input::MessagesLost(&name));
-        self.schedule(machine, 0, Work::Poll);
+        self.schedule(machine, 0, Work::InboundClosed(peer));
     }
 
     pub fn hang_syncs(&mut self, machines: &[usize], lasts: Time) -> Checked {
