@@ -10,6 +10,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use tidemark_kv::{Cancellation, Draft, Prefetched, Refusal};
 use tidemark_log::{Entry, Index};
+use tidemark_mutant::mutant;
 use tidemark_replica::{DiskId, Name, Replica, Waiting};
 
 use crate::admin::{self, ChangeOutcome, LeaderTransfers};
@@ -605,6 +606,7 @@ impl<T> Router<T> {
 /// A forwarded call has passed no check of the client's certificate here. Without this rule, a
 /// removed member could go on reading and writing the ledger, and could add itself again.
 fn accepts_requests(replica: &Replica, from: &Name, to: DiskId) -> bool {
+    mutant!(AcceptOutsidersRequests => return to == replica.identity().disk);
     to == replica.identity().disk && replica.is_member(from)
 }
 

@@ -148,6 +148,12 @@ declare_mutants! {
     ReuseDiskId,
     /// A leader evaluates requests before it has applied its own first entry.
     EvaluateBeforeFirstEntry,
+    /// A leader serves the calls that a node which is not a member has forwarded.
+    AcceptOutsidersRequests,
+    /// A leader queues any number of writes.
+    UnboundedQueue,
+    /// A leader writes at full speed although its compaction has fallen behind.
+    IgnoreCompactionPressure,
     /// A leader's overlay outlives its term.
     KeepOverlayAcrossTerms,
     /// A write is answered when its index commits, whatever the term of the entry there.

@@ -27,6 +27,12 @@ pub enum Promise {
     OldDisk,
     /// A node with a sound disk keeps its id and its data.
     NoFalseAlarm,
+    /// A node that is not a member can neither read nor write.
+    #[cfg(test)]
+    MembersOnly,
+    /// Under overload a leader takes on no more than its limits allow.
+    #[cfg(test)]
+    Bounds,
     /// Every call is answered in time, and the cluster serves again once it has healed.
     Liveness,
     /// Nothing panics, quits, or is refused by the log.

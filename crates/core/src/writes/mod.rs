@@ -165,6 +165,7 @@ impl<T> Writes<T> {
     /// As the pressure goes from 0 to 1 the window shrinks by equal factors, so clients slow down
     /// gradually, and at the worst one write goes at a time.
     pub fn set_compaction_pressure(&mut self, pressure: f32) {
+        mutant!(IgnoreCompactionPressure => return);
         let window_max = self.limits.window_max as f32;
         self.window = window_max.powf(1.0 - pressure.clamp(0.0, 1.0)).round() as usize;
     }
@@ -189,6 +190,7 @@ impl<T> Writes<T> {
     }
 
     pub fn has_room_for(&self, write: &Call<T>) -> bool {
+        mutant!(UnboundedQueue => return true);
         if write.allowance.costly { self.drafts.has_room() } else { self.queue.has_room() }
     }
 

@@ -9,6 +9,7 @@ mod last_write;
 mod membership;
 mod mutants;
 mod outcomes;
+mod overload;
 mod raft_rs;
 mod reads;
 mod recovery;

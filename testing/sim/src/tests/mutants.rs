@@ -7,7 +7,10 @@ use tidemark_mutant::Mutant;
 
 use super::scenario::CAUGHT;
 use super::seeds::threads;
-use super::{doubt, health, last_write, membership, outcomes, reads, recovery, slow_leader};
+use super::{
+    doubt, health, last_write, membership, outcomes, overload, reads, recovery, senders,
+    slow_leader,
+};
 use crate::soak::Soak;
 
 /// The test whose scenario catches this mutant, if random seeds are not expected to.
@@ -33,6 +36,13 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         }
         Mutant::ResendPastVoidEntries => {
             outcomes::a_write_that_a_power_cut_may_have_taken_is_not_sent_again
+        }
+        Mutant::AcceptOutsidersRequests => {
+            senders::a_removed_member_can_neither_read_nor_write_nor_add_itself_again
+        }
+        Mutant::UnboundedQueue => overload::a_leader_whose_queue_is_full_refuses_writes_at_once,
+        Mutant::IgnoreCompactionPressure => {
+            overload::writes_go_one_at_a_time_while_compaction_is_far_behind
         }
         Mutant::NoRewind => {
             doubt::a_follower_that_lost_its_tail_catches_up_in_an_idle_cluster

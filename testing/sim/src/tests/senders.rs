@@ -3,17 +3,20 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use tidemark_core::{Failure, Input, PeerMessage};
+use tidemark_core::{Failure, Input, Operation, PeerMessage};
 use tidemark_log::Mode::Strict;
 use tidemark_log::Position;
-use tidemark_replica::Replica;
+use tidemark_mutant::Mutant;
+use tidemark_replica::{Change, Replica};
 
-use super::scenario::{A_WHILE, heals};
+use super::scenario::{A_WHILE, LONG, Scenario, breaks, heals};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
-use crate::faults::Fault;
+use crate::faults::{Fault, Stop};
+use crate::machine::address_of;
 use crate::network::Packet;
 use crate::plan::Plan;
+use crate::violation::{Promise, require};
 use crate::world::{Event, World};
 
 /// Keeps the last message that `wanted` picks, and loses every such message.
@@ -65,6 +68,44 @@ fn only_the_node_that_was_asked_can_answer_a_write_or_release_a_read() {
         world.network.remove_filter();
         Ok(())
     });
+}
+
+/// Its certificate is still valid, and it ignores its removal. So it sends what it sent as a member.
+#[test]
+pub fn a_removed_member_can_neither_read_nor_write_nor_add_itself_again() {
+    let scenario: Scenario = |world| {
+        let [leader, _, removed] = world.leader_first();
+        let forwarded = intercept(world, |_, it| matches!(it, PeerMessage::Forward { .. }));
+        let write = world.request(removed, RequestKind::Put);
+        world.until("it forwards", |_| forwarded.borrow().is_some())?;
+        let Some(PeerMessage::Forward { id, to, term, allowance, .. }) = forwarded.take() else {
+            unreachable!("nothing else is intercepted")
+        };
+        world.inject(Fault::Stop { machine: removed, how: Stop::Kill, down: LONG })?;
+        world.network.remove_filter();
+        world.inject(Fault::Remove { machine: removed })?;
+        world.run_for(A_WHILE)?;
+        assert!(!world.node(leader).is_member(&world.machines[removed].name));
+
+        let read = world.request(removed, RequestKind::Read);
+        let add =
+            Operation::Change(Change::Add { peer_address: address_of(removed), learner: false });
+        let operations = [write, read].map(|call| world.calls[call].operation.clone());
+        let answered = intercept(world, |_, it| matches!(it, PeerMessage::Answer { .. }));
+        let end = world.last(leader);
+        for (id, operation) in (id..).zip(operations.into_iter().chain([add])) {
+            let message = PeerMessage::Forward { id, to, term, operation, allowance };
+            let packet = Packet { from: removed, to: leader, sent_at: world.now(), message };
+            world.agenda.after(0, Event::Packet(packet));
+            world.run_for(10 * TICK)?;
+            require!(world.last(leader) == end, MembersOnly, "a removed member has written");
+            require!(answered.borrow().is_none(), MembersOnly, "a removed member was served");
+        }
+        Ok(())
+    };
+    let plan = Plan::plain(Strict, 3);
+    heals(&plan, scenario);
+    breaks(Promise::MembersOnly, Mutant::AcceptOutsidersRequests, &plan, scenario);
 }
 
 /// A node answers only so many names that have no seat, and a new member is one of them at first.
