@@ -44,6 +44,8 @@ faster than files arrive, the transfer does not end. The disk is safe, but the o
 
 ## A receiver without room
 
+This was [removed later](054-a-full-node-keeps-its-state.md), because it could destroy the last sound state.
+
 A follower with a nearly full disk takes no entries, so it never got the deletes that would have freed that disk. It stayed
 full until the leader's log passed it, and then had no room for a checkpoint. Letting it take entries again does not work,
 because the puts that it missed come before the deletes. So it now asks for a checkpoint at growing intervals, which makes

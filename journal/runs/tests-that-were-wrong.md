@@ -179,3 +179,14 @@ differences since `47201f2` for weakened checks that nobody had listed, and foun
 | `followers_that_cannot_reach_each_other_are_sent_their_entries_directly` | `followers_that_reach_only_the_leader_keep_up` has the same fault, writes and checks, without the mutant of the removed rule |
 | `the_leader_of_five_sends_an_entry_twice_and_its_followers_send_it_twice` | Nothing. It had no fault, and counted relayed appends |
 | `a_late_request_does_not_relay_the_entry_of_a_later_leader` | Nothing. The message that it delayed no longer exists |
+
+## Tests of a node that deleted its state to make room
+
+[That feature was removed](../decisions/054-a-full-node-keeps-its-state.md), and its tests required it. The replacements are in
+`crates/cli/tests/e2e/full_disk.rs`, and each failed before the removal. Nobody else has checked them yet.
+
+| Removed | Replaced by | Why it is as strict |
+|---|---|---|
+| `an_old_state_makes_way_for_a_new_one_but_only_while_a_majority_has_that` | `a_node_with_no_room_for_a_second_state_keeps_its_own_until_it_gets_what_it_asks_for` and `a_full_node_keeps_the_only_sound_state` | The disks, the load and the final check are the same. The state must now be kept even while a majority reports a sound one. The node must heal with exactly the room that it names. It no longer has to heal without any |
+| `a_follower_that_was_too_full_to_take_the_deletes_gets_its_space_back` | `a_follower_that_was_too_full_to_take_the_deletes_needs_only_the_room_that_it_asks_for` | The disks, the load and the final check are the same. The node may ask for at most 72 MiB, gets exactly what it names, and must then free the same 64 MiB on top of that |
+| The unit tests of `make_room.rs` and of `fits_only_without_state` | Nothing | Their code is gone |

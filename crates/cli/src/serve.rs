@@ -47,10 +47,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     drop(logging);
     match exit? {
         Exit::Stopped => Ok(()),
-        Exit::Restart | Exit::RestartWithoutState => {
-            Err(Command::new(&program).args(std::env::args_os().skip(1)).exec())
-                .with_context(|| format!("cannot start {} again", program.display()))
-        }
+        Exit::Restart => Err(Command::new(&program).args(std::env::args_os().skip(1)).exec())
+            .with_context(|| format!("cannot start {} again", program.display())),
     }
 }
 

@@ -106,17 +106,13 @@ pub enum Input<'a, T> {
     },
     /// The checkpoint could not be fetched, or was not installed after all.
     CheckpointFailed,
-    /// Like [`Self::CheckpointFailed`], but the fetch made progress that the next one will keep.
+    /// Like [`Self::CheckpointFailed`], but the donor is not to blame: the fetch made progress
+    /// that the next one will keep, or this node's disk has no room for it.
     CheckpointInterrupted,
     /// Before the first tick: the last process left part of a checkpoint on the disk.
     CheckpointUnfinished {
         /// About how long it would take to fetch that checkpoint afresh.
         ticks: u64,
-    },
-    /// Like [`Self::CheckpointFailed`], but only because the disk has no room for the checkpoint.
-    CheckpointTooLarge {
-        /// Whether it would have room if the present state were gone.
-        fits_without_state: bool,
     },
 
     /// The result of `Output::Prefetch`.

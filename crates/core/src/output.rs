@@ -83,8 +83,6 @@ pub enum Output<T> {
     SteppedDown,
     /// Close everything and boot again. The disk now says what the next boot must do.
     Restart,
-    /// Close everything, replace the state by an empty one, and boot again.
-    RestartWithoutState,
     /// This node can never take part as it is configured. Report this reason and exit.
     Quit(String),
 }

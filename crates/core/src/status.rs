@@ -66,6 +66,8 @@ pub struct Status {
     pub disk_free_bytes: u64,
     /// With less free space than this, it raises the `NOSPACE` alarm.
     pub disk_reserve_bytes: u64,
+    /// How much more free space it needs to end its alarm, and to fetch a state that does not fit.
+    pub room_needed_bytes: u64,
     /// It has raised the `NOSPACE` alarm.
     pub nospace_alarm: bool,
     /// No majority has room, so puts are refused. Reads and deletes are served.

@@ -196,7 +196,7 @@ impl StateTracker {
             && let Some(pinned) = lowest_matched(cx).filter(|pinned| *pinned < through)
         {
             cx.durability.truncate_prefix(pinned, retain_bytes, &mut cx.actions);
-            retain_bytes = retain_bytes.saturating_add(cx.config.pin_bytes_max);
+            retain_bytes = retain_bytes.saturating_add(pin_bytes(cx, space));
         }
         cx.durability.truncate_prefix(through, retain_bytes, &mut cx.actions);
     }
@@ -208,6 +208,17 @@ impl StateTracker {
     fn droppable(&self, cx: &Context) -> Index {
         self.snapshot.min(cx.durable_commit()).min(cx.tidemark())
     }
+}
+
+/// How much more log a leader keeps for its slowest follower. A leader that is short of space keeps
+/// only enough for one that is a moment behind.
+///
+/// C's disk is full, so it answers but takes no entries. If A kept the log for C until its own disk
+/// was full too, no majority would have room, and no delete would give any back.
+fn pin_bytes(cx: &Context, space: Space) -> u64 {
+    let affordable_bytes =
+        if space == Space::Ample { u64::MAX } else { cx.config.recent_bytes_max as u64 };
+    cx.config.pin_bytes_max.min(affordable_bytes)
 }
 
 /// The lowest index that a follower which answers has acknowledged to this leader.

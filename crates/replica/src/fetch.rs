@@ -38,7 +38,7 @@ impl Fetch {
         self.failures = if succeeded { 0 } else { self.failures + 1 };
     }
 
-    /// A fetch has broken off after it made progress, which does not count against its donor.
+    /// A fetch has broken off through no fault of its donor.
     pub fn handle_interrupted(&mut self, now: u64) {
         self.handle_ended(false, now);
         self.failures = 0;
@@ -52,30 +52,6 @@ impl Fetch {
     pub fn note_unfinished(&mut self, ticks: u64, now: u64) {
         self.earlier_ticks = ticks;
         self.progressed_at = Some(now);
-    }
-
-    /// This node has no room for the checkpoint, which does not count against its donor either.
-    pub fn handle_too_large(&mut self, now: u64) {
-        self.is_running = false;
-        self.failed_at = Some(now);
-    }
-
-    /// Fetches a newer checkpoint although the state is complete. Nothing is kept of such a try, so
-    /// its donor is not saved.
-    pub fn try_newer(&mut self, cx: &mut Context, state: &StateTracker) {
-        let at_least = state.applied() + 1;
-        let is_ahead =
-            |voter: &&Member| cx.status_of(voter).is_some_and(|it| it.applied >= at_least);
-        let is_leader = |voter: &&Member| Some(voter.disk) == cx.raft.leader();
-        if !self.is_running
-            && state.is_complete(cx)
-            && !cx.durability.is_saving()
-            && let Some(donor) = able_donors(cx, at_least).filter(is_ahead).min_by_key(is_leader)
-        {
-            let (from, disk) = (donor.name.clone(), donor.disk);
-            self.is_running = true;
-            cx.actions.push(Action::FetchState { from, disk, at_least });
-        }
     }
 
     /// Starts a fetch if one is needed and there is a donor.

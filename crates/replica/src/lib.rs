@@ -34,7 +34,6 @@
 //! | `rollback` | Whether this disk is an old copy |
 //! | `succession`, `rivals` | Whether to give up this history for one that an operator recovered |
 //! | `catch_up`, `fetch` | What to apply, what to drop from the log, and where to get a checkpoint |
-//! | `make_room` | When a node whose disk is too full for a checkpoint may give up its own state |
 //! | `audit` | Whether this node's state differs from a majority's |
 //! | `health`, `fitness` | What a node does about a stalled state or a full disk |
 //! | `slow_leader` | When a leader with a slow link or too little CPU gives way |
@@ -64,7 +63,6 @@ mod identity;
 mod ids;
 mod log_view;
 mod log_writer;
-mod make_room;
 mod membership;
 mod message;
 mod outbox;

@@ -191,8 +191,7 @@ impl fmt::Display for Waiting {
             ),
             Self::Fetching { at_least, donor: Some(donor) } => write!(
                 f,
-                "the state is being fetched from {donor}, up to revision {at_least} or later; no \
-                 action is needed"
+                "the state is being fetched from {donor}, up to revision {at_least} or later"
             ),
             Self::Fetching { at_least, donor: None } => write!(
                 f,

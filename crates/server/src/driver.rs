@@ -172,10 +172,6 @@ impl Driver {
             Event::CatchUp(CatchUpEvent::FetchInterrupted) => {
                 self.core.handle(Input::CheckpointInterrupted);
             }
-            Event::CatchUp(CatchUpEvent::FetchTooLarge(bytes)) => {
-                let fits_without_state = self.space.latest().fits_only_without_state(bytes);
-                self.core.handle(Input::CheckpointTooLarge { fits_without_state });
-            }
             Event::SyncWanted => self.core.handle(Input::SnapshotBlocked),
             Event::StepDown(done) => {
                 self.stepped_down = Some(done);
@@ -316,10 +312,6 @@ impl Driver {
 
             Output::SteppedDown => self.stepped_down = None,
             Output::Restart => return Break(Ok(Exit::Restart)),
-            Output::RestartWithoutState => {
-                tracing::warn!("giving up this node's state, to make room for the majority's");
-                return Break(Ok(Exit::RestartWithoutState));
-            }
             Output::Quit(why) => return Break(Err(NodeError::Refused(why))),
         }
         Continue(())

@@ -16,8 +16,6 @@ pub enum Exit {
     Stopped,
     /// It must be started again, on the same command line.
     Restart,
-    /// It has given up its state to make room for a peer's, and must be started again likewise.
-    RestartWithoutState,
 }
 
 /// Why a node cannot start, or cannot continue safely. Each message tells the operator what to do.

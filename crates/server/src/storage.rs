@@ -27,7 +27,6 @@ pub(crate) struct Storage {
     pub log: Arc<Log>,
     pub applier: Arc<Applier>,
     pub barrier: Arc<SnapshotBarrier>,
-    store: Arc<Store>,
     /// This is `None` with `--scrub-rate 0`.
     scrubber: Option<Scrubber>,
 }
@@ -66,13 +65,7 @@ impl Storage {
             Scrubber::start(store.clone(), log.reader(), throttle.clone(), scrub, report)
         };
         let scrubber = config.for_scrub().map(start_scrubber).transpose()?;
-        let storage = Self {
-            log: Arc::new(log),
-            applier: Arc::new(applier),
-            barrier,
-            store: store.clone(),
-            scrubber,
-        };
+        let storage = Self { log: Arc::new(log), applier: Arc::new(applier), barrier, scrubber };
         Ok((storage, store, core))
     }
 
@@ -81,9 +74,9 @@ impl Storage {
     /// This is needed after a failure too, because the state's last snapshot would otherwise wait
     /// at the barrier for ever. It uses another thread, so that a hung disk cannot prevent the exit.
     pub fn close(self, outcome: Result<Exit, NodeError>) -> Result<Exit, NodeError> {
-        let exit = outcome.as_ref().ok().copied();
+        let allow_snapshot = matches!(outcome, Ok(Exit::Stopped));
         let (report, closed) = mpsc::channel();
-        let close = move |_| drop(report.send(self.close_in_order(exit)));
+        let close = move |_| drop(report.send(self.close_in_order(allow_snapshot)));
         BackgroundTask::<()>::spawn("close", close)?.detach();
         let closed = closed.recv_timeout(CLOSE_TIME_MAX);
         match (outcome?, closed) {
@@ -91,7 +84,7 @@ impl Storage {
             (exit, Ok(Err(error))) if error.is_shortage() => Ok(exit),
             (exit, Ok(closed)) => closed.map(|()| exit),
             // A slow disk is no reason to stay down.
-            (Exit::Restart | Exit::RestartWithoutState, Err(_)) => Ok(Exit::Restart),
+            (Exit::Restart, Err(_)) => Ok(Exit::Restart),
             (Exit::Stopped, Err(_)) => Err(NodeError::Refused(
                 "the disk does not answer; stopping without a last sync".into(),
             )),
@@ -99,7 +92,7 @@ impl Storage {
     }
 
     /// Closes the log first, so that everything in the state's last snapshot is durable in the log.
-    fn close_in_order(self, exit: Option<Exit>) -> Result<(), NodeError> {
+    fn close_in_order(self, allow_snapshot: bool) -> Result<(), NodeError> {
         drop(self.scrubber);
         let reader = self.log.reader();
         // The metrics and the space monitor borrow the log for a moment. If one still has it, the
@@ -107,15 +100,11 @@ impl Storage {
         let log = Arc::into_inner(self.log);
         let is_closed_here = log.is_some();
         let closed = log.map_or(Ok(()), Log::close);
-        if is_closed_here && closed.is_ok() && exit == Some(Exit::Stopped) {
+        if is_closed_here && closed.is_ok() && allow_snapshot {
             self.barrier.open_through(reader.terms().last().index);
         }
         self.barrier.shut();
-        // An applier that still ran would apply its next entries to the empty state.
-        let has_stopped_applying = Arc::into_inner(self.applier).map(Applier::stop).is_some();
-        if has_stopped_applying && exit == Some(Exit::RestartWithoutState) {
-            self.store.discard()?;
-        }
+        drop(self.applier);
         Ok(closed?)
     }
 }

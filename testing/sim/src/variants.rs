@@ -40,14 +40,14 @@ variants! {
         Log, LogRead, LogCorrupt,
         Applied, Hash, ApplyBlocked, SnapshotBlocked, SnapshotSaved, CompactionPressure, StateCorrupt,
         CheckpointFetched, CheckpointInstalled, CheckpointFailed, CheckpointInterrupted,
-        CheckpointUnfinished, CheckpointTooLarge,
+        CheckpointUnfinished,
         Prefetched, Drafted, Served, NotPrefetched, NotDrafted, NotRead,
     }
     Output<CallId> {
         Answer, Send, Log, ReadLog, Apply, Snapshot, SnapshotLimit, WatchLimit,
         FetchCheckpoint, InstallCheckpoint, DiscardCheckpoint,
         Prefetch, Draft, Read, Encode, Discard,
-        SteppedDown, Restart, RestartWithoutState, Quit,
+        SteppedDown, Restart, Quit,
     }
     Action { Log, Send, Apply, ReadLog, SnapshotState, FetchState, Restart, Quit }
     Operation { Kv, Change, MoveLeader, Init }

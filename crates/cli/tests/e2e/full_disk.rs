@@ -14,7 +14,8 @@ use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{assert_says, etcdctl, eventually, within_limit};
+use crate::program::{assert_says, etcdctl, eventually, tidemark, within_limit};
+use crate::tools::flip_a_bit;
 
 const NO_SPACE: &str = "etcdserver: mvcc: database space exceeded";
 
@@ -39,6 +40,19 @@ impl SmallDisk {
         }
     }
 
+    /// Frees this many bytes, and no more.
+    fn give_back(&self, bytes: u64) {
+        let filler = File::options().write(true).open(self.path.join("filler")).unwrap();
+        let left_bytes = filler.metadata().unwrap().len().checked_sub(bytes);
+        filler.set_len(left_bytes.expect("the node asks for too much")).unwrap();
+    }
+
+    fn resize(&self, bytes: u64) {
+        let mut mount = Command::new("mount");
+        mount.args(["-o", &format!("remount,size={bytes}")]).arg(&self.path);
+        assert!(mount.status().unwrap().success());
+    }
+
     fn make_room(&self) {
         fs::remove_file(self.path.join("filler")).unwrap();
     }
@@ -47,6 +61,15 @@ impl SmallDisk {
 impl Drop for SmallDisk {
     fn drop(&mut self) {
         let _ = Command::new("umount").arg("--lazy").arg(&self.path).status();
+    }
+}
+
+fn note_not_run() {
+    let line = "NOT RUN: full disks: a tmpfs cannot be mounted here\n";
+    let _ = write!(std::io::stderr(), "\n{line}");
+    if let Some(path) = std::env::var_os("TIDEMARK_NOT_RUN") {
+        let list = File::options().create(true).append(true).open(path);
+        list.unwrap().write_all(line.as_bytes()).unwrap();
     }
 }
 
@@ -59,15 +82,14 @@ struct Rig {
 impl Rig {
     /// Returns `None` if nothing can be mounted here. The test is then listed as not run.
     async fn start(size: u16, mebibytes: u64) -> Option<Self> {
-        let cluster = Cluster::plan(size, "127.0.0.1", "");
+        Self::start_with(size, mebibytes, "").await
+    }
+
+    async fn start_with(size: u16, mebibytes: u64, flags: &str) -> Option<Self> {
+        let cluster = Cluster::plan(size, "127.0.0.1", flags);
         let mount = |node: &Node| SmallDisk::mount(node.data_dir.clone(), mebibytes);
         let Some(disks) = cluster.nodes.iter().map(mount).collect() else {
-            let line = "NOT RUN: full disks: a tmpfs cannot be mounted here\n";
-            let _ = write!(std::io::stderr(), "\n{line}");
-            if let Some(path) = std::env::var_os("TIDEMARK_NOT_RUN") {
-                let list = File::options().create(true).append(true).open(path);
-                list.unwrap().write_all(line.as_bytes()).unwrap();
-            }
+            note_not_run();
             return None;
         };
         let mut rig = Self { disks, cluster };
@@ -315,42 +337,151 @@ async fn put_bulk(node: &Node, count: usize) {
     }
 }
 
+/// Waits for the node to say, in `/readyz`, its status and its log, that it needs at most `bytes_max`
+/// more. Returns how many it asks for.
+async fn await_room_asked(node: &Node, bytes_max: u64) -> u64 {
+    node.await_message("more bytes").await;
+    eventually("a request for room", async || match room_asked(node).await {
+        Some(bytes) if bytes <= bytes_max && node.status().await.room_needed_bytes > 0 => Ok(bytes),
+        other => Err(other),
+    })
+    .await
+}
+
+async fn room_asked(node: &Node) -> Option<u64> {
+    let (code, said) = node.get("/readyz").await.ok()?;
+    let bytes = said.split_once(" more bytes")?.0.rsplit(' ').next()?.parse().ok()?;
+    assert!(code == 503 && !said.contains("no action"), "{code}: {said}");
+    Some(bytes)
+}
+
 #[tokio::test]
-async fn a_follower_that_was_too_full_to_take_the_deletes_gets_its_space_back() {
+async fn a_follower_that_was_too_full_to_take_the_deletes_needs_only_the_room_that_it_asks_for() {
     let Some(Rig { disks, cluster }) = &mut Rig::start(3, 256).await else { return };
     let (leader, full) = (cluster.leader().await, cluster.follower().await);
     fs::write(disks[full].path.join("filler"), vec![1; 120 << 20]).unwrap();
     put_bulk(&cluster.nodes[leader], 135).await;
-    cluster.nodes[full].await_message("takes no new entries").await;
+    let node = &cluster.nodes[full];
+    node.await_message("takes no new entries").await;
+    let before = node.status().await;
 
     delete_bulk(&cluster.nodes[leader]).await;
-    cluster.nodes[full].await_status("space given back", |it| it.disk_free_bytes > 64 << 20).await;
+    // The others' states are nearly empty now, so it needs little more than its reserve of 32 MiB.
+    let asked_bytes = await_room_asked(node, 72 << 20).await;
+    let status = node.status().await;
+    assert!(status.state_id == before.state_id && status.applied_index >= before.applied_index);
+
+    disks[full].give_back(asked_bytes);
+    node.await_status("space given back", |it| it.disk_free_bytes > asked_bytes + (64 << 20)).await;
+    cluster.leader().await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+/// Stops a follower, and lets it fall behind the others' logs. Its disk then has room for their
+/// state of 170 MiB, but not beside its own of 120 MiB. Returns it, and the index of its state.
+async fn leave_behind_with_room_for_one_state(rig: &mut Rig) -> (usize, u64) {
+    let Rig { disks, cluster } = rig;
+    let (leader, behind) = (cluster.leader().await, cluster.follower().await);
+    put_bulk(&cluster.nodes[leader], 120).await;
+    let applied = cluster.nodes[leader].status().await.applied_index;
+    cluster.nodes[behind].await_status("the puts", |it| it.applied_index >= applied).await;
+    cluster.nodes[behind].stop().await;
+    cluster.write(800, 64 << 10).await;
+    for node in cluster.nodes.iter().filter(|node| node.is_started()) {
+        node.await_status("a trimmed log", |it| it.first_index > applied + 9).await;
+    }
+    fs::write(disks[behind].path.join("filler"), vec![1; 70 << 20]).unwrap();
+    (behind, applied)
+}
+
+async fn await_three_refusals_or_a_restart(node: &Node) {
+    let starts = node.messages().matches(" opened ").count();
+    eventually("three tries", async || {
+        let count = |words| node.messages().matches(words).count();
+        (count("bytes still to come") >= 3 || count(" opened ") > starts + 1)
+            .then_some(())
+            .ok_or(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_full_node_keeps_the_only_sound_state() {
+    let Some(rig) = &mut Rig::start_with(3, 384, "--scrub-rate 0").await else { return };
+    let (behind, applied) = leave_behind_with_room_for_one_state(rig).await;
+    for donor in rig.cluster.nodes.iter().filter(|node| node.is_started()) {
+        let list = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten();
+        let databases = list(donor.data_dir.join("state"))
+            .filter(|it| it.file_name().to_string_lossy().starts_with("db-"));
+        let files = databases.flat_map(|it| list(it.path())).map(|it| it.path());
+        let values = files.filter(|it| it.extension().is_some_and(|it| it == "values"));
+        let oldest = values.filter(|it| fs::metadata(it).is_ok_and(|it| it.len() > 1 << 20)).min();
+        flip_a_bit(&oldest.unwrap(), 1 << 19);
+    }
+
+    let backup = rig.cluster.dir.path().join("backup");
+    let donor = rig.cluster.nodes[(behind + 1) % 3].client.clone();
+    let node = &mut rig.cluster.nodes[behind];
+    node.start();
+    await_three_refusals_or_a_restart(node).await;
+    node.stop().await;
+    let kept = tidemark_store::verify_state(&node.data_dir.join("state"), |_| {}).unwrap();
+    assert!(kept.position.index.0 >= applied, "its state is at {}", kept.position);
+
+    // The runbook's check stops an operator who would remove that state.
+    let check = format!("backup --endpoints {donor} {}", backup.display());
+    assert_says(&tidemark(&check).await.unwrap_err(), "checksum");
+}
+
+#[tokio::test]
+async fn a_node_with_no_room_for_a_second_state_keeps_its_own_until_it_gets_what_it_asks_for() {
+    let Some(rig) = &mut Rig::start(3, 384).await else { return };
+    let (behind, applied) = leave_behind_with_room_for_one_state(rig).await;
+    let Rig { disks, cluster } = rig;
+    cluster.nodes[behind].start();
+    let node = &cluster.nodes[behind];
+    await_three_refusals_or_a_restart(node).await;
+    let asked_bytes = await_room_asked(node, 170 << 20).await;
+    assert!(node.status().await.applied_index >= applied);
+
+    disks[behind].resize((384 << 20) + asked_bytes);
+    node.await_message("installed a checkpoint").await;
+    cluster.leader().await;
+    await_alarms(node, 0).await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+/// The keys never take more than 8 MiB, but the log of their writes is larger than a disk.
+#[tokio::test]
+async fn a_full_follower_does_not_fill_the_leaders_disk_with_log() {
+    let rig = &mut Rig::start_with(3, 128, "--log-retain 1GiB").await;
+    let Some(Rig { disks, cluster }) = rig else { return };
+    let (leader, full) = (cluster.leader().await, cluster.follower().await);
+    disks[full].fill();
+    for _ in 0..25 {
+        put_bulk(&cluster.nodes[leader], 8).await;
+    }
+    delete_bulk(&cluster.nodes[leader]).await;
+    await_alarms(&cluster.nodes[leader], 1).await;
+    cluster.write(20, 1000).await;
+
+    disks[full].make_room();
     cluster.leader().await;
     cluster.assert_nothing_is_lost().await;
 }
 
 #[tokio::test]
-async fn an_old_state_makes_way_for_a_new_one_but_only_while_a_majority_has_that() {
-    let Some(Rig { disks, cluster }) = &mut Rig::start(3, 384).await else { return };
-    let (leader, behind) = (cluster.leader().await, cluster.follower().await);
-    let other = 3 - leader - behind;
-    put_bulk(&cluster.nodes[leader], 120).await;
-    let applied = cluster.nodes[leader].status().await.applied_index;
-    cluster.nodes[behind].await_status("the puts", |it| it.applied_index >= applied).await;
-    cluster.nodes[behind].kill();
-    cluster.write(800, 64 << 10).await;
-    cluster.nodes[leader].await_status("a trimmed log", |it| it.first_index > applied + 9).await;
-    // This leaves room for one state of 170 MiB, but not beside the old one of 120 MiB.
-    fs::write(disks[behind].path.join("filler"), vec![1; 70 << 20]).unwrap();
-
-    cluster.nodes[other].kill();
-    cluster.nodes[behind].start();
-    let refusals = || cluster.nodes[behind].messages().matches("bytes still to come").count();
-    eventually("two tries", async || if refusals() >= 2 { Ok(()) } else { Err(refusals()) }).await;
-    assert!(!cluster.nodes[behind].messages().contains("giving up this node's state"));
-
-    cluster.nodes[other].start();
-    cluster.nodes[behind].await_message("installed a checkpoint").await;
+async fn a_state_with_a_disk_of_its_own_is_fetched_though_it_is_larger_than_the_logs_disk() {
+    let mut cluster = Cluster::plan(3, "127.0.0.1", "");
+    fs::create_dir(&cluster.nodes[2].data_dir).unwrap();
+    let Some(_log_disk) = SmallDisk::mount(cluster.nodes[2].data_dir.join("log"), 64) else {
+        return note_not_run();
+    };
+    cluster.start_new("").await;
+    cluster.nodes[2].kill();
+    cluster.write(1600, 64 << 10).await;
+    cluster.nodes[2].start();
+    cluster.nodes[2].await_message("installed a checkpoint").await;
     cluster.leader().await;
     cluster.assert_nothing_is_lost().await;
 }

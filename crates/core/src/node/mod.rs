@@ -130,12 +130,6 @@ impl<T> Core<T> {
             Input::CheckpointFailed => replica.handle_fetch_ended(false),
             Input::CheckpointInterrupted => replica.handle_fetch_interrupted(),
             Input::CheckpointUnfinished { ticks } => replica.handle_unfinished_fetch(ticks),
-            Input::CheckpointTooLarge { fits_without_state } => {
-                let may_discard = replica.handle_fetch_too_large();
-                if may_discard && fits_without_state {
-                    router.outbox().push(Output::RestartWithoutState);
-                }
-            }
 
             Input::Prefetched(write, rows) => router.handle_prefetched(replica, write, rows),
             Input::Drafted(write, draft) => router.handle_drafted(replica, write, draft),

@@ -26,7 +26,6 @@ use crate::election::Election;
 use crate::fetch::Fetch;
 use crate::fitness::Fitness;
 use crate::log_writer::{LogWriter, NewEntries};
-use crate::make_room::SittingOut;
 use crate::outbox::Outbox;
 use crate::replication::Leadership;
 use crate::rivals::Rivals;
@@ -58,7 +57,6 @@ pub struct Replica {
     rivals: Rivals,
     state: StateTracker,
     fetch: Fetch,
-    sitting_out: SittingOut,
     audit: Audit,
     fitness: Fitness,
 }
@@ -86,7 +84,6 @@ impl Replica {
             rivals: Rivals::default(),
             state: StateTracker::new(state.applied.index),
             fetch: Fetch::default(),
-            sitting_out: SittingOut::default(),
             audit: Audit::default(),
             fitness: Fitness::default(),
             rng,

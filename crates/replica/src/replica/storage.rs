@@ -7,7 +7,6 @@ use tidemark_mutant::mutant;
 use super::Replica;
 use crate::consensus::RaftRole;
 use crate::context::Urgency;
-use crate::make_room::may_give_up_state;
 use crate::{Membership, Rejoin, Space, Stall};
 
 /// The log.
@@ -175,7 +174,7 @@ impl Replica {
         self.fetch.handle_ended(succeeded, self.cx.now);
     }
 
-    /// That fetch has broken off after it made progress, and the next one will resume it.
+    /// That fetch has broken off after it made progress, or for lack of room. The next one resumes it.
     pub fn handle_fetch_interrupted(&mut self) {
         self.fetch.handle_interrupted(self.cx.now);
     }
@@ -183,14 +182,6 @@ impl Replica {
     /// The last process left a transfer unfinished, which may have taken this many ticks so far.
     pub fn handle_unfinished_fetch(&mut self, ticks: u64) {
         self.fetch.note_unfinished(ticks, self.cx.now);
-    }
-
-    /// That fetch has ended because this node's disk has no room for the checkpoint. Returns whether
-    /// the host may discard the state to make room. It must then restart the node.
-    pub fn handle_fetch_too_large(&mut self) -> bool {
-        self.fetch.handle_too_large(self.cx.now);
-        let is_stuck = !self.has_complete_state() || self.is_sitting_out();
-        is_stuck && self.takes_part() && may_give_up_state(&self.cx, self.state.applied())
     }
 
     /// Says which work on the disk has stopped making progress, if any. Call it before each tick.
@@ -246,8 +237,5 @@ impl Replica {
         let is_leader = self.is_leader();
         self.state.truncate_log(&mut self.cx, self.fitness.space(), is_leader);
         self.fetch.tick(&mut self.cx, &self.state);
-        if self.sitting_out.tick(self.fitness.is_sitting_out(&self.cx), self.cx.now) {
-            self.fetch.try_newer(&mut self.cx, &self.state);
-        }
     }
 }

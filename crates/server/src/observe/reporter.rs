@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use tidemark_core::status::{Status, TransferStatus};
-use tidemark_replica::{DiskId, ELECTION_TICKS, Replica};
+use tidemark_replica::{DiskId, ELECTION_TICKS, Replica, Waiting};
 use tidemark_store::Store;
 
 use crate::config::{Config, Durability};
@@ -30,7 +30,7 @@ pub(crate) struct StatusReporter {
     /// The term of the last election that this node started.
     campaign_term: u64,
     /// What the node is waiting for, and for how many ticks it has been waiting for that.
-    waiting: Option<String>,
+    waiting: Option<Waiting>,
     waiting_ticks: u64,
 }
 
@@ -82,13 +82,13 @@ impl StatusReporter {
 
     /// Publishes the status, and logs a wait that has gone on for long.
     pub fn tick(&mut self, replica: &Replica) {
-        let waiting = self.publish(replica);
+        let (explanation, waiting) = (self.publish(replica), replica.waiting());
         if waiting != self.waiting {
             self.waiting = waiting;
             self.waiting_ticks = 0;
         }
         self.waiting_ticks += 1;
-        if let Some(why) = &self.waiting
+        if let Some(why) = explanation
             && self.waiting_ticks % WARNING_INTERVAL_TICKS == FIRST_WARNING_TICKS
         {
             tracing::warn!("waiting: {why}");
@@ -105,7 +105,8 @@ impl StatusReporter {
         status.state_flush_ms = state.snapshot_time.as_millis() as u64;
         status.state_bytes = state.disk_bytes;
         status.state_id = self.sources.store.source();
-        status.transfer = self.sources.transfer.progress().fetching.map(|fetching| {
+        let transfer = self.sources.transfer.progress();
+        status.transfer = transfer.fetching.map(|fetching| {
             let donor = replica.identity().membership.member(DiskId(fetching.donor));
             TransferStatus {
                 from: donor.map_or(fetching.donor, |member| member.public_id().0),
@@ -124,9 +125,28 @@ impl StatusReporter {
         status.disk_reserve_bytes = disk.reserve_bytes;
         status.nospace_alarm = !disk.space.has_room_for_puts();
         status.warnings.extend(disk.warning());
+        let unfit_bytes = transfer.unfit_bytes.filter(|_| !replica.has_complete_state());
+        status.room_needed_bytes = disk.room_needed_bytes(unfit_bytes);
+        if let Some(why) = lack_of_room(replica, unfit_bytes.is_some(), status.room_needed_bytes) {
+            status.waiting = Some(why);
+        }
 
         let waiting = status.waiting.clone();
         self.status.publish(status);
         waiting
     }
+}
+
+/// What to tell the operator if room is what the node waits for. Only the server knows how much.
+fn lack_of_room(replica: &Replica, is_state_unfit: bool, needed_bytes: u64) -> Option<String> {
+    let why = match replica.waiting().filter(|_| needed_bytes > 0)? {
+        waiting @ Waiting::DiskFull => waiting.to_string(),
+        Waiting::Fetching { donor: Some(_), .. } | Waiting::Election if is_state_unfit => {
+            "this node has fallen behind, and the disk of its state has no room for a peer's state \
+             beside its own. Make room, and it catches up by itself"
+                .to_owned()
+        }
+        _ => return None,
+    };
+    Some(format!("{why}. It keeps its data, and needs {needed_bytes} more bytes of free space"))
 }

@@ -30,10 +30,8 @@ pub(crate) enum CatchUpEvent {
     Fetched(StagedCheckpoint),
     /// The fetch has ended without a checkpoint.
     FetchFailed,
-    /// The fetch has ended without a checkpoint, but has made progress.
+    /// The fetch has ended without a checkpoint, but has made progress or lacks only room.
     FetchInterrupted,
-    /// The fetch has ended because the disk has no room for this many bytes that were to come.
-    FetchTooLarge(u64),
 }
 
 /// Starts catch-up work, whose results arrive as [`CatchUpEvent`]s.
@@ -92,12 +90,13 @@ impl CatchUp {
                 Ok(staged) => this.events.post(CatchUpEvent::Fetched(staged)),
                 Err(error) => {
                     tracing::warn!("cannot fetch the state from {name}: {error}");
-                    let has_advanced = this.transfer.progress().has_advanced(&before, &error);
-                    this.events.post(match error {
-                        TransferError::NoRoom { bytes } => CatchUpEvent::FetchTooLarge(bytes),
-                        _ if has_advanced => CatchUpEvent::FetchInterrupted,
-                        _ => CatchUpEvent::FetchFailed,
-                    });
+                    this.events.post(
+                        if this.transfer.progress().is_worth_resuming(&before, &error) {
+                            CatchUpEvent::FetchInterrupted
+                        } else {
+                            CatchUpEvent::FetchFailed
+                        },
+                    );
                 }
             }
         });

@@ -408,7 +408,6 @@ impl World {
                 self.begin_fetch(process, (number_of(&from), disk), at_least)?;
             }
             Output::Restart => process.ended = Some(Stop::Clean),
-            Output::RestartWithoutState => unreachable!("a simulated checkpoint always fits"),
             Output::Quit(why) => {
                 require!(process.is_misconfigured, NoCrash, "n{machine} asked to quit: {why}");
                 note!("quits: {why}");

@@ -227,9 +227,7 @@ impl World {
                 self.coverage.hit(process.machine, CoverageMark::LogCorruptionFound);
             }
             Input::CheckpointInstalled { .. } => process.applier.fetching = false,
-            Input::CheckpointFailed
-            | Input::CheckpointInterrupted
-            | Input::CheckpointTooLarge { .. } => {
+            Input::CheckpointFailed | Input::CheckpointInterrupted => {
                 process.applier.fetching = false;
                 self.coverage.hit(process.machine, CoverageMark::FetchFailed);
             }
@@ -371,8 +369,7 @@ impl World {
         }
         if is_snapshot_requested && self.disks[donor.0].snapshot.position().index >= at_least {
             if !self.machines[machine].space.has_room_for_puts() {
-                let report = Input::CheckpointTooLarge { fits_without_state: false };
-                return self.report(process, report);
+                return self.report(process, Input::CheckpointInterrupted);
             }
             self.machines[machine].partly_fetched_on = Some(process.core.replica().identity().disk);
             let fetched = StateWork::Fetched(donor, self.disks[donor.0].snapshot.clone());

@@ -30,6 +30,7 @@ impl Transfer {
         let (file_count, total_bytes) = (listing.files.len(), listing.bytes());
         let mut incoming = match wire.busy(self.on_disk(|store| store.receive(listing))).await {
             Err(TransferError::Store(StoreError::Full { .. })) => {
+                self.progress.lock().unfit_bytes = Some(total_bytes);
                 return Err(turn_down(wire, file_count, total_bytes).await);
             }
             incoming => incoming?,

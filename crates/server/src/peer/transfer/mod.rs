@@ -95,6 +95,8 @@ pub struct TransferProgress {
     pub sent_bytes: u64,
     /// How often a fetch has ended with less to come than ever before from the same donor.
     pub advances: u64,
+    /// What was still to come of a checkpoint that did not fit, until one does.
+    pub unfit_bytes: Option<u64>,
 }
 
 impl TransferProgress {
@@ -102,11 +104,12 @@ impl TransferProgress {
     ///
     /// A broken connection loses nothing that has arrived. A donor that declines has dropped its
     /// checkpoint, and the next one has new files. Sending those again and again is no progress.
-    pub fn has_advanced(&self, before: &Self, error: &TransferError) -> bool {
+    pub fn is_worth_resuming(&self, before: &Self, error: &TransferError) -> bool {
         match error {
             TransferError::Connection(_) | TransferError::Silent => {
                 self.received_bytes > before.received_bytes
             }
+            TransferError::NoRoom { .. } => true,
             _ => self.advances > before.advances,
         }
     }
@@ -171,8 +174,11 @@ impl Transfer {
         self.margin_bytes.store(bytes, Relaxed);
     }
 
+    /// Whether `bytes` would fit. The answer is kept for the node's status.
     fn has_room_for(&self, bytes: u64) -> bool {
-        self.store.has_space_for(bytes.saturating_add(self.margin_bytes.load(Relaxed)))
+        let fits = self.store.has_space_for(bytes.saturating_add(self.margin_bytes.load(Relaxed)));
+        self.progress.lock().unfit_bytes = (!fits).then_some(bytes);
+        fits
     }
 
     /// Deletes what abandoned transfers left on either end. It never returns.

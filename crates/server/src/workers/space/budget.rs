@@ -38,6 +38,11 @@ impl Budget {
         free_bytes.saturating_sub(self.reserve_bytes()).saturating_sub(self.base_bytes)
     }
 
+    /// With this much free, the alarm ends, whichever level the disk was at.
+    pub fn all_clear_bytes(self) -> u64 {
+        self.reserve_bytes().saturating_add(self.base_bytes / 2)
+    }
+
     pub fn ballast_bytes(self) -> u64 {
         self.ballast_bytes
     }

@@ -18,7 +18,7 @@ mod retention;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -66,9 +66,10 @@ pub(crate) struct Reading {
     pub space: Space,
     pub free_bytes: u64,
     pub reserve_bytes: u64,
-    pub state_bytes: u64,
-    /// The log's recycled segments, which it deletes as soon as space is short.
-    pub recycled_bytes: u64,
+    /// The free space that would refill the ballast and end the alarm.
+    all_clear_bytes: u64,
+    /// The free space where the state is. The log may be on another disk, with less.
+    state_free_bytes: u64,
     /// How much log the disk can afford beyond `--log-retain`. It is 0 if that flag is set.
     pub extra_log_bytes: u64,
 }
@@ -93,14 +94,15 @@ impl Reading {
         self.reserve_bytes / 4
     }
 
-    /// Whether a transfer of `bytes` has no room now, but would have without this node's state.
-    ///
-    /// It must then end with the whole reserve free. Otherwise a node whose disk is too small would drop
-    /// its state, fetch it, fill up and drop it again, for ever.
-    pub fn fits_only_without_state(self, bytes: u64) -> bool {
-        let needed_bytes = bytes.saturating_add(self.reserve_bytes);
-        bytes.saturating_add(self.transfer_margin_bytes()) > self.free_bytes
-            && needed_bytes <= self.free_bytes + self.state_bytes + self.recycled_bytes
+    /// How much more free space the node needs to end its alarm, if it has raised one, and to fetch
+    /// the `unfit_bytes` of a checkpoint without raising it.
+    pub fn room_needed_bytes(self, unfit_bytes: Option<u64>) -> u64 {
+        let has_alarm = !self.space.has_room_for_puts();
+        let for_alarm = has_alarm.then(|| self.all_clear_bytes.saturating_sub(self.free_bytes));
+        let for_state = unfit_bytes.map(|bytes| {
+            bytes.saturating_add(self.all_clear_bytes).saturating_sub(self.state_free_bytes)
+        });
+        for_alarm.max(for_state).unwrap_or(0)
     }
 
     /// What the operator should know, if the disk is nearly full.
@@ -204,7 +206,11 @@ impl Worker {
     }
 
     fn measure(&mut self, monitor: &SpaceMonitor) {
-        let Some((free_bytes, disk_bytes)) = self.fullest_disk() else { return };
+        let (log_disk, state_disk) =
+            (measure_disk(&self.config.log_dir()), measure_disk(&self.config.state_dir()));
+        let fullest_disk = log_disk.into_iter().chain(state_disk).min();
+        let Some((free_bytes, disk_bytes)) = fullest_disk else { return };
+        let state_free_bytes = state_disk.map_or(free_bytes, |(free_bytes, _)| free_bytes);
         let Some(store) = self.store.upgrade() else { return };
         let (config, stats) = (&self.config, store.stats());
         let budget = Budget::new(config.disk_reserve_bytes, config.segment_bytes, disk_bytes)
@@ -229,17 +235,15 @@ impl Worker {
         if space != Space::Ample {
             self.short_until = Instant::now() + RECLAIM_AFTERWARDS;
         }
-        store.set_free_space(free_bytes, Instant::now() < self.short_until);
+        store.set_free_space(state_free_bytes, Instant::now() < self.short_until);
         let extra_log_bytes =
             self.extra_log_bytes(budget.spare_bytes(free_bytes), stats.disk_bytes);
-        let (reserve_bytes, state_bytes) = (budget.reserve_bytes(), stats.disk_bytes);
-        let recycled_bytes = self.log.upgrade().map_or(0, |log| log.stats().recycled_bytes);
         let reading = Reading {
             space,
             free_bytes,
-            reserve_bytes,
-            state_bytes,
-            recycled_bytes,
+            reserve_bytes: budget.reserve_bytes(),
+            all_clear_bytes: budget.all_clear_bytes().saturating_add(missing_bytes),
+            state_free_bytes,
             extra_log_bytes,
         };
         *monitor.latest.lock() = reading;
@@ -256,15 +260,6 @@ impl Worker {
         }
         retention::affordable_bytes(spare_bytes, state_bytes, self.config.segment_bytes)
             .saturating_sub(self.config.log_retain_bytes)
-    }
-
-    /// The free and the total bytes of whichever of the node's file systems has the least free.
-    fn fullest_disk(&self) -> Option<(u64, u64)> {
-        let measure = |dir: PathBuf| {
-            let disk = rustix::fs::statvfs(&dir).ok().filter(|disk| disk.f_blocks > 0)?;
-            Some((disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize))
-        };
-        [self.config.log_dir(), self.config.state_dir()].into_iter().filter_map(measure).min()
     }
 
     /// Tells the driver if an exhausted node could restart now. `statvfs` knows nothing of quotas
@@ -285,6 +280,12 @@ impl Worker {
             _ => {}
         }
     }
+}
+
+/// The free and the total bytes of the file system that holds `dir`.
+fn measure_disk(dir: &Path) -> Option<(u64, u64)> {
+    let disk = rustix::fs::statvfs(dir).ok().filter(|disk| disk.f_blocks > 0)?;
+    Some((disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize))
 }
 
 fn try_write(dir: &Path) -> io::Result<()> {
@@ -326,12 +327,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_state_is_worth_giving_up_only_if_that_is_both_needed_and_enough() {
-        let disk =
-            Reading { free_bytes: 50, reserve_bytes: 20, state_bytes: 100, ..Reading::default() };
-        let verdicts = [45, 46, 130, 131].map(|bytes| disk.fits_only_without_state(bytes));
-        assert_eq!(verdicts, [false, true, true, false]);
-        assert!(Reading { recycled_bytes: 1, ..disk }.fits_only_without_state(131));
+    fn a_node_asks_for_room_to_end_its_alarm_and_for_a_state_on_the_states_disk() {
+        let disk = Reading {
+            free_bytes: 10,
+            state_free_bytes: 100,
+            all_clear_bytes: 30,
+            ..Reading::default()
+        };
+        let asked =
+            |disk: Reading| [None, Some(80), Some(200)].map(|it| disk.room_needed_bytes(it));
+        assert_eq!(asked(Reading { space: Space::Tight, ..disk }), [0, 10, 130]);
+        assert_eq!(asked(Reading { space: Space::Low, ..disk }), [20, 20, 130]);
     }
 
     #[test]

@@ -24,7 +24,7 @@ async fn a_transfer_finishes_though_no_connection_carries_a_whole_file() {
         received_bytes += after.received_bytes;
         match pulled {
             Ok(staged) => break staged,
-            Err(error) => assert!(after.has_advanced(&before, &error), "{error}"),
+            Err(error) => assert!(after.is_worth_resuming(&before, &error), "{error}"),
         }
         assert!(received_bytes < 3 << 20, "the state has only 2 MB");
         receiver = receiver.restart(PATIENT);
