@@ -15,6 +15,7 @@ Three end-to-end tests reproduced it: with short values, after a restart of the 
 |---|---|
 | A state transfer that goes on with a newer checkpoint | The same bug. The receiver noticed when it opened the result, and threw the whole transfer away |
 | `.values` files, if clients end their values with a CRC-32C | **Wrong values, unnoticed.** A donor that is put back to an old image uses a file name again, for other blobs. Size, CRC and each slot's check then match. A test of the store reproduced it |
+| A slot's check, with such values | **A wrong value from one flipped bit.** The check does not cover the offset, so a corrupt offset could lead to another value of the same length. A read now also requires that a blob lies between its neighbours. A misdirected write that replaces one such value whole by another would still pass, until the next version of the state gives slots a hash that is not linear |
 | `.slots` files | Their CRC depends on the blobs' ids, so it tells two of them apart |
 | RocksDB's tables and MANIFEST | Their inner checksums are XXH3 or masked, so they do not cancel |
 | The log's frames and records, `FORMAT`, `LISTING` and peers' frames | Their CRCs only find damage. Nothing is identified by them |

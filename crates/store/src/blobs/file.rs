@@ -120,7 +120,8 @@ impl BlobFile {
         let (files, mut window) = (self.files()?, Vec::new());
         let find = |&BlobRead { id, len, .. }: &BlobRead<'_>| {
             let slot = self.find(&*files.slots, id, &mut window)?;
-            let missing = || StoreError::damaged(&self.slots_path, format!("{id:?} is missing"));
+            let missing =
+                || StoreError::damaged(&self.slots_path, format!("{id:?} has no sound slot"));
             slot.filter(|slot| slot.len as usize == len).ok_or_else(missing)
         };
         let slots: Vec<_> = wanted.iter().map(find).collect::<Result<_, _>>()?;
@@ -155,6 +156,7 @@ impl BlobFile {
     }
 
     /// Finds a slot by interpolation search, unless it is in the `window` that the last search read.
+    /// A window has one more slot at each end, which serves only as a neighbour.
     fn find(
         &self,
         file: &dyn File,
@@ -162,15 +164,18 @@ impl BlobFile {
         window: &mut Vec<[u8; SLOT_BYTES]>,
     ) -> Result<Option<Slot>, StoreError> {
         let search = |window: &[_]| {
-            let at = window.binary_search_by_key(&id, |slot| Slot::decode(slot).id);
-            at.map(|at| Slot::decode(&window[at]))
+            let inner = window.get(1..window.len().max(1) - 1).unwrap_or_default();
+            let at = inner.binary_search_by_key(&id, |slot| Slot::decode(slot).id)?;
+            let [before, slot, after] = [at, at + 1, at + 2].map(|at| Slot::decode(&window[at]));
+            Ok::<_, usize>(slot.lies_between(before, after).then_some(slot))
         };
         if let Ok(slot) = search(window) {
-            return Ok(Some(slot));
+            return Ok(slot);
         }
+        let count = self.record.slots.size / SLOT_BYTES as u64;
         // Each bound is a place in the file, with about the index of the slot there.
         let mut low = (0, self.record.first.0 as f64);
-        let mut high = (self.record.slots.size / SLOT_BYTES as u64, self.record.last.0 as f64);
+        let mut high = (count, self.record.last.0 as f64);
         let mut guesses = 0..GUESSES_MAX;
         while low.0 < high.0 {
             let guess = |_| (id.index.0 as f64 - low.1) / (high.1 - low.1).max(1.0);
@@ -178,15 +183,18 @@ impl BlobFile {
             let middle = low.0 + (share * (high.0 - low.0) as f64) as u64;
             let start = middle.saturating_sub(WINDOW_SLOTS / 2).max(low.0);
             let end = high.0.min(start + WINDOW_SLOTS);
-            window.resize((end - start) as usize, [0; SLOT_BYTES]);
-            let offset = start * SLOT_BYTES as u64;
-            read_exact(file, offset, window.as_flattened_mut()).at(&self.slots_path)?;
+            let len = (end - start) as usize;
+            window.clear();
+            window.resize(len + 2, [0; SLOT_BYTES]);
+            let stored = &mut window[usize::from(start == 0)..=len + usize::from(end < count)];
+            let offset = start.saturating_sub(1) * SLOT_BYTES as u64;
+            read_exact(file, offset, stored.as_flattened_mut()).at(&self.slots_path)?;
 
-            let near = |at: usize| Slot::decode(&window[at]).id.index.0 as f64;
+            let near = |at: usize| Slot::decode(&window[at + 1]).id.index.0 as f64;
             match search(window) {
-                Ok(slot) => return Ok(Some(slot)),
+                Ok(slot) => return Ok(slot),
                 Err(0) => high = (start, near(0)),
-                Err(at) if at == window.len() => low = (end, near(at - 1)),
+                Err(at) if at == len => low = (end, near(at - 1)),
                 Err(_) => break,
             }
         }

@@ -5,7 +5,8 @@
 //! index u64 | ordinal u32 | offset u32 | length u32 | check u32
 //! ```
 //!
-//! `check` covers the id as well as the blob, so a corrupt slot cannot lead to another blob.
+//! `check` covers the id as well as the blob, and blobs lie in the order of their slots. Together,
+//! these keep a corrupt slot from leading to another blob.
 
 use bytes::{Buf, BufMut};
 use tidemark_kv::ValueId;
@@ -47,6 +48,14 @@ impl Slot {
 
     pub fn end(&self) -> u64 {
         u64::from(self.offset) + u64::from(self.len)
+    }
+
+    /// Whether its blob lies between those of its neighbours. A slot of zeroes stands for none.
+    ///
+    /// Values that end with their own CRC-32C all have the same one. If two of them lie 1,024 bytes
+    /// apart, one flipped bit of an offset leads to the other, and `check` still matches.
+    pub fn lies_between(&self, before: Self, after: Self) -> bool {
+        before.end() <= self.offset.into() && (after.len == 0 || self.end() <= after.offset.into())
     }
 
     /// Whether `value` is the blob that this slot was made for.

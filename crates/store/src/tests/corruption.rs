@@ -54,6 +54,27 @@ fn after(model: &Serial, state: &Path, file: &Path, damage: impl FnOnce(&Path)) 
     scrub(&store).inspect_err(|error| assert!(error.is_damage(), "{error}")).ok().and(index)
 }
 
+/// Such values all have the same CRC, and these lie 256 bytes apart. There are more of them than a
+/// search reads at a time.
+#[test]
+fn a_flipped_offset_does_not_lead_to_another_value_that_ends_with_its_own_crc() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    for number in 0..200 {
+        let mut value = vec![number; 252];
+        value.extend(crate::checksum::crc32c(&value).to_le_bytes());
+        model.run(&put(format!("key{number:03}"), value)).unwrap();
+    }
+    let store = open(dir.path());
+    store.apply(&model.log).unwrap();
+    store.snapshot_and_wait().unwrap();
+    drop(store);
+    let slots = files_named(dir.path(), ".slots").remove(0);
+    for slot in [0, 1, 79, 80, 159, 160, 161, 199] {
+        // This moves the slot's offset by 1,024 bytes.
+        assert_eq!(after(&model, dir.path(), &slots, |file| flip(file, slot * 24 + 13)), None);
+    }
+}
+
 #[test]
 fn damage_to_the_empty_replacement_does_not_displace_the_damaged_state_that_was_kept() {
     let dir = tempfile::tempdir().unwrap();
