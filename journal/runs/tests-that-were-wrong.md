@@ -183,10 +183,14 @@ differences since `47201f2` for weakened checks that nobody had listed, and foun
 ## Tests of a node that deleted its state to make room
 
 [That feature was removed](../decisions/054-a-full-node-keeps-its-state.md), and its tests required it. The replacements are in
-`crates/cli/tests/e2e/full_disk.rs`, and each failed before the removal. Nobody else has checked them yet.
+`crates/cli/tests/e2e/full_disk.rs`, and failed before the removal, the last two in their first form. Nobody else has checked them yet.
 
 | Removed | Replaced by | Why it is as strict |
 |---|---|---|
 | `an_old_state_makes_way_for_a_new_one_but_only_while_a_majority_has_that` | `a_node_with_no_room_for_a_second_state_keeps_its_own_until_it_gets_what_it_asks_for` and `a_full_node_keeps_the_only_sound_state` | The disks, the load and the final check are the same. The state must now be kept even while a majority reports a sound one. The node must heal with exactly the room that it names. It no longer has to heal without any |
-| `a_follower_that_was_too_full_to_take_the_deletes_gets_its_space_back` | `a_follower_that_was_too_full_to_take_the_deletes_needs_only_the_room_that_it_asks_for` | The disks, the load and the final check are the same. The node may ask for at most 72 MiB, gets exactly what it names, and must then free the same 64 MiB on top of that |
+| `a_follower_that_was_too_full_to_take_the_deletes_gets_its_space_back` | Two tests named `a_follower_that_missed_the_deletes_gets_its_space_back_from_peers_...` | One has the same disks, load and final check, and the other gives the peers larger disks. The node must ask for room, and its applied index must never fall. It may be given what it names once, at most 72 MiB, and must then free the same 64 MiB on top of that |
 | The unit tests of `make_room.rs` and of `fits_only_without_state` | Nothing | Their code is gone |
+
+The first replacement of the second test was itself wrong, and failed in 6 runs of 10. It required the node to go on asking for
+room after the deletes. We read the logs of five of those runs. In four, the node had fetched the emptied state and healed without
+help. In the fifth, it asked for room in other words than the test expected. The present tests passed 12 runs of 12.

@@ -355,26 +355,46 @@ async fn room_asked(node: &Node) -> Option<u64> {
     Some(bytes)
 }
 
-#[tokio::test]
-async fn a_follower_that_was_too_full_to_take_the_deletes_needs_only_the_room_that_it_asks_for() {
+/// The follower heals without help if it has fallen behind the log and the emptied state fits.
+/// Otherwise it needs little more than its reserve of 32 MiB, and gets what it asks for once.
+async fn a_follower_is_too_full_to_take_the_deletes(others_mebibytes: u64) {
     let Some(Rig { disks, cluster }) = &mut Rig::start(3, 256).await else { return };
     let (leader, full) = (cluster.leader().await, cluster.follower().await);
+    for other in [leader, 3 - leader - full] {
+        disks[other].resize(others_mebibytes << 20);
+    }
     fs::write(disks[full].path.join("filler"), vec![1; 120 << 20]).unwrap();
     put_bulk(&cluster.nodes[leader], 135).await;
     let node = &cluster.nodes[full];
-    node.await_message("takes no new entries").await;
-    let before = node.status().await;
+    await_room_asked(node, u64::MAX).await;
+    let applied = node.status().await.applied_index;
 
     delete_bulk(&cluster.nodes[leader]).await;
-    // The others' states are nearly empty now, so it needs little more than its reserve of 32 MiB.
-    let asked_bytes = await_room_asked(node, 72 << 20).await;
-    let status = node.status().await;
-    assert!(status.state_id == before.state_id && status.applied_index >= before.applied_index);
-
+    let is_healed = async |given_bytes: u64| {
+        let status = node.status().await;
+        assert!(status.applied_index >= applied, "it has dropped its state");
+        status.disk_free_bytes > given_bytes + (64 << 20)
+    };
+    let asked_bytes = eventually("a modest request", async || match room_asked(node).await {
+        Some(bytes) if bytes <= 72 << 20 => Ok(bytes),
+        other => is_healed(0).await.then_some(0).ok_or(other),
+    })
+    .await;
     disks[full].give_back(asked_bytes);
-    node.await_status("space given back", |it| it.disk_free_bytes > asked_bytes + (64 << 20)).await;
+    eventually("space given back", async || is_healed(asked_bytes).await.then_some(()).ok_or(()))
+        .await;
     cluster.leader().await;
     cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn a_follower_that_missed_the_deletes_gets_its_space_back_from_peers_with_room() {
+    a_follower_is_too_full_to_take_the_deletes(1024).await;
+}
+
+#[tokio::test]
+async fn a_follower_that_missed_the_deletes_gets_its_space_back_from_peers_that_are_short() {
+    a_follower_is_too_full_to_take_the_deletes(256).await;
 }
 
 /// Stops a follower, and lets it fall behind the others' logs. Its disk then has room for their
