@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_etcd::pb::{PutRequest, RangeRequest};
-use tidemark_kv::{Cancellation, MemoryState, Progress, Request};
-use tidemark_log::{Error, FaultDisk, Found, Index, Log, Mode, Position, SteppedLog, Term};
+use tidemark_kv::{
+    Cancellation, MemoryState, Outcome, Progress, Request, Sequencer, kind, prefetch,
+};
+use tidemark_log::{Entry, Error, FaultDisk, Found, Index, Log, Mode, Position, SteppedLog, Term};
 use tidemark_replica::{Config, Start};
 
 use crate::call::Call;
-use crate::{Allowance, Limits, LogDirectory, Operation, Origin, Storage};
+use crate::{Allowance, Limits, LogDirectory, Operation, Origin, SMALL_REPLY_BYTES_MAX, Storage};
 
 /// The tick at which every call of a test expires.
 pub const DEADLINE: u64 = 100;
@@ -44,7 +46,21 @@ pub fn read(client: u32) -> Call<u32> {
     call(client, Request::Range(RangeRequest { key: "slot".into(), ..RangeRequest::default() }))
 }
 
-fn call(client: u32, request: Request) -> Call<u32> {
+/// A state in which the key `slot` has a value that makes a reply larger than a small one.
+pub fn state_with_long_value() -> MemoryState {
+    let value = vec![0; 2 * SMALL_REPLY_BYTES_MAX].into();
+    let put = Request::Put(PutRequest { key: "slot".into(), value, ..PutRequest::default() });
+    let (mut state, mut sequencer) = (MemoryState::default(), Sequencer::new(Index(0), usize::MAX));
+    let (ticket, rows) = (sequencer.begin(), prefetch(&state, &put));
+    let Outcome::Write { effects, .. } = sequencer.evaluate(ticket, &put, rows, Index(1)) else {
+        unreachable!("a put writes")
+    };
+    let entry = Entry { index: Index(1), term: Term(1), kind: kind::EFFECTS, payload: effects };
+    state.apply(&[entry]).unwrap();
+    state
+}
+
+pub fn call(client: u32, request: Request) -> Call<u32> {
     Call {
         origin: Origin::Client(client),
         operation: Operation::Kv(Arc::new(request)),

@@ -96,7 +96,11 @@ impl Plan {
             recent_bytes_max: pick(rng, [0, 2 << 10, 1 << 20]),
             backlog_bytes_max: pick(rng, [2 << 10, 1 << 20, 1 << 20]),
             lag_entries_max: pick(rng, [4, 16, 64]),
-            limits: Self::limits(pick(rng, [2, 8, 64]), pick(rng, [4, 64, 64])),
+            limits: Limits {
+                overlay_bytes_max: pick(rng, [2 << 10, 1 << 20]),
+                reply_bytes_max: pick(rng, [1, 1 << 20]),
+                ..Self::limits(pick(rng, [2, 8, 64]), pick(rng, [4, 64, 64]))
+            },
             costly_every: Some(7),
             snapshot_entries: pick(rng, [1, 8, 32, 1 << 30]),
             keys: pick(rng, [1, 3, 6]),

@@ -405,7 +405,7 @@ impl CostlyPeerCalls {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{at, clients, costly_write, read, write};
+    use crate::testing::{DEADLINE, at, clients, costly_write, read, write};
 
     /// The calls are forwarded to `n1` at tick 0 in term 1, under the ids 1, 2 and so on.
     fn forwarded<const N: usize>(calls: [Call<u32>; N]) -> Forwards<u32> {
@@ -473,6 +473,32 @@ mod tests {
             assert_eq!(inquire(&mut forwards, &[entry]), (0, vec![]));
             assert_eq!(clients_of(forwards.take_overdue(0)), [1]);
         }
+    }
+
+    /// The leader of term 3 may still propose it, whatever a deposed leader of term 2 says.
+    #[test]
+    fn a_cutoff_does_not_cover_a_write_of_a_later_term() {
+        let mut forwards = forwarded([write(1)]);
+        forwards.insert(2, "n1".into(), write(2), (Term(3), Index(0)), 0);
+        assert_eq!(inquire(&mut forwards, &[written(1, 99, None)]), (0, vec![1]));
+    }
+
+    #[test]
+    fn only_the_node_that_was_fenced_can_name_the_cutoff() {
+        let (mut forwards, leader) = (forwarded([write(1)]), Name::from("n1"));
+        forwards.note_lost(&leader);
+        assert_eq!(forwards.fence_due(&leader, 0), Some(1));
+        assert!(!forwards.handle_fenced(&"n2".into(), 1, at(1, 0)));
+        assert!(forwards.take_unwritten().is_empty());
+        assert!(forwards.handle_fenced(&leader, 1, at(1, 0)));
+    }
+
+    #[test]
+    fn a_call_does_not_expire_while_the_parts_of_its_reply_arrive() {
+        let (mut forwards, leader) = (forwarded([write(1)]), Name::from("n1"));
+        forwards.add_part(&leader, 1, "a".into(), DEADLINE - 1);
+        assert!(forwards.take_overdue(DEADLINE).is_empty());
+        assert_eq!(clients_of(forwards.take_overdue(DEADLINE + ELECTION_TICKS)), [1]);
     }
 
     #[test]

@@ -134,7 +134,21 @@ mod tests {
     use tidemark_kv::MemoryState;
 
     use super::*;
-    use crate::testing::read;
+    use crate::PART_BYTES_MAX;
+    use crate::testing::{read, state_with_long_value};
+
+    #[test]
+    fn a_forwarded_read_needs_room_for_its_reply_on_both_nodes() {
+        let (state, memory) = (state_with_long_value(), ReplyMemory::new(1));
+        let run = |reply_bytes| {
+            let allowance = Allowance { costly: false, reply_bytes };
+            let call = Call { origin: Origin::Peer("n1".into(), 1), allowance, ..read(1) };
+            Read::new(call, Index(1)).run(&state, Cost::UNLIMITED, &memory, &|_| ())
+        };
+        assert!(matches!(run(100), Err(Failure::ReplyTooLarge(_))));
+        let _held = run(PART_BYTES_MAX).unwrap();
+        assert_eq!(run(PART_BYTES_MAX).unwrap_err(), Failure::Overloaded);
+    }
 
     #[test]
     fn a_read_is_refused_on_a_state_that_is_behind_its_read_index() {

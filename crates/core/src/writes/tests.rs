@@ -1,7 +1,8 @@
+use tidemark_etcd::pb::PutRequest;
 use tidemark_kv::MemoryState;
 
 use super::*;
-use crate::testing::{LIMITS, costly_write, write};
+use crate::testing::{LIMITS, call, costly_write, state_with_long_value, write};
 
 /// The leader of term 1, with an empty state and this many writes in its queue.
 fn leading(queued: u32) -> Writes<u32> {
@@ -64,4 +65,42 @@ fn a_new_term_evaluates_nothing_with_the_old_terms_overlay() {
     assert!(writes.enter_term(Some(Term(3))));
     assert!(writes.next_to_prefetch(0).is_none());
     assert!(matches!(decide(&mut writes, started, Some(Index(1))), Decision::Reroute));
+}
+
+#[test]
+fn a_write_whose_reply_has_no_room_is_refused_before_it_is_written() {
+    let (mut writes, state) = (leading(0), state_with_long_value());
+    writes.note_applied(Index(1));
+    let put = PutRequest { key: "slot".into(), prev_kv: true, ..PutRequest::default() };
+    writes.admit(call(1, Request::Put(put)));
+    let _held: Vec<_> = (0..LIMITS.reply_bytes_max / PART_BYTES_MAX)
+        .map(|_| writes.reply_memory().reserve(PART_BYTES_MAX))
+        .collect();
+    let write = writes.next_to_prefetch(0).unwrap();
+    let rows = write.prefetch(&state);
+    let (_, decision) = writes.evaluate(write, rows, Some(Index(2)));
+    assert!(matches!(decision, Decision::Fail(Failure::ReplyTooLarge(_))), "{decision:?}");
+}
+
+/// A read that is still out keeps the entries after it in the overlay, and a full overlay stops writes.
+#[test]
+fn an_abandoned_write_does_not_pin_the_overlay() {
+    let mut writes = leading(2);
+    let [abandoned, proposed] = start_all(&mut writes, 0).try_into().unwrap();
+    decide(&mut writes, proposed, Some(Index(1)));
+    writes.abandon(abandoned);
+    writes.note_applied(Index(1));
+    assert_eq!(writes.sequencer.unwrap().bytes(), 0);
+}
+
+/// The sequencer would refuse a draft of a state that lacks an earlier write.
+#[test]
+fn a_costly_write_waits_until_the_writes_before_it_are_applied() {
+    let mut writes = leading(1);
+    let earlier = writes.next_to_prefetch(0).unwrap();
+    decide(&mut writes, earlier, Some(Index(1)));
+    writes.admit(costly_write(2));
+    assert!(writes.next_to_draft().is_none());
+    writes.note_applied(Index(1));
+    assert!(writes.next_to_draft().is_some());
 }

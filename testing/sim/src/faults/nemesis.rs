@@ -340,7 +340,12 @@ impl Nemesis {
     fn corrupt(&mut self, world: &mut World) {
         let machine = self.victim(world);
         let (log, state) = (Fault::CorruptLog { machine }, Fault::CorruptState { machine });
-        if self.may_damage(world, machine) {
+        if self.exceeds_tolerance && self.rng.u8(..16) == 0 {
+            // A bug in applying strikes every node alike.
+            for machine in self.voters(world) {
+                world.inject_after(0, Fault::MisapplyEntry { machine });
+            }
+        } else if self.may_damage(world, machine) {
             world.inject_after(
                 0,
                 pick(&mut self.rng, [log, log, state, Fault::MisapplyEntry { machine }]),

@@ -1,6 +1,6 @@
 //! How long a cluster is without a leader when the last one falls silent.
 
-use tidemark_core::{Failure, Operation};
+use tidemark_core::{Failure, Operation, PeerMessage};
 use tidemark_log::{Index, Mode};
 
 use crate::agenda::{TICK, Time};
@@ -145,4 +145,33 @@ fn the_voters_campaign_at_once_and_seldom_split_their_votes() {
     let [after_kill, after_silence] = [true, false].map(pauses_ms);
     assert!(after_kill[1] <= 55, "{after_kill:?}");
     assert!(after_silence[1] <= 365, "{after_silence:?}");
+}
+
+#[test]
+fn a_leader_that_is_asked_to_stop_does_so_as_soon_as_another_leads() -> Checked {
+    for seed in 0..100 {
+        let mut world = idle_cluster(5, seed)?;
+        let ([old, ..], asked_at) = (world.leader_first::<5>(), world.now());
+        world.inject(Fault::Terminate { machine: old })?;
+        world.until("it stops", |it| it.replica(old).is_none())?;
+        assert!(world.leader().is_some() && world.now() < asked_at + 4 * TICK, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_write_that_a_reset_has_lost_is_sent_again_at_once() -> Checked {
+    for seed in 0..100 {
+        let mut world = idle_cluster(3, seed)?;
+        let [leader, follower, _] = world.leader_first();
+        world.network.drop_if(|_, _, message| matches!(message, PeerMessage::Forward { .. }));
+        let call = world.request(follower, RequestKind::Put);
+        world.run_for(TICK)?;
+        world.network.remove_filter();
+        world.inject(Fault::Reset { from: follower, to: leader, loses: true })?;
+        world.run_for(6 * TICK)?;
+        let answer = &world.calls[call].answer;
+        assert!(matches!(answer, Some(Ok(_))), "seed {seed}: {answer:?}");
+    }
+    Ok(())
 }

@@ -1,11 +1,11 @@
 //! A leader that cannot keep up refuses writes or slows them down, and does not pile them up.
 
-use tidemark_core::Failure;
+use tidemark_core::{CALL_TICKS_MAX, Failure, Limits, PeerMessage};
 use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
 
-use super::scenario::{A_WHILE, Scenario, breaks, heals};
-use crate::agenda::TICK;
+use super::scenario::{A_WHILE, LONG, Scenario, breaks, heals};
+use crate::agenda::{TICK, Time};
 use crate::clients::{CallId, RequestKind};
 use crate::faults::Fault;
 use crate::plan::Plan;
@@ -40,6 +40,7 @@ pub fn a_leader_whose_queue_is_full_refuses_writes_at_once() {
         let [leader, follower, other] = world.leader_first();
         let held_max = world.plan.limits.queue_max + world.plan.limits.window_max;
         world.hang_syncs(&[follower, other], 8 * TICK)?;
+        world.inject(Fault::HungStateDisk { machine: leader, lasts: 8 * TICK })?;
         let calls = [leader, follower].map(|at| put_at_once(world, at, held_max)).concat();
         world.run_for(2 * TICK)?;
         let is_refused =
@@ -50,6 +51,7 @@ pub fn a_leader_whose_queue_is_full_refuses_writes_at_once() {
     };
     let plan = Plan { limits: Plan::limits(8, 64), ..Plan::plain(Strict, 3) };
     heals(&plan, scenario);
+    heals(&Plan { costly_every: Some(1), ..plan.clone() }, scenario);
     breaks(Promise::Bounds, Mutant::UnboundedQueue, &plan, scenario);
 }
 
@@ -75,4 +77,102 @@ pub fn writes_go_one_at_a_time_while_compaction_is_far_behind() {
     let plan = Plan::plain(Strict, 3);
     heals(&plan, scenario);
     breaks(Promise::Bounds, Mutant::IgnoreCompactionPressure, &plan, scenario);
+}
+
+#[test]
+fn a_leader_bounds_the_bytes_that_are_not_committed_and_those_that_are_not_applied() {
+    let scenario: Scenario = |world| {
+        let [leader, follower, other] = world.leader_first();
+        let before = world.last(leader).index;
+        world.hang_syncs(&[follower, other], LONG)?;
+        for _ in 0..8 {
+            world.request(leader, RequestKind::Put);
+            world.run_for(TICK / 2)?;
+        }
+        let proposed = world.last(leader).index.0 - before.0;
+        require!(proposed == 1, Bounds, "{proposed} writes were proposed");
+        Ok(())
+    };
+    let plan = Plan::plain(Strict, 3);
+    heals(&Plan { backlog_bytes_max: 1, ..plan.clone() }, scenario);
+    heals(&Plan { limits: Limits { overlay_bytes_max: 1, ..plan.limits }, ..plan }, scenario);
+}
+
+/// With a window of two, the calls wait for a commit, for what they saw, and in the queue.
+#[test]
+fn every_call_is_answered_by_its_deadline_although_nothing_commits() {
+    heals(&Plan { keys: 1, limits: Plan::limits(2, 64), ..Plan::plain(Strict, 1) }, |world| {
+        world.hang_syncs(&[0], LONG)?;
+        let mut calls = Vec::new();
+        for kind in [RequestKind::Put, RequestKind::Claim].into_iter().chain([RequestKind::Put; 6])
+        {
+            calls.push(world.request(0, kind));
+            world.run_for(TICK / 2)?;
+        }
+        world.run_for((CALL_TICKS_MAX + 4) * TICK)?;
+        calls.retain(|call| world.calls[*call].answer.is_none());
+        require!(calls.is_empty(), Liveness, "the calls {calls:?} have outlived their deadline");
+        Ok(())
+    });
+}
+
+/// Leaves the leader holding a large reply of which the follower gets no part. Then requires that
+/// the memory is free within `time` after `release`.
+fn expect_reply_dropped(
+    world: &mut World,
+    time: Time,
+    release: fn(&mut World, [usize; 3], CallId),
+) -> Checked {
+    let machines @ [leader, follower, _] = world.leader_first();
+    let memory = world.cluster().process(leader).expect("it runs").core.reply_memory();
+    world.write(leader, 30)?;
+    world.network.drop_if(|_, _, message| matches!(message, PeerMessage::Part { .. }));
+    let call = loop {
+        let call = world.request(follower, RequestKind::PutAndList);
+        world.run_for(4 * TICK)?;
+        if world.calls[call].answer.is_none() {
+            break call;
+        }
+    };
+    assert!(!memory.has_room_for(usize::MAX));
+    release(world, machines, call);
+    world.run_for(time)?;
+    require!(memory.has_room_for(usize::MAX), Bounds, "the leader still holds the reply");
+    Ok(())
+}
+
+#[test]
+fn a_large_reply_is_dropped_when_it_is_cancelled_or_its_connection_breaks_or_nobody_fetches_it() {
+    let plan = Plan { value_bytes_max: 1500, ..Plan::plain(Strict, 3) };
+    let plan = Plan { limits: Limits { reply_bytes_max: 1, ..plan.limits }, ..plan };
+    heals(&plan, |world| {
+        expect_reply_dropped(world, 4 * TICK, |world, _, call| {
+            world.calls[call].cancellation.cancel();
+        })
+    });
+    heals(&plan, |world| {
+        expect_reply_dropped(world, TICK, |world, [leader, follower, _], _| {
+            world.break_connection(leader, follower);
+        })
+    });
+    heals(&plan, |world| {
+        expect_reply_dropped(world, (CALL_TICKS_MAX + 4) * TICK, |world, _, _| {
+            world.network.drop_if(|_, _, message| matches!(message, PeerMessage::Cancel { .. }));
+        })
+    });
+}
+
+#[test]
+fn the_leader_does_not_write_a_costly_call_that_a_followers_client_has_cancelled() {
+    heals(&Plan { costly_every: Some(1), ..Plan::plain(Strict, 3) }, |world| {
+        let [leader, follower, _] = world.leader_first();
+        let end = world.last(leader);
+        world.inject(Fault::HungStateDisk { machine: leader, lasts: 6 * TICK })?;
+        let call = world.request(follower, RequestKind::Put);
+        world.run_for(TICK)?;
+        world.calls[call].cancellation.cancel();
+        world.run_for(10 * TICK)?;
+        require!(world.last(leader) == end, Bounds, "the cancelled call was written");
+        Ok(())
+    });
 }

@@ -16,7 +16,7 @@ use crate::faults::{Fault, Stop};
 use crate::machine::address_of;
 use crate::network::Packet;
 use crate::plan::Plan;
-use crate::violation::{Promise, require};
+use crate::violation::{Checked, Promise, require};
 use crate::world::{Event, World};
 
 /// Keeps the last message that `wanted` picks, and loses every such message.
@@ -34,6 +34,44 @@ fn intercept(
         is_wanted
     });
     intercepted
+}
+
+/// Gives the leader this message, and requires that it neither writes nor serves anything for it.
+fn expect_refusal(world: &mut World, from: usize, message: PeerMessage) -> Checked {
+    let leader = world.leader().expect("the scenario has a leader here");
+    let end = world.last(leader);
+    let served = intercept(world, |_, message| {
+        matches!(
+            message,
+            PeerMessage::Answer { .. }
+                | PeerMessage::Fenced { .. }
+                | PeerMessage::ReadIndexResponse { position: Some(_), .. }
+        )
+    });
+    let packet = Packet { from, to: leader, sent_at: world.now(), message };
+    world.agenda.after(0, Event::Packet(packet));
+    world.run_for(4 * TICK)?;
+    require!(world.last(leader) == end, MembersOnly, "the leader has written for n{from}");
+    require!(served.borrow().is_none(), MembersOnly, "the leader has sent {:?}", served.borrow());
+    world.network.remove_filter();
+    Ok(())
+}
+
+/// A node of another cluster, with a member's name, dials this leader's address by mistake.
+#[test]
+fn a_call_that_is_meant_for_another_disk_is_not_served() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [_, follower, _] = world.leader_first();
+        let forwarded = intercept(world, |_, it| matches!(it, PeerMessage::Forward { .. }));
+        world.request(follower, RequestKind::Put);
+        world.until("it forwards", |_| forwarded.borrow().is_some())?;
+        let mut message = forwarded.take().expect("awaited");
+        if let PeerMessage::Forward { id, to, .. } = &mut message {
+            *id /= 2;
+            to.0 ^= 1;
+        }
+        expect_refusal(world, follower, message)
+    });
 }
 
 #[test]
@@ -74,7 +112,7 @@ fn only_the_node_that_was_asked_can_answer_a_write_or_release_a_read() {
 #[test]
 pub fn a_removed_member_can_neither_read_nor_write_nor_add_itself_again() {
     let scenario: Scenario = |world| {
-        let [leader, _, removed] = world.leader_first();
+        let [leader, member, removed] = world.leader_first();
         let forwarded = intercept(world, |_, it| matches!(it, PeerMessage::Forward { .. }));
         let write = world.request(removed, RequestKind::Put);
         world.until("it forwards", |_| forwarded.borrow().is_some())?;
@@ -91,17 +129,18 @@ pub fn a_removed_member_can_neither_read_nor_write_nor_add_itself_again() {
         let add =
             Operation::Change(Change::Add { peer_address: address_of(removed), learner: false });
         let operations = [write, read].map(|call| world.calls[call].operation.clone());
-        let answered = intercept(world, |_, it| matches!(it, PeerMessage::Answer { .. }));
-        let end = world.last(leader);
         for (id, operation) in (id..).zip(operations.into_iter().chain([add])) {
-            let message = PeerMessage::Forward { id, to, term, operation, allowance };
-            let packet = Packet { from: removed, to: leader, sent_at: world.now(), message };
-            world.agenda.after(0, Event::Packet(packet));
-            world.run_for(10 * TICK)?;
-            require!(world.last(leader) == end, MembersOnly, "a removed member has written");
-            require!(answered.borrow().is_none(), MembersOnly, "a removed member was served");
+            expect_refusal(
+                world,
+                removed,
+                PeerMessage::Forward { id, to, term, operation, allowance },
+            )?;
         }
-        Ok(())
+        expect_refusal(world, removed, PeerMessage::Fence { to, first: 0, through: u64::MAX })?;
+        let asked = intercept(world, |_, it| matches!(it, PeerMessage::ReadIndexRequest { .. }));
+        world.request(member, RequestKind::Read);
+        world.until("a member asks", |_| asked.borrow().is_some())?;
+        expect_refusal(world, removed, asked.take().expect("awaited"))
     };
     let plan = Plan::plain(Strict, 3);
     heals(&plan, scenario);
