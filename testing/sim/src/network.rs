@@ -110,7 +110,6 @@ impl Network {
         self.filter = Some(Box::new(filter));
     }
 
-    #[cfg(test)]
     pub fn set_uplink(&mut self, machine: usize, uplink: Uplink) {
         self.uplinks[machine].0 = uplink;
     }

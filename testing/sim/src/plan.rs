@@ -101,7 +101,7 @@ impl Plan {
                 reply_bytes_max: pick(rng, [1, 1 << 20]),
                 ..Self::limits(pick(rng, [2, 8, 64]), pick(rng, [4, 64, 64]))
             },
-            costly_every: Some(7),
+            costly_every: Some(pick(rng, [2, 7, 7, 7])),
             snapshot_entries: pick(rng, [1, 8, 32, 1 << 30]),
             keys: pick(rng, [1, 3, 6]),
             value_bytes_max: pick(rng, [16, 600, 1500]),

@@ -15,7 +15,7 @@ use crate::cluster::Cluster;
 use crate::disks::DiskFault;
 use crate::host::process::Work;
 use crate::machine::{Io, MachineSet, address_of};
-use crate::network::Connection;
+use crate::network::{Connection, Uplink};
 use crate::operator::{MISTAKEN_CLUSTER_ID, member_id};
 use crate::trace::note;
 use crate::violation::Checked;
@@ -54,6 +54,8 @@ pub enum Fault {
     CutOneConnection { to: MachineSet, connection: Connection, lasts: Time },
     /// A connection is reset, and both ends notice. What was on its way is lost, or arrives late.
     Reset { from: usize, to: usize, loses: bool },
+    /// All that this machine sends is delayed by this much from now on.
+    Distant { machine: usize, delay: Time },
 
     /// Each operation of the log takes up to `step`. A large step is a hung disk.
     SlowDisk { machine: usize, step: Time, lasts: Time },
@@ -131,6 +133,9 @@ impl Fault {
             Self::Isolate { side, lasts } => world.network.isolate(side, now + lasts),
             Self::CutOneConnection { to, connection, lasts } => {
                 world.network.cut_connection(to, connection, now + lasts);
+            }
+            Self::Distant { machine, delay } => {
+                world.network.set_uplink(machine, Uplink { delay, bytes_per_tick: None });
             }
             Self::Reset { from, to, loses } => {
                 if loses {

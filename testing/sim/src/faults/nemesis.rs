@@ -23,7 +23,7 @@ use crate::world::World;
 type FaultPlan = fn(&mut Nemesis, &mut World);
 
 /// A plan that is listed twice is twice as likely.
-const FAULT_PLANS: [FaultPlan; 27] = [
+const FAULT_PLANS: [FaultPlan; 29] = [
     Nemesis::crash,
     Nemesis::crash_several,
     Nemesis::crash_several,
@@ -43,6 +43,8 @@ const FAULT_PLANS: [FaultPlan; 27] = [
     Nemesis::change_membership,
     Nemesis::move_leader,
     Nemesis::depose,
+    Nemesis::stall_leader,
+    Nemesis::slow_down_leader,
     Nemesis::lose_tail_and_meet_the_laggards,
     Nemesis::lose_tail_and_meet_the_laggards,
     Nemesis::damage_last_write,
@@ -418,6 +420,21 @@ impl Nemesis {
         if let Some(machine) = world.leader().filter(|_| self.rng.bool()) {
             world.inject_after(self.rng.u64(..12 * TICK), Fault::MoveLeader { machine });
         }
+    }
+
+    /// The leader is far from the others for long enough to give way.
+    fn slow_down_leader(&mut self, world: &mut World) {
+        let Some(machine) = world.leader() else { return };
+        let lasts = self.rng.u64(80..200) * TICK;
+        world.inject_after(0, Fault::Distant { machine, delay: 2 * TICK });
+        world.inject_after(lasts, Fault::Distant { machine, delay: 0 });
+    }
+
+    /// The leader's state hangs for so long that it takes back the work which waits for it.
+    fn stall_leader(&mut self, world: &mut World) {
+        let Some(machine) = world.leader() else { return };
+        let lasts = self.rng.u64(20..80) * TICK;
+        world.inject_after(0, Fault::HungStateDisk { machine, lasts });
     }
 
     /// A leader goes on evaluating alone, and later leads again.

@@ -175,3 +175,15 @@ fn a_write_that_a_reset_has_lost_is_sent_again_at_once() -> Checked {
     }
     Ok(())
 }
+
+#[test]
+fn a_read_whose_request_was_lost_without_a_reset_is_asked_for_again() -> Checked {
+    let mut world = idle_cluster(3, 0)?;
+    let [_, follower, _] = world.leader_first();
+    world.network.drop_if(|_, _, message| matches!(message, PeerMessage::ReadIndexRequest { .. }));
+    let call = world.request(follower, RequestKind::Read);
+    world.run_for(TICK)?;
+    world.network.remove_filter();
+    assert!(world.answer_to(call)?.is_ok());
+    Ok(())
+}

@@ -101,7 +101,7 @@ fn a_leader_bounds_the_bytes_that_are_not_committed_and_those_that_are_not_appli
 /// With a window of two, the calls wait for a commit, for what they saw, and in the queue.
 #[test]
 fn every_call_is_answered_by_its_deadline_although_nothing_commits() {
-    heals(&Plan { keys: 1, limits: Plan::limits(2, 64), ..Plan::plain(Strict, 1) }, |world| {
+    let scenario: Scenario = |world| {
         world.hang_syncs(&[0], LONG)?;
         let mut calls = Vec::new();
         for kind in [RequestKind::Put, RequestKind::Claim].into_iter().chain([RequestKind::Put; 6])
@@ -113,7 +113,10 @@ fn every_call_is_answered_by_its_deadline_although_nothing_commits() {
         calls.retain(|call| world.calls[*call].answer.is_none());
         require!(calls.is_empty(), Liveness, "the calls {calls:?} have outlived their deadline");
         Ok(())
-    });
+    };
+    let plan = Plan { keys: 1, limits: Plan::limits(2, 64), ..Plan::plain(Strict, 1) };
+    heals(&plan, scenario);
+    heals(&Plan { backlog_bytes_max: 1, ..plan }, scenario);
 }
 
 /// Leaves the leader holding a large reply of which the follower gets no part. Then requires that

@@ -20,6 +20,8 @@ fn random_runs_keep_every_promise_and_reach_every_rare_branch() {
     {
         assert!(soak.coverage.count(*mark) > 0, "no run had any {words}");
     }
+    let missing = soak.coverage.variants.missing();
+    assert!(missing.is_empty(), "no run exercised {missing:?}");
 }
 
 /// This is easy to break: raft-rs, for one, draws election timeouts from the thread's own generator.
