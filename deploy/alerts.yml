@@ -19,7 +19,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Prometheus has no Tidemark target, so no other rule can fire."
-      # Nodes report their latest loss for ever. Each loss is an alert of its own, which fires for
+      # Nodes report every loss for ever. Each loss is an alert of its own, which fires for
       # the six hours after Prometheus first sees it.
       - alert: TidemarkMayHaveLostWrites
         expr: |
@@ -34,12 +34,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The nodes of {{ $labels.job }} belong to different clusters, so clients may see two ledgers."
-      - alert: TidemarkRefusesARecovery
-        expr: max by (job) (tidemark_recovery_disputed) == 1
-        for: 1m
+      - alert: TidemarkHasHalted
+        expr: tidemark_halted == 1
         labels: { severity: page }
         annotations:
-          summary: "A node of {{ $labels.job }} was recovered, and others refuse to join it. Run tidemark status."
+          summary: "{{ $labels.instance }} has stopped serving, and may hold writes that its cluster has lost. Run tidemark status."
       - alert: TidemarkKeepsDataSetAside
         expr: tidemark_set_aside_bytes > 0
         for: 1h

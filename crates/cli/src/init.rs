@@ -1,11 +1,13 @@
-//! `tidemark init`: creates a new cluster from members that are running on empty disks.
+//! `tidemark init`: creates a new cluster from members that are running on empty disks, of which one
+//! may hold a seed instead.
 //!
 //! The command chooses the cluster's id, and repeats its request until it sees the outcome. If a
 //! reply is lost, a cluster with that id is this command's own work, and any other is a refusal.
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
+use tidemark_core::status::Status;
 use tidemark_etcd::{CallError, Client, Code};
 use tidemark_server::api::own;
 
@@ -13,6 +15,9 @@ use crate::endpoints::{Endpoints, statuses};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A member goes by what it has last heard from the others, which may be this old. So a refusal
+/// stands only once it has been repeated for so long.
+const REFUSAL_TIME: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,13 +41,13 @@ pub fn run(args: &Args) -> Result<()> {
                     return Ok(());
                 }
                 _ if Instant::now() < deadline => tokio::time::sleep(RETRY_PAUSE).await,
-                Step::Electing => {
-                    println!("Created cluster {cluster_id:x}. It has no leader yet.");
+                Step::Starting => {
+                    println!("Created cluster {cluster_id:x}. It does not serve yet.");
                     return Ok(());
                 }
                 Step::Waiting(why) => bail!(
                     "gave up after {} s: {why}. Every initial member must be running, on an \
-                     empty disk. See `tidemark status`",
+                     empty disk or the one seed. See `tidemark status`",
                     args.timeout
                 ),
             }
@@ -55,8 +60,8 @@ pub enum Step {
     /// The cluster is not known to exist, for this reason.
     Waiting(String),
     /// It is on at least one disk.
-    Electing,
-    /// It has committed its first entry, so it is on a majority of the disks.
+    Starting,
+    /// It serves, so it is on a majority of the disks, and so is the state of any seed.
     Done,
 }
 
@@ -65,44 +70,57 @@ pub struct Init {
     clients: Vec<Client>,
     cluster_id: u64,
     is_created: bool,
+    /// Since when every request has been refused.
+    refused_since: Option<Instant>,
 }
 
 impl Init {
     pub fn new(clients: Vec<Client>) -> Self {
-        Self { clients, cluster_id: fastrand::u64(1..), is_created: false }
+        Self { clients, cluster_id: fastrand::u64(1..), is_created: false, refused_since: None }
     }
 
     /// Looks at every endpoint, and asks for the cluster if it is still needed. An error is final.
     pub async fn step(&mut self) -> Result<Step> {
         let (mut silent, mut outside, mut inside) = (Vec::new(), Vec::new(), Vec::new());
-        let mut has_committed = false;
+        let mut foreign = Vec::new();
+        let mut serves = false;
+        let mut has_seed = false;
         for (client, answer) in self.clients.iter().zip(statuses(&self.clients).await) {
             match answer {
                 Err(why) => silent.push(format!("no answer from {} ({why})", client.address())),
-                Ok(status) if status.cluster_id == 0 => outside.push(status.name),
+                Ok(status) if status.cluster_id == 0 => {
+                    has_seed |= status.seed;
+                    outside.push(status.name);
+                }
                 Ok(status) if status.cluster_id == self.cluster_id => {
-                    has_committed |= status.committed_index > 0;
+                    serves |= status.committed_index > 0 && status.ready;
                     inside.push(client.clone());
                 }
-                Ok(status) => bail!(
-                    "refused: {} already belongs to cluster {:x}",
-                    status.name,
-                    status.cluster_id
-                ),
+                Ok(status) => foreign.push(status),
             }
         }
-        if !self.is_created && !has_committed {
+        if let Some(Status { name, cluster_id, written_index, .. }) = foreign.first() {
+            let refusal = format!("refused: {name} already belongs to cluster {cluster_id:x}");
+            ensure!(has_seed, refusal);
+            bail!(
+                "{refusal}, and holds its log up to revision {written_index}. To go on from the \
+                 seed, stop {name} and run `tidemark recover --rejoin` on its data directory, which \
+                 says what the seed lacks and sets that data aside"
+            );
+        }
+        if !self.is_created && !serves {
             // An endpoint that has not answered may belong to a cluster that the others don't know.
             if inside.is_empty() && !silent.is_empty() {
                 return Ok(Step::Waiting(silent.join(", ")));
             }
-            if let Some(why) = self.request(inside.first().unwrap_or(&self.clients[0])).await? {
+            let member = inside.first().unwrap_or(&self.clients[0]).clone();
+            if let Some(why) = self.request(&member).await? {
                 return Ok(Step::Waiting(why));
             }
         }
         self.is_created = true;
-        Ok(match (has_committed, outside.is_empty()) {
-            (false, _) => Step::Electing,
+        Ok(match (serves, outside.is_empty()) {
+            (false, _) => Step::Starting,
             (true, true) => Step::Done,
             (true, false) => Step::Waiting(format!(
                 "cluster {:x} was created, but {} did not join it",
@@ -113,12 +131,16 @@ impl Init {
     }
 
     /// Returns why the member does not belong to the cluster yet, if it does not.
-    async fn request(&self, member: &Client) -> Result<Option<String>> {
+    async fn request(&mut self, member: &Client) -> Result<Option<String>> {
         let request = own::InitRequest { cluster_id: self.cluster_id };
+        let refused_since = self.refused_since.take().unwrap_or_else(Instant::now);
         match member.with_timeout(CALL_TIMEOUT).call::<own::InitReply>(own::INIT, &request).await {
             Ok(own::InitReply { waiting }) => Ok(waiting),
             Err(CallError::Status(refusal)) if refusal.code == Code::FailedPrecondition => {
-                bail!("refused: {}", refusal.message.trim_start_matches("tidemark: "))
+                let why = format!("refused: {}", refusal.message.trim_start_matches("tidemark: "));
+                ensure!(refused_since.elapsed() < REFUSAL_TIME, why);
+                self.refused_since = Some(refused_since);
+                Ok(Some(why))
             }
             Err(error) if error.certainly_not_applied() => Ok(Some(error.to_string())),
             Err(error) => Ok(Some(format!(

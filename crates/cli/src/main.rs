@@ -33,7 +33,7 @@ struct Cli {
 enum Command {
     /// Run one node
     Serve(Box<serve::Args>),
-    /// Create a new cluster, once, from nodes that are running on empty disks
+    /// Create a new cluster, once, from nodes that are running on empty disks and at most one seed
     Init(init::Args),
     /// Run a cluster on this machine, a process a node, until Ctrl-C
     Dev(dev::Args),
@@ -41,13 +41,13 @@ enum Command {
     Status(status::Args),
     /// Show what is in a stopped node's log, damaged or not
     Inspect(inspect::Args),
-    /// Show what going on from a stopped node's disk would lose, and do it if told to
+    /// Show what a new cluster made from a stopped node's disk would lose, or change that disk's role
     Recover(recover::Args),
     /// Check every byte of a stopped node, or of a backup
     Verify(verify::Args),
     /// Copy the ledger from a running cluster into a new directory
     Backup(backup::Args),
-    /// Seed one member of a new cluster from a backup
+    /// Make an empty directory the seed of a new cluster, from a backup
     Restore(Box<restore::Args>),
     Bench(Box<bench::Args>),
     Floor(floor::Args),

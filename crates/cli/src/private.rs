@@ -1,11 +1,13 @@
-//! Keeps the ledger's files from the other users of the machine.
+//! Keeps the ledger's files from the other users of the machine, and in the hands of their owner.
 
 use std::fs::{self, Permissions};
 use std::io;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
-use rustix::fs::Mode;
+use anyhow::Context;
+use rustix::fs::{Gid, Mode, Uid};
+use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
 
 /// The permission bits of the group and of everybody else.
 const NOT_THE_OWNER: u32 = 0o077;
@@ -28,4 +30,21 @@ pub fn restrict_directory(dir: &Path) {
     {
         tracing::warn!("other users may be able to read {}: {why}", dir.display());
     }
+}
+
+/// If this process runs as root, it goes on as the user who owns a node's files. Otherwise a command
+/// that is run with `sudo` would leave files there that the node cannot open.
+///
+/// It must be called before any thread is started, since it changes only the calling one.
+pub fn become_owner_of(data_dir: &Path) -> anyhow::Result<()> {
+    let owner = fs::metadata(data_dir.join("log")).or_else(|_| fs::metadata(data_dir));
+    let Some(owner) = owner.ok().filter(|it| it.uid() != 0) else { return Ok(()) };
+    if !rustix::process::geteuid().is_root() {
+        return Ok(());
+    }
+    eprintln!("Running as user {}, who owns {}.", owner.uid(), data_dir.display());
+    set_thread_groups(&[])
+        .and_then(|()| set_thread_gid(Gid::from_raw(owner.gid())))
+        .and_then(|()| set_thread_uid(Uid::from_raw(owner.uid())))
+        .context("cannot become the owner of the data directory")
 }

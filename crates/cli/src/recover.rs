@@ -5,9 +5,13 @@ use std::path::PathBuf;
 
 use tidemark_log::Index;
 use tidemark_server::config::default_runtime_dir;
-use tidemark_server::recover::Recovery;
+use tidemark_server::recover::{self, Recovery};
 
 use crate::progress::Progress;
+
+/// What the operator does with a seed.
+pub const NEXT_STEPS: &str = "Start its node, start every other member in --initial-cluster on an empty \
+                              disk, and run `tidemark init`.";
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("directory").required(true)))]
@@ -21,7 +25,7 @@ pub struct Args {
     /// The node's runtime directory, if it is started with one
     #[arg(long, value_name = "DIR")]
     runtime_dir: Option<PathBuf>,
-    /// Go on from this node's data alone. Run it on one node: the one that `status` names
+    /// Make this directory the seed of a new cluster. Run it on one node: the one that holds most
     #[arg(long, conflicts_with = "adopt")]
     accept_loss: bool,
     /// Accept only the loss of what follows this revision. Needed if corruption adds to the loss
@@ -30,22 +34,23 @@ pub struct Args {
     /// This directory was moved on purpose, and no later copy of it has run
     #[arg(long)]
     adopt: bool,
-    /// Give up this node's data: it is set aside at the next start, and the node copies its peers'
+    /// Set this node's data aside, after which it counts as empty
     #[arg(long, conflicts_with_all = ["adopt", "accept_loss"])]
     rejoin: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let dir = std::path::absolute(args.dir.or(args.data_dir).expect("clap requires one"))?;
+    crate::private::become_owner_of(&dir)?;
     let runtime_dir = args.runtime_dir.unwrap_or_else(|| default_runtime_dir(&dir));
+    if args.rejoin {
+        recover::rejoin(&dir, &runtime_dir, |holds| println!("{holds}"))?;
+        println!("Its data is set aside, and it now counts as empty. Start the node as usual.");
+        return Ok(());
+    }
     let recovery = Recovery::open(&dir, &runtime_dir)?;
     if args.adopt {
         println!("Adopted as member {}. Start the node as usual.", recovery.adopt()?);
-        return Ok(());
-    }
-    if args.rejoin {
-        recovery.rejoin()?;
-        println!("Start the node as usual. It will set its data aside, and join as an empty disk.");
         return Ok(());
     }
     let mut progress = Progress::start("reading what would be kept", None);
@@ -53,8 +58,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     drop(progress);
     println!("{preview}");
     if args.accept_loss {
-        let revision = preview.accept_loss(args.after.map(Index))?;
-        println!("Done: revisions go on from {revision}. Start every node as usual.");
+        preview.accept_loss(args.after.map(Index))?;
+        println!("Done: this directory is a seed. {NEXT_STEPS}");
     } else {
         let after = preview.shortfall().map_or_else(String::new, |it| format!(" --after {it}"));
         println!("Nothing has been changed. To go on, run this again with --accept-loss{after}.");

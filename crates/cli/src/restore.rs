@@ -8,6 +8,7 @@ use tidemark_server::recover::restore::restore;
 use tidemark_store::{Checkpoint, StoreError};
 
 use crate::progress::Progress;
+use crate::recover::NEXT_STEPS;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,17 +20,17 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = Config::new(args.settings)?;
+    crate::private::become_owner_of(&config.data_dir)?;
     let backup = match Checkpoint::load(&args.backup) {
         Err(StoreError::Format(unknown)) => return Err(unknown.into()),
         loaded => loaded.context("this is not a whole backup")?,
     };
     let mut progress = Progress::start("restoring", Some(backup.listing().bytes()));
-    let first = restore(&backup, &config, |bytes| progress.advance(bytes))
+    restore(&backup, &config, |bytes| progress.advance(bytes))
         .context("the backup cannot be restored")?;
     drop(progress);
     println!(
-        "{} holds the ledger as of revision {}, and new revisions go on from {first}.\n\
-         Start it as usual, and the other members on empty disks. Do not restore those.",
+        "{} is a seed, and holds the ledger as of revision {}. {NEXT_STEPS}",
         config.name,
         backup.listing().progress.position.index
     );

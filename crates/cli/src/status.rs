@@ -1,5 +1,6 @@
 //! `tidemark status`: asks every member for its status, and prints a table or JSON.
 
+use std::collections::BTreeSet;
 use std::io::{IsTerminal, Write};
 use std::time::Duration;
 
@@ -133,6 +134,8 @@ fn table(rows: &[Row]) -> String {
             continue;
         };
         let health = match (status.doubt, status.ready) {
+            _ if status.halted => "halted",
+            _ if status.seed => "seed",
             (true, _) => "in doubt",
             (false, true) => "ready",
             (false, false) => "waiting",
@@ -159,6 +162,28 @@ fn table(rows: &[Row]) -> String {
     table.trim_fmt()
 }
 
+/// Says which of the members' own disks has the longest log, and which disks might hold more. An empty
+/// disk or a copy is never named for a recovery.
+fn longest_log(rows: &[Row]) -> Option<String> {
+    let end = |status: &Status| (status.last_entry_term, status.written_index);
+    let is_members_disk = |status: &&Status| status.cluster_id != 0 && !status.unseated;
+    let longest = answers(rows).filter(is_members_disk).max_by_key(|it| end(it))?;
+    let may_hold_more = |row: &&Row| {
+        row.status.as_ref().is_none_or(|it| it.cluster_id == 0 || end(it) > end(longest))
+    };
+    let name = |row: &Row| match (&row.status, &row.silent_member) {
+        (Some(status), _) => status.name.clone(),
+        (None, member) => member.as_ref().unwrap_or(&row.endpoint).clone(),
+    };
+    let others: Vec<String> = rows.iter().filter(may_hold_more).map(name).collect();
+    let mut remark =
+        format!("Of the members' own disks that answer, {} has the longest log.", longest.name);
+    if !others.is_empty() {
+        remark += &format!(" The real disks of {} may hold more.", others.join(", "));
+    }
+    Some(remark)
+}
+
 /// Returns the sentences that follow the table: who leads, and what any node is waiting for.
 fn remarks(rows: &[Row]) -> Vec<String> {
     let answers = || answers(rows);
@@ -174,8 +199,11 @@ fn remarks(rows: &[Row]) -> Vec<String> {
     if cluster_ids().min() != cluster_ids().max() {
         remarks.push("These nodes do not all belong to one cluster.".to_owned());
     }
-    if let Some(loss) = answers().find_map(|status| status.possible_loss) {
-        let (first, last) = (loss.first_index, loss.last_index);
+    if !has_leader(rows) {
+        remarks.extend(longest_log(rows));
+    }
+    let losses = answers().filter_map(|status| status.possible_loss.as_ref());
+    for (first, last) in losses.flat_map(|it| &it.ranges).collect::<BTreeSet<_>>() {
         remarks.push(format!("Writes acknowledged with revisions {first} to {last} may be lost."));
     }
     for Row { endpoint, status, error, .. } in rows {

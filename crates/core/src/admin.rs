@@ -1,14 +1,14 @@
 //! The operator's requests: creating the cluster, and changing its members or its leader.
 
 use tidemark_log::Position;
-use tidemark_replica::{Change, ChangeError, DiskId, Membership, Replica};
+use tidemark_replica::{Change, ChangeError, DiskId, InitRequest, Membership, Replica};
 
 use crate::call::{Answer, Call, Origin, Reply};
 use crate::failure::Failure;
 
 /// Asks the replica to create a cluster. The client repeats the call while it is unavailable.
-pub(crate) fn init(replica: &mut Replica, cluster_id: u64) -> Answer {
-    match replica.request_init(cluster_id) {
+pub(crate) fn init(replica: &mut Replica, request: InitRequest) -> Answer {
+    match replica.request_init(request) {
         Ok(()) => Ok(Reply::Members(replica.identity().membership.clone())),
         Err(error) if error.is_final() => Err(Failure::Rejected(error.to_string())),
         Err(error) => Err(Failure::Unavailable(error.to_string())),

@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use tidemark_kv::Progress;
-use tidemark_log::{Error, Found};
+use tidemark_log::{Error, Found, Position};
 use tidemark_replica::{Boot, BootError, Config, Replica, Start, StateFound};
 
 /// The directory of a log that is not open yet.
@@ -32,6 +32,10 @@ pub trait Storage: LogDirectory {
 
     /// Replaces the state by an empty one.
     fn set_state_aside(&mut self) -> Result<(), Self::Error>;
+
+    /// Applies a membership entry at `position` to the state, as if no entries lay between, and
+    /// makes that durable.
+    fn skip_state_to(&mut self, position: Position, membership: Bytes) -> Result<(), Self::Error>;
 
     /// Makes [`Start::meta`] durable, and then repairs and opens the log.
     fn accept(&mut self, found: Found, start: &Start) -> Result<Self::Log, Self::Error>;
@@ -64,6 +68,7 @@ pub(crate) fn recover<S: Storage>(
         match tidemark_replica::boot(&config, &found, state)? {
             Boot::Start(start) => break (*start, progress),
             Boot::DiscardState => storage.set_state_aside()?,
+            Boot::BeginCluster(first) => storage.skip_state_to(first.position, first.encode())?,
             Boot::Wipe => {
                 // The order to wipe is in the log. If the log went first, a crash would leave
                 // the old state behind with nothing to say that it is wrong.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_kv::{Cancellation, DraftReply, EncodedResponse, Request, Response};
 use tidemark_log::Term;
-use tidemark_replica::{Change, DiskId, ELECTION_TICKS, Membership, Name};
+use tidemark_replica::{Change, DiskId, ELECTION_TICKS, InitRequest, Membership, Name};
 
 use crate::failure::Failure;
 use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation};
@@ -22,8 +22,8 @@ pub enum Operation {
     Change(Change),
     /// A transfer of leadership to this member.
     MoveLeader(DiskId),
-    /// The creation of a cluster with this id. It is answered at once, and never forwarded.
-    Init(u64),
+    /// The creation of a cluster. It is answered at once, and never forwarded.
+    Init(InitRequest),
 }
 
 impl Operation {

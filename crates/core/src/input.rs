@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_kv::{Cancellation, Draft, Prefetched, Progress};
 use tidemark_log::{Entry, Index, Notice, Position};
-use tidemark_replica::{Name, Space, Stall};
+use tidemark_replica::{Lineage, Name, Space, Stall};
 
 use crate::call::{Allowance, Answer, Operation, Origin};
 use crate::message::PeerMessage;
@@ -30,6 +30,9 @@ pub enum Input<'a, T> {
 
     /// A message has arrived from the node that calls itself by this name.
     Message(&'a Name, PeerMessage),
+    /// An attempt to connect to this node's address has ended. If a node of a cluster answered, this
+    /// has that cluster's lineage. The host dials again if that lineage may have changed.
+    Dialled(&'a Name, Option<Lineage>),
     /// Messages to this node will now be delivered.
     Connected(&'a Name),
     /// Messages to this node may have been lost, and later ones would be.
@@ -56,9 +59,6 @@ pub enum Input<'a, T> {
     /// A tick interval has passed. After a pause the host gives one tick, not one for each that
     /// was missed, so that the node hears what has arrived before it takes the leader for dead.
     Tick,
-    /// The time of day in microseconds since 1970, given before each tick by a host that has a clock.
-    /// It serves only to refuse a recovery that is older than the cluster's latest writes.
-    TimeOfDay(u64),
     /// The node is about to stop, and should pass its leadership on. `Output::SteppedDown` follows.
     StepDown,
 

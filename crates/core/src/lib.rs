@@ -37,7 +37,6 @@
 //! | `pings` | Measures round trips and bandwidth, so that a slow leader can give way |
 //! | `outbox`, `reply_memory` | Send answers, and keep large ones from filling a link or the memory |
 //! | `message`, `ping_message`, `codec` | Define what nodes send each other, and its bytes |
-//! | [`recovery`] | Decides what a disk becomes when the cluster is recovered from it |
 //! | [`status`], [`watch`], [`watchdog`] | Pure logic that the host runs beside the core |
 
 mod admin;
@@ -54,7 +53,6 @@ mod output;
 mod ping_message;
 mod pings;
 mod reads;
-pub mod recovery;
 mod reply_memory;
 mod router;
 pub mod status;

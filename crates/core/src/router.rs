@@ -97,8 +97,8 @@ impl<T> Router<T> {
         cancellation: Cancellation,
     ) {
         let origin = Origin::Client(client);
-        if let Operation::Init(cluster_id) = operation {
-            return self.answer(origin, admin::init(replica, cluster_id));
+        if let Operation::Init(request) = operation {
+            return self.answer(origin, admin::init(replica, request));
         }
         let deadline = self.now + CALL_TICKS_MAX;
         self.route(

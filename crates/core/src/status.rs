@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidemark_log::Mode;
-use tidemark_replica::{Member, Replica, Role as MemberRole};
+use tidemark_replica::{Losses, Member, Replica, Role as MemberRole};
 
 /// One node's view of itself and its cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,8 @@ pub struct Status {
     pub first_index: u64,
     /// The last entry that its log has written, whether or not it has been synced.
     pub written_index: u64,
+    /// The term of the last entry in its log. Of two logs, the one with the later term is longer.
+    pub last_entry_term: u64,
     /// The last entry that is durable on this node.
     pub durable_index: u64,
     /// The last entry that it knows to be committed.
@@ -56,8 +58,12 @@ pub struct Status {
     pub transfer: Option<TransferStatus>,
     /// Acknowledged writes that the cluster may have lost.
     pub possible_loss: Option<PossibleLoss>,
-    /// It refuses to join a recovery, or belongs to one that another node refuses.
-    pub recovery_disputed: bool,
+    /// It has stopped serving for good, and keeps its data. `waiting` says why.
+    pub halted: bool,
+    /// Its disk is a seed, from which `tidemark init` can make a new cluster.
+    pub seed: bool,
+    /// Its disk holds a cluster's data, but is not a member: it was taken for a copy, or removed.
+    pub unseated: bool,
     /// The size of the logs and states that it has set aside.
     pub set_aside_bytes: u64,
     /// In plain words: what needs an operator's attention, but does not keep it from serving.
@@ -88,19 +94,19 @@ impl Status {
         let membership = &identity.membership;
         let me = membership.member(identity.disk);
         let waiting = replica.waiting().map(|waiting| waiting.to_string());
-        let dispute = replica.dispute().map(|dispute| dispute.to_string());
         let describe = |member| MemberStatus {
             nospace_alarm: replica.space_of(member).is_some_and(|it| !it.has_room_for_puts()),
             ..MemberStatus::of(member, replica.lag(member))
         };
         Self {
             member_id: me.map_or(identity.disk, Member::public_id).0,
-            cluster_id: membership.cluster.map_or(0, |cluster| cluster.cluster_id),
+            cluster_id: membership.cluster_id().unwrap_or(0),
             role: Role::of(replica, me),
             leader: replica.leader().map(|leader| leader.public_id().0),
             term: progress.durable_term.0,
             first_index: progress.trimmed.0 + 1,
             written_index: progress.written.0,
+            last_entry_term: progress.last_term.0,
             durable_index: progress.durable.0,
             committed_index: progress.committed.0,
             applied_index: progress.applied.0,
@@ -108,11 +114,10 @@ impl Status {
             state_flushed_index: progress.snapshot.0,
             members: membership.members.iter().map(describe).collect(),
             doubt: identity.doubt.ack_mark().is_some(),
-            possible_loss: (identity.loss)
-                .map(|loss| PossibleLoss { first_index: loss.from.0, last_index: loss.through.0 }),
-            recovery_disputed: dispute.is_some(),
-            // A dispute that keeps the node from serving is already reported in `waiting`.
-            warnings: dispute.filter(|it| Some(it) != waiting.as_ref()).into_iter().collect(),
+            possible_loss: PossibleLoss::of(&identity.losses),
+            halted: identity.halt.is_some(),
+            seed: identity.seed.is_some() && membership.cluster.is_none(),
+            unseated: membership.cluster.is_some() && me.is_none(),
             puts_refused: replica.refuses_puts(),
             state_stalled: replica.stall().is_some(),
             ready: waiting.is_none(),
@@ -217,11 +222,21 @@ pub struct TransferStatus {
     pub seconds_left: Option<u64>,
 }
 
-/// Revisions that may have been acknowledged and are now void.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The revisions at which acknowledged writes may be lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct PossibleLoss {
-    /// The first that may be gone.
+    /// The first that may be gone, over all losses.
     pub first_index: u64,
-    /// The last that may be gone.
+    /// The last that may be gone, over all losses.
     pub last_index: u64,
+    /// The first and the last revision of each loss, oldest first. Writes between two losses are safe.
+    pub ranges: Vec<(u64, u64)>,
+}
+
+impl PossibleLoss {
+    fn of(losses: &Losses) -> Option<Self> {
+        let ranges: Vec<_> = losses.iter().map(|loss| (loss.from.0, loss.through.0)).collect();
+        Some(Self { first_index: ranges.first()?.0, last_index: ranges.last()?.1, ranges })
+    }
 }

@@ -144,6 +144,10 @@ impl Storage for MemoryStorage {
         Ok(())
     }
 
+    fn skip_state_to(&mut self, _: Position, _: Bytes) -> Result<(), Self::Error> {
+        unreachable!("these tests make no seed")
+    }
+
     fn accept(&mut self, found: Found, start: &Start) -> Result<SteppedLog, Self::Error> {
         self.steps.push("accept");
         Ok(found.accept_stepped(start.meta())?)

@@ -136,14 +136,26 @@ declare_mutants! {
     IgnoreEarlyCommit,
     /// A candidate waits for an entry that no voter can hold.
     AwaitTornWrite,
-    /// A node joins a recovery although its cluster has a leader.
-    JoinRecoveryWithLeader,
-    /// A node joins a recovery that its cluster has worked beside.
-    ForgetOutlivedRecovery,
-    /// A node joins a recovery although its silent voters could revive its own history.
-    AbandonRevivableHistory,
-    /// A node joins a recovery although it holds entries of a later term.
-    JoinRecoveryOfOlderTerm,
+    /// A strict node sets its data aside when its committed entries are contradicted.
+    WipeWhenContradicted,
+    /// A node that hears no majority ignores the names on its command line.
+    IgnoreListedNames,
+    /// An empty disk takes up the membership of any cluster that it hears.
+    JoinUnadmitted,
+    /// A cluster is created from a seed whose state is not what the recovery said.
+    InitFromPartialSeed,
+    /// A cluster is created from a seed although another that has a leader is heard.
+    InitBesideLiveCluster,
+    /// A recovery reports a loss that starts after its log, and not after its last known commit.
+    ReportLossFromLogEnd,
+    /// A recovery reports only its own loss.
+    ForgetEarlierLosses,
+    /// A cluster that is made from a seed goes on with the next revision.
+    NoRevisionJump,
+    /// A node goes on although a successor of its cluster answers at a member's address.
+    NoFence,
+    /// A starting node takes part before it has dialled every member.
+    ServeBeforeDialling,
     /// An empty disk comes back under the id of the one that it replaces.
     ReuseDiskId,
     /// A leader evaluates requests before it has applied its own first entry.

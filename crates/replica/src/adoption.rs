@@ -10,10 +10,6 @@ use crate::trust;
 /// Puts the saved membership into effect on a node that has just started.
 pub(crate) fn resume(cx: &mut Context) {
     configure(cx, &Membership::default());
-    // An earlier release, or a recovery, has recorded no names.
-    if cx.has_cluster() && cx.identity.known_names.is_empty() {
-        cx.identity.known_names = trust::known_names(cx);
-    }
 }
 
 /// Replaces the membership. No Raft message is sent until the new one is durable.
@@ -25,8 +21,8 @@ pub(crate) fn adopt(cx: &mut Context, membership: Membership) {
     tracing::info!(index = membership.position.index.0, "members: {}", members.join(" "));
 
     cx.identity.witnessed.retain(|disk, _| membership.member(*disk).is_some());
+    cx.note_losses(&membership.losses);
     let previous = std::mem::replace(&mut cx.identity.membership, membership);
-    // This lets `trust` tell a name that is left over on the command line from a new one.
     cx.identity.known_names = trust::known_names(cx);
     cx.identity.ever_used = true;
     if cx.me().is_some() {

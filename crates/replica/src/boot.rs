@@ -5,7 +5,7 @@
 //! |---|---|---|
 //! | Is empty, or its log was set aside | new | no: it has promised nothing |
 //! | Is a copy, or was told that it is | new; the data stays | no |
-//! | Was told that its history is wrong | new, after a wipe | no |
+//! | Holds writes that a relaxed cluster has lost | new, after a wipe | no |
 //! | Has a log that is possibly lost | the same | yes |
 //! | Was in doubt when it stopped | the same | still |
 //! | Has a clean or torn log | the same | no |
@@ -36,6 +36,9 @@ pub enum Boot {
     DiscardState,
     /// Set the state aside, then the log, and boot again.
     Wipe,
+    /// Apply this first membership of a new cluster to the seed's state, as if no entries lay
+    /// between the two. Make that durable, and boot again.
+    BeginCluster(Box<Membership>),
 }
 
 /// What a replica starts from.
@@ -63,8 +66,6 @@ pub enum BootError {
     OtherName(Name),
     #[error("this data directory belongs to a {0} cluster: start it with --durability {0}")]
     OtherMode(Mode),
-    #[error("a recovery or restore of this data directory was interrupted: run it again")]
-    Recovering,
     #[error("this node's identity was written by a later version ({0}): upgrade the program")]
     Unreadable(#[from] serde_json::Error),
 }
@@ -88,10 +89,25 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     if let Some(mode) = identity.mode().filter(|mode| *mode != config.mode) {
         return Err(BootError::OtherMode(mode));
     }
-    match identity.rejoin {
-        Some(Rejoin::Wipe) => return Ok(Boot::Wipe),
-        Some(Rejoin::Recovering) => return Err(BootError::Recovering),
-        Some(Rejoin::NewId) | None => {}
+    let rejoin = identity.rejoin.take();
+    if rejoin == Some(Rejoin::Wipe) {
+        return Ok(Boot::Wipe);
+    }
+    // `init` has made a cluster from this seed. The state jumps to the cluster's first position, and
+    // the log follows it as it follows any state that is ahead.
+    if let Some(seed) = identity.seed.as_ref().filter(|_| identity.membership.cluster.is_some()) {
+        let first_index = identity.membership.lineage().map(|lineage| lineage.first_index);
+        if Some(found.terms.base().index) >= first_index {
+            identity.seed = None;
+        } else if state.applied == seed.last
+            && Some(identity.membership.position.index) == first_index
+        {
+            return Ok(Boot::BeginCluster(Box::new(identity.membership)));
+        } else if Some(state.applied.index) < first_index {
+            // The state is lost, and the log still holds the old cluster's entries.
+            identity =
+                Identity { seed: identity.seed, ..Identity::blank(identity.name, new_id, true) };
+        }
     }
     if belongs_elsewhere(&state, &identity.membership) {
         tracing::error!("the state directory belongs to another cluster; setting it aside");
@@ -102,7 +118,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
         tracing::warn!("this disk may be an old copy ({why}); rejoining under a new id");
     }
     note_verdict(config, found, &mut identity);
-    if copied.is_some() || identity.rejoin == Some(Rejoin::NewId) {
+    if copied.is_some() || rejoin == Some(Rejoin::NewId) {
         identity.take_new_id(config.name.clone(), new_id, vote.take());
     }
     identity.opens += 1;

@@ -1,7 +1,9 @@
 //! Creates a cluster, when the operator runs `tidemark init`.
 //!
-//! The initial member with the first name is the *creator*, and the others pass requests on to it.
-//! Concurrent requests therefore meet in one place, and make one list of disks and not several.
+//! Every initial member must be present, and its disk must be new or be the one [seed](Seed). The
+//! first membership names those disks. The *creator* is the seed, or else the member with the first
+//! name, and the others pass requests on to it. Concurrent requests therefore meet in one place, and
+//! make one list of disks and not several.
 //!
 //! No node stores a request. The command repeats it, and each repetition either creates the cluster
 //! on the spot or changes nothing. So a command that has given up leaves no order behind.
@@ -10,17 +12,31 @@
 //! grew to five, and that A's disk is replaced. If A concluded that all its initial members are new,
 //! it would serve an empty ledger and sell every slot again.
 
+use serde::{Deserialize, Serialize};
+use tidemark_log::{Index, Position};
 use tidemark_mutant::mutant;
 
+use crate::catch_up::StateTracker;
 use crate::config::ELECTION_TICKS;
 use crate::context::Context;
 use crate::ids::Name;
 use crate::membership::{ClusterConfig, Member, Membership, Role};
-use crate::status::BootstrapOffer;
+use crate::seed::Seed;
+use crate::status::{BootstrapOffer, Claim};
 use crate::status_exchange::StatusExchange;
 
 /// How long the answers to one roll call are trusted.
 const ROLL_CALL_TICKS: u64 = 4 * ELECTION_TICKS;
+
+/// One repetition of the operator's request to create a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InitRequest {
+    /// The new cluster's id, which is not zero.
+    pub cluster_id: u64,
+    /// An index that no cluster has reached: the time of day in microseconds. A cluster that is made
+    /// from a seed begins there.
+    pub unused_index: Index,
+}
 
 /// Why a request to init has not yielded a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,8 +47,22 @@ pub enum InitError {
     #[error("{name} already belongs to a cluster: it is a member of the one that {caller} is in")]
     Claimed { name: Name, caller: Name },
     #[error(
-        "{0} is not new: its disk has been used, a cluster claims it, or it has --join. See its \
-         status. If it really is meant to start afresh, empty its data directory"
+        "{name} already belongs to cluster {cluster_id:x}, and holds its log up to {last}. The seed \
+         ends at {seed_last}. To go on from the seed, stop {name} and run `tidemark recover \
+         --rejoin` on its data directory, which sets its data aside"
+    )]
+    HoldsData { name: Name, cluster_id: u64, last: Position, seed_last: Position },
+    #[error(
+        "cluster {cluster_id:x} is alive: {name} hears {caller}, which has a leader. If that cluster \
+         is to go on, stop the seed and run `tidemark recover --rejoin` on it. Otherwise stop that \
+         cluster first"
+    )]
+    LiveCluster { name: Name, caller: Name, cluster_id: u64 },
+    #[error("{0} and {1} are both seeds: stop one, and run `tidemark recover --rejoin` on it")]
+    TwoSeeds(Name, Name),
+    #[error(
+        "{0} is not new: its disk has been used, it is a seed that is incomplete, or it has --join. \
+         See its status. To make its disk count as empty, stop it and run `tidemark recover --rejoin`"
     )]
     NotNew(Name),
     #[error("no answer from {}", .0.join(", "))]
@@ -50,9 +80,11 @@ pub enum InitError {
 }
 
 impl InitError {
-    /// Whether it is pointless to repeat the request.
+    /// Whether the request is refused. Otherwise it only has to wait.
     pub fn is_final(&self) -> bool {
-        matches!(self, Self::AlreadyMember { .. } | Self::Claimed { .. } | Self::NotNew(_))
+        use InitError::{AlreadyMember, Claimed, HoldsData, LiveCluster, NotNew, TwoSeeds};
+        matches!(self, AlreadyMember { .. } | Claimed { .. } | HoldsData { .. })
+            || matches!(self, LiveCluster { .. } | TwoSeeds(..) | NotNew(_))
     }
 }
 
@@ -67,17 +99,12 @@ pub(crate) struct RollCall {
 }
 
 impl RollCall {
-    /// Succeeds if the creator may create the cluster on this request. A request that another
-    /// member passed on comes with the tick of ours that its status echoed.
-    pub fn check(
-        &mut self,
-        cx: &Context,
-        exchange: &StatusExchange,
-        request_echoed: Option<u64>,
-    ) -> Result<(), InitError> {
+    /// Succeeds if the creator may create the cluster on this request, given that
+    /// [`check_all_ready`] has passed. A request that another member passed on comes with the tick of
+    /// ours that its status echoed.
+    pub fn check(&mut self, cx: &Context, request_echoed: Option<u64>) -> Result<(), InitError> {
         let since = self.open(cx.now);
-        check_all_new(cx, exchange)?;
-        // Whether a silent member may be left out has been decided above.
+        // Whether a silent member may be left out has been decided already.
         let has_answered =
             |name: &Name| cx.occupant(name).is_none() || cx.peers.has_echoed(name, since);
         let is_current = cx.now >= since && request_echoed.is_none_or(|tick| tick >= since);
@@ -95,24 +122,29 @@ impl RollCall {
     }
 }
 
-pub(crate) fn creator(cx: &Context) -> &Name {
-    cx.config.initial_cluster.keys().next().unwrap_or(&cx.config.name)
-}
-
-pub(crate) fn is_creator(cx: &Context) -> bool {
-    *creator(cx) == cx.config.name
-}
-
-/// What this node offers to a request to init, if its disk is new.
-pub(crate) fn offer(cx: &Context, exchange: &StatusExchange) -> Option<BootstrapOffer> {
-    let is_new = !cx.has_cluster()
-        && !cx.identity.ever_used
-        && !cx.config.join
-        && exchange.claimant().is_none();
-    is_new.then(|| BootstrapOffer {
+/// What this node offers to a request to init, if its disk is new or is a whole seed.
+pub(crate) fn offer(
+    cx: &Context,
+    exchange: &StatusExchange,
+    state: &StateTracker,
+) -> Option<BootstrapOffer> {
+    let seed = cx.identity.seed.as_ref();
+    let is_usable = seed.map_or(!cx.identity.ever_used, |seed| is_whole(seed, state));
+    (is_usable && !cx.has_cluster() && !cx.config.join).then(|| BootstrapOffer {
         names: cx.config.initial_cluster.keys().cloned().collect(),
         has_listened: has_listened(cx) && exchange.stranger().is_none(),
+        claims: exchange.claims(cx),
+        seed: seed.cloned(),
     })
+}
+
+/// A seed is used only if its state ends where the recovery said that it would.
+///
+/// The recovery is interrupted while it applies the log, or the state is lost afterwards. A cluster
+/// that was made from that disk would lack writes which its reported loss does not cover.
+pub(crate) fn is_whole(seed: &Seed, state: &StateTracker) -> bool {
+    mutant!(InitFromPartialSeed => return true);
+    state.offered() == seed.last.index
 }
 
 /// An empty disk is not taken for new until a cluster that counts on it has had time to call.
@@ -124,32 +156,69 @@ fn has_listened(cx: &Context) -> bool {
     cx.now >= cx.config.listen_ticks
 }
 
-/// Succeeds if every initial member answers, is new, and has listened.
-pub(crate) fn check_all_new(cx: &Context, exchange: &StatusExchange) -> Result<(), InitError> {
-    let own_name = || cx.config.name.clone();
-    if let Some(caller) = exchange.claimant() {
-        return Err(InitError::Claimed { name: own_name(), caller });
+/// Succeeds if every initial member is ready for the cluster with this id, and returns the creator.
+pub(crate) fn check_all_ready(
+    cx: &Context,
+    exchange: &StatusExchange,
+    state: &StateTracker,
+    cluster_id: u64,
+) -> Result<Name, InitError> {
+    let own_name = &cx.config.name;
+    let ours = offer(cx, exchange, state).ok_or_else(|| InitError::NotNew(own_name.clone()))?;
+    let others = || other_initial_members(cx).filter_map(|name| Some((name, cx.occupant(name)?)));
+    let mut offers = vec![(own_name, &ours)];
+    offers.extend(others().filter_map(|(name, status)| Some((name, status.bootstrap.as_ref()?))));
+
+    let mut seeds = offers.iter().filter_map(|(name, offer)| Some((*name, offer.seed.as_ref()?)));
+    let (seed_name, seed) = seeds.next().unzip();
+    if let Some((first, (second, _))) = seed_name.zip(seeds.next()) {
+        return Err(InitError::TwoSeeds(first.clone(), second.clone()));
     }
-    let ours = offer(cx, exchange).ok_or_else(|| InitError::NotNew(own_name()))?;
+    for (name, offer) in &offers {
+        for claim in offer.claims.iter().filter(|claim| claim.cluster_id != cluster_id) {
+            check_claim(name, claim, seed)?;
+        }
+    }
     if let Some(why) = exchange.stranger() {
         return Err(InitError::Stranger(why));
     }
-    let mut listening = (!ours.has_listened).then(own_name);
-    for name in other_initial_members(cx) {
-        let Some(status) = cx.occupant(name) else { continue };
-        match &status.bootstrap {
-            Some(theirs) if theirs.names != ours.names => {
-                return Err(InitError::OtherMembers(name.clone()));
+    if let Some((name, status)) = others().find(|(_, status)| status.bootstrap.is_none()) {
+        let (name, last) = (name.clone(), status.last);
+        return Err(match (status.membership.cluster_id().filter(|id| *id != cluster_id), seed) {
+            (Some(cluster_id), Some(seed)) => {
+                InitError::HoldsData { name, cluster_id, last, seed_last: seed.last }
             }
-            Some(theirs) if theirs.has_listened => {}
-            Some(_) => listening = Some(name.clone()),
-            None if status.wants_to_join => return Err(InitError::NotNew(name.clone())),
+            (Some(cluster_id), None) => InitError::AlreadyMember { name, cluster_id },
             // It has a seat in a cluster that it may not speak of yet, perhaps this request's.
-            None => return Err(InitError::Saving(name.clone())),
-        }
+            (None, _) if status.has_joined => InitError::Saving(name),
+            (None, _) => InitError::NotNew(name),
+        });
+    }
+    if let Some((name, _)) = offers.iter().find(|(_, offer)| offer.names != ours.names) {
+        return Err(InitError::OtherMembers((*name).clone()));
     }
     check_all_present(cx)?;
-    listening.map_or(Ok(()), |name| Err(InitError::Listening(name)))
+    if let Some((name, _)) = offers.iter().find(|(_, offer)| !offer.has_listened) {
+        return Err(InitError::Listening((*name).clone()));
+    }
+    Ok(seed_name.or(cx.config.initial_cluster.keys().next()).unwrap_or(own_name).clone())
+}
+
+/// A cluster is never created beside a live one, and an empty one never in the place of any other.
+///
+/// A cluster has grown from A to five, and a backup is restored on A, whose command line names
+/// nobody else. Only the calls of the other four show that they are still selling slots. What is
+/// left of a dead cluster does not hold up a seed, since the operator has given that cluster up.
+fn check_claim(name: &Name, claim: &Claim, seed: Option<&Seed>) -> Result<(), InitError> {
+    let (name, caller) = (name.clone(), claim.caller.clone());
+    match seed {
+        None if claim.has_seat => Err(InitError::Claimed { name, caller }),
+        Some(_) if claim.has_leader => {
+            mutant!(InitBesideLiveCluster => return Ok(()));
+            Err(InitError::LiveCluster { name, caller, cluster_id: claim.cluster_id })
+        }
+        _ => Ok(()),
+    }
 }
 
 /// A cluster is created only if every initial member is present.
@@ -174,7 +243,11 @@ fn other_initial_members(cx: &Context) -> impl Iterator<Item = &Name> {
 }
 
 /// A new cluster's membership, which names the disk at each initial member's address.
-pub(crate) fn first_membership(cx: &Context, cluster_id: u64) -> Membership {
+///
+/// If this disk is a seed, it is the only voter at first. The others are learners until they have
+/// copied its state, or a majority of them could elect a leader that has no data.
+pub(crate) fn first_membership(cx: &Context, request: InitRequest) -> Membership {
+    let seed = cx.identity.seed.as_ref();
     let seat = |(name, peer_address): (&Name, &String)| {
         let (disk, client_address) = if *name == cx.config.name {
             (cx.disk(), cx.config.client_address.clone())
@@ -182,27 +255,37 @@ pub(crate) fn first_membership(cx: &Context, cluster_id: u64) -> Membership {
             let status = cx.occupant(name)?;
             (status.stamp.disk, status.client_address.clone())
         };
+        let is_voter = seed.is_none() || disk == cx.disk();
         Some(Member {
             disk,
             alias: None,
             name: name.clone(),
             peer_address: peer_address.clone(),
             client_address,
-            role: Role::Voter,
-            promote: false,
+            role: if is_voter { Role::Voter } else { Role::Learner },
+            promote: !is_voter,
         })
     };
-    Membership {
-        cluster: Some(ClusterConfig { cluster_id, mode: cx.mode(), window: cx.config.window }),
+    let (cluster_id, mode, window) = (request.cluster_id, cx.mode(), cx.config.window);
+    let mut first = Membership {
+        cluster: Some(ClusterConfig { cluster_id, mode, window }),
         members: cx.config.initial_cluster.iter().filter_map(seat).collect(),
         ..Membership::default()
+    };
+    if let Some(seed) = seed {
+        let seats = first.members.len();
+        first.position = seed.first_position(request.unused_index, cx.raft.term());
+        first.seeded = Some(seed.lineage(first.position.index));
+        first.losses = seed.losses(first.position.index);
+        first.voters_min = if seats > 1 { seats / 2 + 1 } else { 0 };
     }
+    first
 }
 
 /// Whether the first membership may not be on this disk yet. Until it is, nobody is told of it:
 /// a creator that crashed and forgot it could create a second cluster from the same disks.
 pub(crate) fn is_saving_new_cluster(cx: &Context) -> bool {
-    cx.membership().position.index.0 == 0 && cx.durability.is_saving()
+    cx.is_rejoining() || (cx.membership().position.index.0 == 0 && cx.durability.is_saving())
 }
 
 /// The answer to a request for this cluster id, once it has been acted on.
@@ -220,22 +303,75 @@ pub(crate) fn outcome(cx: &Context, cluster_id: u64) -> Result<(), InitError> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{blank_context, hear, name};
+    use crate::testing::{at, blank_context, context, hear, name, status};
+
+    const NEW_ID: u64 = 7;
+
+    /// Three new disks that have listened, of which this node is the first.
+    fn three_new_disks() -> (Context, BootstrapOffer) {
+        let mut cx = blank_context(3);
+        cx.now = cx.config.listen_ticks;
+        let ready = offer(&cx, &StatusExchange::default(), &StateTracker::new(Index(0))).unwrap();
+        for node in [1, 2] {
+            hear(&mut cx, node, |status| status.bootstrap = Some(ready.clone()));
+        }
+        (cx, ready)
+    }
+
+    fn check(cx: &Context) -> Result<Name, InitError> {
+        check_all_ready(cx, &StatusExchange::default(), &StateTracker::new(Index(0)), NEW_ID)
+    }
+
+    fn old_membership() -> Membership {
+        status(&context(tidemark_log::Mode::Strict, 3), 1).membership
+    }
+
+    fn seed() -> Option<Seed> {
+        Seed::of_state(&old_membership(), at(1, 10))
+    }
 
     #[test]
     fn a_cluster_needs_every_initial_member_to_be_present_and_new_and_to_have_listened() {
-        let (mut cx, exchange) = (blank_context(3), StatusExchange::default());
-        let early = offer(&cx, &exchange);
-        cx.now = cx.config.listen_ticks;
-        let ready = offer(&cx, &exchange);
-        hear(&mut cx, 1, |status| status.bootstrap.clone_from(&ready));
-        assert_eq!(check_all_new(&cx, &exchange), Err(InitError::Missing(vec![name(2)])));
-        hear(&mut cx, 2, |status| status.wants_to_join = true);
-        assert_eq!(check_all_new(&cx, &exchange), Err(InitError::NotNew(name(2))));
-        hear(&mut cx, 2, |status| status.bootstrap = early);
-        assert_eq!(check_all_new(&cx, &exchange), Err(InitError::Listening(name(2))));
-        hear(&mut cx, 2, |status| status.bootstrap = ready);
-        assert_eq!(check_all_new(&cx, &exchange), Ok(()));
+        let (mut cx, ready) = three_new_disks();
+        assert_eq!(check(&cx), Ok(name(0)));
+        hear(&mut cx, 2, |_| {});
+        assert_eq!(check(&cx), Err(InitError::NotNew(name(2))));
+        let early = BootstrapOffer { has_listened: false, ..ready };
+        hear(&mut cx, 2, |status| status.bootstrap = Some(early));
+        assert_eq!(check(&cx), Err(InitError::Listening(name(2))));
+        cx.now += 10 * ELECTION_TICKS;
+        assert_eq!(check(&cx), Err(InitError::Missing(vec![name(1), name(2)])));
+    }
+
+    #[test]
+    fn the_one_seed_creates_the_cluster_and_any_other_data_prevents_that() {
+        let (mut cx, ready) = three_new_disks();
+        let seeded = Some(BootstrapOffer { seed: seed(), ..ready });
+        hear(&mut cx, 2, |status| status.bootstrap.clone_from(&seeded));
+        assert_eq!(check(&cx), Ok(name(2)));
+        hear(&mut cx, 1, |status| status.membership = old_membership());
+        assert!(matches!(check(&cx), Err(InitError::HoldsData { .. })));
+        hear(&mut cx, 1, |status| status.bootstrap = seeded);
+        assert_eq!(check(&cx), Err(InitError::TwoSeeds(name(1), name(2))));
+    }
+
+    #[test]
+    fn a_seed_whose_state_is_elsewhere_is_not_offered() {
+        let (mut cx, _) = three_new_disks();
+        cx.identity.seed = seed();
+        let is_offered = |applied| {
+            offer(&cx, &StatusExchange::default(), &StateTracker::new(Index(applied))).is_some()
+        };
+        assert_eq!([0, 9, 10].map(is_offered), [false, false, true]);
+    }
+
+    #[test]
+    fn a_dead_cluster_holds_up_an_empty_ledger_and_only_a_live_one_holds_up_a_seed() {
+        let dead = Claim { caller: name(4), cluster_id: 1, has_seat: true, has_leader: false };
+        let live = Claim { has_leader: true, ..dead.clone() };
+        assert!(check_claim(&name(0), &dead, None).is_err());
+        assert!(check_claim(&name(0), &dead, seed().as_ref()).is_ok());
+        assert!(check_claim(&name(0), &live, seed().as_ref()).is_err());
     }
 
     #[test]

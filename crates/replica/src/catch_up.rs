@@ -166,7 +166,7 @@ impl StateTracker {
         // Until the log has carried out a truncation, a read could return an entry that was replaced.
         let committed = cx.raft.commit_index();
         let through = cx.durability.readable_limit().map_or(committed, |it| it.min(committed));
-        if through > self.requested && !cx.is_rejoining() {
+        if through > self.requested && !cx.has_withdrawn() {
             let entries = cx.log().recent(self.requested + 1, through).cloned().collect();
             self.requested = through;
             cx.actions.push(Action::Apply { through, entries });

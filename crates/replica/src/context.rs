@@ -8,9 +8,10 @@ use crate::action::Action;
 use crate::config::Config;
 use crate::consensus::Consensus;
 use crate::durability::Durability;
-use crate::identity::{Identity, Loss};
+use crate::identity::Identity;
 use crate::ids::DiskId;
 use crate::log_view::LogView;
+use crate::loss::Losses;
 use crate::membership::{Member, Membership};
 use crate::message::{Body, Content, Message};
 use crate::peers::Peers;
@@ -73,9 +74,15 @@ impl Context {
         self.config.initial_cluster.get(&self.config.name).map_or("", String::as_str)
     }
 
-    /// Whether this node has stopped taking part, and is about to restart under a new id.
+    /// Whether this node has stopped taking part, and is about to restart.
     pub fn is_rejoining(&self) -> bool {
         self.identity.rejoin.is_some()
+    }
+
+    /// Whether this process must leave its log and state as they are, because it is about to
+    /// restart or has halted.
+    pub fn has_withdrawn(&self) -> bool {
+        self.is_rejoining() || self.identity.halt.is_some()
     }
 
     /// The newest membership that this node knows to be committed.
@@ -164,11 +171,10 @@ impl Context {
         self.actions.push(Action::Send(member.name.clone(), message));
     }
 
-    /// Records a loss that the cluster has reported, unless a later one is known.
-    pub fn note_loss(&mut self, loss: Loss) {
-        if Some(loss) > self.identity.loss {
-            tracing::error!("{loss}");
-            self.identity.loss = Some(loss);
+    /// Records losses that the cluster has reported.
+    pub fn note_losses(&mut self, losses: &Losses) {
+        if self.identity.losses.merge(losses) {
+            tracing::error!("{}", self.identity.losses);
             self.request_save(Urgency::Prompt);
         }
     }

@@ -4,7 +4,6 @@ use crate::catch_up::StateTracker;
 use crate::context::Context;
 use crate::election::Forecast;
 use crate::fitness::Fitness;
-use crate::rivals::Rivals;
 use crate::status_exchange::StatusExchange;
 use crate::waiting::Waiting;
 use crate::{bootstrap, fetch};
@@ -15,19 +14,17 @@ pub(crate) fn waiting(
     state: &StateTracker,
     fitness: &Fitness,
     exchange: &StatusExchange,
-    rivals: &Rivals,
     may_answer: bool,
 ) -> Option<Waiting> {
     let stranger = || exchange.stranger().map(Waiting::Stranger);
+    if let Some(halt) = &cx.identity.halt {
+        return Some(Waiting::Halted(halt.clone()));
+    }
     if cx.is_rejoining() {
         return Some(Waiting::Rejoining);
     }
     if !cx.has_cluster() {
-        return Some(stranger().unwrap_or_else(|| why_no_cluster(cx, exchange)));
-    }
-    let is_held_back = !cx.membership().is_established() || !rivals.lets_serve(cx);
-    if let Some(dispute) = rivals.dispute(cx).filter(|_| is_held_back) {
-        return Some(Waiting::Disputed(dispute));
+        return Some(stranger().unwrap_or_else(|| why_no_cluster(cx, exchange, state)));
     }
     if !cx.has_seat_in(cx.membership()) {
         return Some(Waiting::Removed);
@@ -56,12 +53,23 @@ pub(crate) fn waiting(
     (voters_min > 0).then_some(Waiting::Regrowing { voters_min })
 }
 
-fn why_no_cluster(cx: &Context, exchange: &StatusExchange) -> Waiting {
-    if let Some(caller) = exchange.claimant() {
-        Waiting::Claimed { caller }
-    } else if bootstrap::offer(cx, exchange).is_some() {
-        Waiting::NeedsInit { missing: bootstrap::missing_initial_members(cx) }
-    } else {
-        Waiting::Orphaned
+fn why_no_cluster(cx: &Context, exchange: &StatusExchange, state: &StateTracker) -> Waiting {
+    let claim = exchange.claims(cx).into_iter().max_by_key(|it| (it.has_leader, it.has_seat));
+    match (&cx.identity.seed, claim) {
+        (Some(seed), _) if !bootstrap::is_whole(seed, state) => Waiting::IncompleteSeed,
+        (Some(seed), claim) => {
+            let live_caller = claim.filter(|it| it.has_leader).map(|it| it.caller);
+            Waiting::Seed { last: seed.last.index, live_caller }
+        }
+        (None, Some(claim)) if claim.has_seat => {
+            Waiting::Claimed { caller: claim.caller, has_leader: claim.has_leader }
+        }
+        (None, Some(claim)) if cx.config.initial_cluster.contains_key(&claim.caller) => {
+            Waiting::Removed
+        }
+        _ if bootstrap::offer(cx, exchange, state).is_some() => {
+            Waiting::NeedsInit { missing: bootstrap::missing_initial_members(cx) }
+        }
+        _ => Waiting::Orphaned,
     }
 }

@@ -69,8 +69,8 @@ impl Doubt {
         self.enter(Self::ack_mark_for(found, mode));
     }
 
-    /// Replaces the ack mark. This is only for an operator's recovery, which gives a disk back the
-    /// ack mark of its former id, or records the loss that the operator has accepted.
+    /// Replaces the ack mark. This is only for `recover --adopt`, which gives a disk back the ack
+    /// mark of its former id.
     pub fn restore_ack_mark(&mut self, ack_mark: Option<Position>) {
         self.ack_mark = ack_mark;
     }

@@ -9,44 +9,53 @@ use std::path::Path;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_formats::{ENTRY, IDENTITY, UnknownFormat};
-use tidemark_log::{Index, Mode, Position, Term};
+use tidemark_log::{Index, Mode, Position};
 
 use crate::doubt::Doubt;
 use crate::ids::{DiskId, Name};
+use crate::loss::Losses;
 use crate::membership::Membership;
 use crate::progress::DurableProgress;
+use crate::seed::Seed;
 
 /// What the next boot must do before the node can take part again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Rejoin {
+    /// Keep the id and the data. The disk has just joined a cluster with a state that it had before,
+    /// and only a boot can fit such a state to the log.
+    WithState,
     /// Take a new id and keep the data: it is right, but the disk may have forgotten promises.
     NewId,
-    /// Set the log and the state aside as well: they are not this cluster's history.
+    /// Set the log and the state aside as well: they hold writes that a relaxed cluster has lost.
     Wipe,
-    /// Refuse to start: an operator's recovery was interrupted, and has to be run again.
-    Recovering,
 }
 
-/// Acknowledged writes that may be lost: to a relaxed majority's power loss, or because an operator
-/// accepted it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Loss {
-    /// The term in which the cluster went on.
-    pub term: Term,
-    /// The first revision that may be gone.
-    pub from: Index,
-    /// The last one. No write will ever have a revision in this range again.
-    pub through: Index,
+/// Why a node has stopped serving for good. It keeps its data until the operator decides.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Halt {
+    /// A successor of its cluster answered at the address of this member.
+    Replaced(Name),
+    /// What it holds as committed is contradicted, in this way.
+    Contradicted(String),
 }
 
-impl fmt::Display for Loss {
+impl fmt::Display for Halt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "the cluster may have lost writes before term {}: any write acknowledged with a \
-             revision from {} to {} is gone, and those revisions are void",
-            self.term, self.from, self.through
-        )
+        f.write_str("this node has stopped serving, and keeps its data: ")?;
+        match self {
+            Self::Replaced(name) => write!(
+                f,
+                "its cluster has been replaced by a recovered one, which answers at {name}'s \
+                 address. To join that cluster, stop this node and run `tidemark recover --rejoin` \
+                 on its data directory"
+            ),
+            Self::Contradicted(how) => write!(
+                f,
+                "{how}. Either this machine has corrupted its data, or the other members were \
+                 rolled back and acknowledged writes are lost. Find out which before you run \
+                 `tidemark recover --rejoin` here: see \"A node has halted\" in the runbook"
+            ),
+        }
     }
 }
 
@@ -93,18 +102,25 @@ pub struct Identity {
     pub doubt: Doubt,
     /// How far along each other member has been seen.
     pub(crate) witnessed: BTreeMap<DiskId, DurableProgress>,
-    /// The latest loss that the cluster has reported.
-    pub loss: Option<Loss>,
+    /// An entry that it has held as committed. It is saved within a few seconds, and tells a recovery
+    /// which entries are certain.
+    #[serde(default)]
+    pub committed: Position,
+    /// Every loss that the cluster has reported.
+    #[serde(default)]
+    pub losses: Losses,
     /// Whom the state is being fetched from, so that a restart resumes with the same donor.
     pub donor: Option<Name>,
-    /// The [id](crate::RecoveryEpoch::id) of a recovery that ran while this node's cluster was working. This
-    /// node never joins that recovery by itself.
+    /// Present while the disk is a seed, and until the log of the cluster made from it has begun.
     #[serde(default)]
-    pub outlived: Option<DiskId>,
-    /// When this disk last took entries from a working leader, in microseconds since 1970. It is
-    /// saved within a few seconds.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub wrote_at: Option<u64>,
+    pub seed: Option<Seed>,
+    /// The last entry of another disk's seed, if one has been heard that came from this cluster. It
+    /// serves only to tell the operator what that seed lacks.
+    #[serde(default)]
+    pub seed_heard: Option<Position>,
+    /// Why the node has stopped serving, if it has.
+    #[serde(default)]
+    pub halt: Option<Halt>,
     /// What the next boot must do.
     #[serde(rename = "renewal")]
     pub rejoin: Option<Rejoin>,
@@ -141,12 +157,19 @@ impl Identity {
             known_names: BTreeSet::new(),
             doubt: Doubt::default(),
             witnessed: BTreeMap::new(),
-            loss: None,
+            committed: Position::default(),
+            losses: Losses::default(),
             donor: None,
-            outlived: None,
-            wrote_at: None,
+            seed: None,
+            seed_heard: None,
+            halt: None,
             rejoin: None,
         }
+    }
+
+    /// The identity of a disk that has become a seed. It has a new id, and has promised nothing.
+    pub fn of_seed(name: Name, disk: DiskId, seed: Seed) -> Self {
+        Self { seed: Some(seed), ..Self::blank(name, disk, true) }
     }
 
     /// Becomes a disk that has promised nothing, with the same data.
@@ -161,18 +184,11 @@ impl Identity {
         self.disk = disk;
         self.ever_used = true;
         self.has_joined = false;
-        self.rejoin = None;
     }
 
     /// The highest index that another member has been seen to hold as committed.
     pub fn seen_committed(&self, member: DiskId) -> Option<Index> {
         self.witnessed.get(&member).map(|progress| progress.durable_commit)
-    }
-
-    /// Whether this disk may hold writes of its own epoch. They follow the membership that establishes
-    /// the epoch, which this disk may hold without knowing that it is committed.
-    pub fn epoch_may_have_taken_writes(&self) -> bool {
-        self.membership.is_established() || self.pending.iter().any(Membership::is_established)
     }
 
     /// The cluster's durability mode, once there is a cluster.
@@ -202,6 +218,9 @@ impl Identity {
         // Without versions to read, it is for `decode` to say what is wrong.
         let Ok(recorded) = serde_json::from_slice::<RecordedVersions>(bytes) else { return Ok(()) };
         IDENTITY.check(recorded.version, place)?;
+        if was_recovered_in_place(bytes) {
+            IDENTITY.check(0, place)?;
+        }
         ENTRY.check(recorded.entry_version, place)
     }
 
@@ -209,6 +228,13 @@ impl Identity {
     pub fn decode(bytes: &[u8]) -> Result<Self, serde_json::Error> {
         serde_json::from_slice(bytes)
     }
+}
+
+/// Version 1 let a recovery keep the cluster's id. This build takes one id for one history, so it
+/// would mix that disk's history with the one before the recovery.
+fn was_recovered_in_place(identity: &[u8]) -> bool {
+    let identity: serde_json::Value = serde_json::from_slice(identity).unwrap_or_default();
+    identity["membership"]["era"]["number"].as_u64() > Some(0)
 }
 
 #[cfg(test)]
@@ -220,14 +246,25 @@ mod tests {
         let stored = concat!(
             r#"{"name":"n0","disk":7,"former":{"disk":6,"vote":null,"doubt":{"term":1,"index":2}},"#,
             r#""opens":3,"used":true,"seated":true,"membership":{"charter":{"cluster_id":1,"#,
-            r#""tier":"strict","window":8},"era":{"number":0,"origin":null,"parent":null},"#,
-            r#""position":{"term":0,"index":0},"voters_min":0,"members":[]},"pending":[],"#,
+            r#""tier":"strict","window":8},"position":{"term":0,"index":0},"seeded":null,"#,
+            r#""losses":[],"voters_min":0,"members":[]},"pending":[],"#,
             r#""known_names":[],"doubt":{"term":4,"index":18446744073709551615},"#,
             r#""intent":{"term":4,"index":9},"#,
-            r#""witnessed":{"8":{"boot":1,"opens":2,"ballot":[3,true],"settled":4}},"#,
-            r#""loss":null,"donor":null,"outlived":null,"renewal":"NewId"}"#,
+            r#""witnessed":{"8":{"boot":1,"tick":5,"opens":2,"ballot":[3,true],"settled":4}},"#,
+            r#""committed":{"term":1,"index":1},"losses":[{"from":2,"through":3}],"donor":null,"#,
+            r#""seed":{"cluster_id":2,"last":{"term":1,"index":2},"first_lost":2,"root":3,"#,
+            r#""earlier_losses":[]},"seed_heard":null,"halt":{"Replaced":"n1"},"renewal":"NewId"}"#,
         );
         let identity = Identity::decode(stored.as_bytes()).unwrap();
         assert_eq!(serde_json::to_string(&identity).unwrap(), stored);
+    }
+
+    #[test]
+    fn a_disk_that_was_recovered_under_its_old_cluster_id_is_refused() {
+        let check = |number: u64| {
+            let stored = format!(r#"{{"membership":{{"era":{{"number":{number}}}}}}}"#);
+            Identity::check_format(stored.as_bytes(), Path::new("here"))
+        };
+        assert!(check(0).is_ok() && check(1).is_err());
     }
 }

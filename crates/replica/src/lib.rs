@@ -32,14 +32,14 @@
 //! | `seats`, `adoption` | How the membership changes, and when a change takes effect |
 //! | `status_exchange`, `trust`, `peers` | Who is answered, who is believed, and what they have said |
 //! | `rollback` | Whether this disk is an old copy |
-//! | `succession`, `rivals` | Whether to give up this history for one that an operator recovered |
+//! | `seed`, `fence` | What a recovery hands to a new cluster, and when a node of the old one stops |
 //! | `catch_up`, `fetch` | What to apply, what to drop from the log, and where to get a checkpoint |
 //! | `audit` | Whether this node's state differs from a majority's |
 //! | `health`, `fitness` | What a node does about a stalled state or a full disk |
 //! | `slow_leader` | When a leader with a slow link or too little CPU gives way |
 //! | `watch_limit` | How far watchers may read the log |
 //! | `diagnosis`, `waiting` | Why a node cannot serve |
-//! | `identity`, `membership` | What is saved beside the term and vote |
+//! | `identity`, `membership`, `loss` | What is saved beside the term and vote |
 //! | `message`, `status`, `wire` | What goes between nodes, and the form in which it travels |
 
 mod action;
@@ -56,6 +56,7 @@ mod doubt;
 mod durability;
 mod early_commit;
 mod election;
+mod fence;
 mod fetch;
 mod fitness;
 mod health;
@@ -63,6 +64,7 @@ mod identity;
 mod ids;
 mod log_view;
 mod log_writer;
+mod loss;
 mod membership;
 mod message;
 mod outbox;
@@ -71,13 +73,12 @@ mod progress;
 mod read_index;
 mod replica;
 mod replication;
-mod rivals;
 mod rollback;
 mod seats;
+mod seed;
 mod slow_leader;
 mod status;
 mod status_exchange;
-mod succession;
 mod term_check;
 #[cfg(test)]
 mod testing;
@@ -88,23 +89,24 @@ mod wire;
 
 pub use action::Action;
 pub use boot::{Boot, BootError, Start, StateFound, boot};
-pub use bootstrap::InitError;
+pub use bootstrap::{InitError, InitRequest};
 pub use config::{Config, ELECTION_TICKS, WINDOW_DEFAULT};
 pub use doubt::Doubt;
 pub use health::{Space, Stall};
-pub use identity::{FormerIdentity, Identity, Loss, Rejoin};
+pub use identity::{FormerIdentity, Halt, Identity, Rejoin};
 pub use ids::{DiskId, Name};
-pub use membership::{ClusterConfig, Member, Membership, RecoveryEpoch, Role};
+pub use loss::{Loss, Losses};
+pub use membership::{ClusterConfig, Lineage, Member, Membership, Role};
 pub use message::{Message, MessageKind, Pledge};
 pub use progress::{CommitStatus, Progress};
 pub use replica::Replica;
 pub use seats::{Change, ChangeError};
+pub use seed::Seed;
 pub use slow_leader::{
     CpuShares, FollowerMeasurement, LeaderMeasurement, SlowLeaderPolicy, Symptom,
 };
-pub use succession::Refusal;
 pub use term_check::{Electorate, Round, TermCheck, TermCheckStatus, is_worth_a_round};
 pub use tidemark_kv::kind::Kind;
-pub use waiting::{Dispute, Waiting};
+pub use waiting::Waiting;
 pub use watch_limit::{WatchLimit, WatchRefusal};
 pub use wire::{MessageHeader, WireEntry, WireError};

@@ -93,6 +93,12 @@ impl LogWriter {
 
     pub fn tick(&mut self, cx: &mut Context) {
         cx.durability.tick();
+        if let Some(committed) = cx.log().position(cx.durable_commit())
+            && committed.index > cx.identity.committed.index
+        {
+            cx.identity.committed = committed;
+            cx.request_save(Urgency::Lazy);
+        }
         let is_due = cx.now >= self.saved_at + LAZY_SAVE_TICKS && cx.durability.stuck_ticks() < 2;
         if is_due && cx.requested_save() == Some(Urgency::Lazy) {
             self.save(cx);

@@ -8,14 +8,14 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_log::{Mode, Position};
+use tidemark_log::{Index, Mode, Position};
 
-use crate::{DiskId, Name};
+use crate::{DiskId, Losses, Name};
 
 /// What is fixed when a cluster is created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterConfig {
-    /// Random, so that two clusters never take each other's messages.
+    /// It is random, and names one history. Only `init` makes one.
     pub cluster_id: u64,
     /// When a node may acknowledge an entry.
     #[serde(rename = "tier")]
@@ -24,28 +24,24 @@ pub struct ClusterConfig {
     pub window: u64,
 }
 
-/// A stretch of the cluster's history. Accepting a loss, or restoring a backup, starts a new one
-/// from a single disk. Every other disk must set its data aside to join it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RecoveryEpoch {
-    /// Zero for a cluster as it was created.
-    pub number: u64,
-    /// What that disk held, and its id. If two disks start the same epoch, the fuller one wins.
-    pub origin: Option<(Position, DiskId)>,
-    /// The [id](Self::id) of the epoch that the origin's position belongs to.
-    #[serde(default)]
-    pub parent: Option<DiskId>,
+/// Where a cluster stands among those that were made from each other's [seeds](crate::Seed).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The id of the first of those clusters, which began empty.
+    pub root: u64,
+    /// The index at which this cluster began. It is higher for a cluster that began later.
+    pub first_index: Index,
+    /// The last entry of the seed that it began with.
+    pub seed_last: Position,
 }
 
-impl RecoveryEpoch {
-    /// Tells this epoch from a rival with the same number. `None` for a cluster as it was created.
-    pub fn id(&self) -> Option<DiskId> {
-        self.origin.map(|(_, disk)| disk)
-    }
-
-    /// The last entry of the parent epoch that this epoch took over.
-    pub fn held(&self) -> Position {
-        self.origin.map(|(held, _)| held).unwrap_or_default()
+impl Lineage {
+    /// Whether this cluster has the same root as the other, and began later.
+    ///
+    /// It need not descend from the other. A is recovered as B, and after a second disaster a backup
+    /// of A is restored as C. B's nodes must stop for C just as A's must.
+    pub(crate) fn succeeds(self, other: Self) -> bool {
+        self.root == other.root && self.first_index > other.first_index
     }
 }
 
@@ -103,12 +99,16 @@ pub struct Membership {
     /// `None` until there is a cluster.
     #[serde(rename = "charter")]
     pub cluster: Option<ClusterConfig>,
-    /// The history that `position` belongs to.
-    #[serde(rename = "era")]
-    pub epoch: RecoveryEpoch,
-    /// Where this membership is in the log; zero for the first one.
+    /// Where this membership is in the log. For the first one that is zero, unless the cluster was
+    /// made from a seed.
     pub position: Position,
-    /// A new epoch takes no writes until it has this many voters, and then this is zero.
+    /// Present if the cluster was made from a seed.
+    #[serde(default)]
+    pub seeded: Option<Lineage>,
+    /// What was lost before such a cluster began. It is kept here so that a backup has it too.
+    #[serde(default)]
+    pub losses: Losses,
+    /// Such a cluster serves nothing until it has this many voters, and then this is zero.
     pub voters_min: usize,
     /// The voters, the learners and the vacant seats.
     pub members: Vec<Member>,
@@ -150,31 +150,29 @@ impl Membership {
         values.into_iter().nth_back(self.majority() - 1)
     }
 
-    /// Whether there is a cluster, and both are of it and of one epoch.
+    /// The cluster's id, if there is a cluster.
+    pub fn cluster_id(&self) -> Option<u64> {
+        self.cluster.map(|cluster| cluster.cluster_id)
+    }
+
+    /// The cluster's lineage, if there is a cluster.
+    pub fn lineage(&self) -> Option<Lineage> {
+        let (first_index, seed_last) = Default::default();
+        self.seeded.or(self.cluster_id().map(|root| Lineage { root, first_index, seed_last }))
+    }
+
+    /// Whether there is a cluster, and both are of it.
     pub(crate) fn shares_history_with(&self, other: &Self) -> bool {
-        self.cluster.is_some() && (self.cluster, self.epoch) == (other.cluster, other.epoch)
+        self.cluster.is_some() && self.cluster == other.cluster
     }
 
-    /// Whether this one is later than another of the same cluster. An epoch that has taken writes
-    /// is never displaced by a rival that has not.
+    /// Whether this one is of the same cluster as the other, and later.
     pub(crate) fn supersedes(&self, other: &Self) -> bool {
-        if self.epoch == other.epoch {
-            return self.position.index > other.position.index;
-        }
-        self.rank() > other.rank()
+        self.shares_history_with(other) && self.position.index > other.position.index
     }
 
-    /// Whether this is of a recovery that asks the nodes of `other` to join it.
-    pub(crate) fn replaces(&self, other: &Self) -> bool {
-        self.cluster == other.cluster && self.epoch != other.epoch && self.supersedes(other)
-    }
-
-    /// Orders the epochs of one cluster.
-    pub(crate) fn rank(&self) -> impl Ord + use<> {
-        (self.epoch.number, self.is_established(), self.epoch.origin)
-    }
-
-    /// Whether this epoch may serve. A recovered one may once a majority of its seats has joined it.
+    /// Whether the cluster may serve. One that was made from a seed may once a majority of its seats
+    /// has copied the seed's state. Before that, the loss of one disk would lose every new write.
     pub fn is_established(&self) -> bool {
         self.voters_min == 0
     }

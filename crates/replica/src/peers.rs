@@ -82,15 +82,15 @@ impl Peers {
         self.by_name.keys().filter_map(move |name| Some((name, self.occupant(name, now)?)))
     }
 
-    /// The member's status, if its own disk answers now.
+    /// The member's status, if its own disk answers now and has not halted.
     pub fn present(&self, member: &Member, now: u64) -> Option<&PeerStatus> {
-        self.occupant(&member.name, now).filter(|status| status.stamp.disk == member.disk)
+        self.occupant(&member.name, now).and(self.latest(member))
     }
 
-    /// The member's latest status, however old.
+    /// The member's latest status, however old, unless it has halted.
     pub fn latest(&self, member: &Member) -> Option<&PeerStatus> {
         let (_, status) = self.by_name.get(&member.name)?.answer.as_ref()?;
-        (status.stamp.disk == member.disk).then_some(status)
+        (status.stamp.disk == member.disk && !status.has_halted).then_some(status)
     }
 
     /// A member's disk is *gone* if its address answers with another disk's id.

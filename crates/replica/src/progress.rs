@@ -12,6 +12,8 @@ pub struct Progress {
     pub trimmed: Index,
     /// The entry has been submitted to the log.
     pub last: Index,
+    /// The term of that entry.
+    pub last_term: Term,
     /// The entry is in the log's files, and survives a crash of the process.
     pub written: Index,
     /// The entry survives a power loss, and the node would notice if it were damaged.
@@ -44,6 +46,9 @@ pub(crate) struct DurableProgress {
     /// The random id of the process that said so.
     #[serde(rename = "boot")]
     pub process: u64,
+    /// The ticks for which that process had run.
+    #[serde(default)]
+    pub tick: u64,
     /// How often the disk has been opened.
     pub opens: u64,
     /// The durable term, and whether the disk has a durable vote in it.
@@ -54,7 +59,7 @@ pub(crate) struct DurableProgress {
 }
 
 impl DurableProgress {
-    /// Whether this is at least as far along as `other` in every respect.
+    /// Whether the disk is at least as far along here as in `other`, in every respect.
     pub fn covers(&self, other: &Self) -> bool {
         self.opens >= other.opens
             && self.ballot >= other.ballot

@@ -16,8 +16,8 @@ use crate::consensus::{FollowerProgress, RaftRole};
 use crate::context::Context;
 use crate::early_commit;
 use crate::fitness::Fitness;
-use crate::identity::Loss;
 use crate::ids::DiskId;
+use crate::loss::Loss;
 use crate::membership::Member;
 use crate::read_index::ReadIndex;
 use crate::status::LeaderDirective;
@@ -37,8 +37,8 @@ const CORRUPT_ENTRY_TICKS_MAX: u64 = 2 * ELECTION_TICKS;
 struct Follower {
     /// Its [catch-up target](crate::doubt::CatchUpTarget), once it has been given one.
     target: Option<Position>,
-    /// Whether it holds as committed something that contradicts this log.
-    diverged: bool,
+    /// An entry that it has acknowledged, and that is not in this log.
+    foreign_entry: Option<Position>,
     /// The first index of the read of old entries that is under way for it.
     reading: Option<Index>,
     /// What it had acknowledged when it was last checked for a stall.
@@ -84,7 +84,7 @@ impl Leadership {
         if won_in_doubt {
             assert_eq!(cx.mode(), Mode::Relaxed, "a strict cluster never goes on after a loss");
             leadership.void_lost_indexes(cx);
-            cx.note_loss(Loss { term, from: first, through: leadership.opening });
+            cx.note_losses(&Loss { from: first, through: leadership.opening }.into());
         }
         leadership
     }
@@ -179,8 +179,8 @@ impl Leadership {
     }
 
     /// Notes that a follower has acknowledged an entry which is not in this log.
-    pub fn note_diverged(&mut self, follower: DiskId) {
-        self.followers.entry(follower).or_default().diverged = true;
+    pub fn note_foreign_entry(&mut self, follower: DiskId, entry: Position) {
+        self.followers.entry(follower).or_default().foreign_entry = Some(entry);
     }
 
     /// What this leader has to tell a member.
@@ -196,7 +196,9 @@ impl Leadership {
         let skip_to = behind.and_then(|floor| safe_to_skip(cx, state).filter(|to| *to >= floor));
         let follower = self.followers.entry(disk).or_default();
         let target = *follower.target.get_or_insert(cx.last());
-        Some(LeaderDirective { opens, target, behind, skip_to, diverged: follower.diverged })
+        // Until we have committed another entry there, it may be we who are out of date.
+        let contradicted = follower.foreign_entry.filter(|it| it.index <= cx.raft.commit_index());
+        Some(LeaderDirective { opens, target, behind, skip_to, contradicted })
     }
 
     // Early commits. raft-rs hears only of durable entries, so whatever it commits itself is safe.
@@ -428,7 +430,7 @@ mod tests {
         let leadership = Leadership::begin(&mut cx, true);
         let through = Index(11 + ACK_WINDOW);
         assert_eq!((leadership.opening(), cx.raft.next_index()), (through, through + 1));
-        assert_eq!(cx.identity.loss, Some(Loss { term: Term(2), from: Index(11), through }));
+        assert_eq!(cx.identity.losses, Loss { from: Index(11), through }.into());
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! Detects that this disk is an old copy of itself, such as a volume restored from a snapshot.
 //!
 //! Such a disk looks sound, but has forgotten votes and acknowledgements. So every member *witnesses*
-//! how far along each other has been, and tells it. A node that is remembered further along than its
-//! disk was at the start rejoins under a new id. [`crate::boot()`] checks the signs that are on the disk.
+//! how far along each other has been, and tells it. A node that is remembered further along than it
+//! has ever been rejoins under a new id. [`crate::boot()`] checks the signs that are on the disk.
 
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
@@ -25,6 +25,7 @@ impl RollbackDetector {
         let ack_mark = cx.identity.doubt.ack_mark().map_or(Index(0), |mark| mark.index);
         let at_start = DurableProgress {
             process,
+            tick: 0,
             opens: cx.identity.opens - 1,
             ballot: cx.durability.ballot(),
             durable_commit: cx.last().index.max(ack_mark),
@@ -44,6 +45,7 @@ impl RollbackDetector {
     pub fn progress(&self, cx: &Context) -> DurableProgress {
         DurableProgress {
             process: self.process(),
+            tick: cx.now,
             opens: cx.identity.opens,
             ballot: cx.durability.ballot(),
             durable_commit: cx.durable_commit(),
@@ -53,10 +55,16 @@ impl RollbackDetector {
     /// A disk that a peer remembers further along is an old copy.
     ///
     /// C votes for A in term 5, and is then restored from a snapshot of term 4. If it kept its id,
-    /// it could vote for B in term 5 too.
-    pub fn is_old_copy(&self, witnessed: DurableProgress) -> bool {
+    /// it could vote for B in term 5 too. If the snapshot was of a virtual machine with its memory,
+    /// C is even the same process, and may soon be as far along again. But it is remembered at a
+    /// tick that it has yet to reach.
+    pub fn is_old_copy(&self, cx: &Context, witnessed: DurableProgress) -> bool {
         mutant!(IgnoreWitness => return false);
-        witnessed.process != self.process() && !self.at_start.covers(&witnessed)
+        if witnessed.process == self.process() {
+            witnessed.tick > cx.now || !self.progress(cx).covers(&witnessed)
+        } else {
+            !self.at_start.covers(&witnessed)
+        }
     }
 
     /// Whether a majority has been heard, none of which remembers this disk further along.
@@ -69,11 +77,6 @@ impl RollbackDetector {
         let succeeds = !self.is_verified && cx.has_cluster() && has_heard_majority(cx);
         self.is_verified |= succeeds;
         succeeds
-    }
-
-    /// The voters of another history have to be heard afresh.
-    pub fn require_verification(&mut self) {
-        self.is_verified = false;
     }
 }
 
@@ -89,13 +92,19 @@ fn has_heard_majority(cx: &Context) -> bool {
 /// Remembers how far along a member is. What shows a disk to be an old copy is kept, however far
 /// that copy has got since.
 pub(crate) fn witness(cx: &mut Context, status: &PeerStatus) {
+    let progress = status.progress;
     let advances = |known: &DurableProgress| {
-        let is_same_disk =
-            known.process == status.progress.process || status.at_start.covers(known);
-        is_same_disk && *known != status.progress && status.progress.covers(known)
+        let is_same_process = known.process == progress.process;
+        let goes_on = if is_same_process {
+            progress.tick >= known.tick
+        } else {
+            status.at_start.covers(known)
+        };
+        // Time alone is not progress, or an idle node would save its identity for ever.
+        goes_on && progress.covers(known) && !(is_same_process && known.covers(&progress))
     };
     if cx.identity.witnessed.get(&status.stamp.disk).is_none_or(advances) {
-        cx.identity.witnessed.insert(status.stamp.disk, status.progress);
+        cx.identity.witnessed.insert(status.stamp.disk, progress);
         cx.request_save(Urgency::Lazy);
     }
 }
@@ -110,6 +119,7 @@ mod tests {
     fn progress(process: u64, index: u64) -> DurableProgress {
         DurableProgress {
             process,
+            tick: 0,
             opens: 1,
             ballot: (Term(1), false),
             durable_commit: Index(index),
@@ -118,21 +128,31 @@ mod tests {
 
     #[test]
     fn a_disk_that_is_remembered_further_along_in_any_respect_is_an_old_copy() {
-        let detector = RollbackDetector::new(&context(Mode::Strict, 3), 7);
-        assert!(!detector.is_old_copy(progress(6, 10)));
-        assert!(!detector.is_old_copy(progress(7, 11)), "that is this very process");
-        assert!(detector.is_old_copy(progress(6, 11)));
-        assert!(detector.is_old_copy(DurableProgress { opens: 2, ..progress(6, 10) }));
-        assert!(
-            detector.is_old_copy(DurableProgress { ballot: (Term(1), true), ..progress(6, 10) })
-        );
+        let cx = context(Mode::Strict, 3);
+        let is_old_copy = |witnessed| RollbackDetector::new(&cx, 7).is_old_copy(&cx, witnessed);
+        assert!(!is_old_copy(progress(6, 10)));
+        assert!(is_old_copy(progress(6, 11)));
+        assert!(is_old_copy(DurableProgress { opens: 2, ..progress(6, 10) }));
+        assert!(is_old_copy(DurableProgress { ballot: (Term(1), true), ..progress(6, 10) }));
+    }
+
+    #[test]
+    fn a_process_that_is_remembered_in_its_own_future_was_rolled_back_with_its_memory() {
+        let mut cx = context(Mode::Strict, 3);
+        let (detector, witnessed) =
+            (RollbackDetector::new(&cx, 7), DurableProgress { tick: 50, ..progress(7, 0) });
+        cx.now = 49;
+        assert!(detector.is_old_copy(&cx, witnessed));
+        cx.now = 50;
+        assert!(!detector.is_old_copy(&cx, witnessed));
+        assert!(detector.is_old_copy(&cx, progress(7, 11)));
     }
 
     #[test]
     fn a_loss_that_the_ack_mark_covers_is_not_a_rollback() {
         let mut cx = context(Mode::Strict, 3);
         cx.identity.doubt.enter(Some(at(1, 12)));
-        assert!(!RollbackDetector::new(&cx, 7).is_old_copy(progress(6, 12)));
+        assert!(!RollbackDetector::new(&cx, 7).is_old_copy(&cx, progress(6, 12)));
     }
 
     #[test]
@@ -149,11 +169,14 @@ mod tests {
     #[test]
     fn a_witness_keeps_its_evidence_when_the_copy_overtakes_it() {
         let mut cx = context(Mode::Strict, 3);
-        let original = PeerStatus { progress: progress(1, 8), ..status(&cx, 1) };
+        let at_tick = |tick, index| DurableProgress { tick, ..progress(1, index) };
+        let original = PeerStatus { progress: at_tick(50, 8), ..status(&cx, 1) };
+        let copy_with_memory = PeerStatus { progress: at_tick(20, 9), ..status(&cx, 1) };
         let copy =
             PeerStatus { progress: progress(2, 9), at_start: progress(2, 5), ..status(&cx, 1) };
         witness(&mut cx, &original);
         witness(&mut cx, &copy);
+        witness(&mut cx, &copy_with_memory);
         assert_eq!(cx.identity.witnessed[&disk(1)], original.progress);
     }
 }

@@ -179,7 +179,7 @@ impl<'a> ChangePlanner<'a> {
         } else if cx.membership().member(status.stamp.disk).is_some() {
             // The seat's own disk is back, so its stand-in is not needed.
             next.members.retain(|it| it.disk != member.disk || it.role == Role::Voter);
-        } else if status.wants_to_join && status.membership.epoch == next.epoch {
+        } else if status.wants_to_join {
             admit_learner(&mut next, member, name, status);
         }
         Some(next)

@@ -6,12 +6,13 @@
 use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Mode, Position, Term};
 
+use crate::bootstrap::InitRequest;
 use crate::health::Health;
-use crate::identity::Loss;
 use crate::ids::{DiskId, Name};
+use crate::loss::Losses;
 use crate::membership::Membership;
 use crate::progress::DurableProgress;
-use crate::succession::{Refusal, Stake};
+use crate::seed::Seed;
 
 /// Identifies one status of one process. A status that *echoes* a stamp of ours was made after
 /// that stamp, by a process that receives what we send to its address.
@@ -23,17 +24,33 @@ pub(crate) struct Stamp {
     pub tick: u64,
 }
 
-/// What a node on a new disk offers to a request to create a cluster.
+/// What a node on a new disk, or on a seed, offers to a request to create a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BootstrapOffer {
     /// The names that it would create a cluster with.
     pub names: Vec<Name>,
     /// Whether it has been up for long enough to have been called by a cluster that counts on it.
     pub has_listened: bool,
+    /// The clusters that have called it lately.
+    pub claims: Vec<Claim>,
+    /// Present if its disk is a seed.
+    pub seed: Option<Seed>,
+}
+
+/// What a node without a cluster has heard from a node that has one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub caller: Name,
+    pub cluster_id: u64,
+    /// Whether that cluster has a seat for the node that heard it.
+    pub has_seat: bool,
+    /// Whether the caller has had a leader lately.
+    pub has_leader: bool,
 }
 
 /// One node's account of itself, made for one other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
 pub(crate) struct PeerStatus {
     pub stamp: Stamp,
     /// The last stamp that the sender has heard from the addressee.
@@ -44,11 +61,13 @@ pub(crate) struct PeerStatus {
     pub mode: Mode,
     pub peer_address: String,
     pub client_address: String,
-    /// Present if the sender's disk is new.
+    /// Present if the sender's disk is new, or is a seed.
     pub bootstrap: Option<BootstrapOffer>,
-    /// The cluster id in a request to init that the sender has just been given.
-    pub init_request: Option<u64>,
-    /// Whether the sender's id has never been a member.
+    /// A request to init that the sender has just been given.
+    pub init_request: Option<InitRequest>,
+    /// Whether the sender's id has ever been a member.
+    pub has_joined: bool,
+    /// Whether it never has, and its disk is free to become one.
     pub wants_to_join: bool,
     pub membership: Membership,
 
@@ -57,6 +76,10 @@ pub(crate) struct PeerStatus {
     pub at_start: DurableProgress,
     /// Whether it has heard a majority, none of which takes it for an old copy.
     pub is_verified: bool,
+    /// Whether it has stopped serving for good. It then counts only as a witness.
+    pub has_halted: bool,
+    /// Whether it is a member, and leads or knows a leader.
+    pub has_leader: bool,
     pub term: Term,
     /// Its log starts after this, which is committed.
     pub base: Position,
@@ -70,13 +93,9 @@ pub(crate) struct PeerStatus {
     pub health: Health,
     /// The running hash of its state at some recent indexes.
     pub hashes: Vec<(Index, u64)>,
-    pub loss: Option<Loss>,
+    pub losses: Losses,
     /// Only from the leader of `term`.
     pub directive: Option<LeaderDirective>,
-    /// What it would lose by joining a recovery.
-    pub stake: Stake,
-    /// Why it refuses the recovery that it hears, if it does.
-    pub refusal: Option<Refusal>,
 }
 
 impl PeerStatus {
@@ -96,11 +115,14 @@ impl PeerStatus {
             client_address: String::new(),
             bootstrap: None,
             init_request: None,
+            has_joined: false,
             wants_to_join: false,
             membership: Membership::default(),
             progress: DurableProgress::default(),
             at_start: DurableProgress::default(),
             is_verified: false,
+            has_halted: false,
+            has_leader: false,
             term: Term(0),
             base: Position::default(),
             last: Position::default(),
@@ -110,10 +132,8 @@ impl PeerStatus {
             has_complete_state: false,
             health: Health::default(),
             hashes: Vec::new(),
-            loss: None,
+            losses: Losses::default(),
             directive: None,
-            stake: Stake::default(),
-            refusal: None,
         }
     }
 }
@@ -129,6 +149,6 @@ pub(crate) struct LeaderDirective {
     pub behind: Option<Position>,
     /// The follower may restart its log here at once, and fetch its state meanwhile.
     pub skip_to: Option<Position>,
-    /// What the follower holds as committed contradicts the leader's log.
-    pub diverged: bool,
+    /// The follower has held this entry as committed, and the leader has committed another there.
+    pub contradicted: Option<Position>,
 }

@@ -11,7 +11,7 @@ use crate::config::ELECTION_TICKS;
 use crate::context::Context;
 use crate::ids::Name;
 use crate::membership::Membership;
-use crate::status::PeerStatus;
+use crate::status::{Claim, PeerStatus};
 use crate::trust;
 
 const CALLERS_MAX: usize = 16;
@@ -25,11 +25,20 @@ struct Caller {
     called_at: u64,
 }
 
+/// A member of a cluster, as a node without one has last heard it.
+struct Claimant {
+    cluster_id: u64,
+    has_seat: bool,
+    heard_at: u64,
+    had_leader_at: Option<u64>,
+}
+
 #[derive(Default)]
 pub(crate) struct StatusExchange {
     /// Whether everybody is sent our status at the next poll.
     is_broadcast_due: bool,
     callers: BTreeMap<Name, Caller>,
+    claimants: BTreeMap<Name, Claimant>,
     /// Why the last stranger was refused, and at which tick.
     stranger: Option<(String, u64)>,
     warned_of_outsider_at: Option<u64>,
@@ -47,6 +56,7 @@ impl StatusExchange {
     /// Forgets the callers and the stranger that have fallen silent.
     pub fn expire(&mut self, now: u64) {
         self.callers.retain(|_, caller| now < caller.called_at + MEMORY_TICKS);
+        self.claimants.retain(|_, claimant| now < claimant.heard_at + MEMORY_TICKS);
         self.stranger.take_if(|(_, heard_at)| now >= *heard_at + MEMORY_TICKS);
     }
 
@@ -59,9 +69,28 @@ impl StatusExchange {
         addresses
     }
 
-    /// While this node has no cluster: a member of one that has called, and has a seat for it.
-    pub fn claimant(&self) -> Option<Name> {
-        self.callers.keys().next().cloned()
+    /// While this node has no cluster: what it has heard lately from the nodes that have one.
+    ///
+    /// A leader counts for as long as a new disk listens, so that an election hides no live cluster.
+    pub fn claims(&self, cx: &Context) -> Vec<Claim> {
+        let claim = |(caller, it): (&Name, &Claimant)| Claim {
+            caller: caller.clone(),
+            cluster_id: it.cluster_id,
+            has_seat: it.has_seat,
+            has_leader: it.had_leader_at.is_some_and(|at| cx.now <= at + cx.config.listen_ticks),
+        };
+        self.claimants.iter().map(claim).collect()
+    }
+
+    fn note_claim(&mut self, cx: &Context, from: &Name, status: &PeerStatus) {
+        let earlier = self.claimants.remove(from).and_then(|it| it.had_leader_at);
+        let Some(cluster_id) = status.membership.cluster_id() else { return };
+        let has_seat = cx.has_seat_in(&status.membership);
+        if self.claimants.len() < CALLERS_MAX {
+            let had_leader_at = status.has_leader.then_some(cx.now).or(earlier);
+            let claimant = Claimant { cluster_id, has_seat, heard_at: cx.now, had_leader_at };
+            self.claimants.insert(from.clone(), claimant);
+        }
     }
 
     /// Why a stranger was refused lately, if one was.
@@ -71,6 +100,9 @@ impl StatusExchange {
 
     /// Returns whether to answer the sender of this status at all.
     pub fn admit(&mut self, cx: &mut Context, from: &Name, status: &PeerStatus) -> bool {
+        if !cx.has_cluster() {
+            self.note_claim(cx, from, status);
+        }
         if let Some(why) = why_stranger(cx, from, status) {
             if self.stranger.is_none() {
                 tracing::error!("{why}");
@@ -160,7 +192,8 @@ fn why_stranger(cx: &mut Context, from: &Name, status: &PeerStatus) -> Option<St
     {
         return Some(format!(
             "refusing {from}: it belongs to cluster {:x} and this node to {:x}. Check \
-             --initial-cluster, or empty the data directory that is in the wrong cluster",
+             --initial-cluster, or run `tidemark recover --rejoin` on the data directory that is in \
+             the wrong cluster",
             theirs.cluster_id, ours.cluster_id
         ));
     }
@@ -169,6 +202,7 @@ fn why_stranger(cx: &mut Context, from: &Name, status: &PeerStatus) -> Option<St
         return None;
     }
     if !cx.has_cluster()
+        && cx.identity.seed.is_none()
         && cx.config.initial_cluster.contains_key(from)
         && cx.has_seat_in(&status.membership)
     {

@@ -7,6 +7,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidemark_mutant::mutant;
+
 use crate::context::Context;
 use crate::ids::{DiskId, Name};
 use crate::status::PeerStatus;
@@ -34,21 +36,27 @@ pub(crate) fn is_impersonation(cx: &Context, from: &Name, disk: DiskId) -> bool 
 /// Once this node belongs to a cluster, only that cluster's members can tell it anything.
 ///
 /// A status carries the sender's membership, and a later one replaces ours. Without this rule, a
-/// removed node could put itself back, or announce a recovery and have every disk wiped.
+/// removed node could put itself back.
 ///
-/// A node can be away for so long that none of the members that it knows is left. The operator then
-/// adds a present member to its command line, and we believe that name until the membership next
-/// changes. A name that was there before gets no such credit.
-pub(crate) fn believes(cx: &Context, name: &Name) -> bool {
-    let is_newly_listed =
-        cx.config.initial_cluster.contains_key(name) && !cx.identity.known_names.contains(name);
-    !cx.has_cluster() || cx.membership().has_name(name) || is_newly_listed
+/// A node can be away while the members that it knows are replaced. So one that hears no majority of
+/// its voters also believes the names on its command line. It cannot tell a name that was added again
+/// from one that was removed for good, and leaves that to the operator who wrote the list.
+pub(crate) fn believes(cx: &Context, name: &Name, answers_at_its_address: bool) -> bool {
+    let ours = cx.membership();
+    let is_stranded = || {
+        mutant!(IgnoreListedNames => return false);
+        let hears_majority = ours.voters().filter(|it| cx.is_up(it)).count() >= ours.majority();
+        cx.now >= cx.config.listen_ticks && !hears_majority
+    };
+    !cx.has_cluster()
+        || ours.has_name(name)
+        || (cx.config.initial_cluster.contains_key(name) && answers_at_its_address && is_stranded())
 }
 
 /// A member takes no membership from a disk that is a member neither of that one nor of its own.
 ///
-/// A's disk is replaced while the cluster is down. A staging copy of the cluster calls A first, and
-/// the empty disk takes up its membership. If the others believed A when they return, they would all
+/// A's disk is replaced by a copy while the cluster is down. A staging cluster calls A first, and the
+/// copy takes up its membership. If the others believed A when they return, they would all
 /// give up their seats.
 pub(crate) fn is_hearsay(cx: &Context, status: &PeerStatus) -> bool {
     let sender = status.stamp.disk;
@@ -70,10 +78,8 @@ pub(crate) fn may_be_claimed_by(cx: &Context, caller: &Name, status: &PeerStatus
     let (ours, theirs) = (cx.membership(), &status.membership);
     let calls_from_its_seat = (theirs.members.iter())
         .any(|member| member.name == *caller && member.peer_address == status.peer_address);
-    let has_seats_for_both = ours.shares_history_with(theirs)
-        && theirs.supersedes(ours)
-        && calls_from_its_seat
-        && cx.has_seat_in(theirs);
+    let has_seats_for_both =
+        theirs.supersedes(ours) && calls_from_its_seat && cx.has_seat_in(theirs);
 
     // Another old copy at a member's address knows no more than this one, and counts as silence.
     let is_member = |status: &PeerStatus| status.membership.member(status.stamp.disk).is_some();
@@ -148,11 +154,14 @@ mod tests {
     }
 
     #[test]
-    fn a_name_on_the_command_line_is_believed_if_it_is_new_and_not_if_it_was_removed() {
-        let mut cx = context(Mode::Strict, 3);
+    fn a_name_on_the_command_line_is_believed_only_while_no_majority_answers() {
+        let mut cx = context(Mode::Strict, 4);
         cx.identity.membership.members.pop();
-        assert_eq!([1, 2, 7].map(|node| believes(&cx, &name(node))), [true, false, false]);
-        cx.config.initial_cluster.insert(name(7), "n7:1".to_owned());
-        assert!(believes(&cx, &name(7)));
+        let believed = |cx: &Context| [1, 3, 7].map(|node| believes(cx, &name(node), true));
+        assert_eq!(believed(&cx), [true, false, false]);
+        cx.now = cx.config.listen_ticks;
+        assert_eq!(believed(&cx), [true, true, false]);
+        hear(&mut cx, 1, |_| {});
+        assert_eq!(believed(&cx), [true, false, false]);
     }
 }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use tidemark_log::Index;
 
-use crate::{Name, Refusal, Stall};
+use crate::{Halt, Name, Stall};
 
 /// What a node is waiting for. Each says what, if anything, an operator can do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -14,11 +14,24 @@ pub enum Waiting {
         /// The initial members that do not answer.
         missing: Vec<Name>,
     },
-    /// An empty disk that a cluster has called, but has not yet been able to call back.
+    /// An empty disk that a cluster has a seat for, and has yet to admit.
     Claimed {
         /// The member that called.
         caller: Name,
+        /// Whether that member has a leader.
+        has_leader: bool,
     },
+    /// A seed, from which no cluster has been made yet.
+    Seed {
+        /// The last revision that it holds.
+        last: Index,
+        /// A member of a cluster that has a leader, if one has called.
+        live_caller: Option<Name>,
+    },
+    /// A seed whose state is not what the recovery was to make it.
+    IncompleteSeed,
+    /// It has stopped serving for good.
+    Halted(Halt),
     /// A used disk that has lost its identity, with no cluster in sight.
     Orphaned,
     /// A peer belongs to another cluster, or is configured for one.
@@ -34,21 +47,14 @@ pub enum Waiting {
     DisksGone {
         /// The seats that have another disk now.
         gone: Vec<Name>,
-        /// The node that answers with the longest log.
-        best: Name,
     },
     /// Those who answer are a majority, but in doubt: the others are needed too.
     DoubtNeedsOthers {
         /// The voters that are silent.
         silent: Vec<Name>,
-        /// The node that answers with the longest log.
-        best: Name,
     },
     /// Everybody answers and nobody can win: a committed entry may exist nowhere.
-    PossibleLoss {
-        /// The node with the longest log.
-        best: Name,
-    },
+    PossibleLoss,
     /// An election is under way.
     Election,
     /// It replaces another disk, and has yet to be swapped in.
@@ -60,14 +66,12 @@ pub enum Waiting {
         /// Who is sending it.
         donor: Option<Name>,
     },
-    /// A new epoch has too few voters to take writes.
+    /// A cluster that was made from a seed has too few voters to take writes.
     Regrowing {
         /// How many it needs.
         voters_min: usize,
     },
-    /// It belongs to a recovery that cannot serve until a dispute is resolved.
-    Disputed(Dispute),
-    /// It is about to start again under a new id.
+    /// It is about to start again.
     Rejoining,
     /// Work on its disk has stopped making progress.
     Stalled(Stall),
@@ -75,59 +79,9 @@ pub enum Waiting {
     DiskFull,
 }
 
-/// A recovery that some nodes refuse to join, as one side or the other sees it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Dispute {
-    /// This node keeps its history.
-    Refusing {
-        /// A node that belongs to the recovery.
-        recovered: Name,
-        /// Why it is refused.
-        why: Refusal,
-    },
-    /// This node belongs to the recovery.
-    Refused {
-        /// A node that keeps its history.
-        by: Name,
-        /// Why it does.
-        why: Refusal,
-        /// The voters of that history that do not answer.
-        silent: Vec<Name>,
-    },
-}
-
-impl fmt::Display for Dispute {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const REJOIN: &str = "run `tidemark recover --rejoin` on its data directory";
-        match self {
-            Self::Refusing { recovered, why } => write!(
-                f,
-                "{recovered} was recovered with --accept-loss, or has joined a node that was, and \
-                 this node refuses to give up its data for that: {why}. To abandon the recovery, \
-                 stop {recovered} and {REJOIN}"
-            ),
-            Self::Refused { by, why, silent } => {
-                write!(f, "{by} refuses to give up its data for this recovery: {why}. ")?;
-                f.write_str("To keep that data, ")?;
-                if !silent.is_empty() {
-                    write!(f, "start {}, ", silent.join(", "))?;
-                }
-                write!(
-                    f,
-                    "stop this node and {REJOIN}. To lose that data, stop all the nodes that \
-                     refuse and run the same command on theirs"
-                )
-            }
-        }
-    }
-}
-
-fn accept_loss(best: &str) -> String {
-    format!(
-        "stop {best}, which has the longest log, and run `tidemark recover --accept-loss` on its \
-         data directory"
-    )
-}
+/// No node says which disk to recover, because none can know what the silent ones hold.
+const IF_LOST: &str = "follow \"After a disaster\" in the runbook, which begins with fencing the old \
+                       machines and ends with `tidemark recover --accept-loss` and `tidemark init`";
 
 impl fmt::Display for Waiting {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -143,16 +97,37 @@ impl fmt::Display for Waiting {
                 }
                 write!(f, ". No answer from {}", missing.join(", "))
             }
-            Self::Claimed { caller } => write!(
+            Self::Claimed { caller, has_leader: true } => write!(
                 f,
-                "this disk is empty, and {caller} has called from a cluster that has a seat for \
-                 it. This node joins once {caller} answers at the address that the cluster has \
-                 on record. If {caller} has moved, add it to --initial-cluster"
+                "this disk is empty, and {caller}'s cluster has a seat for it. This node joins once \
+                 that cluster's leader has admitted it. If this lasts, check that the two reach \
+                 each other, and add any member that has moved to --initial-cluster"
             ),
+            Self::Claimed { caller, has_leader: false } => write!(
+                f,
+                "this disk is empty. {caller}'s cluster has a seat for it, but no leader that could \
+                 admit it. Check that this node's disk is mounted, and see {caller}'s status"
+            ),
+            Self::Seed { last, live_caller: None } => write!(
+                f,
+                "this disk is a seed, which holds the ledger up to revision {last} and serves \
+                 nothing. To make a new cluster from it, start the other members on empty disks \
+                 and run `tidemark init`"
+            ),
+            Self::Seed { live_caller: Some(caller), .. } => write!(
+                f,
+                "this disk is a seed, but {caller}'s cluster has a leader. To join that cluster, \
+                 stop this node and run `tidemark recover --rejoin` on its data directory"
+            ),
+            Self::IncompleteSeed => f.write_str(
+                "this disk is a seed, but its recovery was interrupted or its state is damaged. \
+                 Stop this node and run `tidemark recover` on it again, or make another seed",
+            ),
+            Self::Halted(halt) => halt.fmt(f),
             Self::Orphaned => f.write_str(
                 "this node has no identity of its own and waits to join the cluster: start its \
-                 peers. If none of them has the data, restore a backup. If there has never been a \
-                 cluster, start it on an empty directory, without --join, and run `tidemark init`",
+                 peers. If none of them has the data, restore a backup. To let `tidemark init` \
+                 use it, stop it, run `tidemark recover --rejoin`, and start it without --join",
             ),
             Self::Stranger(why) => f.write_str(why),
             Self::Removed => f.write_str(
@@ -161,28 +136,27 @@ impl fmt::Display for Waiting {
             ),
             Self::NoMajority { silent } => write!(
                 f,
-                "no majority of the voters answers: start or reconnect {}",
+                "no majority of the voters answers: start or reconnect {}. If they are lost for \
+                 good, {IF_LOST}",
                 silent.join(", ")
             ),
-            Self::DisksGone { gone, best } => write!(
+            Self::DisksGone { gone } => write!(
                 f,
-                "no majority is left: the disks of {} are empty or copies. If they were moved on \
-                 purpose, stop each and run `tidemark recover --adopt`. If they are lost, {}",
-                gone.join(", "),
-                accept_loss(best)
+                "no majority is left: the disks of {} are empty or copies. First check that their \
+                 volumes are mounted. If they were moved on purpose, stop each and run `tidemark \
+                 recover --adopt`. If they are lost, {IF_LOST}",
+                gone.join(", ")
             ),
-            Self::DoubtNeedsOthers { silent, best } => write!(
+            Self::DoubtNeedsOthers { silent } => write!(
                 f,
                 "some voters may have lost acknowledged writes, so no leader can be elected \
-                 without hearing more of them: start {}. If they are lost for good, {}",
-                silent.join(", "),
-                accept_loss(best)
+                 without hearing more of them: start {}. If they are lost for good, {IF_LOST}",
+                silent.join(", ")
             ),
-            Self::PossibleLoss { best } => write!(
+            Self::PossibleLoss => write!(
                 f,
                 "an acknowledged write may exist on no disk any more, so no leader can be \
-                 elected. To go on without it, {}",
-                accept_loss(best)
+                 elected. To go on without it, {IF_LOST}"
             ),
             Self::Election => f.write_str("a leader is being elected; no action is needed"),
             Self::Joining => f.write_str(
@@ -201,10 +175,9 @@ impl fmt::Display for Waiting {
             ),
             Self::Regrowing { voters_min } => write!(
                 f,
-                "the cluster was recovered from one node, and takes writes once {voters_min} \
-                 have caught up: start the others with their usual command lines"
+                "the cluster was made from a seed, and serves once {voters_min} members have its \
+                 state: keep them all running"
             ),
-            Self::Disputed(dispute) => dispute.fmt(f),
             Self::Stalled(stall) => f.write_str(match stall {
                 Stall::Applying => "the state has stalled: applying entries hangs. Check its disk",
                 Stall::Reading => "the state has stalled: a read of it hangs. Check its disk",
@@ -220,9 +193,7 @@ impl fmt::Display for Waiting {
                 "this node's disk is nearly full, so it takes no new entries while the others \
                  have room. Make room, and it catches up by itself",
             ),
-            Self::Rejoining => {
-                f.write_str("this node is starting again under a new id; no action is needed")
-            }
+            Self::Rejoining => f.write_str("this node is starting again; no action is needed"),
         }
     }
 }

@@ -61,7 +61,7 @@ impl WatchLimit {
         if cx.has_cluster() && !cx.has_seat_in(cx.membership()) {
             return Err(WatchRefusal::NotAMember);
         }
-        // A recovery that is not established may be abandoned, and its revisions with it.
+        // A cluster that is not established may be abandoned, and its revisions with it.
         if !may_answer || !cx.membership().is_established() {
             return Err(WatchRefusal::Joining);
         }

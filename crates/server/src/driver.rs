@@ -125,8 +125,6 @@ impl Driver {
         if stall.is_some() {
             self.readers.return_waiting(&mut self.core, now);
         }
-        let time_of_day = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.core.handle(Input::TimeOfDay(time_of_day.as_micros() as u64));
         self.core.handle(Input::Tick);
         self.links.connect_to(self.core.replica().addresses());
         self.admission.tick(self.core.replica().misses_leader());
@@ -206,6 +204,7 @@ impl Driver {
                     self.core.handle(Input::Message(&from.name, message));
                 }
             }
+            PeerEvent::Dialled(name, found) => self.core.handle(Input::Dialled(&name, found)),
             PeerEvent::Up(name) => self.core.handle(Input::Connected(&name)),
             PeerEvent::Down(name) => self.core.handle(Input::Disconnected(&name)),
             PeerEvent::InboundOpened(name) => self.links.hurry(&name),

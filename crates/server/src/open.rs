@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidemark_core::{Core, LogDirectory, Storage};
 use tidemark_kv::Progress;
-use tidemark_log::{Found, Log};
+use tidemark_log::{Found, Log, Position};
 use tidemark_replica::Start;
 use tidemark_store::{SnapshotGuard, Store};
 
@@ -85,6 +85,13 @@ impl Storage for DataDirectory<'_> {
             store.set_aside()?;
         }
         self.store().map(drop)
+    }
+
+    /// The state is opened afresh, since a snapshot of the running one waits for the log.
+    fn skip_state_to(&mut self, position: Position, membership: Bytes) -> Result<(), NodeError> {
+        self.store = None;
+        let (dir, config) = (self.config.state_dir(), self.config.for_store());
+        Ok(Store::open(&dir, config, Arc::new(|_| true))?.skip_to(position, membership)?)
     }
 
     fn accept(&mut self, found: Found, start: &Start) -> Result<Log, NodeError> {

@@ -150,10 +150,18 @@ impl Store {
     /// Closes the state, and moves its last snapshot into a new directory under its own. Returns that
     /// directory. The next open finds an empty state. A crash leaves the state in one of the two places.
     pub fn set_aside(self) -> Result<Option<PathBuf>, StoreError> {
-        let directory = self.directory.clone();
+        let path = self.directory.root().to_owned();
         drop(self);
+        Self::set_aside_unopened(&path)
+    }
+
+    /// Like [`Self::set_aside`], for a state in `path` that nobody has open. It may be corrupt.
+    pub fn set_aside_unopened(path: &Path) -> Result<Option<PathBuf>, StoreError> {
+        if !path.exists() {
+            return Ok(None);
+        }
         // Another release may open that directory years later, so it records its own format.
-        directory.set_aside(write_format_file)
+        StateDirectory::new(path).set_aside(write_format_file)
     }
 }
 
@@ -192,7 +200,7 @@ impl Store {
     }
 
     /// Jumps ahead to a membership entry at `position`, as if no entries lay between, and takes a
-    /// snapshot. A cluster that is restored from a backup starts so, and never reuses a revision.
+    /// snapshot. A cluster that is made from a seed starts so, and never reuses a revision.
     pub fn skip_to(&self, position: Position, membership: Bytes) -> Result<(), StoreError> {
         let Position { term, index } = position;
         let mut before = self.progress();

@@ -67,6 +67,7 @@ impl<T> Core<T> {
                 pings.handle_message(replica, router.outbox(), from, message);
             }
             Input::Message(from, message) => router.handle_message(replica, from, message),
+            Input::Dialled(peer, found) => replica.handle_dialled(peer, found),
             Input::Connected(peer) => {
                 replica.handle_link_up(peer);
                 router.handle_connected(replica, peer);
@@ -84,7 +85,6 @@ impl<T> Core<T> {
                 replica.set_space(space);
                 replica.set_stall(stall);
             }
-            Input::TimeOfDay(micros) => replica.handle_time_of_day(micros),
             Input::ExtraLogBytes(bytes) => replica.set_extra_log_bytes(bytes),
             Input::Clock(now) => pings.set_clock(now),
             Input::CpuTime(cpu) => pings.set_cpu_time(cpu),
@@ -174,7 +174,7 @@ impl<T> Core<T> {
         &self.replica
     }
 
-    /// Whether a recovered cluster still has fewer voters than it is meant to have. It serves
+    /// Whether a cluster made from a seed has fewer voters than it is meant to have. It serves
     /// nothing until then, so the host should not throttle the copying of state.
     pub fn is_regrowing(&self) -> bool {
         self.replica.identity().membership.voters_min > 0

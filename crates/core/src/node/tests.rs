@@ -28,7 +28,10 @@ impl Host {
         let mut host =
             Self { core, log, storage, is_disk_hung: false, answers, has_stepped_down: false };
         for _ in 0..100 {
-            host.call(Operation::Init(7));
+            host.call(Operation::Init(tidemark_replica::InitRequest {
+                cluster_id: 7,
+                unused_index: Index(0),
+            }));
             host.run(Input::Tick);
         }
         assert!(host.core.replica().is_leader());

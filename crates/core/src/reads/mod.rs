@@ -56,10 +56,10 @@ pub(crate) fn choose_path<T>(replica: &Replica, read: &Call<T>) -> ReadPath {
 }
 
 /// A serializable read may be stale, but it is served only from a complete state that has replayed
-/// its log, and not during a recovery.
+/// its log, and not before a cluster that was made from a seed is established.
 ///
-/// A recovery applies entries that never committed, and may yet be abandoned. A read during one
-/// could show a sale that never happened.
+/// A seed has applied entries that never committed, and its cluster may yet be abandoned. A read
+/// before then could show a sale that never happened.
 fn may_show_state(replica: &Replica) -> bool {
     replica.has_complete_state()
         && replica.has_replayed()

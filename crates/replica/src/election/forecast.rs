@@ -1,10 +1,9 @@
 //! Predicts an election from the voters' statuses, to tell the operator why there is no leader.
 
-use tidemark_log::{Mode, Position, Term};
+use tidemark_log::{Mode, Position};
 
 use super::tally::{Ballot, Outcome, judge};
 use crate::context::Context;
-use crate::doubt::end_of;
 use crate::early_commit::{self, Testimony};
 use crate::ids::Name;
 use crate::membership::Member;
@@ -16,8 +15,6 @@ pub(crate) struct Forecast {
     ballots: Vec<Ballot>,
     /// The end of the longest log among the voters' own disks.
     longest: Position,
-    /// The node that answers with the longest log, on whichever disk.
-    best: Name,
     silent: Vec<Name>,
     /// The seats that have another disk now.
     gone: Vec<Name>,
@@ -25,11 +22,10 @@ pub(crate) struct Forecast {
 
 impl Forecast {
     pub fn new(cx: &Context) -> Self {
-        let mut best = (cx.last(), cx.config.name.clone());
         let mut longest = Position::default();
         let (mut ballots, mut silent, mut gone) = (Vec::new(), Vec::new(), Vec::new());
         for voter in cx.membership().voters() {
-            let status = cx.occupant(&voter.name);
+            let status = cx.occupant(&voter.name).filter(|status| !status.has_halted);
             let (disk, last, ack_mark) = match status {
                 Some(status) => (status.stamp.disk, status.last, status.ack_mark),
                 None if voter.name == cx.config.name => {
@@ -41,10 +37,6 @@ impl Forecast {
                     continue;
                 }
             };
-            // A recovered disk's position is high only because the recovery skipped ahead.
-            if status.is_none_or(|status| status.membership.epoch == cx.membership().epoch) {
-                best = best.max((last, voter.name.clone()));
-            }
             if disk == voter.disk {
                 longest = longest.max(last);
                 ballots.push(Ballot::granted(ack_mark));
@@ -53,20 +45,11 @@ impl Forecast {
                 ballots.push(Ballot::Gone);
             }
         }
-        Self { ballots, longest, best: best.1, silent, gone }
-    }
-
-    /// Whether an election would fail even if every silent voter returned with a complete log.
-    pub fn is_hopeless(&self, mode: Mode) -> bool {
-        let returned =
-            |ballot: &Ballot| if *ballot == Ballot::Missing { Ballot::Sure } else { *ballot };
-        let ballots: Vec<Ballot> = self.ballots.iter().map(returned).collect();
-        let longest = if self.silent.is_empty() { self.longest } else { end_of(Term(u64::MAX)) };
-        judge(mode, longest, &ballots) == Outcome::NotWon
+        Self { ballots, longest, silent, gone }
     }
 
     pub fn why_no_leader(self, cx: &Context) -> Waiting {
-        let Self { ballots, longest, best, silent, gone } = self;
+        let Self { ballots, longest, silent, gone } = self;
         let majority = cx.membership().majority();
         let disks_left = ballots.len() - gone.len();
         if judge(cx.mode(), longest, &ballots) != Outcome::NotWon
@@ -74,13 +57,13 @@ impl Forecast {
         {
             Waiting::Election
         } else if disks_left < majority {
-            Waiting::DisksGone { gone, best }
+            Waiting::DisksGone { gone }
         } else if disks_left - silent.len() < majority {
             Waiting::NoMajority { silent }
         } else if silent.is_empty() {
-            Waiting::PossibleLoss { best }
+            Waiting::PossibleLoss
         } else {
-            Waiting::DoubtNeedsOthers { silent, best }
+            Waiting::DoubtNeedsOthers { silent }
         }
     }
 }
@@ -106,16 +89,13 @@ mod tests {
     #[test]
     fn the_reason_changes_as_voters_in_doubt_return() {
         let mut cx = context(Mode::Strict, 3);
-        let forecast = |cx: &Context| {
-            (Forecast::new(cx).why_no_leader(cx), Forecast::new(cx).is_hopeless(cx.mode()))
-        };
-        assert_eq!(forecast(&cx), (Waiting::NoMajority { silent: vec![name(1), name(2)] }, false));
+        let forecast = |cx: &Context| Forecast::new(cx).why_no_leader(cx);
+        assert_eq!(forecast(&cx), Waiting::NoMajority { silent: vec![name(1), name(2)] });
         hear(&mut cx, 1, |status| status.ack_mark = Some(at(1, 11)));
-        let needs_others = Waiting::DoubtNeedsOthers { silent: vec![name(2)], best: name(1) };
-        assert_eq!(forecast(&cx), (needs_others, false));
+        assert_eq!(forecast(&cx), Waiting::DoubtNeedsOthers { silent: vec![name(2)] });
         hear(&mut cx, 2, |status| status.ack_mark = Some(at(1, 11)));
-        assert_eq!(forecast(&cx), (Waiting::PossibleLoss { best: name(2) }, true));
+        assert_eq!(forecast(&cx), Waiting::PossibleLoss);
         hear(&mut cx, 2, |status| status.last = at(1, 11));
-        assert_eq!(forecast(&cx), (Waiting::Election, false));
+        assert_eq!(forecast(&cx), Waiting::Election);
     }
 }

@@ -8,12 +8,14 @@ use tidemark_mutant::mutant;
 
 use super::Replica;
 use crate::consensus::RaftRole;
+use crate::context::{Context, Urgency};
 use crate::doubt::CatchUpTarget;
 use crate::message::{Body, Content, RaftMessage, position};
 use crate::status::{LeaderDirective, PeerStatus, Stamp};
 use crate::term_check::{Round, may_confirm};
 use crate::{
-    Action, DiskId, Membership, Message, Name, Rejoin, adoption, bootstrap, rivals, rollback, trust,
+    Action, DiskId, Halt, InitRequest, Lineage, Membership, Message, Name, Rejoin, adoption,
+    bootstrap, fence, rollback, trust,
 };
 
 /// Connections and Raft messages.
@@ -31,6 +33,18 @@ impl Replica {
                 }
             }
         }
+        self.reconcile();
+    }
+
+    /// Tells the replica that an attempt to connect to this name's address has ended. If a node of a
+    /// cluster answered, `found` is that cluster's lineage, whether or not the node let us in.
+    pub fn handle_dialled(&mut self, name: &Name, found: Option<Lineage>) {
+        if let Some(found) = found.filter(|found| fence::is_replaced_by(&self.cx, name, *found)) {
+            self.note_seed(found.seed_last);
+            self.halt(Halt::Replaced(name.clone()));
+        }
+        self.fence.note_dialled(name);
+        self.verify();
         self.reconcile();
     }
 
@@ -119,7 +133,8 @@ impl Replica {
     fn handle_append_response(&mut self, response: RaftMessage) {
         if self.contradicts_log(&response) {
             if let Some(leadership) = &mut self.leadership {
-                leadership.note_diverged(DiskId(response.from));
+                let entry = position(response.log_term, response.index);
+                leadership.note_foreign_entry(DiskId(response.from), entry);
             }
             return;
         }
@@ -146,18 +161,22 @@ impl Replica {
 impl Replica {
     pub(super) fn tick_status_exchange(&mut self) {
         self.exchange.expire(self.cx.now);
-        mutant!(InitUnasked => if bootstrap::is_creator(&self.cx)
-            && bootstrap::check_all_new(&self.cx, &self.exchange).is_ok()
-        {
-            let cluster_id = self.rng.u64(1..);
-            self.create_cluster(cluster_id);
+        mutant!(InitUnasked => if !self.cx.has_cluster() {
+            let request = InitRequest { cluster_id: self.rng.u64(1..), unused_index: self.applied() };
+            let _ = self.try_init(request, Some(self.cx.now));
         });
-        self.tick_rivals();
-        self.rollback.verify(&self.cx);
+        self.verify();
         self.exchange.request_broadcast();
     }
 
-    pub(super) fn send_status(&mut self, to: &Name, init_request: Option<u64>) {
+    /// Lets a starting node take part, once it has dialled every member and heard a majority.
+    fn verify(&mut self) {
+        if self.fence.has_dialled_all(&self.cx) && self.rollback.verify(&self.cx) {
+            self.exchange.request_broadcast();
+        }
+    }
+
+    pub(super) fn send_status(&mut self, to: &Name, init_request: Option<InitRequest>) {
         if self.cx.is_rejoining() {
             return;
         }
@@ -172,9 +191,12 @@ impl Replica {
             mode: cx.mode(),
             peer_address: cx.peer_address().to_owned(),
             client_address: cx.config.client_address.clone(),
-            bootstrap: bootstrap::offer(cx, &self.exchange),
+            bootstrap: bootstrap::offer(cx, &self.exchange, state),
             init_request,
-            wants_to_join: !cx.identity.has_joined,
+            has_joined: cx.identity.has_joined,
+            wants_to_join: !cx.identity.has_joined
+                && cx.identity.seed.is_none()
+                && cx.identity.halt.is_none(),
             membership: if bootstrap::is_saving_new_cluster(cx) {
                 Membership::default()
             } else {
@@ -183,6 +205,8 @@ impl Replica {
             progress: rollback.progress(cx),
             at_start: rollback.at_start(),
             is_verified: rollback.is_verified(),
+            has_halted: cx.identity.halt.is_some(),
+            has_leader: cx.me().is_some() && cx.leader().is_some(),
             term: cx.raft.term(),
             base: cx.log().base(),
             last: cx.last(),
@@ -192,11 +216,9 @@ impl Replica {
             has_complete_state: state.is_complete(cx),
             health: self.fitness.health(cx.now),
             hashes: self.audit.recent_hashes(),
-            loss: cx.identity.loss,
+            losses: cx.identity.losses.clone(),
             directive: echo
                 .and_then(|echo| leadership.as_mut()?.directive_for(cx, state, echo.disk)),
-            stake: self.rivals.stake(cx, state),
-            refusal: self.rivals.refusal(),
         };
         cx.actions.push(Action::Send(to.clone(), Message(Body::Status(Box::new(status)))));
     }
@@ -211,24 +233,21 @@ impl Replica {
         let mut replies_at_once = self.cx.peers.note_stamp(from, status.stamp);
         let echo = status.echo.filter(|echo| echo.process == self.rollback.process());
         let echoed = echo.map(|echo| echo.tick);
-        if echoed.is_some() {
-            self.rivals.note_caller(&self.cx, from, &status);
+        if let Some(seed) = status.bootstrap.as_ref().and_then(|offer| offer.seed.as_ref())
+            && Some(seed.cluster_id) == self.cx.membership().cluster_id()
+        {
+            self.note_seed(seed.last);
         }
-        if trust::believes(&self.cx, from)
+        if trust::believes(&self.cx, from, echoed.is_some())
             || (echoed.is_some() && trust::may_be_claimed_by(&self.cx, from, &status))
         {
-            if echoed.is_some() && status.witnessed.is_some_and(|it| self.rollback.is_old_copy(it))
-            {
+            let is_old_copy = |witnessed| self.rollback.is_old_copy(&self.cx, witnessed);
+            if echoed.is_some() && status.witnessed.is_some_and(is_old_copy) {
                 let why = format!("this disk is an old copy: {from} remembers it further along");
-                return self.rejoin(Rejoin::NewId, &why);
+                self.rejoin(Rejoin::NewId, &why);
             }
-            // An empty disk joins a cluster only on the word of a node that it has itself dialled.
-            if (echoed.is_some() || self.cx.has_cluster()) && !trust::is_hearsay(&self.cx, &status)
-            {
-                self.learn_membership(&status.membership);
-            }
-            if self.cx.membership().shares_history_with(&status.membership) {
-                self.learn_from_member(&status, echoed.is_some());
+            if !self.cx.has_withdrawn() && !status.has_halted {
+                self.learn_from_status(&status, echoed.is_some());
             }
             if let Some(echoed) = echoed {
                 replies_at_once |= self.note_answer(from, echoed, status);
@@ -246,17 +265,31 @@ impl Replica {
         let init_request = status.init_request;
         let is_first = self.cx.peers.note_answer(from, echoed, status);
         // The member that passed the request on learns the outcome from our status.
-        if let Some(cluster_id) = init_request
-            && !self.cx.has_cluster()
-            && bootstrap::is_creator(&self.cx)
-            && self.roll_call.check(&self.cx, &self.exchange, Some(echoed)).is_ok()
-        {
-            self.create_cluster(cluster_id);
+        if let Some(request) = init_request.filter(|_| !self.cx.has_cluster()) {
+            let _ = self.try_init(request, Some(echoed));
         }
-        if self.rollback.verify(&self.cx) {
-            self.exchange.request_broadcast();
-        }
+        self.verify();
         is_first
+    }
+
+    fn note_seed(&mut self, last: Position) {
+        if self.cx.identity.seed_heard.replace(last) != Some(last) {
+            self.cx.request_save(Urgency::Prompt);
+        }
+    }
+
+    fn learn_from_status(&mut self, status: &PeerStatus, echoes_this_process: bool) {
+        if !self.cx.has_cluster() {
+            // An empty disk joins a cluster only on the word of a node that it has itself dialled.
+            if echoes_this_process && may_join(&self.cx, &status.membership) {
+                self.join(status.membership.clone());
+            }
+        } else if !trust::is_hearsay(&self.cx, status) {
+            self.learn_membership(&status.membership);
+        }
+        if self.cx.membership().shares_history_with(&status.membership) {
+            self.learn_from_member(status, echoes_this_process);
+        }
     }
 
     fn learn_from_member(&mut self, status: &PeerStatus, echoes_this_process: bool) {
@@ -277,9 +310,7 @@ impl Replica {
         if self.takes_part() && self.cx.membership().is_voter(disk) {
             self.handle_commit(status.base);
         }
-        if let Some(loss) = status.loss {
-            self.cx.note_loss(loss);
-        }
+        self.cx.note_losses(&status.losses);
         self.audit.note_claims(disk, status.term, &status.hashes);
         if let Some(directive) = status.directive
             && echoes_this_process
@@ -292,9 +323,11 @@ impl Replica {
     }
 
     fn follow_directive(&mut self, directive: LeaderDirective) {
-        if must_discard_history(directive) {
-            let why = "what this node holds as committed contradicts the leader's log";
-            return self.rejoin(Rejoin::Wipe, why);
+        // A checkpoint may have replaced that entry since the leader heard of it.
+        if let Some(entry) = directive.contradicted.filter(|entry| self.cx.log().holds(*entry)) {
+            let how =
+                format!("it holds {entry} as committed, and the leader has committed another");
+            return self.handle_contradiction(how);
         }
         self.target = Some(CatchUpTarget::new(self.term(), directive.target));
         self.end_doubt_if_caught_up();
@@ -305,33 +338,34 @@ impl Replica {
     }
 }
 
-/// A node that holds as committed what the leader's log contradicts gives up its data.
+/// A disk belongs to no cluster until a committed membership names it. A seed joins none but the one
+/// that it creates.
 ///
-/// Its state includes writes that a relaxed cluster has lost, and Raft never replaces a committed
-/// entry. If it stayed as it is, it could never follow this leader.
-fn must_discard_history(directive: LeaderDirective) -> bool {
-    mutant!(KeepDiverged => return false);
-    directive.diverged
+/// Four disks are lost, and the operator restores a backup on one of their replacements. If the other
+/// three took up the membership of the one old node that is left, `init` could not use them.
+fn may_join(cx: &Context, membership: &Membership) -> bool {
+    mutant!(JoinUnadmitted => return membership.cluster.is_some() && cx.identity.seed.is_none());
+    membership.member(cx.disk()).is_some() && cx.identity.seed.is_none()
 }
 
-/// Memberships, and other histories of the cluster.
+/// Memberships.
 impl Replica {
-    /// Takes a committed membership from a peer or from the state. Whether to join a recovery is
-    /// not decided here, but by [`Self::tick_rivals`].
+    /// Takes a committed membership from a peer or from the state.
     pub(super) fn learn_membership(&mut self, membership: &Membership) {
-        if membership.cluster.is_none() || self.cx.is_rejoining() {
-            return;
-        }
-        let known = self.cx.membership();
-        if !self.cx.has_cluster() {
-            if membership.is_established() {
-                self.join_first_history(membership.clone());
-            }
-        } else if membership.epoch == known.epoch && membership.supersedes(known) {
+        if membership.supersedes(self.cx.membership()) && !self.cx.has_withdrawn() {
             if !self.cx.raft.commit_if_held(membership.position) && self.is_leader() {
                 self.step_down();
             }
             self.adopt(membership.clone());
+        }
+    }
+
+    /// Joins a cluster, as a disk that belongs to none. It may have a state all the same: it is a
+    /// seed, or it has lost only its log.
+    pub(super) fn join(&mut self, membership: Membership) {
+        self.adopt(membership);
+        if self.applied().0 > 0 || self.cx.identity.seed.is_some() {
+            self.rejoin(Rejoin::WithState, "this disk has joined a cluster with its state");
         }
     }
 
@@ -350,43 +384,5 @@ impl Replica {
             self.rejoin(Rejoin::NewId, "this disk's seat has been given to another");
         }
         self.exchange.request_broadcast();
-    }
-
-    fn tick_rivals(&mut self) {
-        self.rivals.tick(&self.cx, &self.state);
-        if let Some(history) =
-            self.rivals.history_to_return_to(&self.cx, &self.state, &self.exchange)
-        {
-            let why = "the cluster works without the recovery that this node joined";
-            self.change_history(history, why);
-        }
-        match self.rivals.history_to_join(&mut self.cx, &self.state, &self.exchange) {
-            Some(history) if self.cx.has_cluster() => {
-                self.change_history(history, "the cluster was recovered from another node's disk");
-            }
-            Some(history) => self.join_first_history(history),
-            None => {}
-        }
-    }
-
-    /// Joins a cluster, as a disk that belongs to none.
-    fn join_first_history(&mut self, history: Membership) {
-        if self.applied().0 > 0 {
-            self.rejoin(Rejoin::Wipe, "the state has lost the log that it belongs to");
-        } else {
-            self.adopt(history);
-        }
-    }
-
-    fn change_history(&mut self, history: Membership, why: &str) {
-        if rivals::holds_nothing(&self.cx, &self.state) {
-            // A wipe would leave an empty disk, which could take up the old history again from
-            // another node that has yet to give it up.
-            tracing::info!("{why}; this disk holds nothing to set aside");
-            self.rollback.require_verification();
-            self.adopt(history);
-        } else {
-            self.rejoin(Rejoin::Wipe, why);
-        }
     }
 }

@@ -12,31 +12,31 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use fastrand::Rng;
 use tidemark_kv::kind::Kind;
-use tidemark_log::{Index, Position, Term, Terms};
+use tidemark_log::{Index, Mode, Position, Term, Terms};
 use tidemark_mutant::mutant;
 
 use crate::audit::Audit;
-use crate::bootstrap::{self, InitError, RollCall};
+use crate::bootstrap::{self, InitError, InitRequest, RollCall};
 use crate::catch_up::StateTracker;
 use crate::config::{HEARTBEAT_TICKS, STATUS_TICKS};
 use crate::consensus::RaftRole;
-use crate::context::Context;
+use crate::context::{Context, Urgency};
 use crate::doubt::CatchUpTarget;
 use crate::election::Election;
+use crate::fence::Fence;
 use crate::fetch::Fetch;
 use crate::fitness::Fitness;
 use crate::log_writer::{LogWriter, NewEntries};
 use crate::outbox::Outbox;
 use crate::replication::Leadership;
-use crate::rivals::Rivals;
 use crate::rollback::RollbackDetector;
 use crate::seats::ChangePlanner;
 use crate::status_exchange::StatusExchange;
 use crate::term_check::{Electorate, FollowerChecks, TermCheck, TermCheckStatus};
 use crate::{
-    Action, Change, ChangeError, CommitStatus, Config, DiskId, Dispute, Identity, Member,
-    Membership, Name, Progress, Rejoin, Role, Round, Space, Stall, Start, Waiting, WatchLimit,
-    WatchRefusal, adoption, diagnosis, read_index, trust,
+    Action, Change, ChangeError, CommitStatus, Config, DiskId, Halt, Identity, Member, Membership,
+    Name, Progress, Rejoin, Role, Round, Space, Stall, Start, Waiting, WatchLimit, WatchRefusal,
+    adoption, diagnosis, read_index, trust,
 };
 
 /// One member of a cluster. See the crate's documentation for what its host must do.
@@ -54,7 +54,7 @@ pub struct Replica {
     exchange: StatusExchange,
     rollback: RollbackDetector,
     roll_call: RollCall,
-    rivals: Rivals,
+    fence: Fence,
     state: StateTracker,
     fetch: Fetch,
     audit: Audit,
@@ -81,7 +81,7 @@ impl Replica {
             exchange: StatusExchange::default(),
             rollback: RollbackDetector::new(&cx, process),
             roll_call: RollCall::default(),
-            rivals: Rivals::default(),
+            fence: Fence::default(),
             state: StateTracker::new(state.applied.index),
             fetch: Fetch::default(),
             audit: Audit::default(),
@@ -89,7 +89,9 @@ impl Replica {
             rng,
             cx,
         };
-        if replica.cx.has_cluster() {
+        if let Some(halt) = &replica.cx.identity.halt {
+            tracing::error!("{halt}");
+        } else if replica.cx.has_cluster() {
             replica.take_up_state(state.applied, state.membership.as_deref());
         }
         replica.tick_status_exchange();
@@ -194,22 +196,47 @@ impl Replica {
 
     /// Stops taking part, and restarts once the disk says what the next boot must do.
     fn rejoin(&mut self, rejoin: Rejoin, why: &str) {
-        if self.cx.is_rejoining() {
+        if self.cx.has_withdrawn() {
             return;
         }
-        if rejoin == Rejoin::Wipe {
-            tracing::error!("{why}; setting the log and state aside to rejoin");
-        } else {
-            tracing::warn!("{why}; rejoining as a learner under a new id");
+        match rejoin {
+            Rejoin::WithState => tracing::info!("{why}; starting again"),
+            Rejoin::NewId => tracing::warn!("{why}; rejoining as a learner under a new id"),
+            Rejoin::Wipe => tracing::error!("{why}; setting the log and state aside to rejoin"),
         }
         self.cx.identity.rejoin = Some(rejoin);
         self.step_down();
         self.log_writer.save_and_restart(&mut self.cx);
     }
 
+    /// Stops taking part for good, and leaves the log and the state as they are.
+    fn halt(&mut self, halt: Halt) {
+        if self.cx.has_withdrawn() {
+            return;
+        }
+        tracing::error!("{halt}");
+        self.cx.identity.halt = Some(halt);
+        self.cx.request_save(Urgency::Prompt);
+        self.step_down();
+    }
+
+    /// A strict node whose committed entries are contradicted halts. It never gives way by itself.
+    ///
+    /// A, B and C are rolled back together, and sell a slot again. D and E hold the first sale, and
+    /// look just like two nodes with bad memory. If they copied the majority's state, nobody would
+    /// learn of the loss. Only a relaxed cluster may lose what it has committed, and it says so.
+    fn handle_contradiction(&mut self, how: String) {
+        mutant!(KeepDiverged => return);
+        mutant!(WipeWhenContradicted => return self.rejoin(Rejoin::Wipe, &how));
+        match self.cx.mode() {
+            Mode::Strict => self.halt(Halt::Contradicted(how)),
+            Mode::Relaxed => self.rejoin(Rejoin::Wipe, &how),
+        }
+    }
+
     /// Whether this node may send or act on anything but statuses.
     fn takes_part(&self) -> bool {
-        self.rollback.is_verified() && !self.cx.is_rejoining() && self.cx.me().is_some()
+        self.rollback.is_verified() && !self.cx.has_withdrawn() && self.cx.me().is_some()
     }
 
     /// [`Durability`](crate::durability::Durability) asserts the order of durable, synced and written.
@@ -223,8 +250,8 @@ impl Replica {
         assert!(!self.is_leader() || cx.is_voter(), "only a voter leads");
         // The simulator's own checks must notice this mutant.
         mutant!(IgnoreStateAhead => return);
-        // A state that belongs to no cluster, or that is about to be wiped, says nothing of this log.
-        if cx.has_cluster() && !cx.is_rejoining() {
+        // A state that belongs to no cluster, or whose node has withdrawn, says nothing of this log.
+        if cx.has_cluster() && !cx.has_withdrawn() {
             assert!(self.applied() <= committed, "only committed entries are applied");
         }
     }
@@ -288,7 +315,6 @@ impl Replica {
     fn latest_commit(&self) -> Option<Position> {
         let committed = self.committed();
         let has_committed_in_term = committed.index >= self.leadership.as_ref()?.opening();
-        // Until a recovery is established, a rival may displace it.
         (has_committed_in_term && self.cx.membership().is_established()).then_some(committed)
     }
 
@@ -358,26 +384,31 @@ impl Replica {
         next
     }
 
-    /// Takes one repetition of the operator's request to create a cluster with this id, which is
-    /// not zero. Succeeds once this node durably belongs to that cluster.
-    pub fn request_init(&mut self, cluster_id: u64) -> Result<(), InitError> {
+    /// Takes one repetition of the operator's request to create a cluster. Succeeds once this node
+    /// durably belongs to that cluster.
+    pub fn request_init(&mut self, request: InitRequest) -> Result<(), InitError> {
         if !self.cx.has_cluster() {
-            if !bootstrap::is_creator(&self.cx) {
-                bootstrap::check_all_new(&self.cx, &self.exchange)?;
-                let creator = bootstrap::creator(&self.cx).clone();
-                self.send_status(&creator, Some(cluster_id));
-                return Err(InitError::RollCall(creator));
-            }
-            self.roll_call.check(&self.cx, &self.exchange, None)?;
-            self.create_cluster(cluster_id);
+            self.try_init(request, None)?;
             self.reconcile();
         }
-        bootstrap::outcome(&self.cx, cluster_id)
+        bootstrap::outcome(&self.cx, request.cluster_id)
     }
 
-    fn create_cluster(&mut self, cluster_id: u64) {
-        tracing::info!("creating cluster {cluster_id:x}");
-        self.learn_membership(&bootstrap::first_membership(&self.cx, cluster_id));
+    /// Creates the cluster, or passes the request on to its creator. A request that has been passed
+    /// on to this node comes with the tick of ours that its status echoed.
+    fn try_init(&mut self, request: InitRequest, echoed: Option<u64>) -> Result<(), InitError> {
+        let Self { cx, exchange, state, .. } = self;
+        let creator = bootstrap::check_all_ready(cx, exchange, state, request.cluster_id)?;
+        if creator != cx.config.name {
+            if echoed.is_none() {
+                self.send_status(&creator, Some(request));
+            }
+            return Err(InitError::RollCall(creator));
+        }
+        self.roll_call.check(cx, echoed)?;
+        tracing::info!("creating cluster {:x}", request.cluster_id);
+        self.join(bootstrap::first_membership(&self.cx, request));
+        Ok(())
     }
 }
 
@@ -441,6 +472,7 @@ impl Replica {
             durable_term: cx.durability.ballot().0,
             trimmed: cx.log().base().index,
             last: cx.last().index,
+            last_term: cx.last().term,
             written: cx.durability.written(),
             durable: cx.durability.durable(),
             committed: cx.raft.commit_index(),
@@ -482,25 +514,13 @@ impl Replica {
     /// Whether this node may answer clients at all. It may not before a majority has verified that
     /// its disk is no old copy, nor while that disk replaces another and has yet to be promoted.
     pub fn may_answer(&self) -> bool {
-        self.takes_part()
-            && self.cx.me().is_some_and(|me| me.role == Role::Voter || !me.promote)
-            && self.rivals.lets_serve(&self.cx)
-    }
-
-    /// Takes the time of day, in microseconds since 1970. It serves only to refuse a stale recovery.
-    pub fn handle_time_of_day(&mut self, micros: u64) {
-        self.rivals.note_time(&mut self.cx, &self.state, micros);
+        self.takes_part() && self.cx.me().is_some_and(|me| me.role == Role::Voter || !me.promote)
     }
 
     /// What stands between this node and serving from its own state, if anything.
     pub fn waiting(&self) -> Option<Waiting> {
-        let Self { cx, state, fitness, exchange, rivals, .. } = self;
-        diagnosis::waiting(cx, state, fitness, exchange, rivals, self.may_answer())
-    }
-
-    /// The disagreement about a recovery that this node is part of, on either side, if any.
-    pub fn dispute(&self) -> Option<Dispute> {
-        self.rivals.dispute(&self.cx)
+        let Self { cx, state, fitness, exchange, .. } = self;
+        diagnosis::waiting(cx, state, fitness, exchange, self.may_answer())
     }
 
     /// How far watchers may read the log now, or why they may not. The host passes this on to its

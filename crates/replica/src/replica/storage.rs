@@ -7,7 +7,7 @@ use tidemark_mutant::mutant;
 use super::Replica;
 use crate::consensus::RaftRole;
 use crate::context::Urgency;
-use crate::{Membership, Rejoin, Space, Stall};
+use crate::{Membership, Space, Stall};
 
 /// The log.
 impl Replica {
@@ -156,7 +156,7 @@ impl Replica {
             );
             self.handle_fetch_ended(true);
         }
-        !is_stale
+        !is_stale && !self.cx.has_withdrawn()
     }
 
     /// A checkpoint has been installed, with the last membership entry that it had applied.
@@ -210,9 +210,7 @@ impl Replica {
     /// elect a leader that puts another entry at index 10, which C's state would never apply.
     pub(super) fn take_up_state(&mut self, applied: Position, membership: Option<&[u8]>) {
         // The memberships in the part of the log that is skipped must not be missed.
-        if let Some(membership) = membership.and_then(|bytes| Membership::decode(bytes).ok())
-            && self.cx.membership().shares_history_with(&membership)
-        {
+        if let Some(membership) = membership.and_then(|bytes| Membership::decode(bytes).ok()) {
             self.learn_membership(&membership);
         }
         if self.handle_commit(applied) {
@@ -222,17 +220,18 @@ impl Replica {
         if applied.index > self.cx.raft.commit_index() {
             self.reset_log(applied);
         } else {
-            self.rejoin(Rejoin::Wipe, "the state contradicts what the log holds as committed");
+            let how = "its state contradicts what its log holds as committed";
+            self.handle_contradiction(how.to_owned());
         }
     }
 
     pub(super) fn tick_state(&mut self) {
-        if self.cx.me().is_none() || self.cx.is_rejoining() {
+        if self.cx.me().is_none() || self.cx.has_withdrawn() {
             return;
         }
         if let Some(index) = self.audit.outvoted_at(self.cx.membership(), self.cx.log().terms()) {
-            let why = format!("this node's state differs from a majority's at index {index}");
-            return self.rejoin(Rejoin::Wipe, &why);
+            let how = format!("its state differs from a majority's at index {index}");
+            return self.handle_contradiction(how);
         }
         let is_leader = self.is_leader();
         self.state.truncate_log(&mut self.cx, self.fitness.space(), is_leader);

@@ -123,7 +123,11 @@ impl Service {
         if request.cluster_id == 0 {
             return Err(Failure::Invalid("a cluster's id cannot be zero".to_owned()));
         }
-        match self.backend.admin(Operation::Init(request.cluster_id)).await {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let unused_index = tidemark_log::Index(now.as_micros() as u64);
+        let request =
+            tidemark_replica::InitRequest { cluster_id: request.cluster_id, unused_index };
+        match self.backend.admin(Operation::Init(request)).await {
             Ok(_) => Ok(own::InitReply { waiting: None }),
             Err(Failure::Unavailable(why)) => Ok(own::InitReply { waiting: Some(why) }),
             Err(failure) => Err(failure),

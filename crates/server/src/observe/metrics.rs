@@ -257,11 +257,7 @@ impl Collector for StatusGauges {
                 "1 if the cluster may have lost acknowledged writes.",
                 status.possible_loss.is_some().into(),
             ),
-            (
-                "recovery_disputed",
-                "1 while some nodes refuse to join a recovered node.",
-                status.recovery_disputed.into(),
-            ),
+            ("halted", "1 if this node has stopped serving for good.", status.halted.into()),
             ("set_aside_bytes", "Logs and states that were set aside.", status.set_aside_bytes),
             ("disk_free_bytes", "The free space on the node's disk.", status.disk_free_bytes),
             (
@@ -305,10 +301,12 @@ impl Collector for StatusGauges {
         let help = "1 if writes acknowledged with the revisions in the labels may be lost.";
         let mut family =
             encoder.encode_descriptor("possible_loss_info", help, None, MetricType::Gauge)?;
-        let (first, last) =
-            status.possible_loss.map_or((0, 0), |it| (it.first_index, it.last_index));
-        let labels = [("first_revision", first), ("last_revision", last)];
-        family.encode_family(&labels)?.encode_gauge(&u64::from(status.possible_loss.is_some()))?;
+        let ranges = status.possible_loss.as_ref().map_or(&[(0, 0)][..], |it| &it.ranges);
+        for (first, last) in ranges {
+            let labels = [("first_revision", *first), ("last_revision", *last)];
+            let is_loss = u64::from(status.possible_loss.is_some());
+            family.encode_family(&labels)?.encode_gauge(&is_loss)?;
+        }
         let help = "How far each member is behind, as the leader sees it.";
         let mut family =
             encoder.encode_descriptor("follower_lag_entries", help, None, MetricType::Gauge)?;

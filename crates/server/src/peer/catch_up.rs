@@ -75,7 +75,7 @@ impl CatchUp {
             let before = this.transfer.progress();
             let fetched = async {
                 let (stream, found) =
-                    this.handshake.dial(&name, &address, Purpose::Transfer).await?;
+                    this.handshake.dial(&name, &address, Purpose::Transfer, &mut None).await?;
                 if found.disk != disk {
                     return Err(TransferError::Declined("it has another disk now".to_owned()));
                 }

@@ -11,7 +11,7 @@ use bytes::{BufMut, BytesMut};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_formats::Announcement;
-use tidemark_replica::{DiskId, Identity, Name};
+use tidemark_replica::{DiskId, Identity, Lineage, Name};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -48,6 +48,13 @@ pub(crate) struct Hello {
     #[serde(default)]
     pub process: ProcessId,
     formats: Announcement,
+    /// The lineage of the sender's cluster, if that was made from a seed. A node of the cluster that
+    /// it replaced must learn this even if it is refused.
+    #[serde(default)]
+    seeded: Option<Lineage>,
+    /// Why the sender is about to close a connection that it has accepted, if it is.
+    #[serde(default)]
+    refusal: Option<String>,
 }
 
 /// This node's side of every handshake.
@@ -74,12 +81,14 @@ impl Handshake {
         }
     }
 
-    /// Connects to `name` at `address`, and returns the hello of whoever answers there.
+    /// Connects to `name` at `address`, and returns the hello of whoever answers there. If that
+    /// node's cluster was made from a seed, `found` is set to its lineage, even if this then fails.
     pub async fn dial(
         &self,
         name: &Name,
         address: &str,
         purpose: Purpose,
+        found: &mut Option<Lineage>,
     ) -> io::Result<(Stream, Hello)> {
         let address: Address = address.parse().map_err(invalid)?;
         self.with_timeout(async {
@@ -87,9 +96,13 @@ impl Handshake {
             self.configure_socket(&socket, purpose)?;
             socket.write_all(&[&MAGIC[..], &[purpose as u8]].concat()).await?;
             let mut stream = self.tls.connect(&address.host, socket).await?;
-            self.send_hello(&mut stream).await?;
+            self.send_hello(&mut stream, None).await?;
             let hello = receive_hello(&mut stream).await?;
+            *found = hello.seeded;
             hello.formats.check_compatible().map_err(invalid)?;
+            if let Some(refusal) = hello.refusal {
+                return Err(invalid(format!("it refuses this node: {refusal}")));
+            }
             if hello.name != *name {
                 let found = hello.name;
                 return Err(invalid(format!("{found} answers there: check --initial-cluster")));
@@ -125,11 +138,10 @@ impl Handshake {
         self.with_timeout(async {
             let mut stream = self.tls.accept(socket).await?;
             let hello = receive_hello(&mut stream).await?;
-            // This comes before our hello, or a copy would take itself for connected and dial again
-            // at once.
-            self.occupants.admit(&hello.name, hello.process)?;
-            // Even a peer whose formats we refuse gets our hello, so that it too can say what is wrong.
-            self.send_hello(&mut stream).await?;
+            let admitted = self.occupants.admit(&hello.name, hello.process);
+            // Even a peer that we refuse gets our hello, so that it too can say what is wrong.
+            self.send_hello(&mut stream, admitted.as_ref().err()).await?;
+            admitted?;
             hello.formats.check_compatible().map_err(invalid)?;
             let peer = self.identify(&stream, &hello)?;
             Ok((stream, peer))
@@ -165,18 +177,25 @@ impl Handshake {
         }
     }
 
+    /// Completes once this node's hello is no longer one that says `seeded`.
+    pub async fn hello_outdated(&self, seeded: Option<Lineage>) {
+        let _ = self.roster.clone().wait_for(|roster| roster.seeded != seeded).await;
+    }
+
     /// Completes once `name` is not a member with this disk, which may be at once.
     pub async fn not_a_member(&self, name: &Name, disk: DiskId) -> io::Error {
         let _ = self.roster.clone().wait_for(|roster| !roster.has_member(name, disk)).await;
         io::Error::new(io::ErrorKind::PermissionDenied, format!("{name} is not a member"))
     }
 
-    async fn send_hello(&self, stream: &mut Stream) -> io::Result<()> {
+    async fn send_hello(&self, stream: &mut Stream, refusal: Option<&io::Error>) -> io::Result<()> {
         let hello = Hello {
             name: self.name.clone(),
             disk: self.disk,
             process: self.occupants.own(),
             formats: Announcement::ours(),
+            seeded: self.roster.borrow().seeded,
+            refusal: refusal.map(ToString::to_string),
         };
         let mut bytes = BytesMut::new();
         frame::put(&mut bytes, |out| {

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidemark_core::PeerMessage;
-use tidemark_replica::Name;
+use tidemark_replica::{Lineage, Name};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 
@@ -88,23 +88,34 @@ impl PeerListener {
             let _entered = runtime.enter();
             TcpStream::from_std(socket.into_std()?)?
         };
+        let seeded = self.handshake.roster.borrow().seeded;
         let handshake = Box::pin(self.handshake.accept(socket));
         let (stream, peer) = hold(&self.handshaking, from.ip(), handshake).await?;
         let this = self.clone();
         runtime.spawn(async move {
-            if let Err(error) = this.serve(stream, Arc::new(peer), purpose).await {
+            if let Err(error) = this.serve(stream, Arc::new(peer), purpose, seeded).await {
                 this.log_refusal(from, &error);
             }
         });
         Ok(())
     }
 
-    async fn serve(&self, stream: Stream, peer: Arc<Peer>, purpose: Purpose) -> io::Result<()> {
+    async fn serve(
+        &self,
+        stream: Stream,
+        peer: Arc<Peer>,
+        purpose: Purpose,
+        seeded: Option<Lineage>,
+    ) -> io::Result<()> {
         if purpose == Purpose::Transfer {
             return self.while_trusted(&peer, self.catch_up.donate(stream, &peer)).await;
         }
         self.events.post(PeerEvent::InboundOpened(peer.name.clone()));
-        let ended = self.while_trusted(&peer, self.read_messages(stream, &peer)).await;
+        let ended = tokio::select! {
+            ended = self.while_trusted(&peer, self.read_messages(stream, &peer)) => ended,
+            // The peer dials again, and stops if this node's new cluster has replaced its own.
+            () = self.handshake.hello_outdated(seeded) => Ok(()),
+        };
         self.events.post(PeerEvent::InboundClosed(peer.name.clone()));
         ended
     }

@@ -23,7 +23,7 @@ pub mod transfer;
 use std::sync::Arc;
 
 use tidemark_core::PeerMessage;
-use tidemark_replica::Name;
+use tidemark_replica::{Lineage, Name};
 
 pub(crate) use self::handshake::{Handshake, Purpose};
 pub(crate) use self::inbound::PeerListener;
@@ -35,6 +35,8 @@ pub(crate) use self::roster::{Peer, RosterPublisher};
 pub(crate) enum PeerEvent {
     /// Messages have arrived from this peer, in the order in which it sent them.
     Messages(Arc<Peer>, Vec<PeerMessage>),
+    /// An attempt to connect to that name has ended, with the lineage of any cluster found there.
+    Dialled(Name, Option<Lineage>),
     /// Both of our connections to that name are up.
     Up(Name),
     /// One of our connections to that name has ended, so messages to it may have been lost.

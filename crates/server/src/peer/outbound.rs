@@ -194,10 +194,13 @@ impl Dialler {
 
     /// Opens the control connection, and then the bulk connection.
     async fn dial(&self) -> io::Result<(Stream, Stream)> {
-        let dial = |purpose| self.handshake.dial(&self.name, &self.address, purpose);
-        let (control, hello) = dial(Purpose::Control).await?;
+        let Self { handshake, name, address, .. } = self;
+        let mut found = None;
+        let dialled = handshake.dial(name, address, Purpose::Control, &mut found).await;
+        self.events.post(PeerEvent::Dialled(name.clone(), found));
+        let (control, hello) = dialled?;
         self.occupancy.set(Some(hello.process));
-        let (bulk, _) = dial(Purpose::Bulk).await?;
+        let (bulk, _) = handshake.dial(name, address, Purpose::Bulk, &mut None).await?;
         Ok((control, bulk))
     }
 

@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tidemark_log::Position;
-use tidemark_replica::{ClusterConfig, DiskId, Name, RecoveryEpoch, Replica};
+use tidemark_replica::{ClusterConfig, DiskId, Lineage, Name, Replica};
 use tokio::sync::watch;
 
 use super::occupants::ProcessId;
@@ -52,6 +52,8 @@ pub(crate) struct Roster {
     /// Those names, and the names of former members.
     known_names: BTreeSet<Name>,
     members: BTreeMap<DiskId, Name>,
+    /// The lineage of this node's cluster, if that was made from a seed.
+    pub seeded: Option<Lineage>,
 }
 
 impl Roster {
@@ -62,6 +64,7 @@ impl Roster {
             addresses: replica.listed_addresses(),
             known_names: replica.known_names(),
             members: members.map(|member| (member.disk, member.name.clone())).collect(),
+            seeded: replica.identity().membership.seeded,
         }
     }
 
@@ -133,7 +136,7 @@ pub(crate) type SharedRoster = watch::Receiver<Arc<Roster>>;
 pub(crate) struct RosterPublisher {
     current: Arc<Roster>,
     /// Identifies the membership that `current` was made from.
-    made_from: (Option<ClusterConfig>, RecoveryEpoch, Position),
+    made_from: (Option<ClusterConfig>, Position),
     shared: watch::Sender<Arc<Roster>>,
 }
 
@@ -159,9 +162,9 @@ impl RosterPublisher {
     }
 }
 
-fn membership_id(replica: &Replica) -> (Option<ClusterConfig>, RecoveryEpoch, Position) {
+fn membership_id(replica: &Replica) -> (Option<ClusterConfig>, Position) {
     let membership = &replica.identity().membership;
-    (membership.cluster, membership.epoch, membership.position)
+    (membership.cluster, membership.position)
 }
 
 #[cfg(test)]
@@ -187,6 +190,7 @@ mod tests {
             addresses: seats.map(|(name, address)| (name.into(), address.to_owned())).into(),
             known_names: ["n1", "n2", "n3", "n4"].map(Name::from).into(),
             members: (1..).map(DiskId).zip(seats.map(|(name, _)| name.into())).collect(),
+            seeded: None,
         }
     }
 

@@ -3,8 +3,9 @@
 //! A half-restored directory looks like an empty or a damaged disk, which a node would heal by
 //! giving it up. So the file `DIR/RESTORING` is made durable before anything else is written, and
 //! is removed last. While it exists, the node refuses to start, and everything in `DIR/log` and
-//! `DIR/state` belongs to the restore. The file holds the listing of the backup, so running the
-//! restore again with the same backup keeps the files that were already copied.
+//! `DIR/state` belongs to the restore, apart from what was set aside there. The file holds the
+//! listing of the backup, so running the restore again with the same backup keeps the files that
+//! were already copied.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -12,14 +13,11 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidemark_core::examine_log;
-use tidemark_core::recovery::Seats;
-use tidemark_log::Index;
-use tidemark_replica::{ClusterConfig, DiskId, Identity, WINDOW_DEFAULT};
-use tidemark_store::{Checkpoint, Store, StoreConfig, StoreError};
+use tidemark_core::LogDirectory;
+use tidemark_replica::{Membership, Seed};
+use tidemark_store::{Checkpoint, Store, StoreConfig, StoreError, verify_state};
 
-use super::epoch::{begin_epoch, no_seat};
-use super::{LogFiles, open_store, refused};
+use super::{LogFiles, identity_in, open_as_seed, refused};
 use crate::config::Config;
 use crate::error::NodeError;
 use crate::formats::{self, Entries};
@@ -27,12 +25,12 @@ use crate::formats::{self, Entries};
 const MARKER: &str = "RESTORING";
 
 /// Restores `backup`, or carries on with a restore that was interrupted. `on_bytes` is told of each
-/// piece that is copied or was there already. Returns the new cluster's first revision.
+/// piece that is copied or was there already.
 pub fn restore(
     backup: &Checkpoint,
     config: &Config,
     on_bytes: impl FnMut(usize),
-) -> Result<Index, NodeError> {
+) -> Result<(), NodeError> {
     formats::check_data_dir(&config.data_dir, Entries::Newest)?;
     let marker = Marker::place(config)?;
     let listing = backup.listing().encode();
@@ -40,18 +38,25 @@ pub fn restore(
         marker.start_over(config, &listing)?;
     }
     // Only the state is worth keeping: the log holds nothing but the node's identity.
-    marker.remove_directory(&config.log_dir())?;
+    marker.empty_directory(&config.log_dir())?;
 
-    if let Err(error) = install(backup, &config.state_dir(), on_bytes) {
-        if error.is_damage() {
-            // The damage may be in our copy as well as in the backup.
-            marker.start_over(config, &[])?;
+    let store = match install(backup, &config.state_dir(), on_bytes) {
+        Ok(store) => store,
+        Err(error) => {
+            if error.is_damage() {
+                // The damage may be in our copy as well as in the backup.
+                marker.start_over(config, &[])?;
+            }
+            return Err(error.into());
         }
-        return Err(error.into());
-    }
-    let first = reseed(config)?;
-    marker.remove()?;
-    Ok(first)
+    };
+    let membership = store.membership()?.and_then(|it| Membership::decode(&it.payload).ok());
+    let seed = membership.and_then(|it| Seed::of_state(&it, store.progress().position));
+    let seed = seed.ok_or_else(|| refused("this backup does not say which cluster it is of"))?;
+    drop(store);
+    let found = LogFiles(config.for_log()).examine()?;
+    open_as_seed(found, config.for_replica(0).name, seed)?.close()?;
+    marker.remove()
 }
 
 /// A directory whose restore has not finished must not be served or recovered.
@@ -73,12 +78,12 @@ fn install(
     backup: &Checkpoint,
     state_dir: &Path,
     mut on_bytes: impl FnMut(usize),
-) -> Result<(), StoreError> {
+) -> Result<Store, StoreError> {
     let store = Store::open(state_dir, StoreConfig::default(), Arc::new(|_| true))?;
     let listing = backup.listing();
     if store.progress().position.index >= listing.progress.position.index {
         on_bytes(listing.bytes() as usize);
-        return Ok(());
+        return Ok(store);
     }
     let incoming = store.receive(listing.clone())?;
     for (number, info) in listing.files.iter().enumerate() {
@@ -93,31 +98,19 @@ fn install(
         }
         to.finish()?;
     }
-    store.install(store.stage(incoming)?).map(drop)
+    store.install(store.stage(incoming)?)?;
+    Ok(store)
 }
 
-/// Makes a directory that holds only a state, such as a backup's, the seed of a new cluster with
-/// the configured members. The others start empty. Returns the cluster's first revision.
-fn reseed(config: &Config) -> Result<Index, NodeError> {
-    let found = examine_log(&mut LogFiles(config.for_log()))?;
-    let seeding = Identity::decode(&found.meta.host).is_ok_and(|it| it.mode().is_none());
-    if !found.fresh && !seeding {
-        return Err(refused("this directory holds a log: restore into an empty one"));
+/// Whether a directory holds no data. A node may have been started on it, or have rejoined.
+fn counts_as_empty(config: &Config) -> Result<bool, NodeError> {
+    if config.log_dir().exists() {
+        let identity = identity_in(&LogFiles(config.for_log()).examine()?)?;
+        if identity.is_some_and(|it| it.mode().is_some() || it.seed.is_some()) {
+            return Ok(false);
+        }
     }
-    let replica = config.for_replica(0);
-    let identity = Identity::blank(replica.name, DiskId(1), true);
-    let cluster = ClusterConfig {
-        cluster_id: fastrand::u64(1..),
-        mode: replica.mode,
-        window: WINDOW_DEFAULT,
-    };
-    let seats = Seats::around(&identity.name, replica.initial_cluster).ok_or_else(no_seat)?;
-    let store = open_store(&config.state_dir())?;
-    let held = store.progress().position;
-    if held.index < found.terms.base().index {
-        return Err(refused("this directory's state does not reach its log: restore it again"));
-    }
-    begin_epoch(found, &store, identity, cluster, seats, held, None)
+    Ok(verify_state(&config.state_dir(), |_| {}).is_ok_and(|it| it.position.index.0 == 0))
 }
 
 /// The file that marks a restore as unfinished. It is locked, so that only one restore runs.
@@ -131,10 +124,10 @@ impl Marker {
     fn place(config: &Config) -> Result<Self, NodeError> {
         let data_dir = std::path::absolute(&config.data_dir)?;
         let path = data_dir.join(MARKER);
-        if !path.exists() && (config.state_dir().exists() || config.log_dir().exists()) {
+        if !path.exists() && !counts_as_empty(config)? {
             return Err(NodeError::Refused(format!(
                 "{} is not empty. If an earlier restore into it has finished, start the node. \
-                 Otherwise restore into a new directory, or empty this one",
+                 Otherwise restore into a new directory, or run `tidemark recover --rejoin` on this one",
                 data_dir.display()
             )));
         }
@@ -162,15 +155,25 @@ impl Marker {
     /// no backup in between, so a half-deleted state is never carried on with.
     fn start_over(&self, config: &Config, listing: &[u8]) -> Result<(), NodeError> {
         self.step(|| self.file.set_len(0).and_then(|()| self.file.sync_all()))?;
-        self.remove_directory(&config.state_dir())?;
+        self.empty_directory(&config.state_dir())?;
         self.step(|| self.file.write_all_at(listing, 0).and_then(|()| self.file.sync_all()))
     }
 
-    fn remove_directory(&self, directory: &Path) -> Result<(), NodeError> {
+    fn empty_directory(&self, directory: &Path) -> Result<(), NodeError> {
         self.step(|| {
-            if directory.exists() {
-                fs::remove_dir_all(directory)?;
+            fs::create_dir_all(directory)?;
+            for entry in fs::read_dir(directory)? {
+                let entry = entry?;
+                if entry.file_name().to_string_lossy().starts_with("aside") {
+                    continue;
+                }
+                if entry.file_type()?.is_dir() {
+                    fs::remove_dir_all(entry.path())?;
+                } else {
+                    fs::remove_file(entry.path())?;
+                }
             }
+            sync_directory(directory)?;
             sync_directory(&self.data_dir)
         })
     }

@@ -1,0 +1,75 @@
+//! Stops the nodes of a cluster that has been replaced.
+//!
+//! Three volumes of five fail to mount. The operator makes a new cluster from a survivor, and it
+//! sells slots. The three then reboot with their real disks. They are a majority of the old cluster,
+//! and a new id alone would not keep them from electing a leader and selling those slots again.
+//!
+//! Only a node's own dialling counts, and only at the address of a member. So a copy that is served
+//! on other ports, for a rehearsal, stops nobody. If the old nodes cannot reach any node of the new
+//! cluster, nothing stops them but the operator.
+
+use std::collections::BTreeSet;
+
+use tidemark_mutant::mutant;
+
+use crate::context::Context;
+use crate::ids::Name;
+use crate::membership::{Lineage, Member};
+
+#[derive(Default)]
+pub(crate) struct Fence {
+    /// The names that this process has dialled, whether or not anybody answered.
+    dialled: BTreeSet<Name>,
+}
+
+impl Fence {
+    pub fn note_dialled(&mut self, name: &Name) {
+        self.dialled.insert(name.clone());
+    }
+
+    /// A starting node dials every member once before it takes part.
+    ///
+    /// In the example above, the three could otherwise find each other, and sell a slot, before any
+    /// of them had reached the new cluster.
+    pub fn has_dialled_all(&self, cx: &Context) -> bool {
+        mutant!(ServeBeforeDialling => return true);
+        let needs_dialling = |it: &&Member| !it.name.is_empty() && it.name != cx.config.name;
+        let mut members = cx.membership().members.iter().filter(needs_dialling);
+        members.all(|member| self.dialled.contains(&member.name))
+    }
+}
+
+/// A node stops for good if a successor of its cluster answers at the address of a member.
+pub(crate) fn is_replaced_by(cx: &Context, dialled: &Name, found: Lineage) -> bool {
+    mutant!(NoFence => return false);
+    let ours = cx.membership();
+    ours.has_name(dialled) && ours.lineage().is_some_and(|ours| found.succeeds(ours))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::{Index, Mode};
+
+    use super::*;
+    use crate::testing::{context, name};
+
+    #[test]
+    fn only_a_later_cluster_of_the_same_root_at_a_members_address_stops_a_node() {
+        let cx = context(Mode::Strict, 3);
+        let ours = cx.membership().lineage().unwrap();
+        let successor = Lineage { first_index: Index(100), ..ours };
+        assert!(is_replaced_by(&cx, &name(1), successor));
+        assert!(!is_replaced_by(&cx, &name(7), successor));
+        assert!(!is_replaced_by(&cx, &name(1), ours));
+        assert!(!is_replaced_by(&cx, &name(1), Lineage { root: 9, ..successor }));
+    }
+
+    #[test]
+    fn every_other_member_has_to_be_dialled() {
+        let (cx, mut fence) = (context(Mode::Strict, 3), Fence::default());
+        fence.note_dialled(&name(1));
+        assert!(!fence.has_dialled_all(&cx));
+        fence.note_dialled(&name(2));
+        assert!(fence.has_dialled_all(&cx));
+    }
+}

@@ -1,0 +1,151 @@
+//! How data gets from one cluster into another, after a disaster.
+//!
+//! A cluster id names one history, so a recovery never goes on under the old id. The operator turns
+//! one disk, or a backup, into a *seed*: a state that belongs to no cluster, serves nothing, and
+//! asks nothing of anybody. `init` then [creates a new cluster](crate::bootstrap) from it, and the
+//! [fence](crate::fence) stops the nodes of the old cluster that find the new one.
+
+use serde::{Deserialize, Serialize};
+use tidemark_log::{Index, Position, Term, Terms};
+use tidemark_mutant::mutant;
+
+use crate::identity::Identity;
+use crate::loss::{Loss, Losses};
+use crate::membership::{Lineage, Membership};
+
+/// How far the revisions jump if the clock is too far behind to supply a first index.
+const JUMP_WITHOUT_CLOCK: u64 = 1 << 32;
+
+/// What a seed knows about the state that it holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seed {
+    /// The id of the cluster that the state came from.
+    pub cluster_id: u64,
+    /// The last entry in the state. A seed whose state ends anywhere else cannot be used.
+    pub last: Position,
+    /// The first revision that the new cluster will report as possibly lost.
+    pub first_lost: Index,
+    /// The [root](Lineage::root) of that cluster.
+    root: u64,
+    /// What was lost before this recovery.
+    earlier_losses: Losses,
+}
+
+impl Seed {
+    /// The seed that a state makes, if it has applied `membership` and ends at `last`. Returns
+    /// `None` if that membership is of no cluster.
+    pub fn of_state(membership: &Membership, last: Position) -> Option<Self> {
+        Some(Self {
+            cluster_id: membership.cluster?.cluster_id,
+            last,
+            first_lost: last.index + 1,
+            root: membership.lineage()?.root,
+            earlier_losses: membership.losses.clone(),
+        })
+    }
+
+    /// The seed that a node's disk makes, if its state is at `applied` and its `log` can take that
+    /// as far as `last`. Returns `None` if the disk holds no data.
+    ///
+    /// Entries that are not known to have committed are kept, because they may have been
+    /// acknowledged. But the reported loss covers them. A is cut off while it leads, with a claim at
+    /// index 10 that never commits, and the others sell the slot at index 10. If A were recovered and
+    /// reported a loss from 11 on, nothing would tell that buyer that the sale is gone.
+    pub fn of_disk(
+        identity: &Identity,
+        log: &Terms,
+        applied: Position,
+        last: Position,
+    ) -> Option<Self> {
+        let has_begun = identity.membership.cluster.is_some()
+            && last.index >= identity.membership.position.index;
+        if let Some(seed) = identity.seed.clone().filter(|_| !has_begun) {
+            // This seed's state has applied entries that may never have committed, so `applied`
+            // says nothing new.
+            let first_lost = seed.first_lost.min(last.index + 1);
+            return Some(Self { last, first_lost, ..seed });
+        }
+        let mut seed = Self::of_state(&identity.membership, last).filter(|_| last.index.0 > 0)?;
+        seed.earlier_losses.merge(&identity.losses);
+        mutant!(ReportLossFromLogEnd => return Some(seed));
+        let saved = Some(identity.committed).filter(|it| log.term(it.index) == Some(it.term));
+        let committed = applied.index.max(saved.unwrap_or_default().index);
+        seed.first_lost = committed.min(last.index) + 1;
+        Some(seed)
+    }
+
+    /// Where the new cluster's log begins. Its revisions jump there, so that no revision which a
+    /// client has seen can match a new write. Its terms jump likewise, so that none seems to fall.
+    ///
+    /// `unused_index` is the time of day in microseconds. No cluster takes a write every
+    /// microsecond, so neither the old cluster nor any other that was made from it has got so far.
+    pub(crate) fn first_position(&self, unused_index: Index, term: Term) -> Position {
+        mutant!(NoRevisionJump => return Position { term: Term(unused_index.0), index: self.last.index + 1 });
+        let is_ahead = unused_index > self.last.index;
+        let index = if is_ahead { unused_index } else { self.last.index + JUMP_WITHOUT_CLOCK };
+        Position { term: Term(index.0.max(term.max(self.last.term).0 + 1)), index }
+    }
+
+    /// The lineage of a cluster that is made from this seed, and begins at `first_index`.
+    pub(crate) fn lineage(&self, first_index: Index) -> Lineage {
+        Lineage { root: self.root, first_index, seed_last: self.last }
+    }
+
+    /// Every loss that such a cluster reports.
+    pub(crate) fn losses(&self, first_index: Index) -> Losses {
+        let mut losses = Losses::from(Loss { from: self.first_lost, through: first_index - 1 });
+        mutant!(ForgetEarlierLosses => return losses);
+        losses.merge(&self.earlier_losses);
+        losses
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::Mode;
+
+    use super::*;
+    use crate::testing::{at, blank_context, context, log_ending_at};
+
+    fn seed_of(identity: &Identity, last: u64, applied: u64) -> Option<Seed> {
+        Seed::of_disk(identity, &log_ending_at(at(1, last)), at(1, applied), at(1, last))
+    }
+
+    fn ranges(losses: &Losses) -> Vec<(u64, u64)> {
+        losses.iter().map(|loss| (loss.from.0, loss.through.0)).collect()
+    }
+
+    #[test]
+    fn the_loss_starts_after_the_last_commit_and_earlier_losses_are_kept() {
+        let mut identity = context(Mode::Strict, 3).identity;
+        identity.losses = Loss { from: Index(2), through: Index(4) }.into();
+        let seed = seed_of(&identity, 10, 7).unwrap();
+        assert_eq!(ranges(&seed.losses(Index(100))), [(2, 4), (8, 99)]);
+        identity.committed = at(1, 9);
+        assert_eq!(seed_of(&identity, 10, 7).unwrap().first_lost, Index(10));
+        identity.committed = at(2, 9);
+        assert_eq!(seed_of(&identity, 10, 7).unwrap().first_lost, Index(8));
+    }
+
+    #[test]
+    fn recovering_a_seed_again_never_narrows_its_loss() {
+        let seed = seed_of(&context(Mode::Strict, 3).identity, 10, 7);
+        let identity = Identity { seed: seed.clone(), ..blank_context(3).identity };
+        assert_eq!(seed_of(&identity, 10, 10), seed);
+        assert_eq!(seed_of(&identity, 5, 5).unwrap().first_lost, Index(6));
+    }
+
+    #[test]
+    fn a_disk_without_data_makes_no_seed() {
+        assert_eq!(seed_of(&blank_context(3).identity, 10, 7), None);
+        assert_eq!(seed_of(&context(Mode::Strict, 3).identity, 0, 0), None);
+    }
+
+    #[test]
+    fn revisions_jump_to_the_clock_or_past_the_seed_if_the_clock_is_behind() {
+        let seed = seed_of(&context(Mode::Strict, 3).identity, 10, 7).unwrap();
+        assert_eq!(seed.first_position(Index(500), Term(3)), at(500, 500));
+        assert_eq!(seed.first_position(Index(500), Term(700)), at(701, 500));
+        assert_eq!(seed.first_position(Index(10), Term(3)).index.0, 10 + JUMP_WITHOUT_CLOCK);
+    }
+}
