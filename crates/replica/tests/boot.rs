@@ -6,7 +6,7 @@ use tidemark_log::{
     Copied, FaultDisk, Found, Index, Log, Loss, Meta, Mode, Position, Term, Verdict,
 };
 use tidemark_replica::{
-    Boot, BootError, ClusterConfig, Config, DiskId, Identity, Membership, Rejoin, Start,
+    Boot, BootError, ClusterConfig, Config, DiskId, Identity, Lineage, Membership, Rejoin, Seed, Start,
     StateFound, boot,
 };
 
@@ -166,6 +166,20 @@ fn a_command_line_that_contradicts_the_disk_is_refused() {
     assert!(matches!(refusal(member(Mode::Relaxed, |_| {})), BootError::OtherMode(Mode::Relaxed)));
     let renamed = member(Mode::Strict, |identity| identity.name = "n1".into());
     assert!(matches!(refusal(renamed), BootError::OtherName(_)));
-    let interrupted = member(Mode::Strict, |identity| identity.rejoin = Some(Rejoin::Recovering));
-    assert!(matches!(refusal(interrupted), BootError::Recovering));
+}
+
+#[test]
+fn a_seed_that_has_created_a_cluster_moves_its_state_on_and_is_a_seed_again_without_it() {
+    let found = member(Mode::Strict, |identity| {
+        identity.seed = Seed::of_state(&identity.membership, at(4, 20));
+        let lineage = Lineage { root: 1, first_index: Index(100), seed_last: at(4, 20) };
+        identity.membership.seeded = Some(lineage);
+        identity.membership.position = at(100, 100);
+    });
+    let state = |applied| StateFound { applied, membership: None };
+    let begins = boot(&config(Mode::Strict), &found, state(at(4, 20)));
+    assert!(matches!(begins, Ok(Boot::BeginCluster(_))));
+    assert!(start(Mode::Strict, &found, state(at(100, 100))).identity.mode().is_some());
+    let without_state = start(Mode::Strict, &found, StateFound::default()).identity;
+    assert!(without_state.mode().is_none() && without_state.seed.is_some());
 }

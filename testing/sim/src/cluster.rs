@@ -53,7 +53,7 @@ impl<'a> Cluster<'a> {
             && self.history.membership().is_some_and(|it| it.member(identity.disk).is_some())
     }
 
-    /// Whether every member is sound, has applied up to `goal`, and knows of any loss.
+    /// Whether every member is sound, has applied up to `goal`, and reports every loss.
     pub fn has_caught_up(self, goal: Index) -> bool {
         let Some(membership) = self.history.membership() else { return false };
         // A state that has diverged is found out only by a majority of states that have not.
@@ -65,7 +65,7 @@ impl<'a> Cluster<'a> {
                 && replica.identity().disk == member.disk
                 && (member.role == Role::Voter || !member.promote)
                 && replica.applied() >= goal
-                && (replica.identity().loss.is_some() || !self.history.has_lost_entries())
+                && self.history.unreported_loss(&replica.identity().losses).is_none()
         })
     }
 

@@ -50,8 +50,11 @@ coverage_marks! {
     MetaLost: "logs set aside for want of a vote",
     CopyFound: "old copies revealed by their files or the runtime directory",
     CopyWitnessed: "new ids taken on a peer's word",
-    Wiped: "disks wiped because their history was wrong",
-    Diverged: "of those, after a loss (relaxed)",
+    Wiped: "disks wiped because their history was wrong (relaxed)",
+    Diverged: "of those, after a loss",
+    Contradicted: "nodes halted because their committed entries were contradicted (strict)",
+    Fenced: "nodes halted because they found a successor of their cluster",
+    JoinedWithState: "restarts of a seed, or of a state without its log, to join a cluster",
     LogCorruptionFound: "corruption found in a log",
     StateCorruptionFound: "corruption found in a state",
     Installed: "checkpoints installed",
@@ -65,7 +68,7 @@ coverage_marks! {
     MajorityServed: "runs in which a bare majority served",
     Healed: "runs that healed",
     AwaitsOperator: "runs that rightly waited for an operator",
-    Recovered: "of those, healed after recover --accept-loss",
+    Recovered: "clusters made from a seed",
 }
 
 /// How often each [`CoverageMark`] was reached, and which ones the latest step reached.

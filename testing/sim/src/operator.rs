@@ -11,8 +11,10 @@ use crate::machine::{MachineSet, address_of, number_of};
 pub const RACING_CLUSTER_IDS: [u64; 2] = [1, 2];
 /// The id in a request to init that is sent to a cluster which exists already.
 pub const MISTAKEN_CLUSTER_ID: u64 = 3;
+/// The id of the first cluster that is made from a seed. Later ones count on from here.
+pub const FIRST_SEEDED_CLUSTER_ID: u64 = 10;
 
-/// What a machine is started with. It is chosen before the first start, and never changes.
+/// What a machine is started with. It changes only for a recovery.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CommandLine {
     /// The machines in `--initial-cluster`.
@@ -42,6 +44,14 @@ impl Operator {
         let members = membership.members.iter().map(|it| number_of(&it.peer_address));
         let listed = MachineSet::of(members.chain([machine]));
         self.command_lines[machine] = CommandLine { listed, join: rng.bool() };
+    }
+
+    /// Lists exactly these machines on each one's command line, for a cluster that is made from a seed.
+    pub fn configure_new_cluster(&mut self, members: &[usize]) {
+        let listed = MachineSet::of(members.iter().copied());
+        for &machine in members {
+            self.command_lines[machine] = CommandLine { listed, join: false };
+        }
     }
 
     /// The machine to which `tidemark init` sends its next request.

@@ -10,7 +10,7 @@ use crate::checks::healing::heal;
 use crate::coverage::{Coverage, CoverageMark};
 use crate::faults::nemesis::Nemesis;
 use crate::plan::Plan;
-use crate::recovery::recover_stuck_cluster;
+use crate::recovery::recover_after;
 use crate::trace::{self, Level, Line, note};
 use crate::violation::{Checked, Violation, broken};
 use crate::world::World;
@@ -46,10 +46,7 @@ pub fn simulate(seed: u64, mutant: Option<Mutant>) -> Run {
         let end = heal(&mut world)?;
         note!("END: {end:?}{}", world.cluster().describe());
         world.coverage.add(end);
-        if end == CoverageMark::AwaitsOperator {
-            recover_stuck_cluster(&mut world)?;
-        }
-        Ok(())
+        recover_after(&mut world, end)
     })
     .err()
     // A run that destroys every copy of an early commit has met a documented limit. It is counted.

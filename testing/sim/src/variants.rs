@@ -35,8 +35,8 @@ macro_rules! variants {
 
 variants! {
     Input<'_, CallId> {
-        Call, Message, Connected, Disconnected, MessagesLost,
-        Health, ExtraLogBytes, Clock, CpuTime, Tick, TimeOfDay, StepDown,
+        Call, Message, Dialled, Connected, Disconnected, MessagesLost,
+        Health, ExtraLogBytes, Clock, CpuTime, Tick, StepDown,
         Log, LogRead, LogCorrupt,
         Applied, Hash, ApplyBlocked, SnapshotBlocked, SnapshotSaved, CompactionPressure, StateCorrupt,
         CheckpointFetched, CheckpointInstalled, CheckpointFailed, CheckpointInterrupted,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tidemark_core::{Answer, Operation, PeerMessage};
-use tidemark_replica::Replica;
+use tidemark_replica::{InitRequest, Replica};
 
 use crate::agenda::{Agenda, TICK, Time};
 use crate::checks::calls::CallChecker;
@@ -21,7 +21,7 @@ use crate::host::process::Work;
 use crate::latency::LatencyProfile;
 use crate::machine::Machine;
 use crate::network::{Network, Packet, with_unknown_field};
-use crate::operator::{Operator, RACING_CLUSTER_IDS};
+use crate::operator::{FIRST_SEEDED_CLUSTER_ID, Operator, RACING_CLUSTER_IDS};
 use crate::plan::Plan;
 use crate::trace::{self, detail};
 use crate::violation::Checked;
@@ -243,6 +243,24 @@ impl World {
         id
     }
 
+    /// The operator sends one request to init.
+    pub fn request_init(&mut self, machine: usize, cluster_id: u64) -> CallId {
+        // The server uses the time of day. The margin is for an old cluster that goes on.
+        let unused_index = self.history.highest_index_or_term() + 200;
+        self.call(machine, Operation::Init(InitRequest { cluster_id, unused_index }))
+    }
+
+    /// The operator repeats for so long the request to make the next cluster from a seed.
+    pub fn init_for(&mut self, machine: usize, duration: Time) -> Checked {
+        let (cluster_id, end) =
+            (FIRST_SEEDED_CLUSTER_ID + self.history.recoveries(), self.now() + duration);
+        while self.now() < end {
+            self.request_init(machine, cluster_id);
+            self.run_for(TICK)?;
+        }
+        Ok(())
+    }
+
     /// The node on that machine answers a call.
     pub fn answer(
         &mut self,
@@ -281,7 +299,7 @@ impl World {
         if self.history.is_empty() {
             let machine = self.operator.draw_init_target(&mut self.rng);
             let gap = self.rng.u64(1..2 * TICK);
-            self.call(machine, Operation::Init(cluster_id));
+            self.request_init(machine, cluster_id);
             self.agenda.after(gap, Event::Init(cluster_id));
         }
     }

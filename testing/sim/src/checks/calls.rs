@@ -223,8 +223,8 @@ impl CallChecker {
                 require!(committed, Durability, "call {id} was shown a membership that never was");
                 CoverageMark::MembershipChanged
             }
-            (Operation::Init(cluster_id), Ok(Reply::Members(members))) => {
-                let is_ours = members.cluster.is_some_and(|it| it.cluster_id == *cluster_id);
+            (Operation::Init(request), Ok(Reply::Members(members))) => {
+                let is_ours = members.cluster_id() == Some(request.cluster_id);
                 require!(is_ours, OneHistory, "call {id} was shown another request's cluster");
                 CoverageMark::Created
             }

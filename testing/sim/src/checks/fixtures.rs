@@ -28,7 +28,7 @@ pub fn voters(machines: impl IntoIterator<Item = usize>) -> Membership {
 /// An empty history of three voters.
 pub fn history_of_three(mode: Mode) -> History {
     let mut history = History::new(mode);
-    history.note_cluster(&voters(0..3)).unwrap();
+    history.note_cluster(&voters(0..3), Position::default()).unwrap();
     history
 }
 

@@ -18,6 +18,7 @@ use crate::faults::Stop;
 use crate::host::process::Process;
 use crate::latency::LatencyProfile;
 use crate::machine::{Io, IoDelays, MachineSet, number_of};
+use crate::recovery::rejoin_contradicted_nodes;
 use crate::trace::{self, note};
 use crate::violation::{Checked, broken, require};
 use crate::world::World;
@@ -168,6 +169,7 @@ fn await_healing(
             world.disks[machine].empty_at_next_boot();
             world.stop_and_restart(machine, Stop::Kill)?;
         }
+        rejoin_contradicted_nodes(world)?;
         world.run_for(ROUND)?;
         if done(world) {
             return Ok(None);
@@ -222,7 +224,8 @@ fn calls_for_operator(cluster: Cluster<'_>, membership: &Membership) -> bool {
     cluster.processes().any(|process| match process.core.replica().waiting() {
         Some(
             Waiting::DisksGone { .. }
-            | Waiting::PossibleLoss { .. }
+            | Waiting::PossibleLoss
+            | Waiting::Claimed { has_leader: false, .. }
             | Waiting::Orphaned
             | Waiting::NeedsInit { .. },
         ) => cluster.leader().is_none(),

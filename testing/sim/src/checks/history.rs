@@ -4,15 +4,15 @@
 //! from its root. The committed entries are one such path. That path only ever grows, except when a
 //! relaxed cluster loses its end. Then this module checks that relaxed mode allows the loss.
 //!
-//! An operator's recovery starts a branch from what one disk holds. That branch becomes the committed
-//! path once a majority has joined it, and may then lose the writes from before the recovery.
+//! A cluster that is made from a seed starts a branch from what one disk holds. That branch becomes the
+//! committed path once a majority has joined it. Its report must cover every write that is lost so.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidemark_kv::{Effects, MemoryState};
 use tidemark_log::{Entry, Index, Mode, Position, Term};
-use tidemark_replica::{DiskId, Kind, Loss, Member, Membership};
+use tidemark_replica::{DiskId, Kind, Loss, Losses, Member, Membership};
 
 use crate::agenda::Time;
 use crate::machine::number_of;
@@ -30,6 +30,8 @@ pub struct Record {
     pub last_write: Index,
     /// This stays true if the entry is lost later.
     pub ever_committed: bool,
+    /// It never committed in its own cluster, so nobody was told that it had. A seed kept it.
+    was_kept_uncommitted: bool,
     created_at: Time,
     /// The disks to which it was ever written, if only to the page cache.
     written: Vec<DiskId>,
@@ -48,17 +50,6 @@ pub struct Commit {
     pub displaces_others: bool,
 }
 
-/// An operator has run `recover --accept-loss`.
-#[derive(Clone, Copy)]
-struct Recovery {
-    /// The first term of the new epoch.
-    first_term: Term,
-    /// The last committed index at that time. The operator accepted the loss of nothing later.
-    accepted_through: Index,
-    /// Whether its branch has become the committed path.
-    is_established: bool,
-}
-
 pub struct History {
     mode: Mode,
     records: BTreeMap<Position, Record>,
@@ -74,7 +65,10 @@ pub struct History {
     lost_entries_at: BTreeMap<usize, Time>,
     /// The initial membership and each committed one, oldest first.
     memberships: Vec<Membership>,
-    recovery: Option<Recovery>,
+    /// The first membership of a cluster that was made from a seed, until a majority has joined it.
+    pending_recovery: Option<Membership>,
+    /// How many such clusters have taken over.
+    recoveries: u64,
 }
 
 impl History {
@@ -85,6 +79,7 @@ impl History {
             state: MemoryState::default(),
             last_write: Index(0),
             ever_committed: true,
+            was_kept_uncommitted: false,
             created_at: 0,
             synced: Vec::new(),
             written: Vec::new(),
@@ -99,7 +94,8 @@ impl History {
             tidemark: Index(0),
             lost_entries_at: BTreeMap::new(),
             memberships: Vec::new(),
-            recovery: None,
+            pending_recovery: None,
+            recoveries: 0,
         }
     }
 
@@ -146,8 +142,18 @@ impl History {
         (is_early && !is_majority(membership, &record.durable)).then_some(copies)
     }
 
+    #[cfg(test)]
     pub fn has_lost_entries(&self) -> bool {
         !self.lost.is_empty()
+    }
+
+    /// A lost write that may have been acknowledged, and that this report does not cover.
+    pub fn unreported_loss(&self, report: &Losses) -> Option<Position> {
+        let is_write = |lost: &Position| {
+            let record = &self.records[lost];
+            record.last_write == lost.index && !record.was_kept_uncommitted
+        };
+        self.lost.iter().copied().filter(is_write).find(|lost| !covers(report, lost.index))
     }
 
     /// The entries that were ever committed at `index`: one, unless there was a loss.
@@ -196,6 +202,7 @@ impl History {
             state,
             last_write: if writes { entry.index } else { before.last_write },
             ever_committed: false,
+            was_kept_uncommitted: false,
             created_at: now,
             synced: Vec::new(),
             written: Vec::new(),
@@ -252,26 +259,41 @@ impl History {
         self.lost_entries_at.insert(machine, now);
     }
 
-    /// A node reports a loss to its clients. Returns whether that is the first report of it.
-    pub fn note_report(&mut self, loss: Loss) -> bool {
-        let news = !self.reported.contains(&loss);
-        self.reported.extend(news.then_some(loss));
-        news
+    /// A node reports losses to its clients. Returns whether that is the first report of any.
+    pub fn note_report(&mut self, losses: &Losses) -> bool {
+        let news: Vec<Loss> = losses.iter().filter(|it| !self.reported.contains(it)).collect();
+        self.reported.extend(&news);
+        !news.is_empty()
     }
 
     pub fn note_tidemark(&mut self, tidemark: Index) {
         self.tidemark = self.tidemark.max(tidemark);
     }
 
-    /// A node commits under this membership. The first to do so shows the initial one, and every
-    /// later one must belong to the same cluster.
-    pub fn note_cluster(&mut self, membership: &Membership) -> Checked {
-        let Some(first) = self.memberships.first() else {
+    /// A node holds `last` as committed under this membership. The first to do so shows the initial
+    /// one. From then on, only the latest cluster may commit anything new.
+    pub fn note_cluster(&mut self, membership: &Membership, last: Position) -> Checked {
+        let Some(current) = self.membership() else {
             self.memberships.push(membership.clone());
             return Ok(());
         };
-        require!(first.cluster == membership.cluster, OneHistory, "a second cluster was created");
+        let is_of = |it: &Membership| it.cluster == membership.cluster;
+        let is_known = is_of(current) || self.pending_recovery.as_ref().is_some_and(is_of);
+        let is_old_news = self.is_replaced(membership) && self.record(last)?.ever_committed;
+        require!(
+            is_known || is_old_news,
+            OneHistory,
+            "a second cluster has committed {}",
+            At(last)
+        );
         Ok(())
+    }
+
+    /// Whether a later cluster than this one has been made from a seed.
+    pub fn is_replaced(&self, membership: &Membership) -> bool {
+        let first_index = |it: &Membership| it.lineage().map(|it| it.first_index);
+        let latest = self.pending_recovery.as_ref().or(self.membership());
+        latest.is_some_and(|latest| first_index(latest) > first_index(membership))
     }
 
     /// A node that had the membership at `under` now holds `last` as committed.
@@ -279,14 +301,9 @@ impl History {
         if self.record(last)?.ever_committed {
             return Ok(Commit::default());
         }
-        let (mut fresh, mut fork) = (Vec::new(), last);
-        while !self.is_committed(fork) {
-            fresh.push(fork);
-            fork = self.records[&fork].parent;
-        }
-        fresh.reverse();
-        if let Some(recovery) = self.recovery.filter(|_| self.is_in_pending_recovery(last.term)) {
-            return self.commit_in_recovery(recovery, fork, fresh);
+        let (fork, fresh) = self.branch_to(last);
+        if self.is_in_pending_recovery(last.term) {
+            return self.commit_in_recovery(fork, fresh);
         }
         let displaces = fork != self.last_committed();
         if displaces {
@@ -302,32 +319,44 @@ impl History {
         Ok(Commit { newly_committed: fresh, displaces_others: displaces })
     }
 
-    pub fn highest_index(&self) -> Index {
-        self.records.keys().map(|position| position.index).max().unwrap_or_default()
+    /// A number that no index and no term has exceeded.
+    pub fn highest_index_or_term(&self) -> Index {
+        Index(self.records.keys().map(|it| it.index.0.max(it.term.0)).max().unwrap_or_default())
     }
 
-    pub fn has_recovery(&self) -> bool {
-        self.recovery.is_some()
+    /// What applying the log up to there gives.
+    pub fn state_at(&self, position: Position) -> Checked<MemoryState> {
+        Ok(self.record(position)?.state.clone())
     }
 
-    /// Whether this term belongs to a recovery that a majority has yet to join.
+    /// How many clusters that were made from a seed have taken over.
+    pub fn recoveries(&self) -> u64 {
+        self.recoveries
+    }
+
+    /// Whether a cluster has been made from a seed, and a majority has yet to join it.
+    pub fn is_recovering(&self) -> bool {
+        self.pending_recovery.is_some()
+    }
+
+    /// Whether this term belongs to such a cluster.
     pub fn is_in_pending_recovery(&self, term: Term) -> bool {
-        self.recovery.is_some_and(|it| !it.is_established && term >= it.first_term)
+        self.pending_recovery.as_ref().is_some_and(|first| term >= first.position.term)
     }
 
-    /// A disk that holds the log up to `held` is recovered, and jumps to this membership. Void entries
-    /// stand for the indexes between. Returns the state after the jump.
+    /// A seed whose state ends at `held` jumps to this encoded membership. Void entries stand for the
+    /// indexes between. Returns the state after the jump.
     pub fn note_recovery(
         &mut self,
         held: Position,
-        membership: &Membership,
+        membership: &Bytes,
         now: Time,
     ) -> Checked<MemoryState> {
-        assert!(self.recovery.is_none(), "the checks follow only one recovery in a run");
-        let (Position { term, index: first }, mut parent) = (membership.position, held);
-        for index in (held.index.0 + 1..=first.0).map(Index) {
-            let (kind, payload) = if index == first {
-                (Kind::Membership, membership.encode())
+        let first = Membership::decode(membership).map_err(crash)?;
+        let (Position { term, index: first_index }, mut parent) = (first.position, held);
+        for index in (held.index.0 + 1..=first_index.0).map(Index) {
+            let (kind, payload) = if index == first_index {
+                (Kind::Membership, membership.clone())
             } else {
                 (Kind::Void, Bytes::new())
             };
@@ -335,59 +364,77 @@ impl History {
             self.note_entry(parent, &entry, now)?;
             parent = entry.position();
         }
-        let accepted_through = self.last_committed().index;
-        self.recovery =
-            Some(Recovery { first_term: term, accepted_through, is_established: false });
         let record = self.records.get_mut(&parent).expect("it was added just now");
         record.ever_committed = true;
-        Ok(record.state.clone())
+        let state = record.state.clone();
+        if first.is_established() {
+            // A cluster of one needs nobody to join it.
+            let (fork, branch) = self.branch_to(parent);
+            self.pending_recovery = Some(first);
+            self.commit_in_recovery(fork, branch)?;
+        } else {
+            self.pending_recovery = Some(first);
+        }
+        Ok(state)
     }
 
-    /// The recovered history commits its `branch`, which leaves the committed path at `fork`.
-    fn commit_in_recovery(
-        &mut self,
-        recovery: Recovery,
-        fork: Position,
-        branch: Vec<Position>,
-    ) -> Checked<Commit> {
-        let mut established = None;
-        for position in branch.iter().filter(|it| it.term >= recovery.first_term) {
+    /// Where the log that ends at `last` leaves the committed path, and its entries from there on.
+    fn branch_to(&self, last: Position) -> (Position, Vec<Position>) {
+        let (mut branch, mut fork) = (Vec::new(), last);
+        while !self.is_committed(fork) {
+            branch.push(fork);
+            fork = self.records[&fork].parent;
+        }
+        branch.reverse();
+        (fork, branch)
+    }
+
+    /// The cluster that was made from a seed commits its `branch`, which leaves the committed path at
+    /// `fork`.
+    fn commit_in_recovery(&mut self, fork: Position, branch: Vec<Position>) -> Checked<Commit> {
+        let first = self.pending_recovery.clone().expect("a recovery is pending");
+        let (kept, own) =
+            branch.split_at(branch.partition_point(|it| it.term < first.position.term));
+        let mut memberships: Vec<Membership> = Vec::new();
+        for position in own {
             let record = self.records.get_mut(position).expect("it is on a path");
             record.ever_committed = true;
             if record.entry.kind == Kind::Membership as u8 {
-                let membership = Membership::decode(&record.entry.payload).map_err(crash)?;
-                established = membership.is_established().then_some(membership);
+                memberships.push(Membership::decode(&record.entry.payload).map_err(crash)?);
             }
-            let is_too_early = record.entry.kind == Kind::Effects as u8 && established.is_none();
+            let is_established = memberships.last().is_some_and(Membership::is_established);
+            let is_too_early = record.entry.kind == Kind::Effects as u8 && !is_established;
+            let what = "was taken before a majority had the seed's state";
+            require!(!is_too_early, Majority, "{} {what}", At(*position));
+        }
+        if !memberships.last().is_some_and(Membership::is_established) {
+            return Ok(Commit::default());
+        }
+
+        // The seed's uncommitted entries become true. Their clients may have been told otherwise, so
+        // the report must cover them as it covers the writes that are lost.
+        for position in kept {
+            let record = self.records.get_mut(position).expect("it is on a path");
+            let was_committed = std::mem::replace(&mut record.ever_committed, true);
+            record.was_kept_uncommitted |= !was_committed;
+            let is_reported = was_committed || covers(&first.losses, position.index);
             require!(
-                !is_too_early,
-                Majority,
-                "a recovery took {} before a majority had joined",
+                is_reported,
+                Voids,
+                "the seed's uncommitted {} is not reported",
                 At(*position)
             );
         }
-        let Some(membership) = established else { return Ok(Commit::default()) };
-
-        let lost = self.committed.split_off(fork.index.0 as usize + 1);
-        if let Some(last_write) = lost.last().map(|last| self.records[last].last_write) {
-            require!(
-                last_write <= recovery.accepted_through,
-                Durability,
-                "a recovery loses the write at {last_write}, which was committed after it"
-            );
+        self.lost.retain(|lost| !kept.contains(lost));
+        self.lost.extend(self.committed.split_off(fork.index.0 as usize + 1));
+        if let Some(lost) = self.unreported_loss(&first.losses) {
+            return broken!(Voids, "the recovery loses {}, and does not report it", At(lost));
         }
-        let mut newly_committed = Vec::new();
-        for position in &branch {
-            let record = self.records.get_mut(position).expect("it is on a path");
-            let was_committed = std::mem::replace(&mut record.ever_committed, true);
-            if !was_committed || position.term >= recovery.first_term {
-                newly_committed.push(*position);
-            }
-        }
-        self.lost.extend(lost);
+        let newly_committed = own.to_vec();
         self.committed.extend(branch);
-        self.memberships.push(membership);
-        self.recovery = Some(Recovery { is_established: true, ..recovery });
+        self.memberships.extend(memberships);
+        self.pending_recovery = None;
+        self.recoveries += 1;
         Ok(Commit { newly_committed, displaces_others: false })
     }
 
@@ -446,11 +493,15 @@ impl History {
             let kept = first.written.contains(&voter.disk) && !may_have_lost;
             require!(!kept, Durability, "{what}, though n{machine} never lost the first");
         }
-        let covers = |loss: &Loss| loss.from <= lost[0].index && last.index <= loss.through;
-        require!(self.reported.iter().any(covers), Voids, "{what}, and no report covers them");
+        let is_report = |loss: &Loss| loss.from <= lost[0].index && last.index <= loss.through;
+        require!(self.reported.iter().any(is_report), Voids, "{what}, and no report covers them");
         self.lost.extend(lost);
         Ok(())
     }
+}
+
+fn covers(report: &Losses, index: Index) -> bool {
+    report.iter().any(|loss| (loss.from..=loss.through).contains(&index))
 }
 
 fn is_majority(membership: &Membership, disks: &[DiskId]) -> bool {

@@ -2,7 +2,7 @@
 
 use tidemark_core::{Output, PeerMessage};
 use tidemark_log::{Mode, Position, Term};
-use tidemark_replica::{Loss, Member, Pledge, Rejoin, Replica};
+use tidemark_replica::{Halt, Losses, Member, Pledge, Rejoin, Replica};
 
 use super::calls::CallChecker;
 use super::history::History;
@@ -18,13 +18,14 @@ use crate::trace::{At, detail, note};
 use crate::violation::{Checked, broken, require};
 
 /// The parts of a replica whose changes the checks follow.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct ReplicaSummary {
     committed: Position,
     membership: Position,
     leads: Option<Term>,
     ack_mark: Option<Position>,
-    loss: Option<Loss>,
+    losses: Losses,
+    halt: Option<Halt>,
     rejoin: Option<Rejoin>,
 }
 
@@ -36,7 +37,8 @@ impl ReplicaSummary {
             membership: identity.membership.position,
             leads: replica.is_leader().then(|| replica.term()),
             ack_mark: identity.doubt.ack_mark(),
-            loss: identity.loss,
+            losses: identity.losses.clone(),
+            halt: identity.halt.clone(),
             rejoin: identity.rejoin,
         }
     }
@@ -96,14 +98,14 @@ impl ReplicaChecker<'_> {
             self.disks[machine].note_state_diverged();
         }
         let now = ReplicaSummary::of(process.core.replica());
-        let before = std::mem::replace(&mut process.seen, now);
+        let before = std::mem::replace(&mut process.seen, now.clone());
         if now == before {
             return Ok(());
         }
         if let Some(term) = now.leads.filter(|_| now.leads != before.leads) {
             self.check_election(process, term)?;
         }
-        if now.loss.is_some_and(|loss| self.history.note_report(loss)) {
+        if self.history.note_report(&now.losses) && now.leads.is_some() {
             self.coverage.hit(machine, CoverageMark::ElectedInDoubt);
         }
         if before.ack_mark.is_some() && now.ack_mark.is_none() {
@@ -111,6 +113,9 @@ impl ReplicaChecker<'_> {
         }
         if now.committed != before.committed {
             self.check_commit(process, before.membership)?;
+        }
+        if let Some(halt) = now.halt.filter(|_| before.halt.is_none()) {
+            self.check_halt(process, &halt)?;
         }
         match now.rejoin.filter(|_| before.rejoin.is_none()) {
             Some(rejoin) => self.check_rejoin(process, rejoin),
@@ -142,7 +147,7 @@ impl ReplicaChecker<'_> {
     fn check_commit(&mut self, process: &Process, under: Position) -> Checked {
         let replica = process.core.replica();
         detail!("holds {} as committed", At(replica.committed()));
-        self.history.note_cluster(&replica.identity().membership)?;
+        self.history.note_cluster(&replica.identity().membership, replica.committed())?;
         let commit = self.history.note_commit(replica.committed(), under)?;
         if commit.displaces_others {
             self.coverage.hit(process.machine, CoverageMark::EntriesLost);
@@ -181,6 +186,16 @@ impl ReplicaChecker<'_> {
     fn check_rejoin(&mut self, process: &Process, rejoin: Rejoin) -> Checked {
         let (machine, replica) = (process.machine, process.core.replica());
         let identity = replica.identity();
+        if rejoin == Rejoin::WithState {
+            self.coverage.hit(machine, CoverageMark::JoinedWithState);
+            return Ok(());
+        }
+        let gives_up_data = (self.mode, rejoin) == (Mode::Strict, Rejoin::Wipe);
+        require!(
+            !gives_up_data,
+            NoFalseAlarm,
+            "n{machine} is strict, and gave up its data unasked"
+        );
         let has_no_seat =
             self.history.membership().is_some_and(|latest| latest.member(identity.disk).is_none());
         // Only a relaxed cluster can contradict what it has committed.
@@ -190,13 +205,8 @@ impl ReplicaChecker<'_> {
                 .any(|position| self.history.is_contested(position));
         let diverged_states = self.disks.iter().filter(|it| it.state_ever_diverged()).count();
         let is_outvoted = diverged_states >= identity.membership.majority();
-        // What joining a recovery may lose is checked when that recovery is established.
-        let joins_recovery = rejoin == Rejoin::Wipe && self.history.has_recovery();
-        let has_cause = joins_recovery
-            || self.disks[machine].is_damaged()
-            || has_no_seat
-            || holds_lost_entries
-            || is_outvoted;
+        let has_cause =
+            self.disks[machine].is_damaged() || has_no_seat || holds_lost_entries || is_outvoted;
         require!(has_cause, NoFalseAlarm, "n{machine} is sound, and decided on {rejoin:?}");
         match rejoin {
             Rejoin::NewId if !has_no_seat => {
@@ -209,6 +219,25 @@ impl ReplicaChecker<'_> {
         }
         self.disks[machine].mark_damaged();
         self.history.note_possible_loss(machine, self.now);
+        Ok(())
+    }
+
+    /// A node that halts needs an operator, so nothing less than a successor or a wrong state will do.
+    fn check_halt(&mut self, process: &Process, halt: &Halt) -> Checked {
+        let (machine, membership) =
+            (process.machine, &process.core.replica().identity().membership);
+        let diverged_states = self.disks.iter().filter(|it| it.state_ever_diverged()).count();
+        let (has_cause, mark) = match halt {
+            Halt::Replaced(_) => (self.history.is_replaced(membership), CoverageMark::Fenced),
+            Halt::Contradicted(_) => (
+                self.disks[machine].state_ever_diverged()
+                    || diverged_states >= membership.majority(),
+                CoverageMark::Contradicted,
+            ),
+        };
+        require!(has_cause, NoFalseAlarm, "n{machine} is sound, and halted: {halt:?}");
+        self.coverage.hit(machine, mark);
+        self.disks[machine].mark_damaged();
         Ok(())
     }
 

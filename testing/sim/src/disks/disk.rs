@@ -106,6 +106,11 @@ impl Disk {
         Identity::decode(&self.identity).ok()
     }
 
+    /// The identity on the real disk, while that is not mounted.
+    pub fn unmounted_identity(&self) -> Option<Identity> {
+        Identity::decode(&self.unmounted.as_ref()?.identity).ok()
+    }
+
     pub(super) fn encoded_identity(&self) -> &[u8] {
         &self.identity
     }
@@ -266,6 +271,19 @@ impl Disk {
     /// Empties the disk before the next boot, as a repair and not as a fault.
     pub fn empty_at_next_boot(&mut self) {
         self.pending.push(DiskFault::Emptied);
+    }
+
+    /// Sets the state and the log aside, and leaves a log without an identity, as the operator's
+    /// command does.
+    pub fn set_aside(&mut self, plan: &Plan) -> Result<(), Error> {
+        self.snapshot = State::default();
+        self.rollback = None;
+        self.identity.clear();
+        self.is_damaged = true;
+        let files = Arc::new(self.files.clone());
+        self.files.create_dir_all(Path::new(LOG_DIR)).expect("the faults have ended");
+        Log::set_aside(files.clone(), log_config(plan))?;
+        Log::examine(files, log_config(plan))?.accept_stepped(Meta::default())?.close()
     }
 
     /// Ends the faults in force. Those that wait for the next boot still happen if the machine is

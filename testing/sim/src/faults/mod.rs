@@ -190,7 +190,7 @@ impl Fault {
             Self::Backup { machine } => world.disks[machine].take_backup(),
             Self::Init { machine } => {
                 if world.operator.may_init_by_mistake(world.cluster()) {
-                    world.call(machine, Operation::Init(MISTAKEN_CLUSTER_ID));
+                    world.request_init(machine, MISTAKEN_CLUSTER_ID);
                 }
             }
             Self::MoveLeader { machine } => command_on(world, machine, Operation::MoveLeader),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidemark_core::{Core, Input, LogDirectory, Storage};
 use tidemark_kv::Progress;
-use tidemark_log::{Error, Found, Log, Loss, Mode, Step, SteppedLog, Verdict};
+use tidemark_log::{Error, Found, Log, Loss, Mode, Position, Step, SteppedLog, Verdict};
 use tidemark_replica::{BootError, Config, Start};
 
 use crate::agenda::{TICK, Time};
@@ -81,6 +81,14 @@ impl Storage for MachineStorage<'_> {
 
     fn set_state_aside(&mut self) -> Result<(), BootFailure> {
         self.world.disks[self.machine].snapshot = State::default();
+        Ok(())
+    }
+
+    fn skip_state_to(&mut self, _: Position, membership: Bytes) -> Result<(), BootFailure> {
+        let World { history, disks, agenda, .. } = &mut *self.world;
+        let state = &mut disks[self.machine].snapshot;
+        let begun = history.note_recovery(state.position(), &membership, agenda.now());
+        state.memory = begun.map_err(BootFailure::Violation)?;
         Ok(())
     }
 

@@ -31,6 +31,8 @@ use crate::world::{Event, World};
 
 /// The core's deadline does not run while a call is with a reader, which can stall several times.
 const ANSWER_TICKS_MAX: u64 = 2 * CALL_TICKS_MAX;
+/// How long the server waits for a peer's hello.
+const DIAL_TICKS_MAX: u64 = 4 * tidemark_replica::ELECTION_TICKS;
 
 /// Something that happens inside one process.
 pub enum Work {
@@ -305,7 +307,6 @@ impl World {
         process.core.handle(Input::Health { space, stall });
         let extra_log_bytes = if space == Space::Ample { self.plan.extra_log_bytes } else { 0 };
         process.core.handle(Input::ExtraLogBytes(extra_log_bytes));
-        process.core.handle(Input::TimeOfDay(0));
         let cpu = self.machines[machine].cpu;
         process.cpu_time.running += as_duration(TICK * Time::from(cpu.running) / 1000);
         process.cpu_time.waiting += as_duration(TICK * Time::from(cpu.waiting) / 1000);
@@ -327,11 +328,19 @@ impl World {
     fn follow_link(&mut self, process: &mut Process, peer: usize) {
         let other = &self.machines[peer];
         let up = other.process.is_some() && !self.network.is_cut(process.machine, peer, self.now());
+        // A frozen process accepts a connection, and then keeps the dialler waiting.
+        let is_frozen = other.paused_until > self.now();
+        let is_dialled = process.core.replica().addresses().contains_key(&other.name);
+        if is_dialled && (!is_frozen || process.ticks >= DIAL_TICKS_MAX) {
+            let answers =
+                up && !is_frozen && !self.network.is_cut(peer, process.machine, self.now());
+            let found = other.process.as_ref().filter(|_| answers);
+            let found = found.and_then(|it| it.core.replica().identity().membership.seeded);
+            process.core.handle(Input::Dialled(&other.name, found));
+        }
         if !up {
             self.lose_link(process, peer);
-        } else if !process.links.has(peer)
-            && process.core.replica().addresses().contains_key(&other.name)
-        {
+        } else if !process.links.has(peer) && is_dialled {
             process.links.add(peer);
             process.core.handle(Input::Connected(&other.name));
         }

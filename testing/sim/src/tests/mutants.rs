@@ -106,11 +106,37 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
             membership::a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both
         }
         Mutant::EndDoubtBeforeDurable => doubt::a_doubt_lasts_until_the_entries_that_end_it_are_durable,
-Mutant::JoinRecoveryWithLeader => recovery::a_cluster_that_has_a_leader_does_not_stop_for_a_recovery,
-Mutant::AbandonRevivableHistory => recovery::a_node_keeps_a_history_that_its_silent_voters_could_revive,
-Mutant::JoinRecoveryOfOlderTerm => recovery::a_stuck_cluster_keeps_the_writes_of_a_term_that_the_recovered_disk_never_saw,
-Mutant::ForgetOutlivedRecovery => recovery::a_recovery_that_the_cluster_has_worked_beside_stays_refused_in_a_later_outage,
-_ => return None,
+        Mutant::NoFence => {
+            recovery::an_old_majority_that_returns_finds_its_successor_and_sells_nothing
+        }
+        Mutant::ServeBeforeDialling => {
+            recovery::an_old_majority_waits_for_a_successor_that_is_slow_to_answer
+        }
+        Mutant::InitBesideLiveCluster => {
+            recovery::no_cluster_is_made_from_a_seed_beside_a_live_one
+        }
+        Mutant::JoinUnadmitted => {
+            recovery::the_remains_of_a_dead_cluster_do_not_capture_the_empty_disks_of_a_new_one
+        }
+        Mutant::ReportLossFromLogEnd => {
+            recovery::the_loss_that_a_deposed_leader_reports_covers_the_writes_that_took_the_place_of_its_own
+        }
+        Mutant::ForgetEarlierLosses => {
+            recovery::a_second_recovery_reports_the_first_loss_too
+        }
+        Mutant::NoRevisionJump => {
+            recovery::a_new_cluster_gives_no_write_the_revision_of_a_lost_one
+        }
+        Mutant::InitFromPartialSeed => {
+            recovery::a_seed_that_has_lost_its_state_is_not_used
+        }
+        Mutant::WipeWhenContradicted => {
+            recovery::a_strict_node_that_a_majority_contradicts_halts_and_keeps_its_data
+        }
+        Mutant::IgnoreListedNames => {
+            recovery::a_node_that_missed_the_return_of_two_names_on_its_command_line_believes_them
+        }
+        _ => return None,
     })
 }
 

@@ -1,131 +1,244 @@
-//! An operator runs `recover --accept-loss`. A stuck cluster must follow the recovered disk, and a
-//! cluster that has gone on without that disk must keep its writes.
+//! An operator makes a new cluster from a seed. No slot is sold twice, no node gives up data unasked,
+//! and the reported loss covers every write that is gone.
 
 use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
+use tidemark_replica::{Halt, Waiting};
 
 use super::doubt::catches;
 use super::scenario::{A_WHILE, LONG, heals};
+use crate::agenda::TICK;
+use crate::clients::RequestKind;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
-use crate::machine::MachineSet;
 use crate::plan::Plan;
-use crate::recovery::accept_loss;
+use crate::recovery::{accept_loss, rejoin};
 use crate::violation::{Checked, Promise, require};
 use crate::world::World;
 
-/// Recovers a machine that has every write so far, and leaves it off.
-fn recover(world: &mut World, machine: usize) -> Checked {
-    world.write(machine, 3)?;
-    world.catch_up()?;
-    world.inject(Fault::Stop { machine, how: Stop::Clean, down: LONG })?;
-    assert!(accept_loss(world, machine)?);
+fn switch_off(world: &mut World, machines: &[usize]) -> Checked {
+    for &machine in machines {
+        world.stop(machine, Stop::Clean)?;
+        world.machines[machine].boot_at = None;
+    }
     Ok(())
 }
 
-fn start(world: &mut World, machine: usize) -> Checked {
-    world.boot_after(machine, 1);
-    world.run_for(2 * A_WHILE)
+/// Starts these machines as the members of a new cluster, with the seed on the first, and tries `init`.
+fn try_new_cluster(world: &mut World, members: &[usize]) -> Checked {
+    switch_off(world, members)?;
+    world.operator.configure_new_cluster(members);
+    accept_loss(world, members[0])?;
+    members[1..].iter().try_for_each(|&machine| rejoin(world, machine))?;
+    members.iter().try_for_each(|&machine| world.boot(machine))?;
+    world.init_for(members[0], A_WHILE)
 }
 
-/// The operator gives the recovery up, and lets that machine join as an empty disk.
-fn abandon(world: &mut World, recovered: usize) -> Checked {
-    world.restart(&[recovered], Stop::Kill, &[DiskFault::Emptied])
+fn new_cluster(world: &mut World, members: &[usize]) -> Checked {
+    let earlier = world.history.recoveries();
+    try_new_cluster(world, members)?;
+    world.until("the new cluster serves", |it| it.history.recoveries() > earlier)?;
+    world.catch_up()?;
+    world.write(members[0], 3)
 }
 
-/// Two disks fail to mount, so the two other nodes of the old cluster are stuck. The empty
-/// directories cannot hear the recovered node, which needs those two for its majority.
-fn get_stuck_for_a_while(world: &mut World, recovered: usize, unmounted: [usize; 2]) -> Checked {
-    world.network.cut(MachineSet::of([recovered]), MachineSet::of(unmounted), LONG);
-    world.restart(&unmounted, Stop::Kill, &[DiskFault::Unmounted])?;
-    world.run_for(A_WHILE)?;
-    if world.replica(recovered).is_none() {
-        world.boot_after(recovered, 1);
+/// Three of five are switched off, and the other two become a new cluster. Returns the three.
+fn replace_a_dark_site(world: &mut World) -> Checked<[usize; 3]> {
+    world.write(0, 3)?;
+    switch_off(world, &[2, 3, 4])?;
+    new_cluster(world, &[0, 1])?;
+    Ok([2, 3, 4])
+}
+
+fn offer_writes(world: &mut World, machines: &[usize]) -> Checked {
+    for &machine in machines.iter().cycle().take((A_WHILE / TICK) as usize) {
+        world.request(machine, RequestKind::Put);
+        world.run_for(TICK)?;
     }
-    world.run_for(3 * A_WHILE)?;
-    abandon(world, recovered)?;
-    world.restart(&unmounted, Stop::Kill, &[DiskFault::Remounted])
+    Ok(())
 }
 
 #[test]
-fn a_cluster_that_lost_most_of_its_disks_goes_on_from_one_that_missed_some_writes() {
-    heals(&Plan::plain(Strict, 5), |world| {
-        let [leader, behind, second, third, _] = world.leader_first();
-        world.write(leader, 3)?;
-        world.isolate(&[behind]);
-        world.write(leader, 3)?;
-        world.restart(&[leader, second, third], Stop::Kill, &[DiskFault::Emptied])?;
-        world.inject(Fault::Stop { machine: behind, how: Stop::Clean, down: 1 })?;
-        assert!(accept_loss(world, behind)?);
-        world.isolate_only(&[]);
-        world.until("the loss takes effect", |it| it.history.has_lost_entries())
+pub fn an_old_majority_that_returns_finds_its_successor_and_sells_nothing() {
+    catches(Mutant::NoFence, Promise::OneHistory, &Plan::plain(Strict, 5), |world| {
+        let old = replace_a_dark_site(world)?;
+        old.iter().try_for_each(|&machine| world.boot(machine))?;
+        offer_writes(world, &old)?;
+        // It stays halted when it can no longer reach the successor.
+        world.isolate(&old);
+        world.restart(&old, Stop::PowerLoss, &[])?;
+        offer_writes(world, &old)
     });
 }
 
 #[test]
-pub fn a_cluster_that_has_a_leader_does_not_stop_for_a_recovery() {
-    catches(
-        Mutant::JoinRecoveryWithLeader,
-        Promise::NoFalseAlarm,
-        &Plan::plain(Strict, 3),
-        |world| {
-            let [leader, recovered, _] = world.leader_first();
-            recover(world, recovered)?;
-            let disk = world.node(leader).identity().disk;
-            start(world, recovered)?;
-            let has_its_disk = world.replica(leader).is_some_and(|it| it.identity().disk == disk);
-            require!(has_its_disk, NoFalseAlarm, "a working leader gave up its data");
-            abandon(world, recovered)
-        },
-    );
+pub fn an_old_majority_waits_for_a_successor_that_is_slow_to_answer() {
+    catches(Mutant::ServeBeforeDialling, Promise::OneHistory, &Plan::plain(Strict, 5), |world| {
+        let old = replace_a_dark_site(world)?;
+        for machine in [0, 1] {
+            world.inject(Fault::Pause { machine, lasts: 30 * TICK })?;
+        }
+        old.iter().try_for_each(|&machine| world.boot(machine))?;
+        offer_writes(world, &old)
+    });
 }
 
 #[test]
-pub fn a_node_keeps_a_history_that_its_silent_voters_could_revive() {
-    catches(
-        Mutant::AbandonRevivableHistory,
-        Promise::Durability,
-        &Plan::plain(Strict, 3),
-        |world| {
-            let [leader, recovered, other] = world.leader_first();
-            recover(world, recovered)?;
-            world.write(leader, 3)?;
-            world.inject(Fault::Stop { machine: leader, how: Stop::Clean, down: LONG })?;
-            world.restart(&[other], Stop::Clean, &[])?;
-            start(world, recovered)?;
-            abandon(world, recovered)
-        },
-    );
+pub fn no_cluster_is_made_from_a_seed_beside_a_live_one() {
+    let plan = Plan::plain(Strict, 3);
+    catches(Mutant::InitBesideLiveCluster, Promise::OneHistory, &plan, |world| {
+        let [leader, recovered, _] = world.leader_first();
+        world.write(leader, 3)?;
+        try_new_cluster(world, &[recovered])?;
+        let has_cluster = world.replica(recovered).is_none_or(|it| it.identity().mode().is_some());
+        require!(!has_cluster, OneHistory, "a second cluster was made beside the first");
+        world.write(leader, 3)?;
+        switch_off(world, &[recovered])?;
+        rejoin(world, recovered)?;
+        world.boot(recovered)
+    });
 }
 
 #[test]
-pub fn a_stuck_cluster_keeps_the_writes_of_a_term_that_the_recovered_disk_never_saw() {
-    catches(
-        Mutant::JoinRecoveryOfOlderTerm,
-        Promise::Durability,
-        &Plan::plain(Strict, 5),
-        |world| {
-            let [recovered, first, second, ..] = world.leader_first::<5>();
-            recover(world, recovered)?;
-            world.run_for(A_WHILE)?;
-            world.write(first, 3)?;
-            get_stuck_for_a_while(world, recovered, [first, second])
-        },
-    );
+pub fn the_remains_of_a_dead_cluster_do_not_capture_the_empty_disks_of_a_new_one() {
+    catches(Mutant::JoinUnadmitted, Promise::Liveness, &Plan::plain(Strict, 5), |world| {
+        world.write(0, 3)?;
+        new_cluster(world, &[0, 1, 2, 3])?;
+        let is_replaced = matches!(world.node(4).identity().halt, Some(Halt::Replaced(_)));
+        require!(is_replaced, OneHistory, "the node that was left out goes on");
+        Ok(())
+    });
 }
 
 #[test]
-pub fn a_recovery_that_the_cluster_has_worked_beside_stays_refused_in_a_later_outage() {
-    catches(
-        Mutant::ForgetOutlivedRecovery,
-        Promise::Durability,
-        &Plan::plain(Strict, 5),
-        |world| {
-            let [leader, recovered, follower, ..] = world.leader_first::<5>();
-            recover(world, recovered)?;
-            start(world, recovered)?;
-            world.write(leader, 3)?;
-            get_stuck_for_a_while(world, recovered, [leader, follower])
-        },
-    );
+pub fn the_loss_that_a_deposed_leader_reports_covers_the_writes_that_took_the_place_of_its_own() {
+    catches(Mutant::ReportLossFromLogEnd, Promise::Voids, &Plan::plain(Strict, 3), |world| {
+        let [deposed, second, third] = world.leader_first();
+        world.write(deposed, 3)?;
+        world.isolate(&[deposed]);
+        for _ in 0..8 {
+            world.request(deposed, RequestKind::Put);
+        }
+        world.run_for(A_WHILE)?;
+        world.write(second, 3)?;
+        switch_off(world, &[deposed, second, third])?;
+        world.isolate_only(&[]);
+        new_cluster(world, &[deposed, second, third])
+    });
+}
+
+/// Recovers from a follower that has missed some writes.
+fn lose_some_writes(world: &mut World) -> Checked {
+    let [leader, behind, other] = world.leader_first();
+    world.write(leader, 3)?;
+    switch_off(world, &[behind])?;
+    world.write(leader, 6)?;
+    new_cluster(world, &[behind, leader, other])
+}
+
+#[test]
+pub fn a_second_recovery_reports_the_first_loss_too() {
+    catches(Mutant::ForgetEarlierLosses, Promise::Voids, &Plan::plain(Strict, 3), |world| {
+        lose_some_writes(world)?;
+        lose_some_writes(world)
+    });
+}
+
+#[test]
+pub fn a_new_cluster_gives_no_write_the_revision_of_a_lost_one() {
+    catches(Mutant::NoRevisionJump, Promise::Voids, &Plan::plain(Strict, 3), |world| {
+        let [leader, behind, other] = world.leader_first();
+        switch_off(world, &[behind])?;
+        world.write(leader, 30)?;
+        new_cluster(world, &[behind, leader, other])
+    });
+}
+
+#[test]
+pub fn a_seed_that_has_lost_its_state_is_not_used() {
+    catches(Mutant::InitFromPartialSeed, Promise::Durability, &Plan::plain(Strict, 1), |world| {
+        world.write(0, 3)?;
+        switch_off(world, &[0])?;
+        accept_loss(world, 0)?;
+        world.disks[0].suffer_at_next_boot(DiskFault::StateLost);
+        world.boot(0)?;
+        world.init_for(0, A_WHILE)?;
+        let waiting = world.replica(0).and_then(tidemark_replica::Replica::waiting);
+        require!(waiting == Some(Waiting::IncompleteSeed), Durability, "it says {waiting:?}");
+        new_cluster(world, &[0])
+    });
+}
+
+#[test]
+pub fn a_strict_node_that_a_majority_contradicts_halts_and_keeps_its_data() {
+    let plan = Plan::plain(Strict, 3);
+    catches(Mutant::WipeWhenContradicted, Promise::NoFalseAlarm, &plan, |world| {
+        let [leader, outvoted, _] = world.leader_first();
+        world.inject(Fault::MisapplyEntry { machine: outvoted })?;
+        world.write(leader, 3)?;
+        world.run_for(A_WHILE)?;
+        world.restart(&[outvoted], Stop::Clean, &[])?;
+        world.run_for(A_WHILE)?;
+        let node = world.node(outvoted);
+        let has_halted = matches!(node.waiting(), Some(Waiting::Halted(Halt::Contradicted(_))));
+        require!(has_halted && node.applied().0 > 0, NoFalseAlarm, "it gave way in silence");
+        Ok(())
+    });
+}
+
+/// The same seed gives the same run, so a second world holds exact images of the first one's
+/// processes as they once were.
+#[test]
+fn machines_that_are_rolled_back_with_their_memory_are_told_so_by_a_witness() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let mut images = World::new(world.plan.clone());
+        images.clients.stop();
+        while images.steps() < world.steps() {
+            images.step()?;
+        }
+        let [leader, second, third, ..] = world.leader_first::<5>();
+        let ids = [second, third].map(|machine| world.node(machine).identity().disk);
+        world.write(leader, 3)?;
+        world.run_for(A_WHILE)?;
+        world.take_machines(&mut images, &[second, third]);
+        world.until("they take new ids", |it| {
+            let is_new =
+                |machine| it.replica(machine).is_some_and(|it| !ids.contains(&it.identity().disk));
+            is_new(second) && is_new(third)
+        })
+    });
+}
+
+#[test]
+pub fn a_node_that_missed_the_return_of_two_names_on_its_command_line_believes_them() {
+    catches(Mutant::IgnoreListedNames, Promise::Liveness, &Plan::plain(Strict, 5), |world| {
+        let members = |count| {
+            move |it: &World| it.history.membership().is_some_and(|it| it.voters().count() == count)
+        };
+        for (machine, left) in [(4, 4), (3, 3)] {
+            while !members(left)(world) {
+                world.inject(Fault::Remove { machine })?;
+                world.run_for(A_WHILE / 4)?;
+            }
+        }
+        world.catch_up()?;
+        world.run_for(A_WHILE / 4)?;
+        switch_off(world, &[2])?;
+        for (machine, count) in [(3, 4), (4, 5)] {
+            world.restart(&[machine], Stop::Kill, &[DiskFault::Emptied])?;
+            while !members(count)(world) {
+                world.inject(Fault::Add { machine, learner: false })?;
+                world.run_for(A_WHILE / 4)?;
+            }
+        }
+        world.run_for(A_WHILE / 4)?;
+        for machine in [0, 1] {
+            world.inject(Fault::Stop { machine, how: Stop::Kill, down: LONG })?;
+        }
+        world.boot(2)?;
+        world.until("the three serve", |it| {
+            it.replica(2).is_some_and(|it| it.waiting().is_none())
+        })?;
+        world.write(2, 3)
+    });
 }

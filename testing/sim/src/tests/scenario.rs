@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use tidemark_core::{Answer, Operation, PeerMessage};
+use tidemark_core::{Answer, PeerMessage};
 use tidemark_log::{Index, Position};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Pledge, Replica};
@@ -20,7 +20,7 @@ use crate::plan::Plan;
 use crate::run::{guarded, summarize};
 use crate::trace;
 use crate::violation::{Checked, Promise, require};
-use crate::world::World;
+use crate::world::{Event, World};
 
 /// Until the scenario says otherwise, or the cluster is healed.
 pub const LONG: Time = 1_000_000 * TICK;
@@ -181,10 +181,28 @@ impl World {
     /// Repeats a request to init through this machine for a while, as the command does.
     pub fn init_through(&mut self, machine: usize) -> Checked {
         for _ in 0..A_WHILE / TICK {
-            self.call(machine, Operation::Init(MISTAKEN_CLUSTER_ID));
+            self.request_init(machine, MISTAKEN_CLUSTER_ID);
             self.run_for(TICK)?;
         }
         Ok(())
+    }
+
+    /// Replaces these machines, with their disks and their memory, by those of another world.
+    pub fn take_machines(&mut self, other: &mut Self, machines: &[usize]) {
+        for &machine in machines {
+            std::mem::swap(&mut self.disks[machine], &mut other.disks[machine]);
+            self.disks[machine].mark_damaged();
+            self.machines[machine].process = other.machines[machine].process.take();
+            self.machines[machine].incarnation += 1;
+        }
+        let then = other.now();
+        while let Some(event) = other.agenda.pop() {
+            if let Event::Work { machine, work, .. } = event
+                && machines.contains(&machine)
+            {
+                self.schedule(machine, other.now() - then, work);
+            }
+        }
     }
 
     /// Adds a spare, and returns once it has caught up.

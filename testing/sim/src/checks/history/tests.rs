@@ -2,14 +2,14 @@
 
 use bytes::Bytes;
 use tidemark_log::Mode::{Relaxed, Strict};
-use tidemark_log::{Index, Mode, Term};
+use tidemark_log::{Index, Mode};
 use tidemark_replica::{DiskId, Kind, Loss};
 
 use super::History;
 use crate::checks::fixtures::{append_empty, at, broken, entry, history_of_three};
 use crate::violation::Promise;
 
-const LOSS: Loss = Loss { term: Term(2), from: Index(1), through: Index(1) };
+const LOSS: Loss = Loss { from: Index(1), through: Index(1) };
 
 /// Entry 1/1 is committed once disks 0 and 1 have synced it, and 2/1 is about to displace it.
 fn about_to_lose_an_entry(mode: Mode) -> History {
@@ -29,7 +29,7 @@ fn with_every_excuse(mode: Mode) -> History {
     let mut history = about_to_lose_an_entry(mode);
     history.note_possible_loss(0, 1);
     history.note_possible_loss(1, 1);
-    history.note_report(LOSS);
+    history.note_report(&LOSS.into());
     history
 }
 
@@ -63,7 +63,7 @@ fn only_relaxed_mode_has_an_excuse_for_a_loss() {
 #[test]
 fn a_relaxed_loss_needs_every_holder_to_have_lost_the_entry_and_a_report() {
     let mut history = about_to_lose_an_entry(Relaxed);
-    history.note_report(LOSS);
+    history.note_report(&LOSS.into());
     history.note_possible_loss(0, 1);
     assert_eq!(lose_it(&mut history), Some(Promise::Durability));
 
