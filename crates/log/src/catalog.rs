@@ -10,7 +10,7 @@ use std::sync::Arc;
 use crate::format::head::{Point, Points};
 use crate::format::list::{List, Segment};
 use crate::spare::{SegmentFile, Spare};
-use crate::{Error, Index, Mode, Position, Result, Stats, Terms};
+use crate::{Config, Error, Index, Position, Result, Stats, Terms};
 
 #[derive(Debug)]
 pub(crate) struct Catalog {
@@ -73,7 +73,7 @@ impl Catalog {
         }
     }
 
-    pub fn to_list(&self, mode: Mode) -> List {
+    pub fn to_list(&self, config: &Config) -> List {
         let mut terms = self.terms.clone();
         terms.truncate_suffix(
             self.sealed.back().map_or(terms.base().index, |segment| segment.last) + 1,
@@ -81,7 +81,8 @@ impl Catalog {
         let open = self.open.iter().map(|open| open.segment.id);
         List {
             epoch: self.epoch,
-            mode,
+            mode: config.mode,
+            waits_for_ack_mark: config.wait_for_ack_mark,
             closed: false,
             mark: self.durable,
             terms,

@@ -132,6 +132,8 @@ declare_mutants! {
     EarlyCommitPastMembership,
     /// A restart drops an intent.
     ForgetIntent,
+    /// A log whose mark block is unreadable is taken to have had no later fsync.
+    IgnoreUnreadableMark,
     /// A candidate wins although an entry that it lacks may have committed early.
     IgnoreEarlyCommit,
     /// A candidate waits for an entry that no voter can hold.

@@ -104,6 +104,7 @@ impl Doubt {
 
     /// Records an intent that the log does not reach. A later one never lowers it.
     pub(crate) fn note_intent(&mut self, intent: Option<Position>) {
+        mutant!(IgnoreUnreadableMark => if intent.is_some_and(|it| it == end_of(it.term)) { return });
         self.intent = self.intent.max(intent);
     }
 

@@ -227,7 +227,7 @@ impl SegmentAllocator {
             catalog.epoch += 1;
             catalog.prefix_truncation =
                 catalog.prefix_truncation.map(|(through, bytes)| (through.min(end.index), bytes));
-            let list = catalog.to_list(engine.config.mode);
+            let list = catalog.to_list(&engine.config);
             drop(catalog);
             self.list_files.save(&list.encode())?;
             self.set_free(&dropped);
@@ -240,7 +240,7 @@ impl SegmentAllocator {
         engine.guarded(|| {
             let open = engine.catalog.lock().open.len();
             self.seal(engine, open)?;
-            let mut list = engine.catalog.lock().to_list(engine.config.mode);
+            let mut list = engine.catalog.lock().to_list(&engine.config);
             (list.closed, self.closed) = (true, true);
             list.open.clear();
             self.list_files.save(&list.encode())
@@ -279,7 +279,7 @@ impl SegmentAllocator {
         if spare.is_none() && sealable == 0 && dropped.is_empty() {
             return Ok(false);
         }
-        let mut list = catalog.to_list(engine.config.mode);
+        let mut list = catalog.to_list(&engine.config);
         drop(catalog);
         list.open.extend(spare.iter().map(|spare| spare.file.id));
         self.list_files.save(&list.encode())?;

@@ -5,6 +5,7 @@
 //! count u32 | last position of each term 16 ...
 //! count u32 | sealed segment (number u64 | salt u64 | last index u64 | end offset u32) ...
 //! count u32 | open segment (number u64 | salt u64) ...
+//! waits for the ack mark u8
 //! ```
 
 use std::collections::BTreeSet;
@@ -42,6 +43,9 @@ pub(crate) struct List {
     pub epoch: u64,
     /// The mode in which the log was last opened.
     pub mode: Mode,
+    /// Whether it then reported entries as durable only once the ack mark covered them. A list from
+    /// before this was recorded says no.
+    pub waits_for_ack_mark: bool,
     /// The log was closed cleanly, so that `mark` is exact.
     pub closed: bool,
     /// The log was durable this far.
@@ -57,7 +61,7 @@ pub(crate) struct List {
 impl List {
     /// The most that a list with so many terms and segments can take when it is encoded.
     pub fn len_max(terms: usize, segments: usize) -> usize {
-        54 + 16 * terms + 28 * segments
+        55 + 16 * terms + 28 * segments
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -85,6 +89,7 @@ impl List {
         for &id in &self.open {
             put_id(&mut body, id);
         }
+        body.put_u8(self.waits_for_ack_mark.into());
         let segments = self.sealed.len() + self.open.len();
         assert!(body.len() <= Self::len_max(self.terms.ends().len(), segments));
         body
@@ -114,8 +119,9 @@ impl List {
             first = last + 1;
         }
         let open = (0..fields.u32()?).map(|_| take_id(&mut fields)).collect::<Option<_>>()?;
+        let waits_for_ack_mark = fields.flag().unwrap_or(false);
         let consistent = first == terms.last().index + 1 && mark.index >= terms.last().index;
-        consistent.then_some(Self { epoch, mode, closed, mark, terms, sealed, open })
+        consistent.then_some(Self { epoch, mode, waits_for_ack_mark, closed, mark, terms, sealed, open })
     }
 
     /// Every file that it names.

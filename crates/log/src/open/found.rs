@@ -51,6 +51,9 @@ pub struct Found {
     /// afterwards. The disk cannot tell which. They were never reported
     /// [durable](Notice::Durable) unless the verdict says so, but they may have been reported
     /// [synced](Notice::Synced). Only a host that acts on that notice needs this.
+    ///
+    /// If the block that recorded an fsync is itself unreadable, the index is `u64::MAX`: that fsync
+    /// may have covered anything in the current term.
     pub intent: Option<Position>,
     /// The log as it will be once it is accepted.
     pub terms: Terms,
@@ -135,9 +138,9 @@ impl Found {
             .and_then(|copy| verdict::judge_rollback(&list.terms, copy.mark))
             .unwrap_or(verdict);
         // The runtime copy covers every completed fsync, so with it an intent adds nothing.
-        let intent = survey.unmet_intent().filter(|_| trusted.is_none());
+        let intent = survey.unmet_intent(record.meta.term).filter(|_| trusted.is_none());
         let verdict = match intent {
-            Some(intent) if !config.wait_for_ack_mark => verdict::extend_loss_to(verdict, intent),
+            Some(intent) if !list.waits_for_ack_mark => verdict::extend_loss_to(verdict, intent),
             _ => verdict,
         };
         let exact_mark = match verdict {

@@ -48,7 +48,8 @@ impl Inspection {
             MirroredFile::read(&disk, dir, files, Access::Inspect, MetaRecord::decode)?;
         let survey = Survey::take(&disk, dir, record.as_ref(), Access::Inspect)?;
         let tail = survey.tail(dir);
-        let (exact_mark, intent) = (survey.exact_mark(), survey.unmet_intent());
+        let term = record.as_ref().map(|record| record.meta.term).unwrap_or_default();
+        let (exact_mark, intent) = (survey.exact_mark(), survey.unmet_intent(term));
         let Survey { list, unreadable, tear, .. } = survey;
         let verdict = verdict::judge(Evidence {
             last: list.terms.last().index,

@@ -73,7 +73,9 @@ impl RepairPlan {
         let old_epoch = list.epoch.max(remembered_epoch);
         list.epoch = old_epoch + 1;
         list.mark = list.terms.last();
-        (list.mode, list.closed) = (config.mode, false);
+        list.mode = config.mode;
+        list.waits_for_ack_mark = config.wait_for_ack_mark;
+        list.closed = false;
         let (log_id, boot_id, meta_saves) = (record.log_id, disk.boot_id(), meta_files.saves);
         let copy = RuntimeCopy {
             log_id,

@@ -14,7 +14,7 @@ use crate::format::list::{self, List, Segment, SegmentId};
 use crate::format::meta::MetaRecord;
 use crate::mirrored::{Access, MirroredFile};
 use crate::scanner::Scanner;
-use crate::{Index, Mode, Position, Result, layout};
+use crate::{Index, Mode, Position, Result, Term, layout};
 
 #[derive(Debug)]
 pub(super) struct Survey {
@@ -30,6 +30,8 @@ pub(super) struct Survey {
     pub tear: Option<Tail>,
     /// The last entry that any fsync is known to have been meant to cover.
     intent: Position,
+    /// Whether every block that records an intent was readable.
+    knows_every_intent: bool,
     /// Whether no fsync can have gone beyond `intent`, and no mark beyond the one that was found.
     marks_are_complete: bool,
 }
@@ -39,7 +41,6 @@ struct Surveyor<'a> {
     dir: &'a Path,
     access: Access,
     survey: Survey,
-    knows_every_intent: bool,
 }
 
 impl Survey {
@@ -71,14 +72,14 @@ impl Survey {
         }
         survey.intent = survey.list.terms.last();
         let mut surveyor =
-            Surveyor { disk: &**disk, dir, access, survey, knows_every_intent: true };
+            Surveyor { disk: &**disk, dir, access, survey };
         for id in std::mem::take(&mut surveyor.survey.list.open) {
             surveyor.visit_open(id)?;
         }
         // An ack mark beyond every intent shows that a segment is an old copy, with old blocks.
-        let Self { intent, list, .. } = &surveyor.survey;
+        let Self { intent, list, knows_every_intent, .. } = &surveyor.survey;
         surveyor.survey.marks_are_complete =
-            surveyor.knows_every_intent && list.mark.index <= intent.index;
+            *knows_every_intent && list.mark.index <= intent.index;
         while surveyor.survey.indexes.is_empty() {
             let Some(segment) = surveyor.survey.list.sealed.pop() else { break };
             surveyor.visit_sealed(segment)?;
@@ -96,6 +97,7 @@ impl Survey {
             unreadable: None,
             tear: None,
             intent: Position::default(),
+            knows_every_intent: true,
             marks_are_complete: false,
         }
     }
@@ -110,10 +112,16 @@ impl Survey {
         is_exact.then_some(self.list.mark)
     }
 
-    /// The end of a strict log's last fsync, if the prefix does not reach it.
-    pub fn unmet_intent(&self) -> Option<Position> {
-        let is_unmet = self.list.terms.last().index < self.intent.index;
-        (is_unmet && self.list.mode == Mode::Strict).then_some(self.intent)
+    /// The end of a strict log's last fsync, if the prefix may not reach it. `term` is the saved one.
+    ///
+    /// One fsync writes entry 10 and the block that records its intent, and both are then damaged.
+    /// The other block ends at 9. If that were taken for the last fsync, the host would testify that
+    /// it never synced entry 10.
+    pub fn unmet_intent(&self, term: Term) -> Option<Position> {
+        let last = self.list.terms.last();
+        let unbounded = Position { term: term.max(last.term), index: Index(u64::MAX) };
+        let intent = if self.knows_every_intent { self.intent } else { unbounded };
+        (last.index < intent.index && self.list.mode == Mode::Strict).then_some(intent)
     }
 
     pub fn tail(&self, dir: &Path) -> Option<Tail> {
@@ -134,7 +142,7 @@ impl Surveyor<'_> {
         let survey = &mut self.survey;
         let marks = head::decode_marks(&bytes[..len], id.salt);
         let intent = marks.and_then(|marks| marks.intent);
-        self.knows_every_intent &= intent.is_some();
+        survey.knows_every_intent &= intent.is_some();
         survey.intent = higher(intent.unwrap_or_default(), survey.intent);
         match marks {
             Some(marks) => survey.list.mark = higher(marks.mark, survey.list.mark),

@@ -89,6 +89,21 @@ fn damage_to_the_newest_mark_does_not_hide_damage_to_the_entry() {
     }
 }
 
+/// One fsync wrote entry 11 and the only block that names it.
+#[test]
+fn damage_to_an_entry_and_to_the_block_with_its_intent_leaves_an_intent() {
+    let rig = Rig::new();
+    let _log = synced_to_11(&rig);
+    let path = rig.inspect().tail.unwrap().path;
+    for block in [0, 4096] {
+        let rig = rig.fork();
+        rig.disk.flip_bit(&path, block + 30).unwrap();
+        for found in after_each_damage(&rig) {
+            assert!(found.intent >= Some(entry(11).position()), "{found:?}");
+        }
+    }
+}
+
 #[test]
 fn a_sync_does_not_wait_for_the_marks_delay() {
     let mut rig = Rig::new();
@@ -131,9 +146,14 @@ fn without_the_wait_for_the_ack_mark_a_reported_loss_reaches_the_last_fsync() {
     // Damage entry 1, which the ack mark covers. Entry 11 is in the second segment.
     let first_record = 3 * 4096;
     rig.disk.flip_bit(&rig.segment_files()[0], first_record).unwrap();
-    let found = rig.examine().unwrap();
-    let Verdict::PossiblyLost { exact_mark, .. } = found.verdict else { panic!("{found:?}") };
-    assert_eq!(exact_mark, Some(entry(11).position()));
+    // What counts is how the log was written, and not how it is opened.
+    for opens_with_the_wait in [false, true] {
+        let mut rig = rig.fork();
+        rig.config.wait_for_ack_mark = opens_with_the_wait;
+        let found = rig.examine().unwrap();
+        let Verdict::PossiblyLost { exact_mark, .. } = found.verdict else { panic!("{found:?}") };
+        assert_eq!(exact_mark, Some(entry(11).position()));
+    }
 }
 
 #[test]

@@ -23,6 +23,8 @@ const LOG_DIR: &str = "/data/log";
 const RUNTIME_DIR: &str = "/run";
 /// Where a segment's records begin.
 const RECORDS_OFFSET: u64 = 12 << 10;
+/// A byte in each of its two mark blocks.
+const MARK_OFFSETS: [u64; 2] = [30, 4096 + 30];
 
 pub fn log_config(plan: &Plan) -> tidemark_log::Config {
     let mut config = tidemark_log::Config::new(LOG_DIR, RUNTIME_DIR);
@@ -342,6 +344,16 @@ impl Disk {
         let (path, offset) = (&tail.path, tail.end_offset.saturating_sub(depth));
         match damage {
             Damage::Flipped => files.flip_bit(path, offset)?,
+            Damage::FlippedWithMark => {
+                files.flip_bit(path, offset)?;
+                // Without the newer block, the older one shows the lower of the two marks.
+                let mark_without = |block: &u64| {
+                    let trial = files.fork();
+                    trial.flip_bit(path, *block).ok().and(inspect(&trial)).map(|it| it.synced_mark)
+                };
+                let newer = MARK_OFFSETS.into_iter().min_by_key(mark_without);
+                files.flip_bit(path, newer.expect("there are two"))?;
+            }
             Damage::Zeroed => files.overwrite(path, offset, &vec![0; depth as usize])?,
             Damage::Truncated => files.truncate(path, offset)?,
             Damage::Deleted => files.delete(path)?,

@@ -34,6 +34,8 @@ pub enum DiskFault {
 pub enum Damage {
     /// One bit is flipped.
     Flipped,
+    /// So is one in the mark block that the last fsync wrote.
+    FlippedWithMark,
     /// Everything from there to the end of the records is zeroed.
     Zeroed,
     /// The file is truncated there.
@@ -45,8 +47,8 @@ pub enum Damage {
 impl DiskFault {
     /// Random damage to the tail.
     pub fn tail(rng: &mut Rng) -> Self {
-        use Damage::{Deleted, Flipped, Truncated, Zeroed};
-        let damage = pick(rng, [Flipped, Flipped, Zeroed, Zeroed, Truncated, Truncated, Deleted]);
+        use Damage::{Deleted, Flipped, FlippedWithMark, Truncated, Zeroed};
+        let damage = pick(rng, [Flipped, FlippedWithMark, Zeroed, Zeroed, Truncated, Truncated, Deleted]);
         let depth = pick(rng, [20, 300, 4000, 16_000]);
         Self::Tail(damage, rng.u64(1..depth))
     }

@@ -11,7 +11,7 @@ use tidemark_replica::Space;
 
 use crate::agenda::{TICK, Time};
 use crate::coverage::CoverageMark;
-use crate::disks::Damage::{Flipped, Truncated, Zeroed};
+use crate::disks::Damage::{Flipped, FlippedWithMark, Truncated, Zeroed};
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
 use crate::machine::{MachineSet, number_of};
@@ -496,7 +496,7 @@ impl Nemesis {
         for (place, &machine) in ahead.iter().enumerate() {
             let is_damaged = place < voters.len() / 2 && self.may_damage(world, machine);
             if is_damaged {
-                let damage = pick(&mut self.rng, [Flipped, Zeroed, Truncated]);
+                let damage = pick(&mut self.rng, [Flipped, FlippedWithMark, Zeroed, Truncated]);
                 world.disks[machine].mark_damaged();
                 world
                     .inject_after(lead, Fault::Disk { machine, fault: DiskFault::Tail(damage, 8) });

@@ -1,4 +1,4 @@
-//! The power fails just after a write is acknowledged, and that write is damaged as well .
+//! The power fails just after a write is acknowledged, and that write is damaged as well.
 
 use tidemark_log::Index;
 use tidemark_log::Mode::Strict;
@@ -88,6 +88,21 @@ pub fn two_intents_in_a_bare_majority_make_it_wait() {
 pub fn an_intent_outlives_the_repair_of_the_log() {
     let scenario: Scenario = |world| two_damaged_nodes_meet_one_behind(world, true);
     catches(Mutant::ForgetIntent, Promise::Durability, &five(), scenario);
+}
+
+#[test]
+pub fn an_intent_outlives_damage_to_the_block_that_recorded_it() {
+    catches(Mutant::IgnoreUnreadableMark, Promise::Durability, &five(), |world| {
+        let [leader, holder, with_mark, damaged, behind] = world.come_to_rest()?;
+        world.isolate(&[behind]);
+        world.write(leader, 1)?;
+        world.switch_off(&[leader, holder])?;
+        world.damage_last_writes(&[damaged])?;
+        let both = DiskFault::Tail(Damage::FlippedWithMark, 1);
+        world.restart(&[with_mark], Stop::PowerLoss, &[both])?;
+        world.isolate_only(&[]);
+        world.run_for(A_WHILE)
+    });
 }
 
 #[test]

@@ -93,6 +93,9 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::IgnoreEarlyCommit => {
             last_write::two_intents_in_a_bare_majority_make_it_wait
         }
+        Mutant::IgnoreUnreadableMark => {
+            last_write::an_intent_outlives_damage_to_the_block_that_recorded_it
+        }
         Mutant::ForgetIntent => {
             last_write::an_intent_outlives_the_repair_of_the_log
         }

@@ -209,27 +209,29 @@ fn machines_that_are_rolled_back_with_their_memory_are_told_so_by_a_witness() {
     });
 }
 
+fn repeat_until_voters(world: &mut World, change: &Fault, count: usize) -> Checked {
+    for _ in 0..20 {
+        world.inject(change.clone())?;
+        world.run_for(A_WHILE / 4)?;
+        if world.history.membership().is_some_and(|it| it.voters().count() == count) {
+            return Ok(());
+        }
+    }
+    panic!("{change:?} has no effect{}", world.cluster().describe());
+}
+
 #[test]
 pub fn a_node_that_missed_the_return_of_two_names_on_its_command_line_believes_them() {
     catches(Mutant::IgnoreListedNames, Promise::Liveness, &Plan::plain(Strict, 5), |world| {
-        let members = |count| {
-            move |it: &World| it.history.membership().is_some_and(|it| it.voters().count() == count)
-        };
         for (machine, left) in [(4, 4), (3, 3)] {
-            while !members(left)(world) {
-                world.inject(Fault::Remove { machine })?;
-                world.run_for(A_WHILE / 4)?;
-            }
+            repeat_until_voters(world, &Fault::Remove { machine }, left)?;
         }
         world.catch_up()?;
         world.run_for(A_WHILE / 4)?;
         switch_off(world, &[2])?;
         for (machine, count) in [(3, 4), (4, 5)] {
             world.restart(&[machine], Stop::Kill, &[DiskFault::Emptied])?;
-            while !members(count)(world) {
-                world.inject(Fault::Add { machine, learner: false })?;
-                world.run_for(A_WHILE / 4)?;
-            }
+            repeat_until_voters(world, &Fault::Add { machine, learner: false }, count)?;
         }
         world.run_for(A_WHILE / 4)?;
         for machine in [0, 1] {
