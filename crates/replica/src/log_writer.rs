@@ -12,6 +12,7 @@ use crate::action::Action;
 use crate::config::ELECTION_TICKS;
 use crate::context::{Context, Urgency};
 use crate::early_commit;
+use crate::loss::Loss;
 use crate::membership::Membership;
 
 /// How long a change that nothing waits for, such as a peer's witnessed progress, may go unsaved.
@@ -26,7 +27,7 @@ pub(crate) struct NewEntries {
 }
 
 impl NewEntries {
-    /// Moves new entries from raft-rs to the in-memory log, and notes any membership among them.
+    /// Moves new entries from raft-rs to the in-memory log, and notes any membership or loss among them.
     pub fn take(cx: &mut Context) -> Self {
         let entries = cx.raft.take_new_entries();
         if entries.is_empty() {
@@ -34,6 +35,7 @@ impl NewEntries {
         }
         note_pending_memberships(cx, &entries);
         let (kept, mode) = (cx.raft.store(&entries), cx.mode());
+        note_void_entries(cx, &entries);
         if kept.is_some_and(|kept| cx.identity.doubt.lower_to_truncation(kept, mode)) {
             cx.request_save(Urgency::Prompt);
         }
@@ -55,6 +57,24 @@ fn note_pending_memberships(cx: &mut Context, entries: &[Entry]) {
             ))),
         }
         cx.request_save(Urgency::Prompt);
+    }
+}
+
+/// Whoever stores void entries records the loss first, with the entries that opened terms just before.
+///
+/// A relaxed cluster loses the write at index 26. A is elected in doubt, opens its term there, and
+/// dies once B has stored that one entry. B is elected in doubt too, and opens its term at 27. If only
+/// the leader reported a loss, from its own first entry, nobody would report index 26.
+fn note_void_entries(cx: &mut Context, entries: &[Entry]) {
+    let is_void = |entry: &Entry| entry.kind == Kind::Void as u8;
+    for run in entries.chunk_by(|a, b| is_void(a) == is_void(b)).filter(|run| is_void(&run[0])) {
+        let terms = cx.log().terms();
+        let opens_term = |index: Index| terms.term(index - 1) != terms.term(index);
+        let mut from = run[0].index;
+        while from.0 > 1 && opens_term(from - 1) {
+            from = from - 1;
+        }
+        cx.note_losses(&Loss { from, through: run[run.len() - 1].index }.into());
     }
 }
 

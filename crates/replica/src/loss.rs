@@ -33,11 +33,11 @@ impl Losses {
         let mut ranges: Vec<Loss> = self.iter().chain(other.iter()).collect();
         ranges.sort_unstable();
         ranges.dedup_by(|next, kept| {
-            let overlaps = next.from <= kept.through;
-            if overlaps {
+            let touches = next.from <= kept.through + 1;
+            if touches {
                 kept.through = kept.through.max(next.through);
             }
-            overlaps
+            touches
         });
         while ranges.len() > RANGES_MAX {
             ranges[0].through = ranges.remove(1).through;

@@ -17,7 +17,6 @@ use crate::context::Context;
 use crate::early_commit;
 use crate::fitness::Fitness;
 use crate::ids::DiskId;
-use crate::loss::Loss;
 use crate::membership::Member;
 use crate::read_index::ReadIndex;
 use crate::status::LeaderDirective;
@@ -84,7 +83,6 @@ impl Leadership {
         if won_in_doubt {
             assert_eq!(cx.mode(), Mode::Relaxed, "a strict cluster never goes on after a loss");
             leadership.void_lost_indexes(cx);
-            cx.note_losses(&Loss { from: first, through: leadership.opening }.into());
         }
         leadership
     }
@@ -430,7 +428,8 @@ mod tests {
         let leadership = Leadership::begin(&mut cx, true);
         let through = Index(11 + ACK_WINDOW);
         assert_eq!((leadership.opening(), cx.raft.next_index()), (through, through + 1));
-        assert_eq!(cx.identity.losses, Loss { from: Index(11), through }.into());
+        let _ = NewEntries::take(&mut cx);
+        assert_eq!(cx.identity.losses, crate::Loss { from: Index(11), through }.into());
     }
 
     #[test]

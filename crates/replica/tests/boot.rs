@@ -6,8 +6,8 @@ use tidemark_log::{
     Copied, FaultDisk, Found, Index, Log, Loss, Meta, Mode, Position, Term, Verdict,
 };
 use tidemark_replica::{
-    Boot, BootError, ClusterConfig, Config, DiskId, Identity, Lineage, Membership, Rejoin, Seed, Start,
-    StateFound, boot,
+    Boot, BootError, ClusterConfig, Config, DiskId, Identity, Lineage, Membership, Rejoin, Seed,
+    Start, StateFound, boot,
 };
 
 const ID: DiskId = DiskId(7);

@@ -121,7 +121,16 @@ impl List {
         let open = (0..fields.u32()?).map(|_| take_id(&mut fields)).collect::<Option<_>>()?;
         let waits_for_ack_mark = fields.flag().unwrap_or(false);
         let consistent = first == terms.last().index + 1 && mark.index >= terms.last().index;
-        consistent.then_some(Self { epoch, mode, waits_for_ack_mark, closed, mark, terms, sealed, open })
+        consistent.then_some(Self {
+            epoch,
+            mode,
+            waits_for_ack_mark,
+            closed,
+            mark,
+            terms,
+            sealed,
+            open,
+        })
     }
 
     /// Every file that it names.

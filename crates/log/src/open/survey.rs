@@ -71,15 +71,13 @@ impl Survey {
             survey.list.mark = higher(meta.mark, survey.list.mark);
         }
         survey.intent = survey.list.terms.last();
-        let mut surveyor =
-            Surveyor { disk: &**disk, dir, access, survey };
+        let mut surveyor = Surveyor { disk: &**disk, dir, access, survey };
         for id in std::mem::take(&mut surveyor.survey.list.open) {
             surveyor.visit_open(id)?;
         }
         // An ack mark beyond every intent shows that a segment is an old copy, with old blocks.
         let Self { intent, list, knows_every_intent, .. } = &surveyor.survey;
-        surveyor.survey.marks_are_complete =
-            *knows_every_intent && list.mark.index <= intent.index;
+        surveyor.survey.marks_are_complete = *knows_every_intent && list.mark.index <= intent.index;
         while surveyor.survey.indexes.is_empty() {
             let Some(segment) = surveyor.survey.list.sealed.pop() else { break };
             surveyor.visit_sealed(segment)?;

@@ -19,6 +19,9 @@ use crate::machine::number_of;
 use crate::trace::{At, note};
 use crate::violation::{Checked, broken, crash, require};
 
+/// The simulated operator asks for small jumps, because each index of a jump takes a record.
+const JUMP_MAX: u64 = 100_000;
+
 /// One entry, and everything that has happened to it.
 pub struct Record {
     pub entry: Entry,
@@ -354,6 +357,8 @@ impl History {
     ) -> Checked<MemoryState> {
         let first = Membership::decode(membership).map_err(crash)?;
         let (Position { term, index: first_index }, mut parent) = (first.position, held);
+        let is_near = first_index.0 - held.index.0 <= JUMP_MAX;
+        require!(is_near, OneHistory, "no operator asked for a cluster at {first_index}");
         for index in (held.index.0 + 1..=first_index.0).map(Index) {
             let (kind, payload) = if index == first_index {
                 (Kind::Membership, membership.clone())

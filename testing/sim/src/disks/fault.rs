@@ -48,7 +48,8 @@ impl DiskFault {
     /// Random damage to the tail.
     pub fn tail(rng: &mut Rng) -> Self {
         use Damage::{Deleted, Flipped, FlippedWithMark, Truncated, Zeroed};
-        let damage = pick(rng, [Flipped, FlippedWithMark, Zeroed, Zeroed, Truncated, Truncated, Deleted]);
+        let damage =
+            pick(rng, [Flipped, FlippedWithMark, Zeroed, Zeroed, Truncated, Truncated, Deleted]);
         let depth = pick(rng, [20, 300, 4000, 16_000]);
         Self::Tail(damage, rng.u64(1..depth))
     }

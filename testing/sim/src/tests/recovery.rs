@@ -6,9 +6,10 @@ use tidemark_mutant::Mutant;
 use tidemark_replica::{Halt, Waiting};
 
 use super::doubt::catches;
-use super::scenario::{A_WHILE, LONG, heals};
+use super::scenario::{A_WHILE, LONG, ends_in, heals};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
+use crate::coverage::CoverageMark;
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
 use crate::plan::Plan;
@@ -186,27 +187,43 @@ pub fn a_strict_node_that_a_majority_contradicts_halts_and_keeps_its_data() {
     });
 }
 
+/// Rolls the first `count` of five machines back with their memory, and waits until they have noticed.
+///
 /// The same seed gives the same run, so a second world holds exact images of the first one's
 /// processes as they once were.
+fn roll_back_with_memory(world: &mut World, count: usize) -> Checked {
+    let mut images = World::new(world.plan.clone());
+    images.clients.stop();
+    while images.steps() < world.steps() {
+        images.step()?;
+    }
+    let all = world.leader_first::<5>();
+    let (rolled_back, witnesses) = all.split_at(count);
+    let ids = all.map(|machine| world.node(machine).identity().disk);
+    world.write(all[0], 3)?;
+    world.run_for(A_WHILE)?;
+    let applied = world.node(all[0]).applied();
+    world.take_machines(&mut images, rolled_back);
+    let has_new_id = |world: &World, machine: usize| {
+        world.replica(machine).is_some_and(|it| !ids.contains(&it.identity().disk))
+    };
+    let deadline = world.now() + A_WHILE;
+    while !rolled_back.iter().all(|it| has_new_id(world, *it)) {
+        require!(world.now() < deadline, Liveness, "they go on{}", world.cluster().describe());
+        // The checks would take them for sound, because they look so.
+        rolled_back.iter().for_each(|it| world.disks[*it].mark_damaged());
+        world.step()?;
+    }
+    let has_kept_data = witnesses.iter().all(|it| world.node(*it).applied() >= applied);
+    require!(has_kept_data, NoFalseAlarm, "a witness gave up its data");
+    Ok(())
+}
+
 #[test]
 fn machines_that_are_rolled_back_with_their_memory_are_told_so_by_a_witness() {
-    heals(&Plan::plain(Strict, 5), |world| {
-        let mut images = World::new(world.plan.clone());
-        images.clients.stop();
-        while images.steps() < world.steps() {
-            images.step()?;
-        }
-        let [leader, second, third, ..] = world.leader_first::<5>();
-        let ids = [second, third].map(|machine| world.node(machine).identity().disk);
-        world.write(leader, 3)?;
-        world.run_for(A_WHILE)?;
-        world.take_machines(&mut images, &[second, third]);
-        world.until("they take new ids", |it| {
-            let is_new =
-                |machine| it.replica(machine).is_some_and(|it| !ids.contains(&it.identity().disk));
-            is_new(second) && is_new(third)
-        })
-    });
+    let plan = Plan::plain(Strict, 5);
+    heals(&plan, |world| roll_back_with_memory(world, 2));
+    ends_in(CoverageMark::AwaitsOperator, &plan, |world| roll_back_with_memory(world, 3));
 }
 
 fn repeat_until_voters(world: &mut World, change: &Fault, count: usize) -> Checked {
