@@ -121,6 +121,20 @@ tests:
         exp_samples:
           - { labels: '{last_revision="49"}', value: 1 }
 
+  - name: a node that halts pages at once, although the others serve
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_halted{job="tidemark",instance="a"}', values: "0x20" }
+      - { series: 'tidemark_halted{job="tidemark",instance="b"}', values: "0x9 1x10" }
+    promql_expr_test:
+      - eval_time: 9m
+        expr: &halted count by (instance) (ALERTS{alertstate="firing",alertname="TidemarkHasHalted",severity="page"})
+        exp_samples: []
+      - eval_time: 10m
+        expr: *halted
+        exp_samples:
+          - { labels: '{instance="b"}', value: 1 }
+
   - name: a blank node is no second cluster, but a node of another cluster is
     interval: 1m
     input_series:

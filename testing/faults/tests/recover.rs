@@ -13,19 +13,20 @@ use tidemark_harness::mount::{Mount, can_mount};
 use tidemark_kv::{MemoryState, Outcome, Request, Response, Sequencer, View, kind, prefetch, read};
 use tidemark_log::{Entry, Found, Index, Log, Meta, Mode, Op, Position, RealDisk, Term};
 use tidemark_replica::{
-    Boot, BootError, ClusterConfig, DiskId, Identity, Member, RecoveryEpoch, Role, Start,
-    StateFound, WINDOW_DEFAULT, boot,
+    Boot, ClusterConfig, DiskId, Identity, Lineage, Member, Membership, Replica, Role, Start,
+    StateFound, WINDOW_DEFAULT, Waiting, boot,
 };
 use tidemark_server::config::{Config, Settings};
-use tidemark_server::recover::Recovery;
 use tidemark_server::recover::restore::{refuse_if_unfinished, restore};
-use tidemark_store::{Store, StoreConfig};
+use tidemark_server::recover::{Recovery, rejoin};
+use tidemark_store::{Store, StoreConfig, verify_state};
 
 const TERM: Term = Term(3);
 const LAST: Position = Position { term: TERM, index: Index(40) };
 const APPLIED: usize = 20;
 const OWN: DiskId = DiskId(1);
 const VOTE: Option<u64> = Some(2);
+const CLUSTER_ID: u64 = 7;
 
 /// A machine with a data directory, and a runtime directory that a power cut empties.
 struct Machine {
@@ -45,14 +46,8 @@ impl Machine {
         disk.mount_volatile(Path::new("/run")).unwrap();
         let machine = Self::with(disk);
         let mut identity = Identity::blank("n1".into(), OWN, true);
-        let voter = |id| Member {
-            role: Role::Voter,
-            ..Member::vacant(DiskId(id), format!("n{id}").into(), format!("n{id}:1"), false)
-        };
         (identity.has_joined, identity.opens) = (true, 1);
-        identity.membership.members = (1..=3).map(voter).collect();
-        identity.membership.cluster =
-            Some(ClusterConfig { cluster_id: 7, mode: Mode::Strict, window: WINDOW_DEFAULT });
+        identity.membership = membership(CLUSTER_ID);
         let meta = Meta { term: TERM, vote: VOTE, host: identity.encode() };
         let mut log = machine.examine().accept_stepped(meta).unwrap();
         log.submit(Op::Append(entries.clone())).unwrap();
@@ -123,30 +118,37 @@ impl Machine {
         Recovery::open(&self.dir.path().join("data"), &self.dir.path().join("run")).unwrap()
     }
 
-    /// What a node would start as, with the end of its log and its state. `None` if it refuses to.
-    fn boot(&self) -> Option<(Start, Position, Store)> {
+    /// Boots as a node does. Returns what it would start as, with the end of its log and its state.
+    fn boot(&self) -> (Start, Position, Store) {
         let (found, store) = (self.examine(), self.store());
-        let config = tidemark_replica::Config {
-            name: "n1".into(),
-            initial_cluster: BTreeMap::new(),
-            client_address: String::new(),
-            mode: Mode::Strict,
-            join: false,
-            listen_ticks: 0,
-            window: WINDOW_DEFAULT,
-            retain_bytes: 0,
-            pin_bytes_max: 0,
-            recent_bytes_max: 0,
-            backlog_bytes_max: 0,
-            lag_entries_max: 0,
-            seed: 0,
-        };
-        let membership = store.membership().unwrap().map(|it| it.payload);
-        match boot(&config, &found, StateFound { applied: store.progress().position, membership }) {
-            Ok(Boot::Start(start)) => Some((*start, found.terms.last(), store)),
-            Err(BootError::Recovering) => None,
-            other => panic!("{other:?}"),
+        loop {
+            let membership = store.membership().unwrap().map(|it| it.payload);
+            let state = StateFound { applied: store.progress().position, membership };
+            match boot(&replica_config(), &found, state) {
+                Ok(Boot::Start(start)) => return (*start, found.terms.last(), store),
+                Ok(Boot::BeginCluster(first)) => {
+                    store.skip_to(first.position, first.encode()).unwrap();
+                }
+                other => panic!("{other:?}"),
+            }
         }
+    }
+
+    /// What a node that was started now would say that it waits for.
+    fn waiting(&self) -> Option<Waiting> {
+        let (start, ..) = self.boot();
+        Replica::new(replica_config(), start, self.examine().terms).waiting()
+    }
+
+    /// It must be a seed that `init` can use, with all up to `kept`, that loses all from `first_lost`.
+    fn assert_is_seed(&self, kept: Position, first_lost: Index) {
+        assert_eq!(self.waiting(), Some(Waiting::Seed { last: kept.index, live_caller: None }));
+        let (Start { identity, .. }, _, store) = self.boot();
+        assert_eq!(keys(&store.view()), keys(&history(kept.index.min(LAST.index)).1));
+        assert_eq!(store.progress().position, kept);
+        assert!(identity.disk != OWN && identity.membership.cluster.is_none());
+        let seed = identity.seed.unwrap();
+        assert_eq!((seed.cluster_id, seed.last, seed.first_lost), (CLUSTER_ID, kept, first_lost));
     }
 
     /// Runs `command`, and then `check` on all that a kill or a power cut could have left. Returns
@@ -184,6 +186,37 @@ impl Machine {
     }
 }
 
+fn replica_config() -> tidemark_replica::Config {
+    tidemark_replica::Config {
+        name: "n1".into(),
+        initial_cluster: BTreeMap::new(),
+        client_address: String::new(),
+        mode: Mode::Strict,
+        join: false,
+        listen_ticks: 0,
+        window: WINDOW_DEFAULT,
+        retain_bytes: 0,
+        pin_bytes_max: 0,
+        recent_bytes_max: 0,
+        backlog_bytes_max: 0,
+        lag_entries_max: 0,
+        seed: 0,
+    }
+}
+
+/// Three voters, of which the first has the disk `OWN`.
+fn membership(cluster_id: u64) -> Membership {
+    let voter = |id| Member {
+        role: Role::Voter,
+        ..Member::vacant(DiskId(id), format!("n{id}").into(), format!("n{id}:1"), false)
+    };
+    Membership {
+        cluster: Some(ClusterConfig { cluster_id, mode: Mode::Strict, window: WINDOW_DEFAULT }),
+        members: (1..=3).map(voter).collect(),
+        ..Membership::default()
+    }
+}
+
 /// A log of puts, and the state after it.
 fn history(last: Index) -> (Vec<Entry>, MemoryState) {
     let (mut entries, mut state) = (Vec::new(), MemoryState::default());
@@ -211,61 +244,45 @@ fn keys(view: &impl View) -> Vec<KeyValue> {
     }
 }
 
-/// The node must have a new id in a new epoch, with all up to `kept`, and report the rest as lost.
-fn assert_recovered(
-    (start, last, store): (Start, Position, Store),
-    kept: Position,
-) -> RecoveryEpoch {
-    let Identity { disk, membership, loss, doubt, .. } = &start.identity;
-    let doubt = doubt.ack_mark();
-    assert_eq!(keys(&store.view()), keys(&history(kept.index).1));
-    assert_eq!([store.progress().position, membership.position], [last; 2]);
-    assert!(last.index > LAST.index + (1 << 31) && last.term == start.meta().term);
-    assert!(*disk != OWN && membership.is_voter(*disk) && doubt.is_none());
-    assert_eq!(loss.map(|it| (it.from, it.through)), Some((kept.index + 1, last.index - 1)));
-    membership.epoch
-}
-
-/// `kept` and `applied` are where the machine's log ends, and where its state opens.
+/// `kept` and `applied` are where the machine's log ends, and where its state opens. Nothing beyond
+/// that state is known to have committed.
 fn interrupt_recovery(machine: &Machine, kept: Position, applied: usize) {
+    let first_lost = Index(applied as u64 + 1);
     let check = |machine: &Machine| {
         let started = Machine::with(machine.mount.disk().fork());
-        let outcome = match started.boot() {
-            None => "refuses",
-            Some((start, last, store)) if start.meta().term == TERM => {
-                let Identity { disk, doubt, .. } = start.identity;
-                let doubt = doubt.ack_mark();
-                assert_eq!((last, store.progress().position.index.0), (kept, applied as u64));
-                assert!(
-                    disk != OWN || (start.meta().vote == VOTE && doubt.is_none() == (kept == LAST))
-                );
-                "as before"
-            }
-            Some(started) => {
-                assert_recovered(started, kept);
+        let outcome = match started.waiting() {
+            Some(Waiting::IncompleteSeed) => "refuses",
+            Some(Waiting::Seed { .. }) => {
+                started.assert_is_seed(kept, first_lost);
                 "as after"
+            }
+            _ => {
+                let (start, last, store) = started.boot();
+                let (Meta { term, vote, .. }, identity) = (start.meta(), start.identity);
+                assert_eq!((term, identity.membership), (TERM, membership(CLUSTER_ID)));
+                assert_eq!((last, store.progress().position.index.0), (kept, applied as u64));
+                let is_sure = identity.doubt.ack_mark().is_none();
+                assert!(identity.disk != OWN || (vote == VOTE && is_sure == (kept == LAST)));
+                "as before"
             }
         };
 
         let preview = machine.recovery().preview(|_| {}).unwrap();
         let warning = preview.to_string();
         preview.accept_loss(Some(kept.index)).unwrap();
-        let epoch = assert_recovered(machine.boot().expect("it still refuses"), kept);
+        machine.assert_is_seed(kept, first_lost);
         if outcome != "as after" {
-            // The operator may have given up on this node, and recovered another. This one must
-            // not outrank it for having been interrupted.
-            assert_eq!((epoch.number, epoch.origin.map(|(held, _)| held)), (1, Some(kept)));
-            assert_eq!(warning.contains("knows of none"), kept == LAST, "{warning}");
+            assert_eq!(warning.contains("knows of none"), kept == LAST, "{outcome}: {warning}");
         }
         outcome
     };
-    let recover = || _ = machine.recovery().preview(|_| {}).unwrap().accept_loss(None).unwrap();
+    let recover = || machine.recovery().preview(|_| {}).unwrap().accept_loss(None).unwrap();
     let outcomes = machine.interrupt_everywhere(recover, check);
     assert_eq!(outcomes, ["as before", "refuses", "as after"].into());
 }
 
 #[test]
-fn an_interrupted_recovery_starts_as_before_or_as_after_or_not_at_all_and_can_be_run_again() {
+fn an_interrupted_recovery_leaves_a_member_or_a_seed_or_a_refusal_and_can_be_run_again() {
     if can_mount("a recovery on a faulty disk") {
         interrupt_recovery(&Machine::stopped(), LAST, APPLIED);
     }
@@ -280,6 +297,64 @@ fn an_interrupted_recovery_from_a_corrupt_state_and_a_short_log_loses_no_more_th
     }
 }
 
+/// `init` has saved the new cluster in the seed's identity, and the next boot moves the state there.
+#[test]
+fn a_seed_whose_first_boot_in_its_new_cluster_is_interrupted_keeps_its_state() {
+    if !can_mount("a recovery on a faulty disk") {
+        return;
+    }
+    let machine = Machine::stopped();
+    machine.recovery().preview(|_| {}).unwrap().accept_loss(None).unwrap();
+    let (found, position) = (machine.examine(), Position { term: Term(900), index: Index(900) });
+    let mut identity = Identity::decode(&found.meta.host).unwrap();
+    let seeded = Some(Lineage { root: CLUSTER_ID, first_index: position.index, seed_last: LAST });
+    identity.membership = Membership { position, seeded, ..membership(CLUSTER_ID + 1) };
+    identity.membership.members[0].disk = identity.disk;
+    let meta = Meta { host: identity.encode(), ..found.meta.clone() };
+    found.open(meta).unwrap().close().unwrap();
+
+    let check = |machine: &Machine| {
+        let had_moved = machine.store().progress().position == position;
+        let (start, _, store) = machine.boot();
+        assert_eq!(keys(&store.view()), keys(&history(LAST.index).1));
+        assert_eq!(store.progress().position, position);
+        assert!(start.identity.membership.is_voter(start.identity.disk));
+        if had_moved { "as after" } else { "as before" }
+    };
+    let outcomes = machine.interrupt_everywhere(|| drop(machine.boot()), check);
+    assert_eq!(outcomes, ["as before", "as after"].into());
+}
+
+#[test]
+fn an_interrupted_rejoin_deletes_nothing_and_forgets_no_vote_and_can_be_run_again() {
+    if !can_mount("a recovery on a faulty disk") {
+        return;
+    }
+    let run = |machine: &Machine| {
+        let dir = machine.dir.path();
+        rejoin(&dir.join("data"), &dir.join("run"), |_| {}).unwrap();
+    };
+    let check = |machine: &Machine| {
+        let started = Machine::with(machine.mount.disk().fork());
+        let (start, last, _store) = started.boot();
+        let is_member = start.identity.disk == OWN;
+        let is_sure = start.identity.doubt.ack_mark().is_none();
+        assert!(!is_member || (start.meta().vote == VOTE && (last == LAST || !is_sure)));
+
+        run(machine);
+        assert_eq!(machine.waiting(), Some(Waiting::NeedsInit { missing: Vec::new() }));
+        let data = machine.dir.path().join("data");
+        let log = Log::inspect(Arc::new(RealDisk), &data.join("log/aside")).unwrap();
+        assert_eq!(log.terms.last(), LAST);
+        let state = verify_state(&data.join("state/aside"), |_| {}).unwrap();
+        assert_eq!(state.position.index.0, APPLIED as u64);
+        if is_member { "a member" } else { "no member" }
+    };
+    let machine = Machine::stopped();
+    let outcomes = machine.interrupt_everywhere(|| run(&machine), check);
+    assert_eq!(outcomes, ["a member", "no member"].into());
+}
+
 #[test]
 fn an_interrupted_adoption_keeps_the_vote_and_the_doubt_with_the_id_and_can_be_run_again() {
     if !can_mount("a recovery on a faulty disk") {
@@ -290,7 +365,7 @@ fn an_interrupted_adoption_keeps_the_vote_and_the_doubt_with_the_id_and_can_be_r
     let kept = machine.copy_log_badly();
 
     let is_adopted = |machine: &Machine| {
-        let (start, last, _) = machine.boot().expect("it refuses");
+        let (start, last, _) = machine.boot();
         let (Meta { term, vote, .. }, Identity { disk, has_joined: seated, doubt, .. }) =
             (start.meta(), start.identity);
         assert_eq!((term, last, seated), (TERM, kept, disk == OWN));
@@ -312,7 +387,10 @@ fn an_interrupted_restore_leaves_nothing_or_a_refusal_or_everything_and_can_be_r
     if !can_mount("a restore on a faulty disk") {
         return;
     }
-    let (source, (entries, ledger)) = (tempfile::tempdir().unwrap(), history(LAST.index));
+    let (source, mut entries) = (tempfile::tempdir().unwrap(), history(LAST.index).0);
+    let last = Position { index: LAST.index + 1, ..LAST };
+    let payload = Membership { position: last, ..membership(CLUSTER_ID) }.encode();
+    entries.push(Entry { index: last.index, term: TERM, kind: kind::MEMBERSHIP, payload });
     let store = Store::open(source.path(), StoreConfig::small(), Arc::new(|_| true)).unwrap();
     store.apply(&entries).unwrap();
     store.snapshot_and_wait().unwrap();
@@ -320,11 +398,7 @@ fn an_interrupted_restore_leaves_nothing_or_a_refusal_or_everything_and_can_be_r
 
     let assert_restored = |machine: &Machine| {
         refuse_if_unfinished(&machine.dir.path().join("data")).unwrap();
-        let (start, last, store) = machine.boot().expect("it refuses");
-        let Identity { disk, membership, .. } = &start.identity;
-        assert_eq!(keys(&store.view()), keys(&ledger));
-        assert_eq!([store.progress().position, membership.position], [last; 2]);
-        assert!(membership.is_voter(*disk) && last.index > LAST.index + (1 << 31));
+        machine.assert_is_seed(last, last.index + 1);
     };
     let check = |machine: &Machine| {
         let data = machine.dir.path().join("data");
@@ -343,7 +417,7 @@ fn an_interrupted_restore_leaves_nothing_or_a_refusal_or_everything_and_can_be_r
     let disk = FaultDisk::new(1);
     disk.mount_volatile(Path::new("/run")).unwrap();
     let machine = Machine::with(disk);
-    let command = || _ = restore(&backup, &machine.config(), |_| {}).unwrap();
+    let command = || restore(&backup, &machine.config(), |_| {}).unwrap();
     let outcomes = machine.interrupt_everywhere(command, check);
     assert_eq!(outcomes, ["empty", "refuses", "as after"].into());
 

@@ -6,16 +6,11 @@ use std::path::Path;
 
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{assert_says, command, eventually, run, tidemark};
+use crate::program::{assert_says, command, eventually, init, run, tidemark};
 use crate::tools::{contents, flip_a_bit};
 
 async fn back_up(cluster: &Cluster, to: &Path) -> Result<String, String> {
     tidemark(&format!("backup --endpoints {} {}", cluster.endpoints(), to.display())).await
-}
-
-async fn restore(from: &Path, cluster: &Cluster, node: usize) -> Result<String, String> {
-    let flags = cluster.nodes[node].arguments().replace("serve --die-with-parent", "");
-    tidemark(&format!("restore {} {flags}", from.display())).await
 }
 
 #[tokio::test]
@@ -31,13 +26,16 @@ async fn a_restored_cluster_has_the_data_a_new_identity_and_only_new_revisions()
     tidemark(&format!("verify {}", backup.display())).await.unwrap();
 
     let mut new = Cluster::plan(3, "127.0.0.1", "");
-    restore(&backup, &new, 0).await.unwrap();
-    assert_says(&restore(&backup, &new, 0).await.unwrap_err(), "not empty");
-    new.start_all().await;
+    new.nodes[0].restore(&backup).await.unwrap();
+    assert_says(&new.nodes[0].restore(&backup).await.unwrap_err(), "not empty");
+    new.start_new("").await;
     new.acknowledged = backed_up;
     new.assert_nothing_is_lost().await;
     assert_eq!(new.nodes[2].connect().await.get("key/000060", None).await.unwrap().count(), 0);
     assert_ne!(new.nodes[1].status().await.cluster_id, old.nodes[1].status().await.cluster_id);
+    let first_lost = old.acknowledged["key/000060"].0.cast_unsigned();
+    let loss = new.nodes[1].status().await.possible_loss.unwrap();
+    assert!(loss.first_index <= first_lost && highest.cast_unsigned() <= loss.last_index);
     new.write(3, 10).await;
     assert!(new.acknowledged["key/000060"].0 > highest, "a revision was used again");
 
@@ -54,8 +52,8 @@ async fn bytes_sent(cluster: &Cluster, to: &Path, flags: &str) -> usize {
 
 async fn assert_restores(backup: &Path, old: &Cluster) {
     let mut new = Cluster::plan(1, "127.0.0.1", "");
-    restore(backup, &new, 0).await.unwrap();
-    new.start_all().await;
+    new.nodes[0].restore(backup).await.unwrap();
+    new.start_new("").await;
     new.acknowledged = old.acknowledged.clone();
     new.assert_nothing_is_lost().await;
 }
@@ -174,8 +172,8 @@ async fn without_a_majority_a_backup_must_be_asked_for_as_local() {
     back_up(&cluster, Path::new(&format!("{} --local", backup.display()))).await.unwrap();
 
     let mut new = Cluster::plan(1, "127.0.0.1", "");
-    restore(&backup, &new, 0).await.unwrap();
-    new.start_all().await;
+    new.nodes[0].restore(&backup).await.unwrap();
+    new.start_new("").await;
     new.acknowledged = cluster.acknowledged;
     new.assert_nothing_is_lost().await;
 }
@@ -190,10 +188,10 @@ async fn a_damaged_backup_is_not_restored() {
     for (path, bytes) in contents(&backup).iter().filter(|(_, bytes)| !bytes.is_empty()) {
         flip_a_bit(path, bytes.len() as u64 / 2);
         tidemark(&format!("verify {}", backup.display())).await.expect_err(path.to_str().unwrap());
-        restore(&backup, &new, 0).await.expect_err(path.to_str().unwrap());
+        new.nodes[0].restore(&backup).await.expect_err(path.to_str().unwrap());
         flip_a_bit(path, bytes.len() as u64 / 2);
     }
-    restore(&backup, &new, 0).await.unwrap();
+    new.nodes[0].restore(&backup).await.unwrap();
 }
 
 /// A file of the backup is a pipe that nobody writes to, so the restore hangs there and is killed.
@@ -210,7 +208,7 @@ async fn an_interrupted_restore_serves_nothing_and_carries_on_when_it_is_run_aga
     let mut new = Cluster::plan(3, "127.0.0.1", "");
     let incoming = new.nodes[0].data_dir.join("state/incoming/LISTING");
     tokio::select! {
-        ended = restore(&backup, &new, 0) => panic!("the restore did not hang: {ended:?}"),
+        ended = new.nodes[0].restore(&backup) => panic!("the restore did not hang: {ended:?}"),
         () = eventually("a start", async || incoming.exists().then_some(()).ok_or(())) => {}
     }
     new.nodes.iter_mut().for_each(Node::start);
@@ -218,13 +216,14 @@ async fn an_interrupted_restore_serves_nothing_and_carries_on_when_it_is_run_aga
     for node in &new.nodes[1..] {
         assert!(!node.status().await.ready, "{} serves an empty ledger", node.name);
     }
+    assert_says(&init(&new.nodes[1].client, "--timeout 2").await.unwrap_err(), "n1");
     assert!(!new.nodes[0].exit().await.success());
     assert_says(&new.nodes[0].messages(), "run `tidemark restore` again");
 
     fs::remove_file(&file).unwrap();
     fs::write(&file, bytes).unwrap();
-    restore(&backup, &new, 0).await.unwrap();
-    new.start_all().await;
+    new.nodes[0].restore(&backup).await.unwrap();
+    new.start_new("").await;
     new.acknowledged = old.acknowledged;
     new.assert_nothing_is_lost().await;
 }
@@ -247,7 +246,7 @@ async fn only_the_owner_can_read_data_backups_and_restored_data() {
     let backup = cluster.dir.path().join("backup");
     back_up(&cluster, &backup).await.unwrap();
     let restored = Cluster::plan(1, "127.0.0.1", "");
-    restore(&backup, &restored, 0).await.unwrap();
+    restored.nodes[0].restore(&backup).await.unwrap();
     let data_dir = cluster.nodes[0].data_dir.clone();
     for dir in [&data_dir, &data_dir.with_extension("run"), &backup, &restored.nodes[0].data_dir] {
         assert!(dir.exists());

@@ -24,10 +24,7 @@ impl Cluster {
         let (dir, ports) = (tempfile::tempdir().unwrap(), PortRange::claim().unwrap());
         let node = |k| Node::new(&format!("n{}", k + 1), dir.path(), host, ports.base + 10 * k);
         let mut nodes: Vec<_> = (0..size).map(node).collect();
-        let members: Vec<_> = nodes.iter().map(|it| format!("{}={}", it.name, it.peer)).collect();
-        for node in &mut nodes {
-            node.flags = format!("--initial-cluster {} {flags}", members.join(","));
-        }
+        Self::list_as_members(&mut nodes, flags);
         Self { nodes, acknowledged: BTreeMap::new(), dir, ports }
     }
 
@@ -48,6 +45,14 @@ impl Cluster {
     pub async fn start_all(&mut self) {
         self.nodes.iter_mut().filter(|node| !node.is_started()).for_each(Node::start);
         self.leader().await;
+    }
+
+    /// Gives each of these nodes a command line that lists exactly them, without `--join`.
+    pub fn list_as_members(nodes: &mut [Node], flags: &str) {
+        let members: Vec<_> = nodes.iter().map(|it| format!("{}={}", it.name, it.peer)).collect();
+        for node in nodes {
+            node.flags = format!("--initial-cluster {} {flags}", members.join(","));
+        }
     }
 
     fn started(&self) -> impl Iterator<Item = &Node> {

@@ -29,11 +29,6 @@ async fn unpack(archive: &str) -> (Cluster, PathBuf) {
     (cluster, backup)
 }
 
-async fn restore(backup: &Path, cluster: &Cluster) -> Result<String, String> {
-    let flags = cluster.nodes[0].arguments().replace("serve --die-with-parent", "");
-    tidemark(&format!("restore {} {flags}", backup.display())).await
-}
-
 async fn assert_serves_slots(cluster: &mut Cluster, last: usize) {
     cluster.start_all().await;
     let mut client = cluster.nodes[0].connect().await.kv_client();
@@ -62,6 +57,7 @@ async fn assert_refused(cluster: &Cluster, words: &str) {
         format!("recover {dir}"),
         format!("recover {dir} --adopt"),
         format!("recover {dir} --accept-loss"),
+        format!("recover {dir} --rejoin"),
     ] {
         let error = tidemark(&arguments).await.expect_err(&arguments);
         assert_says(&error, words);
@@ -78,7 +74,7 @@ async fn assert_refused(cluster: &Cluster, words: &str) {
 async fn assert_backup_refused(backup: &Path, words: &str) {
     let cluster = Cluster::plan(1, "127.0.0.1", "");
     assert_says(&tidemark(&format!("verify {}", backup.display())).await.unwrap_err(), words);
-    let error = restore(backup, &cluster).await.unwrap_err();
+    let error = cluster.nodes[0].restore(backup).await.unwrap_err();
     assert_says(&error, words);
     assert!(!error.contains("not a whole backup"), "{error}");
     assert!(!cluster.nodes[0].data_dir.exists());
@@ -126,8 +122,17 @@ async fn a_stored_data_directory_and_backup_are_still_read() {
 
     tidemark(&format!("verify {}", backup.display())).await.unwrap();
     let mut restored = Cluster::plan(1, "127.0.0.1", "");
-    restore(&backup, &restored).await.unwrap();
+    restored.nodes[0].restore(&backup).await.unwrap();
+    restored.start_new("").await;
     assert_serves_slots(&mut restored, 40).await;
+}
+
+#[tokio::test]
+async fn a_stored_data_directory_makes_a_seed() {
+    let (mut cluster, _) = unpack(READABLE).await;
+    cluster.nodes[0].recover("--accept-loss").await.unwrap();
+    cluster.start_new("").await;
+    assert_serves_slots(&mut cluster, 45).await;
 }
 
 #[tokio::test]
@@ -135,7 +140,10 @@ async fn an_older_state_or_log_or_backup_is_refused_and_not_taken_for_damage() {
     let (cluster, backup) = unpack(TOO_OLD).await;
     assert_refused(&cluster, "version 1 of the state format").await;
     let (_readable, readable_backup) = unpack(READABLE).await;
-    assert_says(&restore(&readable_backup, &cluster).await.unwrap_err(), "version 1 of the state");
+    assert_says(
+        &cluster.nodes[0].restore(&readable_backup).await.unwrap_err(),
+        "version 1 of the state",
+    );
     assert_backup_refused(&backup, "version 1 of the state format").await;
 
     fs::remove_dir_all(cluster.nodes[0].data_dir.join("state")).unwrap();

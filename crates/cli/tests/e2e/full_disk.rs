@@ -14,7 +14,7 @@ use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{assert_says, etcdctl, eventually, tidemark, within_limit};
+use crate::program::{assert_says, etcdctl, eventually, note_not_run, tidemark, within_limit};
 use crate::tools::flip_a_bit;
 
 const NO_SPACE: &str = "etcdserver: mvcc: database space exceeded";
@@ -64,15 +64,6 @@ impl Drop for SmallDisk {
     }
 }
 
-fn note_not_run() {
-    let line = "NOT RUN: full disks: a tmpfs cannot be mounted here\n";
-    let _ = write!(std::io::stderr(), "\n{line}");
-    if let Some(path) = std::env::var_os("TIDEMARK_NOT_RUN") {
-        let list = File::options().create(true).append(true).open(path);
-        list.unwrap().write_all(line.as_bytes()).unwrap();
-    }
-}
-
 /// The disks come first, so that they are unmounted before the cluster's directory is removed.
 struct Rig {
     disks: Vec<SmallDisk>,
@@ -89,7 +80,7 @@ impl Rig {
         let cluster = Cluster::plan(size, "127.0.0.1", flags);
         let mount = |node: &Node| SmallDisk::mount(node.data_dir.clone(), mebibytes);
         let Some(disks) = cluster.nodes.iter().map(mount).collect() else {
-            note_not_run();
+            note_not_run("full disks: a tmpfs cannot be mounted here");
             return None;
         };
         let mut rig = Self { disks, cluster };
@@ -495,7 +486,7 @@ async fn a_state_with_a_disk_of_its_own_is_fetched_though_it_is_larger_than_the_
     let mut cluster = Cluster::plan(3, "127.0.0.1", "");
     fs::create_dir(&cluster.nodes[2].data_dir).unwrap();
     let Some(_log_disk) = SmallDisk::mount(cluster.nodes[2].data_dir.join("log"), 64) else {
-        return note_not_run();
+        return note_not_run("full disks: a tmpfs cannot be mounted here");
     };
     cluster.start_new("").await;
     cluster.nodes[2].kill();

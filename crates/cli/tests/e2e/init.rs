@@ -75,19 +75,19 @@ async fn a_sole_founder_that_is_rolled_back_to_when_it_was_alone_rejoins_the_gro
 #[tokio::test]
 async fn three_founders_with_replaced_disks_start_no_second_cluster() {
     let mut cluster = grown_from(3).await;
-    let cluster_id = cluster.nodes[4].status().await.cluster_id;
     replace_disks(&mut cluster.nodes[..3]);
     assert_says(&init(&cluster.nodes[1].client, "").await.unwrap_err(), "refused");
     for node in &cluster.nodes[..3] {
-        let offers_a_way = |why: &String| why.contains("tidemark recover");
-        let status = node.await_status("why", |it| it.waiting.iter().any(offers_a_way)).await;
-        assert_eq!(status.cluster_id, cluster_id);
+        assert_eq!(node.await_reason("has a seat for it, but no leader").await.cluster_id, 0);
+    }
+    for node in &cluster.nodes[3..] {
+        node.await_reason("After a disaster").await;
     }
     assert_stays_out(&cluster.nodes[0]).await;
 }
 
 #[tokio::test]
-async fn an_emptied_founder_joins_a_recovery_from_a_member_that_it_does_not_know() {
+async fn a_member_that_was_added_later_is_a_seed_once_it_drops_join_and_both_list_each_other() {
     let mut cluster = Cluster::start(1, "").await;
     add_member(&mut cluster, "").await;
     cluster.start_all().await;
@@ -95,9 +95,14 @@ async fn an_emptied_founder_joins_a_recovery_from_a_member_that_it_does_not_know
     cluster.write(5, 10).await;
     cluster.nodes.iter_mut().for_each(Node::kill);
     cluster.nodes[0].wipe();
-    let dir = cluster.nodes[1].data_dir.display();
-    tidemark(&format!("recover {dir} --runtime-dir {dir}.run --accept-loss")).await.unwrap();
-    cluster.start_all().await;
+    cluster.nodes[1].recover("--accept-loss").await.unwrap();
+    cluster.nodes.iter_mut().for_each(Node::start);
+    assert_says(&init(&cluster.nodes[1].client, "").await.unwrap_err(), "--join");
+    assert_stays_out(&cluster.nodes[0]).await;
+
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    Cluster::list_as_members(&mut cluster.nodes, "");
+    cluster.start_new("").await;
     cluster.write(5, 10).await;
     cluster.assert_nothing_is_lost().await;
 }
@@ -190,5 +195,6 @@ async fn an_empty_disk_does_not_join_a_copy_that_dials_it_from_another_address()
 
     copy.kill();
     cluster.nodes[1].start();
-    cluster.nodes[0].await_status("its own cluster", |it| it.cluster_id != 0).await;
+    cluster.nodes[0].await_reason("n2's cluster has a seat for it").await;
+    cluster.nodes[1].await_reason("the disks of n1 are empty").await;
 }

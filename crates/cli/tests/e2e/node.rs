@@ -11,7 +11,7 @@ use tidemark_core::status::Status;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::program::{TIDEMARK, eventually};
+use crate::program::{TIDEMARK, eventually, tidemark};
 
 /// These flags give small files and few threads, and prevent elections that only a busy machine
 /// would cause.
@@ -48,8 +48,12 @@ impl Node {
     }
 
     pub fn start(&mut self) {
+        self.start_with(Command::new(TIDEMARK));
+    }
+
+    /// Starts it by adding its arguments to this command.
+    pub fn start_with(&mut self, mut command: Command) {
         assert!(self.process.is_none(), "{} is running", self.name);
-        let mut command = Command::new(TIDEMARK);
         command.args(self.arguments().split_whitespace());
         self.process = Some(Process::spawn(command, &self.log_path).unwrap());
     }
@@ -87,6 +91,32 @@ impl Node {
     pub fn wipe(&self) {
         fs::remove_dir_all(&self.data_dir).unwrap();
         fs::remove_dir_all(self.data_dir.with_extension("run")).unwrap();
+    }
+
+    /// Hides its data directory, as if its volume had failed to mount after a reboot.
+    pub fn unmount(&self) {
+        fs::rename(&self.data_dir, self.data_dir.with_extension("unmounted")).unwrap();
+        fs::remove_dir_all(self.data_dir.with_extension("run")).unwrap();
+    }
+
+    /// Reboots it with the volume that [`Self::unmount`] hid, and does not start it.
+    pub fn mount(&mut self) {
+        self.kill();
+        let _ = fs::remove_dir_all(&self.data_dir);
+        let _ = fs::remove_dir_all(self.data_dir.with_extension("run"));
+        fs::rename(self.data_dir.with_extension("unmounted"), &self.data_dir).unwrap();
+    }
+
+    /// Runs `tidemark recover` with these flags on its directory.
+    pub async fn recover(&self, flags: &str) -> Result<String, String> {
+        let dir = self.data_dir.display();
+        tidemark(&format!("recover {dir} --runtime-dir {dir}.run {flags}")).await
+    }
+
+    /// Runs `tidemark restore` with its settings.
+    pub async fn restore(&self, backup: &Path) -> Result<String, String> {
+        let flags = self.arguments().replace("serve --die-with-parent", "");
+        tidemark(&format!("restore {} {flags}", backup.display())).await
     }
 
     /// Gives each of two stopped nodes the other's directories.
@@ -127,6 +157,11 @@ impl Node {
             other => Err(other),
         })
         .await
+    }
+
+    /// Waits until it cannot serve for a reason that has these words.
+    pub async fn await_reason(&self, words: &str) -> Status {
+        self.await_status(words, |it| it.waiting.iter().any(|why| why.contains(words))).await
     }
 
     pub async fn status(&self) -> Status {

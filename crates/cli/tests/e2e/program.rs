@@ -2,6 +2,8 @@
 
 use std::ffi::OsStr;
 use std::fmt::Debug;
+use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
@@ -53,6 +55,11 @@ pub async fn run(command: &mut Command, input: &str) -> Result<String, String> {
     if output.status.success() { Ok(out) } else { Err(out + &errors) }
 }
 
+/// Copies a directory with its hard links, as the runbook advises.
+pub async fn copy(from: &Path, to: &Path) {
+    run(command("cp", "-a").arg(from).arg(to), "").await.unwrap();
+}
+
 pub async fn tidemark(arguments: &str) -> Result<String, String> {
     run(&mut command(TIDEMARK, arguments), "").await
 }
@@ -75,4 +82,14 @@ pub async fn etcdctl(endpoints: &str, arguments: &str) -> Result<String, String>
 #[track_caller]
 pub fn assert_says(text: &str, words: &str) {
     assert!(text.contains(words), "`{words}` is not in: {text}");
+}
+
+/// Lists a test that cannot run on this machine, where `make test` shows it.
+pub fn note_not_run(what: &str) {
+    let line = format!("NOT RUN: {what}\n");
+    let _ = write!(std::io::stderr(), "\n{line}");
+    if let Some(path) = std::env::var_os("TIDEMARK_NOT_RUN") {
+        let list = File::options().create(true).append(true).open(path);
+        list.unwrap().write_all(line.as_bytes()).unwrap();
+    }
 }

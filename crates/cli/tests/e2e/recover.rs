@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use etcd_client::GetOptions;
-use tidemark_core::status::PossibleLoss;
+use tidemark_core::status::{MemberStatus, PossibleLoss};
 
 use crate::cluster::Cluster;
+use crate::members::add_member;
 use crate::node::Node;
-use crate::program::{assert_says, eventually, tidemark};
+use crate::program::{assert_says, eventually, init, tidemark};
 use crate::tools::{contents, flip_a_bit};
 
 /// The survivor `n1` misses ten writes. Then `n2` and `n3` lose their disks, while `n4` and `n5`,
@@ -43,25 +44,35 @@ async fn an_accepted_loss_is_announced_and_its_writes_and_revisions_never_return
     assert!((cluster.acknowledged["key/000009"].0..first_lost).contains(&held), "{warning}");
     let done = tidemark(&format!("{recover} --accept-loss")).await.unwrap();
     assert_eq!(number_after(&done, "gives up every write after revision "), held);
-    let resumed = number_after(&done, "revisions go on from ");
-    assert!(resumed > last_lost, "{done}");
+    let reported = number_after(&done, "a possible loss from revision ");
+    assert!(reported <= held + 1, "{done}");
 
-    cluster.nodes[0].start();
+    // The operator goes on without the two that are down.
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    Cluster::list_as_members(&mut cluster.nodes[..3], "");
+    cluster.nodes[..3].iter_mut().for_each(Node::start);
+    init(&cluster.nodes[0].client, "").await.unwrap();
     cluster.leader().await;
     cluster.write(5, 100).await;
-    assert!(cluster.acknowledged["key/000010"].0 > resumed);
+    let resumed = cluster.acknowledged["key/000010"].0;
 
-    // The two that hold the lost writes come back, and must not bring them along.
-    cluster.start_all().await;
-    cluster.assert_nothing_is_lost().await;
-    for node in &cluster.nodes[3..] {
-        node.await_message("recovered from another node's disk").await;
+    // They hold the lost writes, and must not bring them along when they come back.
+    for mut node in cluster.nodes.split_off(3) {
+        node.start();
+        node.await_reason("has been replaced").await;
+        node.stop().await;
+        assert_says(&node.recover("--rejoin").await.unwrap(), "HOLDS WRITES THAT THE SEED LACKS");
+        add_member(&mut cluster, "").await;
+        cluster.start_all().await;
     }
+    cluster.assert_nothing_is_lost().await;
     for node in &cluster.nodes {
-        assert_eq!(node.status().await.cluster_id, cluster_id);
+        assert_ne!(node.status().await.cluster_id, cluster_id);
         let status = node.await_status("the loss", |it| it.possible_loss.is_some()).await;
-        let PossibleLoss { first_index, last_index } = status.possible_loss.unwrap();
-        assert_eq!([first_index, last_index], [held + 1, resumed - 1].map(i64::cast_unsigned));
+        let PossibleLoss { first_index, last_index, ranges } = status.possible_loss.unwrap();
+        assert_eq!(ranges, [(first_index, last_index)]);
+        assert_eq!(first_index.cast_signed(), reported);
+        assert!((last_lost..resumed).contains(&last_index.cast_signed()));
         let labels = format!("first_revision=\"{first_index}\",last_revision=\"{last_index}\"");
         let (_, metrics) = node.get("/metrics").await.unwrap();
         assert_says(&metrics, &format!("tidemark_possible_loss_info{{{labels}}} 1\n"));
@@ -82,11 +93,17 @@ async fn a_recovered_cluster_is_throttled_only_once_it_takes_writes() {
     cluster.assert_nothing_is_lost().await;
     cluster.nodes.iter_mut().for_each(Node::kill);
     cluster.nodes[1..].iter().for_each(Node::wipe);
-    let dir = cluster.nodes[0].data_dir.display();
-    tidemark(&format!("recover {dir} --runtime-dir {dir}.run --accept-loss")).await.unwrap();
+    cluster.nodes[0].recover("--accept-loss").await.unwrap();
 
     cluster.nodes[0].flags += " --background-rate 1KiB";
-    cluster.nodes[..2].iter_mut().for_each(Node::start);
+    cluster.nodes.iter_mut().for_each(Node::start);
+    init(&cluster.endpoints(), "").await.unwrap();
+    // The third may have come too late to be spared the throttle.
+    let is_voter = |node: &Node, members: &[MemberStatus]| {
+        members.iter().any(|it| it.name == node.name && !it.learner)
+    };
+    let members = cluster.nodes[0].status().await.members;
+    cluster.nodes.retain(|node| is_voter(node, &members));
     cluster.leader().await;
     cluster.write(2, 100).await;
     cluster.assert_nothing_is_lost().await;
@@ -130,7 +147,7 @@ async fn corruption_in_the_log_is_lost_only_by_an_operator_who_has_been_shown_it
     assert!(log == contents(&dir.join("log")));
 
     tidemark(&format!("{recover} --accept-loss --after {}", corrupted - 1)).await.unwrap();
-    cluster.start_all().await;
+    cluster.start_new("").await;
     cluster.assert_nothing_is_lost().await;
     let loss = cluster.nodes[0].status().await.possible_loss.unwrap();
     assert_eq!(loss.first_index, corrupted.cast_unsigned());
@@ -145,7 +162,7 @@ async fn a_corrupt_state_is_rebuilt_from_the_log_before_the_log_is_discarded() {
     let done = tidemark(&format!("{recover} --accept-loss")).await.unwrap();
     tidemark(&format!("verify {}", dir.display())).await.unwrap();
     assert_says(&done, "rebuilt from its log");
-    cluster.start_all().await;
+    cluster.start_new("").await;
     cluster.assert_nothing_is_lost().await;
 }
 
@@ -196,7 +213,7 @@ fn corrupt(dir: &Path, value: &[u8]) {
     }
 }
 
-fn number_after(text: &str, words: &str) -> i64 {
+pub fn number_after(text: &str, words: &str) -> i64 {
     assert_says(text, words);
     let rest = text.split_once(words).unwrap().1;
     rest.split(|it: char| !it.is_ascii_digit()).next().unwrap().parse().unwrap()

@@ -1,120 +1,24 @@
-//! A recovered directory meets a cluster that does not need it. The cluster sells slots throughout,
-//! and must keep every sale.
+//! A seed meets a cluster that does not need it. The cluster sells slots throughout, and must keep
+//! every sale.
 
-use std::collections::BTreeMap;
-use std::path::Path;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
-
-use etcd_client::{Compare, CompareOp, GetOptions, Txn, TxnOp, WatchOptions};
-use tidemark_core::status::MemberStatus;
-use tokio::task::JoinSet;
-use tokio::time::timeout;
 
 use crate::cluster::Cluster;
 use crate::members::{add_member, await_voters};
 use crate::node::Node;
-use crate::program::{assert_says, command, etcdctl, eventually, run, tidemark};
+use crate::program::{assert_says, copy, etcdctl, eventually, init, tidemark};
+use crate::sales::{Sales, assert_none_set_its_data_aside, assert_serves_nothing};
 use crate::tools::contents;
 
-/// This is longer than a node listens before it joins a recovery, so a wrong decision has time to
-/// show.
+/// This is several election timeouts, so a wrong decision has time to show.
 const TIME_TO_DECIDE: Duration = Duration::from_secs(6);
 
-/// Clients that keep claiming new slots, and the revision of each claim that was acknowledged.
-#[derive(Default)]
-struct Sales {
-    clients: JoinSet<()>,
-    sold: Arc<Mutex<BTreeMap<String, i64>>>,
+async fn recover(node: &Node, flag: &str) {
+    node.recover(flag).await.unwrap();
 }
 
-impl Sales {
-    async fn through(nodes: &[Node]) -> Self {
-        let mut sales = Self::default();
-        for node in nodes.iter().flat_map(|node| [node; 2]) {
-            let mut client = node.connect().await.kv_client();
-            let sold = sales.sold.clone();
-            sales.clients.spawn(async move {
-                loop {
-                    let slot = format!("slot/{:016x}", fastrand::u64(..));
-                    let is_free = Compare::create_revision(slot.as_str(), CompareOp::Equal, 0);
-                    let claim = TxnOp::put(slot.as_str(), "sold", None);
-                    if let Ok(reply) =
-                        client.txn(Txn::new().when([is_free]).and_then([claim])).await
-                    {
-                        assert!(reply.succeeded(), "{slot} was free");
-                        sold.lock().unwrap().insert(slot, reply.header().unwrap().revision());
-                    }
-                    tokio::time::sleep(Duration::from_millis(5)).await;
-                }
-            });
-        }
-        sales.await_more().await;
-        sales
-    }
-
-    async fn await_more(&self) {
-        let count = || self.sold.lock().unwrap().len();
-        let wanted = count() + 20;
-        eventually("more sales", async || (count() >= wanted).then_some(()).ok_or(count())).await;
-    }
-
-    async fn stop(&mut self) {
-        self.clients.abort_all();
-        while let Some(ended) = self.clients.join_next().await {
-            assert!(ended.unwrap_err().is_cancelled(), "a client failed");
-        }
-    }
-
-    async fn assert_kept_by(&self, nodes: &[Node]) {
-        let sold = self.sold.lock().unwrap().clone();
-        for node in nodes {
-            let client = node.connect().await;
-            let all = Some(GetOptions::new().with_prefix().with_keys_only());
-            let get = async || client.kv_client().get("slot/", all.clone()).await;
-            let got = eventually("the slots", get).await;
-            let held: BTreeMap<&str, i64> =
-                got.kvs().iter().map(|kv| (kv.key_str().unwrap(), kv.mod_revision())).collect();
-            let lost = sold.iter().filter(|(slot, at)| held.get(slot.as_str()) != Some(at)).count();
-            assert_eq!(lost, 0, "{} has lost some of {} sales", node.name, sold.len());
-        }
-    }
-}
-
-async fn recover(node: &Node, flag: &str) -> String {
-    let dir = node.data_dir.display();
-    tidemark(&format!("recover {dir} --runtime-dir {dir}.run {flag}")).await.unwrap()
-}
-
-async fn copy(from: &Path, to: &Path) {
-    let arguments = format!("-a {} {}", from.display(), to.display());
-    run(&mut command("cp", &arguments), "").await.unwrap();
-}
-
-fn assert_none_discarded_its_data(nodes: &[Node]) {
-    for node in nodes {
-        assert!(!node.data_dir.join("log/aside").exists(), "{} discarded its data", node.name);
-    }
-}
-
-async fn await_reason(node: &Node, words: &str) {
-    node.await_status(words, |it| it.waiting.iter().any(|why| why.contains(words))).await;
-}
-
-/// The node must not even serve a local read or a watch, which would show revisions that the
-/// cluster never reaches.
-async fn assert_serves_nothing(node: &Node) {
-    let (mut reader, mut watcher) = (node.connect().await, node.connect().await);
-    let read = reader.get("key/000000", Some(GetOptions::new().with_serializable()));
-    let watch = async {
-        let from_the_start = Some(WatchOptions::new().with_start_revision(1));
-        let mut stream = watcher.watch("key/000000", from_the_start).await?;
-        stream.message().await
-    };
-    let limit = Duration::from_secs(1);
-    let (read, watch) = tokio::join!(timeout(limit, read), timeout(limit, watch));
-    assert!(!matches!(read, Ok(Ok(_))), "{read:?}");
-    assert!(!matches!(watch, Ok(Ok(_))), "{watch:?}");
+async fn assert_init_is_refused(through: &Node, words: &str) {
+    assert_says(&init(&through.client, "").await.unwrap_err(), words);
 }
 
 /// A cluster of five, and a plan for another on other ports whose `n1` has a copy of the first's.
@@ -143,7 +47,7 @@ async fn serve_copy_beside(production: &mut Cluster, copy: &mut Node) {
     copy.flags.clone_from(&production.nodes[0].flags);
     copy.start();
     tokio::time::sleep(TIME_TO_DECIDE).await;
-    assert_none_discarded_its_data(&production.nodes);
+    assert_none_set_its_data_aside(&production.nodes);
     for node in &production.nodes[1..] {
         node.await_message("another process answers as n1").await;
     }
@@ -157,7 +61,7 @@ async fn serve_copy_beside(production: &mut Cluster, copy: &mut Node) {
     production.start_all().await;
     sales.await_more().await;
     sales.stop().await;
-    assert_none_discarded_its_data(&production.nodes);
+    assert_none_set_its_data_aside(&production.nodes);
     sales.assert_kept_by(&production.nodes).await;
     assert_eq!(production.nodes[0].status().await.member_id, n1);
     assert!(!copy.status().await.ready);
@@ -181,13 +85,21 @@ async fn a_rehearsal_with_its_own_empty_peers_is_a_cluster_of_its_own() {
     let (production, mut rehearsal) = production_and_copy().await;
     let mut sales = Sales::through(&production.nodes).await;
     recover(&rehearsal.nodes[0], "--accept-loss").await;
-    rehearsal.start_all().await;
+    rehearsal.start_new("").await;
     rehearsal.write(5, 100).await;
     rehearsal.assert_nothing_is_lost().await;
 
+    // With production's list of members, it dials them as a successor of their cluster.
+    rehearsal.nodes[0].kill();
+    rehearsal.nodes[0].flags.clone_from(&production.nodes[0].flags);
+    rehearsal.nodes[0].start();
+    for node in &production.nodes[1..] {
+        node.await_message("another process answers as n1").await;
+    }
+
     sales.await_more().await;
     sales.stop().await;
-    assert_none_discarded_its_data(&production.nodes);
+    assert_none_set_its_data_aside(&production.nodes);
     sales.assert_kept_by(&production.nodes).await;
     let rehearsed = production.nodes[1].connect().await.get("key/000010", None).await.unwrap();
     assert_eq!(rehearsed.count(), 0);
@@ -223,7 +135,7 @@ async fn a_fork_is_not_believed_while_a_member_that_it_copies_is_down() {
     sales.await_more().await;
     sales.stop().await;
     sales.assert_kept_by(&production.nodes).await;
-    assert_none_discarded_its_data(&production.nodes);
+    assert_none_set_its_data_aside(&production.nodes);
 }
 
 #[tokio::test]
@@ -237,25 +149,27 @@ async fn sales_made_after_an_outage_outlast_a_recovery_made_during_it() {
 
     cluster.nodes[0].start();
     tokio::time::sleep(TIME_TO_DECIDE).await;
-    assert_none_discarded_its_data(&cluster.nodes[1..]);
-    await_reason(&cluster.nodes[0], "--rejoin").await;
+    assert_none_set_its_data_aside(&cluster.nodes[1..]);
+    cluster.nodes[0].await_reason("--rejoin").await;
     assert_serves_nothing(&cluster.nodes[0]).await;
+    assert_init_is_refused(&cluster.nodes[0], "is alive").await;
     let status = tidemark(&format!("status --endpoints {}", cluster.nodes[1].client)).await;
-    assert_says(&status.unwrap(), "n1 was recovered");
+    assert_says(&status.unwrap(), "n1: this disk is a seed");
 
-    // An empty disk hears both histories, and joins the one that works.
+    // An empty disk hears both, and joins the cluster.
     cluster.nodes[1].kill();
     cluster.nodes[1].wipe();
     cluster.nodes[1].start();
     cluster.nodes[1].await_status("ready", |it| it.ready).await;
 
-    // Without a leader, and without a majority, the others still know better.
+    // Without a leader, and without a majority, the others still keep their data.
     cluster.nodes[1..].iter_mut().for_each(Node::kill);
     cluster.nodes[1..3].iter_mut().for_each(Node::start);
     tokio::time::sleep(TIME_TO_DECIDE).await;
-    assert_none_discarded_its_data(&cluster.nodes[1..]);
+    assert_init_is_refused(&cluster.nodes[0], "holds its log up to").await;
+    assert_none_set_its_data_aside(&cluster.nodes[1..]);
 
-    // The operator does what the recovered node says.
+    // The operator does what the seed has said.
     cluster.nodes[0].stop().await;
     recover(&cluster.nodes[0], "--rejoin").await;
     cluster.start_all().await;
@@ -274,24 +188,19 @@ async fn sales_of_the_same_term_outlast_a_forgotten_recovery_when_two_disks_moun
     cluster.nodes[0].stop().await;
     recover(&cluster.nodes[0], "--accept-loss").await;
     let mut sales = Sales::through(&cluster.nodes[1..]).await;
-    // A node saves the time of its latest write within seven election timeouts.
-    tokio::time::sleep(Duration::from_secs(9)).await;
     sales.stop().await;
 
     cluster.nodes.iter_mut().for_each(Node::kill);
-    let unmounted = |node: &Node| node.data_dir.with_extension("unmounted");
-    for node in &cluster.nodes[1..3] {
-        std::fs::rename(&node.data_dir, unmounted(node)).unwrap();
-    }
+    cluster.nodes[1..3].iter().for_each(Node::unmount);
     cluster.nodes.iter_mut().for_each(Node::start);
-    await_reason(&cluster.nodes[0], "--rejoin").await;
+    cluster.nodes[0].await_reason("is a seed").await;
     tokio::time::sleep(TIME_TO_DECIDE).await;
-    assert_none_discarded_its_data(&cluster.nodes[1..]);
+    assert_init_is_refused(&cluster.nodes[0], "holds its log up to").await;
+    assert_serves_nothing(&cluster.nodes[0]).await;
+    assert_none_set_its_data_aside(&cluster.nodes[1..]);
 
     for node in &mut cluster.nodes[1..3] {
-        node.kill();
-        node.wipe();
-        std::fs::rename(unmounted(node), &node.data_dir).unwrap();
+        node.mount();
         node.start();
     }
     for node in &cluster.nodes[1..] {
@@ -320,13 +229,15 @@ async fn a_recovered_copy_of_the_sole_founder_does_not_serve_beside_the_grown_cl
     std::fs::rename(&old, &dir).unwrap();
     recover(&cluster.nodes[0], "--accept-loss").await;
     cluster.nodes[0].start();
-    await_reason(&cluster.nodes[0], "--rejoin").await;
+    // As a hurried operator would, with no pause.
+    assert_init_is_refused(&cluster.nodes[0], "is alive").await;
+    cluster.nodes[0].await_reason("--rejoin").await;
     assert_serves_nothing(&cluster.nodes[0]).await;
-    assert_none_discarded_its_data(&cluster.nodes[1..]);
+    assert_none_set_its_data_aside(&cluster.nodes[1..]);
 }
 
 #[tokio::test]
-async fn a_node_that_joined_a_stale_recovery_returns_once_the_cluster_works() {
+async fn a_node_that_is_behind_a_seed_keeps_its_data_and_returns_to_its_cluster() {
     let mut cluster = Cluster::start(5, "").await;
     cluster.write(5, 100).await;
     cluster.nodes[1].kill();
@@ -335,19 +246,18 @@ async fn a_node_that_joined_a_stale_recovery_returns_once_the_cluster_works() {
     cluster.nodes.iter_mut().for_each(Node::kill);
     recover(&cluster.nodes[0], "--accept-loss").await;
     cluster.nodes[..2].iter_mut().for_each(Node::start);
-    let is_a_voter = |it: &MemberStatus| it.name == "n2" && !it.learner;
-    cluster.nodes[0].await_status("n2 to join", |it| it.members.iter().any(is_a_voter)).await;
+    assert_init_is_refused(&cluster.nodes[0], "n2 already belongs").await;
 
     cluster.nodes[2..].iter_mut().for_each(Node::start);
     let mut sales = Sales::through(&cluster.nodes[2..]).await;
     cluster.nodes[1].await_status("ready", |it| it.ready).await;
     sales.stop().await;
     sales.assert_kept_by(&cluster.nodes[1..]).await;
-    assert_none_discarded_its_data(&cluster.nodes[2..]);
+    assert_none_set_its_data_aside(&cluster.nodes[1..]);
 }
 
 #[tokio::test]
-async fn no_node_gives_up_its_data_for_a_recovery_that_has_lost_its_own() {
+async fn no_cluster_is_made_from_a_seed_that_has_lost_its_state() {
     let mut cluster = Cluster::start(3, "").await;
     cluster.write(5, 100).await;
     cluster.assert_nothing_is_lost().await;
@@ -356,17 +266,23 @@ async fn no_node_gives_up_its_data_for_a_recovery_that_has_lost_its_own() {
     recover(&cluster.nodes[0], "--accept-loss").await;
     std::fs::remove_dir_all(cluster.nodes[0].data_dir.join("state")).unwrap();
     cluster.nodes.iter_mut().for_each(Node::start);
-    await_reason(&cluster.nodes[0], "is damaged").await;
-    assert_none_discarded_its_data(&cluster.nodes[1..]);
+    cluster.nodes[0].await_reason("is damaged").await;
+    assert_none_set_its_data_aside(&cluster.nodes[1..]);
 
+    // Even alone, it makes no cluster.
     cluster.nodes.iter_mut().for_each(Node::kill);
+    Cluster::list_as_members(&mut cluster.nodes[..1], "");
+    cluster.nodes[0].start();
+    assert_init_is_refused(&cluster.nodes[0], "incomplete").await;
+
+    cluster.nodes[0].kill();
+    Cluster::list_as_members(&mut cluster.nodes, "");
     recover(&cluster.nodes[0], "--rejoin").await;
     recover(&cluster.nodes[1], "--accept-loss").await;
-    cluster.start_all().await;
+    cluster.start_new("").await;
     cluster.assert_nothing_is_lost().await;
 }
 
-/// Each recovery gives the node a higher term, which must not make it look further along.
 #[tokio::test]
 async fn a_node_that_is_recovered_twice_does_not_outrank_sales_that_it_lacks() {
     let mut cluster = Cluster::start(3, "").await;
@@ -377,14 +293,14 @@ async fn a_node_that_is_recovered_twice_does_not_outrank_sales_that_it_lacks() {
     for _ in 0..2 {
         recover(&cluster.nodes[0], "--accept-loss").await;
         cluster.nodes[0].start();
-        cluster.nodes[0].await_status("a term of its own", |it| it.leader.is_some()).await;
+        cluster.nodes[0].await_reason("is a seed").await;
         cluster.nodes[0].stop().await;
     }
 
     cluster.nodes[..2].iter_mut().for_each(Node::start);
-    tokio::time::sleep(TIME_TO_DECIDE).await;
-    assert_none_discarded_its_data(&cluster.nodes[1..]);
-    await_reason(&cluster.nodes[0], "start n3").await;
+    assert_init_is_refused(&cluster.nodes[0], "n2 already belongs").await;
+    assert_none_set_its_data_aside(&cluster.nodes[1..]);
+    cluster.nodes[1].await_reason("n3").await;
     cluster.nodes[2].start();
     sales.assert_kept_by(&cluster.nodes[1..]).await;
 }
@@ -400,15 +316,15 @@ async fn the_recovered_disk_of_a_removed_member_does_not_disturb_the_cluster() {
     recover(&cluster.nodes[0], "--accept-loss").await;
 
     cluster.nodes[0].start();
-    tokio::time::sleep(TIME_TO_DECIDE).await;
+    assert_init_is_refused(&cluster.nodes[0], "refused").await;
     sales.await_more().await;
     sales.stop().await;
-    assert_none_discarded_its_data(&cluster.nodes[1..]);
+    assert_none_set_its_data_aside(&cluster.nodes[1..]);
     sales.assert_kept_by(&cluster.nodes[1..]).await;
     assert!(!cluster.nodes[0].status().await.ready);
 }
 
-/// `n2` gives way to a recovery of `n1` that lacks some sales, and later to another.
+/// `n2` is made to rejoin for a seed that lacks some sales, and later for another.
 #[tokio::test]
 async fn what_a_node_gives_up_outlasts_a_second_wipe_and_can_be_served_again() {
     let mut cluster = Cluster::start(3, "").await;
@@ -420,7 +336,7 @@ async fn what_a_node_gives_up_outlasts_a_second_wipe_and_can_be_served_again() {
     cluster.nodes[2].wipe();
     recover(&cluster.nodes[0], "--accept-loss").await;
     recover(&cluster.nodes[1], "--rejoin").await;
-    cluster.start_all().await;
+    cluster.start_new("").await;
     cluster.write(3, 100).await;
     cluster.assert_nothing_is_lost().await;
     let dir = cluster.nodes[1].data_dir.clone();
@@ -431,7 +347,8 @@ async fn what_a_node_gives_up_outlasts_a_second_wipe_and_can_be_served_again() {
     cluster.nodes.iter_mut().for_each(Node::kill);
     cluster.nodes[2].wipe();
     recover(&cluster.nodes[0], "--accept-loss").await;
-    cluster.start_all().await;
+    recover(&cluster.nodes[1], "--rejoin").await;
+    cluster.start_new("").await;
     cluster.assert_nothing_is_lost().await;
     assert!(first == set_aside(), "the second wipe changed what the first set aside");
     let status = tidemark(&format!("status --endpoints {}", cluster.nodes[1].client)).await;
@@ -444,6 +361,6 @@ async fn what_a_node_gives_up_outlasts_a_second_wipe_and_can_be_served_again() {
         copy(&dir.join(part).join("aside"), &salvage.nodes[1].data_dir.join(part)).await;
     }
     recover(&salvage.nodes[1], "--accept-loss").await;
-    salvage.start_all().await;
+    salvage.start_new("").await;
     sales.assert_kept_by(&salvage.nodes).await;
 }

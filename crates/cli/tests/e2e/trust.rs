@@ -11,9 +11,9 @@ use tidemark_etcd::Tls;
 
 use crate::cluster::Cluster;
 use crate::intruder::{Intruder, Opening};
-use crate::members::add_member;
+use crate::members::{add_member, await_voters};
 use crate::node::Node;
-use crate::program::{assert_says, command, etcdctl, eventually, run, tidemark};
+use crate::program::{assert_says, command, etcdctl, eventually, init, run, tidemark};
 use crate::tls::authority;
 
 /// A certificate authority, and a folder of what it has signed.
@@ -168,6 +168,32 @@ async fn a_node_that_knows_none_of_the_present_members_believes_one_that_the_ope
     cluster.assert_nothing_is_lost().await;
 }
 
+/// `n3` has known both names as those of members that were removed.
+#[tokio::test]
+async fn a_node_that_missed_the_addition_of_names_on_its_command_line_makes_a_majority_with_them() {
+    let mut cluster = Cluster::start(5, "").await;
+    for voters in [4, 3] {
+        remove(&cluster, 0, cluster.nodes[voters].status().await.member_id).await;
+        cluster.nodes[voters].kill();
+        cluster.nodes.pop().unwrap().wipe();
+        await_voters(&cluster, voters).await;
+    }
+    cluster.write(3, 10).await;
+    cluster.nodes[2].stop().await;
+    for voters in [4, 5] {
+        add_member(&mut cluster, "").await;
+        cluster.nodes[voters - 1].start();
+        await_voters(&cluster, voters).await;
+    }
+    cluster.write(4, 10).await;
+
+    cluster.nodes[..2].iter_mut().for_each(Node::kill);
+    cluster.nodes[2].start();
+    cluster.leader().await;
+    cluster.write(3, 10).await;
+    cluster.assert_nothing_is_lost().await;
+}
+
 #[tokio::test]
 async fn a_certificate_speaks_only_for_its_own_member() {
     let ca = Authority::new();
@@ -207,7 +233,7 @@ async fn a_member_cannot_send_raft_messages_as_another_members_disk() {
     assert!(status.term < 2 * TERM, "it believed a heartbeat in another member's name");
 }
 
-/// A recovery tells every other member to discard its data and follow the recovered disk.
+/// Its seed becomes a cluster of one, which is a successor of theirs and answers at its old address.
 #[tokio::test]
 async fn a_removed_member_cannot_take_the_cluster_over_by_recovering_its_disk() {
     let mut cluster = Cluster::start(3, "").await;
@@ -225,16 +251,22 @@ async fn a_removed_member_cannot_take_the_cluster_over_by_recovering_its_disk() 
     cluster.nodes[..2].iter_mut().for_each(Node::start);
     cluster.leader().await;
 
-    let dir = cluster.nodes[2].data_dir.display();
-    tidemark(&format!("recover {dir} --runtime-dir {dir}.run --accept-loss")).await.unwrap();
+    cluster.nodes[2].recover("--accept-loss").await.unwrap();
     cluster.nodes[2].start();
     for node in &cluster.nodes[..2] {
-        let has_heard = async || {
-            let messages = node.messages();
-            assert!(!messages.contains("recovered from another node's disk"), "it was obeyed");
-            messages.contains("n3 is not a member").then_some(()).ok_or("nothing from n3")
-        };
-        eventually("word from n3", has_heard).await;
+        node.await_message("n3 is not a member").await;
+    }
+    assert_says(&init(&cluster.nodes[2].client, "").await.unwrap_err(), "refused");
+
+    // It waits for a moment at which nobody can tell it that the cluster is alive.
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    Cluster::list_as_members(&mut cluster.nodes[2..], "");
+    cluster.nodes[2].start();
+    init(&cluster.nodes[2].client, "").await.unwrap();
+    cluster.nodes[..2].iter_mut().for_each(Node::start);
+    for node in &cluster.nodes[..2] {
+        node.await_message("refusing n3").await;
+        assert!(!node.status().await.halted, "{} obeyed it", node.name);
     }
     cluster.nodes[2].kill();
     cluster.assert_nothing_is_lost().await;

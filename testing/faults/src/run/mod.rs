@@ -225,8 +225,7 @@ impl Run {
             let description =
                 format!("the blackout took {} writes, from {first} to {last}", lost.len());
             self.timeline.note(format!("at {}, {description}", blackout.at));
-            let covers =
-                |loss: &PossibleLoss| loss.first_index <= *first && *last <= loss.last_index;
+            let covers = |(from, through): &(i64, i64)| from <= first && last <= through;
             if !reports.losses.iter().any(covers) {
                 let description =
                     format!("{description}, but the nodes reported {:?}", reports.losses);

@@ -50,7 +50,7 @@ pub struct Detail {
     pub transfer: Option<serde_json::Value>,
     /// What it is waiting for.
     pub waiting: Option<String>,
-    /// The revisions that a blackout may have taken.
+    /// The revisions that a blackout or a recovery may have taken.
     pub possible_loss: Option<PossibleLoss>,
     tidemark_index: i64,
 }
@@ -65,12 +65,10 @@ pub struct Member {
 }
 
 /// Revisions that may have been acknowledged and are now void.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct PossibleLoss {
-    /// The first such revision.
-    pub first_index: i64,
-    /// The last such revision.
-    pub last_index: i64,
+    /// The first and the last revision of each loss. The writes between two losses are not excused.
+    pub ranges: Vec<(i64, i64)>,
 }
 
 /// Everything that the nodes have reported.
@@ -80,8 +78,8 @@ pub struct NodeReports {
     pub views: Vec<View>,
     /// The highest tidemark that any node has reported.
     pub tidemark: i64,
-    /// Every loss that any node has reported.
-    pub losses: Vec<PossibleLoss>,
+    /// The first and the last revision of every loss that any node has reported.
+    pub losses: Vec<(i64, i64)>,
     /// For each term, the node that reported leading it, and its member id at the time.
     pub leaders: HashMap<u64, (usize, u64)>,
     pub(super) violations: Violations,
@@ -181,9 +179,11 @@ impl NodeReports {
         }
         if let Some(detail) = &view.detail {
             self.tidemark = self.tidemark.max(detail.tidemark_index);
-            if let Some(loss) = detail.possible_loss.filter(|loss| !self.losses.contains(loss)) {
-                timeline.note(format!("    {name} reports {loss:?}"));
-                self.losses.push(loss);
+            for loss in detail.possible_loss.iter().flat_map(|it| &it.ranges) {
+                if !self.losses.contains(loss) {
+                    timeline.note(format!("    {name} reports a possible loss of {loss:?}"));
+                    self.losses.push(*loss);
+                }
             }
             if !detail.ready && detail.waiting.is_none() {
                 self.violations.add(Promise::SaysWhy, view.at, format!("{name} is not ready"));

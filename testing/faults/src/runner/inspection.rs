@@ -85,7 +85,7 @@ pub(super) struct Inspections {
     all_is_durable: [bool; NODES],
     /// For each node, the highest term of the cluster when its disk was last replaced.
     disk_change_terms: [u64; NODES],
-    /// For each node, whether `member add` or a recovery gave its seat an id before it had a disk.
+    /// For each node, whether `member add` gave its seat an id before it had a disk.
     /// A *seat* is a name's place in the membership, which different disks may occupy over time.
     pub seat_was_vacant: [bool; NODES],
     /// Committed entries by index, and who held them.

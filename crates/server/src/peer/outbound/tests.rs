@@ -88,6 +88,7 @@ impl Pair {
         };
         let control = soon(accept(Purpose::Control)).await;
         let bulk = soon(accept(Purpose::Bulk)).await;
+        assert!(matches!(soon(self.events.recv()).await, Some(PeerEvent::Dialled(_, None))));
         assert!(matches!(soon(self.events.recv()).await, Some(PeerEvent::Up(_))));
         Peer { control, bulk, frames: Frames::new(MESSAGE_BYTES_MAX), next: self.sent.len() }
     }

@@ -76,11 +76,11 @@ pub(super) fn remove_and_add_back(harness: &mut Harness) -> Result<()> {
     retry_until_applied(harness, asked, method::MEMBER_ADD, &add, NODES)
 }
 
-/// A majority's disks are emptied, and the cluster must wait. The operator then goes on from a
+/// A majority's disks are emptied, and the cluster must wait. The operator then makes a new one from a
 /// survivor. It had every write, so none may be lost, and no revision used again.
 pub(super) fn accept_loss(harness: &mut Harness) -> Result<()> {
     let nodes = harness.shuffled_nodes();
-    let (emptied, survivor) = (&nodes[..MAJORITY], nodes[MAJORITY]);
+    let (emptied, survivor, other) = (&nodes[..MAJORITY], nodes[MAJORITY], nodes[MAJORITY + 1]);
     harness.await_scrub(survivor)?;
     harness.pause_clients()?;
     harness.kill(emptied)?;
@@ -97,18 +97,27 @@ pub(super) fn accept_loss(harness: &mut Harness) -> Result<()> {
         harness.kill(&[survivor])?;
     }
     recover(harness, survivor, "--accept-loss")?;
-    // Every disk is about to be discarded or to get a new id.
+    harness.forget_reports(survivor);
+    harness.start(&[survivor])?;
+    expect_init_refused(harness, survivor, "--rejoin")?;
+
     harness.kill(&ALL)?;
+    recover(harness, other, "--rejoin")?;
     for node in ALL {
         harness.forget_reports(node);
-        harness.inspections.seat_was_vacant[node] = node != survivor;
+        harness.inspections.seat_was_vacant[node] = false;
+    }
+    harness.start(&ALL)?;
+    harness.record("init", &ALL, "");
+    if let Err(error) = harness.machines.cluster.init("--timeout 120")?.finish() {
+        return Err(harness.report_violation(Promise::Heals, &format!("{error:#}")));
     }
     harness.heal()?;
     harness.excuse_last_election();
     Ok(())
 }
 
-/// A node is recovered during an outage that then ends by itself. The cluster must keep every write,
+/// A node is made a seed during an outage that then ends by itself. The cluster must keep every write,
 /// while that node runs beside it and the others fail, until the operator makes the node rejoin.
 pub(super) fn stale_recovery(harness: &mut Harness) -> Result<()> {
     let [stale, others @ ..] = harness.shuffled_nodes();
@@ -125,8 +134,9 @@ pub(super) fn stale_recovery(harness: &mut Harness) -> Result<()> {
     harness.expect_service()?;
 
     harness.start(&[stale])?;
+    expect_init_refused(harness, stale, "refused")?;
     harness.wait(0..3000)?;
-    // One at a time, so that each hears the recovered node while the cluster has no majority.
+    // One at a time, so that each hears the seed while the cluster has no majority.
     harness.kill(&others)?;
     for node in others {
         harness.start(&[node])?;
@@ -170,6 +180,17 @@ pub(super) fn expect_no_service(harness: &mut Harness, nodes: &[usize]) -> Resul
         let description =
             "a write was acknowledged although a majority's disks are empty or copies";
         return Err(harness.report_violation(Promise::NoAnswerAlone, description));
+    }
+    Ok(())
+}
+
+/// Runs `init` through a seed, while another member holds data. It must fail with these words.
+fn expect_init_refused(harness: &mut Harness, seed: usize, words: &str) -> Result<()> {
+    let outcome = harness.machines.cluster.init_through(seed)?.finish();
+    harness.record("init that must be refused", &[seed], &format!("{outcome:?}"));
+    if !outcome.as_ref().is_err_and(|error| error.to_string().contains(words)) {
+        let description = format!("init on the seed {} gave {outcome:?}", node_name(seed));
+        return Err(harness.report_violation(Promise::NoAnswerAlone, &description));
     }
     Ok(())
 }

@@ -1,0 +1,137 @@
+//! Three nodes of five are rolled back together, and sell a slot again. The other two are the
+//! *witnesses*: only they hold the first sale.
+//!
+//! A test cannot revert a process with its memory. What such a revert adds to that of a disk is that
+//! the witnesses may fail to recognise the three as old copies. These tests get the same by rolling the
+//! disks back in place, and letting the three pass everything that the witnesses remember of them.
+
+use std::path::Path;
+
+use futures_util::future::join_all;
+use rustix::process::Signal;
+
+use crate::cluster::Cluster;
+use crate::node::Node;
+use crate::program::{assert_says, command, copy, run, tidemark};
+use crate::sales::{assert_none_set_its_data_aside, await_halt, owner, sell, try_to_sell};
+
+async fn shell(script: &str, dir: &Path) {
+    run(command("sh", "-ec").arg(script).env("DIR", dir), "").await.unwrap();
+}
+
+/// Takes a snapshot of each node's volume. Those that run are frozen meanwhile.
+async fn take_snapshots(nodes: &[Node]) {
+    let running = || nodes.iter().filter(|node| node.is_started());
+    running().for_each(|node| node.signal(Signal::STOP));
+    for node in nodes {
+        shell(r#"cp -r "$DIR" "$DIR.snapshot""#, &node.data_dir).await;
+    }
+    running().for_each(|node| node.signal(Signal::CONT));
+}
+
+/// Sells the slot, rolls the first three nodes back, and sells it again while the witnesses are
+/// frozen. Copying onto the files that are there keeps their inodes, as the rollback of a volume does.
+async fn sell_twice(cluster: &mut Cluster) {
+    for witness in &cluster.nodes[3..] {
+        sell(witness, "seat", "ada").await;
+    }
+    cluster.write(5, 100).await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.nodes[3..].iter().for_each(|node| node.signal(Signal::STOP));
+    cluster.nodes[..3].iter_mut().for_each(Node::kill);
+    for node in &mut cluster.nodes[..3] {
+        shell(r#"rm -r "$DIR/state" "$DIR.run"; cp -r "$DIR.snapshot/." "$DIR""#, &node.data_dir)
+            .await;
+    }
+    cluster.nodes[..3].iter_mut().for_each(Node::start);
+    sell(&cluster.nodes[0], "seat", "bob").await;
+}
+
+/// Takes the three past the witnesses' memory of their commits and of their starts.
+async fn overtake_the_witnesses(cluster: &mut Cluster) {
+    for slot in 0..30 {
+        sell(&cluster.nodes[0], &format!("more/{slot}"), "bob").await;
+    }
+    for node in 0..3 {
+        cluster.nodes[node].stop().await;
+        cluster.nodes[node].start();
+        cluster.nodes[node].await_status("ready", |it| it.ready).await;
+    }
+}
+
+/// The witnesses must halt, for good, and the first sale must still be on their disks.
+async fn assert_witnesses_halt(mut cluster: Cluster) {
+    let reason = "\"A node has halted\"";
+    cluster.nodes[3..].iter().for_each(|node| node.signal(Signal::CONT));
+    join_all(cluster.nodes[3..].iter().map(|node| await_halt(node, reason))).await;
+    let status = tidemark(&format!("status --endpoints {}", cluster.nodes[0].client)).await;
+    assert_says(&status.unwrap(), "n5: this node has stopped serving");
+    cluster.nodes[3].kill();
+    cluster.nodes[3].start();
+    await_halt(&cluster.nodes[3], reason).await;
+
+    for witness in &mut cluster.nodes[3..] {
+        witness.stop().await;
+        let mut salvage = Cluster::plan(1, "127.0.0.1", "");
+        copy(&witness.data_dir, &salvage.nodes[0].data_dir).await;
+        salvage.nodes[0].flags =
+            format!("--initial-cluster {}={}", witness.name, salvage.nodes[0].peer);
+        salvage.nodes[0].spec.name.clone_from(&witness.name);
+        salvage.nodes[0].recover("--accept-loss").await.unwrap();
+        salvage.start_new("").await;
+        assert_eq!(owner(&salvage.nodes[0], "seat").await.unwrap().0, "ada");
+        salvage.acknowledged.clone_from(&cluster.acknowledged);
+        salvage.assert_nothing_is_lost().await;
+    }
+}
+
+/// The second sale has the index of the first, in a later term.
+#[tokio::test]
+async fn the_witnesses_of_a_majority_that_was_rolled_back_while_it_ran_halt_and_keep_their_data() {
+    let mut cluster = Cluster::start(5, "").await;
+    take_snapshots(&cluster.nodes[..3]).await;
+    sell_twice(&mut cluster).await;
+    overtake_the_witnesses(&mut cluster).await;
+    assert_witnesses_halt(cluster).await;
+}
+
+/// Both sales follow the first election after the snapshots, so they usually have the same term too.
+/// Only the hashes of the states differ then.
+#[tokio::test]
+async fn the_witnesses_of_a_majority_that_repeats_a_term_halt_and_keep_their_data() {
+    let mut cluster = Cluster::start(5, "").await;
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    take_snapshots(&cluster.nodes[..3]).await;
+    cluster.start_all().await;
+    sell_twice(&mut cluster).await;
+    overtake_the_witnesses(&mut cluster).await;
+    assert_witnesses_halt(cluster).await;
+}
+
+/// The witnesses return while they still remember the three further along.
+#[tokio::test]
+async fn a_rolled_back_majority_that_is_recognised_stops_and_its_witnesses_keep_their_data() {
+    let mut cluster = Cluster::start(5, "").await;
+    take_snapshots(&cluster.nodes[..3]).await;
+    sell_twice(&mut cluster).await;
+    cluster.nodes[3..].iter().for_each(|node| node.signal(Signal::CONT));
+    for node in &cluster.nodes[..3] {
+        node.await_message("this disk is an old copy").await;
+    }
+    for node in &cluster.nodes {
+        let needs_operator = |why: &String| why.contains("in the runbook");
+        node.await_status("an alarm", |it| it.waiting.iter().any(needs_operator)).await;
+    }
+    let sales = join_all(cluster.nodes.iter().map(|node| try_to_sell(node, "other", "cy"))).await;
+    assert!(sales.iter().all(Option::is_none), "{sales:?}");
+    assert_none_set_its_data_aside(&cluster.nodes);
+
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    cluster.nodes[4].recover("--accept-loss").await.unwrap();
+    for node in &cluster.nodes[..4] {
+        node.recover("--rejoin").await.unwrap();
+    }
+    cluster.start_new("").await;
+    assert_eq!(owner(&cluster.nodes[0], "seat").await.unwrap().0, "ada");
+    cluster.assert_nothing_is_lost().await;
+}
