@@ -194,3 +194,18 @@ differences since `47201f2` for weakened checks that nobody had listed, and foun
 The first replacement of the second test was itself wrong, and failed in 6 runs of 10. It required the node to go on asking for
 room after the deletes. We read the logs of five of those runs. In four, the node had fetched the emptied state and healed without
 help. In the fifth, it asked for room in other words than the test expected. The present tests passed 12 runs of 12.
+
+## Tests of a recovery that kept the cluster's id
+
+A recovery now makes a seed, and `init` makes a new cluster from it. These tests required the old behaviour. Nobody else has checked
+their replacements yet.
+
+| What the test required | What it requires now | Why it is as strict |
+|---|---|---|
+| A recovered or restored directory served without `init` (`backup.rs`, `formats.rs`, `recover.rs`, the scenario `accept-loss`) | The test runs `init`, and makes the same checks | `accept-loss` also requires `init` to refuse while a survivor holds its data, and a restore must report its loss |
+| The cluster kept its id, and nodes with lost writes gave them up unasked (`recover.rs`) | The id changes, and those nodes halt until they are emptied and added | The lost writes and their revisions still never return |
+| Old nodes refused a stale recovery, by eight rules (`stale_recovery.rs`, the scenario `stale-recovery`) | The same stories, in which `init` is run too and must refuse | Every sale is still checked. A node that is behind the seed must now keep its data too, and the pause of 9 s that spared the clock rule is gone |
+| Empty disks took up the id of a cluster that had no leader (`init.rs`) | They stay without a cluster, and name the member that has called | They must still serve nothing, and `init` must still refuse |
+| A removed member's recovery was not obeyed (`trust.rs`) | It also becomes a cluster of its own at its old address, which must halt nobody | Stricter |
+| An interrupted recovery refused to start, and then jumped its revisions (`testing/faults/tests/recover.rs`) | It is a seed that says that it is incomplete. The jump has a test of its own, with a power cut at every file operation, and so has `--rejoin` | One check is weaker: the preview of a seed no longer says how far the node had got. It must not claim to know of no loss |
+| The fault runner took `possible_loss` for one range | It takes each range by itself | One range from the first loss to the last would have excused the writes between them |

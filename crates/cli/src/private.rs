@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use rustix::fs::{Gid, Mode, Uid};
-use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
+use rustix::thread::{self, CapabilitySet, CapabilitySets};
 
 /// The permission bits of the group and of everybody else.
 const NOT_THE_OWNER: u32 = 0o077;
@@ -33,7 +33,8 @@ pub fn restrict_directory(dir: &Path) {
 }
 
 /// If this process runs as root, it goes on as the user who owns a node's files. Otherwise a command
-/// that is run with `sudo` would leave files there that the node cannot open.
+/// that is run with `sudo` would leave files there that the node cannot open. It can still read what
+/// root can, such as a backup that root has made.
 ///
 /// It must be called before any thread is started, since it changes only the calling one.
 pub fn become_owner_of(data_dir: &Path) -> anyhow::Result<()> {
@@ -43,8 +44,14 @@ pub fn become_owner_of(data_dir: &Path) -> anyhow::Result<()> {
         return Ok(());
     }
     eprintln!("Running as user {}, who owns {}.", owner.uid(), data_dir.display());
-    set_thread_groups(&[])
-        .and_then(|()| set_thread_gid(Gid::from_raw(owner.gid())))
-        .and_then(|()| set_thread_uid(Uid::from_raw(owner.uid())))
-        .context("cannot become the owner of the data directory")
+    let switch = || {
+        let effective = thread::capabilities(None)?.permitted & CapabilitySet::DAC_READ_SEARCH;
+        thread::set_keep_capabilities(true)?;
+        thread::set_thread_groups(&[])?;
+        thread::set_thread_gid(Gid::from_raw(owner.gid()))?;
+        thread::set_thread_uid(Uid::from_raw(owner.uid()))?;
+        let (permitted, inheritable) = (effective, CapabilitySet::empty());
+        thread::set_capabilities(None, CapabilitySets { effective, permitted, inheritable })
+    };
+    switch().context("cannot become the owner of the data directory")
 }

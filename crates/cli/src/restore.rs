@@ -19,8 +19,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    crate::private::become_owner_of(&Config::new(args.settings.clone())?.data_dir)?;
+    // The default runtime directory depends on the user.
     let config = Config::new(args.settings)?;
-    crate::private::become_owner_of(&config.data_dir)?;
     let backup = match Checkpoint::load(&args.backup) {
         Err(StoreError::Format(unknown)) => return Err(unknown.into()),
         loaded => loaded.context("this is not a whole backup")?,

@@ -271,9 +271,8 @@ fn interrupt_recovery(machine: &Machine, kept: Position, applied: usize) {
         let warning = preview.to_string();
         preview.accept_loss(Some(kept.index)).unwrap();
         machine.assert_is_seed(kept, first_lost);
-        if outcome != "as after" {
-            assert_eq!(warning.contains("knows of none"), kept == LAST, "{outcome}: {warning}");
-        }
+        let has_lost_nothing = outcome == "as before" && kept == LAST;
+        assert_eq!(warning.contains("knows of none"), has_lost_nothing, "{outcome}: {warning}");
         outcome
     };
     let recover = || machine.recovery().preview(|_| {}).unwrap().accept_loss(None).unwrap();

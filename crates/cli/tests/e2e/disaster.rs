@@ -8,11 +8,14 @@ use std::path::{Path, PathBuf};
 
 use futures_util::future::join_all;
 use rustix::process::Signal;
+use tidemark_core::status::Status;
 
 use crate::cluster::Cluster;
 use crate::members::{add_member, await_voters};
 use crate::node::Node;
-use crate::program::{TIDEMARK, assert_says, copy, init, note_not_run, tidemark};
+use crate::program::{
+    TIDEMARK, assert_says, copy, etcdctl, init, note_not_run, tidemark, within_limit,
+};
 use crate::sales::{
     Sales, assert_none_set_its_data_aside, assert_serves_nothing, await_halt, owner, sell,
     try_to_sell,
@@ -35,9 +38,7 @@ async fn create_cluster(nodes: &mut [Node]) {
     nodes.iter_mut().for_each(Node::start);
     init(&nodes[0].client, "").await.unwrap();
     for node in nodes.iter() {
-        let has_all = |it: &tidemark_core::status::Status| {
-            it.ready && it.members.iter().all(|it| !it.learner)
-        };
+        let has_all = |it: &Status| it.ready && it.members.iter().all(|it| !it.learner);
         node.await_status("every voter", has_all).await;
     }
 }
@@ -70,7 +71,7 @@ async fn assert_halt_before_selling(old: &[Node]) {
             }
         }
     };
-    crate::program::within_limit("a halt", join_all(old.iter().map(try_node))).await;
+    within_limit("a halt", join_all(old.iter().map(try_node))).await;
 }
 
 #[tokio::test]
@@ -87,7 +88,6 @@ async fn three_volumes_that_mount_after_a_recovery_halt_and_sell_nothing_again()
     cluster.nodes.iter_mut().for_each(Node::kill);
     recover_from_first(&mut cluster.nodes).await;
     sell_fifty(&cluster.nodes[0]).await;
-    cluster.nodes[0].await_status("a leader", |it| it.ready).await;
 
     cluster.nodes[2..].iter_mut().for_each(Node::mount);
     cluster.nodes[2..].iter_mut().for_each(Node::start);
@@ -97,6 +97,7 @@ async fn three_volumes_that_mount_after_a_recovery_halt_and_sell_nothing_again()
     cluster.nodes.iter_mut().for_each(Node::kill);
     cluster.nodes[2..].iter_mut().for_each(Node::start);
     assert_halt_before_selling(&cluster.nodes[2..]).await;
+    assert_none_set_its_data_aside(&cluster.nodes[2..]);
 
     // The new cluster has lost three disks of five, so this is a second disaster.
     cluster.nodes.iter_mut().for_each(Node::kill);
@@ -107,9 +108,9 @@ async fn three_volumes_that_mount_after_a_recovery_halt_and_sell_nothing_again()
     }
 }
 
-/// Three nodes are frozen with their memory, and the operator goes on with the other two.
-#[tokio::test]
-async fn a_dark_site_that_returns_with_its_leader_halts_and_never_shares_the_new_id() {
+/// Three nodes go dark with the leader among them, and the operator goes on with the other two.
+/// Returns the new cluster and the three.
+async fn go_on_without_a_site(darken: fn(&mut Node)) -> (Cluster, Vec<Node>) {
     let mut cluster = Cluster::start(5, "").await;
     cluster.write(5, 100).await;
     cluster.assert_nothing_is_lost().await;
@@ -117,23 +118,47 @@ async fn a_dark_site_that_returns_with_its_leader_halts_and_never_shares_the_new
     cluster.nodes.rotate_left((leader + 1) % 5);
     let old_id = cluster.nodes[4].status().await.cluster_id;
     let mut dark = cluster.nodes.split_off(2);
-    dark.iter().for_each(|node| node.signal(Signal::STOP));
+    dark.iter_mut().for_each(darken);
 
     cluster.nodes.iter_mut().for_each(Node::kill);
     recover_from_first(&mut cluster.nodes).await;
     assert_ne!(cluster.nodes[0].status().await.cluster_id, old_id);
     sell_fifty(&cluster.nodes[0]).await;
-    let mut sales = Sales::through(&cluster.nodes).await;
+    (cluster, dark)
+}
 
-    dark.iter().for_each(|node| node.signal(Signal::CONT));
+/// They wake up as a working majority, so they can answer in the moment before their next dial. That
+/// is why the runbook has the operator power them off.
+#[tokio::test]
+async fn a_site_that_was_only_frozen_halts_when_it_wakes_and_never_answers_under_the_new_id() {
+    let (cluster, frozen) = go_on_without_a_site(|node| node.signal(Signal::STOP)).await;
+    let new_id = cluster.nodes[0].status().await.cluster_id;
+    frozen.iter().for_each(|node| node.signal(Signal::CONT));
+    let sales = join_all(frozen.iter().map(|node| try_to_sell(node, "seat/0", "bob"))).await;
+    join_all(frozen.iter().map(|node| await_halt(node, REPLACED))).await;
+    assert_none_set_its_data_aside(&frozen);
+    for sale in sales.iter().flatten() {
+        let header = sale.header().unwrap();
+        assert_ne!(header.cluster_id(), new_id);
+        assert!(reports_as_lost(&cluster.nodes[0], header.revision().cast_unsigned()).await);
+    }
+    assert_eq!(owner(&cluster.nodes[0], "seat/0").await.unwrap().0, "ada");
+}
+
+#[tokio::test]
+async fn a_dark_site_that_gets_its_power_back_halts_and_sells_nothing_again() {
+    let (mut cluster, mut dark) = go_on_without_a_site(Node::kill).await;
+    let mut sales = Sales::through(&cluster.nodes).await;
+    dark.iter_mut().for_each(Node::start);
     assert_halt_before_selling(&dark).await;
+    assert_none_set_its_data_aside(&dark);
     let status = format!("status --endpoints {},{}", cluster.endpoints(), dark[0].client);
     assert_says(&tidemark(&status).await.unwrap(), "do not all belong to one cluster");
 
     dark[0].stop().await;
     dark[0].recover("--rejoin").await.unwrap();
     let add = format!("member add {} --peer-urls http://{}", dark[0].name, dark[0].peer);
-    crate::program::etcdctl(&cluster.endpoints(), &add).await.unwrap();
+    etcdctl(&cluster.endpoints(), &add).await.unwrap();
     cluster.nodes.push(dark.remove(0));
     cluster.start_all().await;
     await_voters(&cluster, 3).await;
@@ -142,7 +167,7 @@ async fn a_dark_site_that_returns_with_its_leader_halts_and_never_shares_the_new
     cluster.assert_nothing_is_lost().await;
 }
 
-/// The three are not fenced, and go on running. They cannot reach the other two, which have moved.
+/// Three nodes are not fenced, and go on selling while a new cluster is made from the fourth elsewhere.
 #[tokio::test]
 async fn an_old_cluster_that_is_still_running_halts_when_its_successor_takes_a_members_address() {
     let mut cluster = Cluster::start(4, "").await;
@@ -233,6 +258,7 @@ async fn one_surviving_old_node_does_not_capture_the_empty_disks_of_a_restore() 
     cluster.nodes.iter_mut().for_each(Node::kill);
     create_cluster(&mut cluster.nodes).await;
     await_halt(&old, REPLACED).await;
+    assert_none_set_its_data_aside(&[old]);
     cluster.write(4, 100).await;
     cluster.assert_nothing_is_lost().await;
 }
@@ -247,7 +273,6 @@ async fn a_restore_onto_a_sole_founder_does_not_serve_beside_the_live_cluster() 
         cluster.start_all().await;
         await_voters(&cluster, voters).await;
     }
-    // It leads, so the others are in the middle of an election when it returns.
     cluster.nodes[0].kill();
     cluster.nodes[0].wipe();
     cluster.nodes[0].restore(&backup).await.unwrap();

@@ -69,6 +69,7 @@ async fn assert_witnesses_halt(mut cluster: Cluster) {
     cluster.nodes[3].kill();
     cluster.nodes[3].start();
     await_halt(&cluster.nodes[3], reason).await;
+    assert_none_set_its_data_aside(&cluster.nodes);
 
     for witness in &mut cluster.nodes[3..] {
         witness.stop().await;
@@ -108,17 +109,15 @@ async fn the_witnesses_of_a_majority_that_repeats_a_term_halt_and_keep_their_dat
     assert_witnesses_halt(cluster).await;
 }
 
-/// The witnesses return while they still remember the three further along.
+/// The witnesses return while they still remember some or all of the three further along. Those take
+/// new ids, so the witnesses either halt or find that no majority is left.
 #[tokio::test]
 async fn a_rolled_back_majority_that_is_recognised_stops_and_its_witnesses_keep_their_data() {
     let mut cluster = Cluster::start(5, "").await;
     take_snapshots(&cluster.nodes[..3]).await;
     sell_twice(&mut cluster).await;
     cluster.nodes[3..].iter().for_each(|node| node.signal(Signal::CONT));
-    for node in &cluster.nodes[..3] {
-        node.await_message("this disk is an old copy").await;
-    }
-    for node in &cluster.nodes {
+    for node in &cluster.nodes[3..] {
         let needs_operator = |why: &String| why.contains("in the runbook");
         node.await_status("an alarm", |it| it.waiting.iter().any(needs_operator)).await;
     }

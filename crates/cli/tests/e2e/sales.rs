@@ -126,11 +126,10 @@ pub async fn assert_serves_nothing(node: &Node) {
     assert!(sale.is_none(), "{sale:?}");
 }
 
-/// Waits until the node has halted for this reason. It must raise the alarm, and keep its data.
+/// Waits until the node has halted for this reason. It must raise the alarm, and serve nothing.
 pub async fn await_halt(node: &Node, reason: &str) {
     assert!(node.await_reason(reason).await.halted);
     assert_says(&node.get("/metrics").await.unwrap().1, "tidemark_halted 1\n");
     assert_eq!(node.get("/readyz").await.unwrap().0, 503);
     assert_serves_nothing(node).await;
-    assert_none_set_its_data_aside(std::slice::from_ref(node));
 }

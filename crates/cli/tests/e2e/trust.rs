@@ -264,9 +264,10 @@ async fn a_removed_member_cannot_take_the_cluster_over_by_recovering_its_disk() 
     cluster.nodes[2].start();
     init(&cluster.nodes[2].client, "").await.unwrap();
     cluster.nodes[..2].iter_mut().for_each(Node::start);
+    cluster.nodes[2].await_message("refusing n").await;
     for node in &cluster.nodes[..2] {
-        node.await_message("refusing n3").await;
-        assert!(!node.status().await.halted, "{} obeyed it", node.name);
+        let status = node.await_status("a decision", |it| it.ready || it.halted).await;
+        assert!(status.ready, "{} obeyed it", node.name);
     }
     cluster.nodes[2].kill();
     cluster.assert_nothing_is_lost().await;

@@ -309,6 +309,12 @@ impl fmt::Display for Preview {
                 writeln!(f, "- this node may have acknowledged any number more in term {term}")?;
             }
             Some(mark) => writeln!(f, "- this node had reached {mark}")?,
+            None if identity.seed.is_some() => {
+                writeln!(
+                    f,
+                    "- this disk is a seed already, and no longer knows how far it had got"
+                )?;
+            }
             None => writeln!(f, "- this node knows of none that it held itself")?,
         }
         for member in &identity.membership.members {
