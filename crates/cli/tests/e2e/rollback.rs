@@ -32,9 +32,7 @@ async fn take_snapshots(nodes: &[Node]) {
 /// Sells the slot, rolls the first three nodes back, and sells it again while the witnesses are
 /// frozen. Copying onto the files that are there keeps their inodes, as the rollback of a volume does.
 async fn sell_twice(cluster: &mut Cluster) {
-    for witness in &cluster.nodes[3..] {
-        sell(witness, "seat", "ada").await;
-    }
+    sell(&cluster.nodes[3], "seat", "ada").await;
     cluster.write(5, 100).await;
     cluster.assert_nothing_is_lost().await;
     cluster.nodes[3..].iter().for_each(|node| node.signal(Signal::STOP));
@@ -111,11 +109,7 @@ async fn the_witnesses_of_a_majority_that_repeats_a_term_halt_and_keep_their_dat
 
 /// The witnesses return while they still remember some or all of the three further along. Those take
 /// new ids, so the witnesses either halt or find that no majority is left.
-#[tokio::test]
-async fn a_rolled_back_majority_that_is_recognised_stops_and_its_witnesses_keep_their_data() {
-    let mut cluster = Cluster::start(5, "").await;
-    take_snapshots(&cluster.nodes[..3]).await;
-    sell_twice(&mut cluster).await;
+async fn assert_witnesses_call_the_operator(mut cluster: Cluster) {
     cluster.nodes[3..].iter().for_each(|node| node.signal(Signal::CONT));
     for node in &cluster.nodes[3..] {
         let needs_operator = |why: &String| why.contains("in the runbook");
@@ -133,4 +127,24 @@ async fn a_rolled_back_majority_that_is_recognised_stops_and_its_witnesses_keep_
     cluster.start_new("").await;
     assert_eq!(owner(&cluster.nodes[0], "seat").await.unwrap().0, "ada");
     cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn the_witnesses_of_a_rollback_that_they_recognise_stop_serving_and_keep_their_data() {
+    let mut cluster = Cluster::start(5, "").await;
+    take_snapshots(&cluster.nodes[..3]).await;
+    sell_twice(&mut cluster).await;
+    assert_witnesses_call_the_operator(cluster).await;
+}
+
+/// `n1` is down during the first sale, so nobody remembers it further along. Its log then has the
+/// latest term, and is too short to reach what the witnesses have committed.
+#[tokio::test]
+async fn the_witnesses_do_not_follow_for_ever_the_one_node_that_they_cannot_recognise() {
+    let mut cluster = Cluster::start(5, "").await;
+    cluster.nodes[0].kill();
+    cluster.leader().await;
+    take_snapshots(&cluster.nodes[..3]).await;
+    sell_twice(&mut cluster).await;
+    assert_witnesses_call_the_operator(cluster).await;
 }
