@@ -176,12 +176,12 @@ fn longest_log(rows: &[Row]) -> Option<String> {
         (None, member) => member.as_ref().unwrap_or(&row.endpoint).clone(),
     };
     let others: Vec<String> = rows.iter().filter(may_hold_more).map(name).collect();
-    let mut remark =
-        format!("Of the members' own disks that answer, {} has the longest log.", longest.name);
-    if !others.is_empty() {
-        remark += &format!(" The real disks of {} may hold more.", others.join(", "));
-    }
-    Some(remark)
+    let caveat = match others.as_slice() {
+        [] => String::new(),
+        others => format!(" The real disks of {} may hold more.", others.join(", ")),
+    };
+    let longest = &longest.name;
+    Some(format!("Of the members' own disks that answer, {longest} has the longest log.{caveat}"))
 }
 
 /// Returns the sentences that follow the table: who leads, and what any node is waiting for.

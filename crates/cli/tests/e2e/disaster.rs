@@ -7,7 +7,6 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 
 use futures_util::future::join_all;
-use rustix::process::Signal;
 use tidemark_core::status::Status;
 
 use crate::cluster::Cluster;
@@ -131,9 +130,9 @@ async fn go_on_without_a_site(darken: fn(&mut Node)) -> (Cluster, Vec<Node>) {
 /// is why the runbook has the operator power them off.
 #[tokio::test]
 async fn a_site_that_was_only_frozen_halts_when_it_wakes_and_never_answers_under_the_new_id() {
-    let (cluster, frozen) = go_on_without_a_site(|node| node.signal(Signal::STOP)).await;
+    let (cluster, frozen) = go_on_without_a_site(|node| node.freeze()).await;
     let new_id = cluster.nodes[0].status().await.cluster_id;
-    frozen.iter().for_each(|node| node.signal(Signal::CONT));
+    frozen.iter().for_each(Node::thaw);
     let sales = join_all(frozen.iter().map(|node| try_to_sell(node, "seat/0", "bob"))).await;
     join_all(frozen.iter().map(|node| await_halt(node, REPLACED))).await;
     assert_none_set_its_data_aside(&frozen);

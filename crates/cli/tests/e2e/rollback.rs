@@ -8,7 +8,6 @@
 use std::path::Path;
 
 use futures_util::future::join_all;
-use rustix::process::Signal;
 
 use crate::cluster::Cluster;
 use crate::node::Node;
@@ -22,11 +21,11 @@ async fn shell(script: &str, dir: &Path) {
 /// Takes a snapshot of each node's volume. Those that run are frozen meanwhile.
 async fn take_snapshots(nodes: &[Node]) {
     let running = || nodes.iter().filter(|node| node.is_started());
-    running().for_each(|node| node.signal(Signal::STOP));
+    running().for_each(Node::freeze);
     for node in nodes {
         shell(r#"cp -r "$DIR" "$DIR.snapshot""#, &node.data_dir).await;
     }
-    running().for_each(|node| node.signal(Signal::CONT));
+    running().for_each(Node::thaw);
 }
 
 /// Sells the slot, rolls the first three nodes back, and sells it again while the witnesses are
@@ -35,7 +34,7 @@ async fn sell_twice(cluster: &mut Cluster) {
     sell(&cluster.nodes[3], "seat", "ada").await;
     cluster.write(5, 100).await;
     cluster.assert_nothing_is_lost().await;
-    cluster.nodes[3..].iter().for_each(|node| node.signal(Signal::STOP));
+    cluster.nodes[3..].iter().for_each(Node::freeze);
     cluster.nodes[..3].iter_mut().for_each(Node::kill);
     for node in &mut cluster.nodes[..3] {
         shell(r#"rm -r "$DIR/state" "$DIR.run"; cp -r "$DIR.snapshot/." "$DIR""#, &node.data_dir)
@@ -60,7 +59,7 @@ async fn overtake_the_witnesses(cluster: &mut Cluster) {
 /// The witnesses must halt, for good, and the first sale must still be on their disks.
 async fn assert_witnesses_halt(mut cluster: Cluster) {
     let reason = "\"A node has halted\"";
-    cluster.nodes[3..].iter().for_each(|node| node.signal(Signal::CONT));
+    cluster.nodes[3..].iter().for_each(Node::thaw);
     join_all(cluster.nodes[3..].iter().map(|node| await_halt(node, reason))).await;
     let status = tidemark(&format!("status --endpoints {}", cluster.nodes[0].client)).await;
     assert_says(&status.unwrap(), "n5: this node has stopped serving");
@@ -110,7 +109,7 @@ async fn the_witnesses_of_a_majority_that_repeats_a_term_halt_and_keep_their_dat
 /// The witnesses return while they still remember some or all of the three further along. Those take
 /// new ids, so the witnesses either halt or find that no majority is left.
 async fn assert_witnesses_call_the_operator(mut cluster: Cluster) {
-    cluster.nodes[3..].iter().for_each(|node| node.signal(Signal::CONT));
+    cluster.nodes[3..].iter().for_each(Node::thaw);
     for node in &cluster.nodes[3..] {
         let needs_operator = |why: &String| why.contains("in the runbook");
         node.await_status("an alarm", |it| it.waiting.iter().any(needs_operator)).await;

@@ -21,14 +21,14 @@ fn claim(slot: &str, buyer: &str) -> Txn {
 
 /// Claims a slot once, and returns the answer if there is one within a second.
 pub async fn try_to_sell(node: &Node, slot: &str, buyer: &str) -> Option<TxnResponse> {
-    let mut client = node.connect().await;
+    let mut client = node.connect().await.kv_client();
     timeout(TIME_TO_ANSWER, client.txn(claim(slot, buyer))).await.ok()?.ok()
 }
 
 /// Claims a slot until it is sold, and requires that this buyer has it. Returns the sale's revision.
 pub async fn sell(node: &Node, slot: &str, buyer: &str) -> u64 {
-    let client = node.connect().await;
-    eventually("a sale", async || client.kv_client().txn(claim(slot, buyer)).await).await;
+    let client = node.connect().await.kv_client();
+    eventually("a sale", async || client.clone().txn(claim(slot, buyer)).await).await;
     let (owner, revision) = owner(node, slot).await.unwrap();
     assert_eq!(owner, buyer);
     revision
@@ -36,8 +36,8 @@ pub async fn sell(node: &Node, slot: &str, buyer: &str) -> u64 {
 
 /// Who has bought a slot, and at which revision.
 pub async fn owner(node: &Node, slot: &str) -> Option<(String, u64)> {
-    let client = node.connect().await;
-    let got = eventually("a get", async || client.kv_client().get(slot, None).await).await;
+    let client = node.connect().await.kv_client();
+    let got = eventually("a get", async || client.clone().get(slot, None).await).await;
     let sale = got.kvs().first()?;
     Some((sale.value_str().unwrap().to_owned(), sale.mod_revision().cast_unsigned()))
 }
@@ -109,7 +109,8 @@ pub fn assert_none_set_its_data_aside(nodes: &[Node]) {
 /// The node must not even serve a local read or a watch, which would show revisions that the
 /// cluster never reaches.
 pub async fn assert_serves_nothing(node: &Node) {
-    let (mut reader, mut watcher) = (node.connect().await, node.connect().await);
+    let mut reader = node.connect().await.kv_client();
+    let mut watcher = node.connect().await.watch_client();
     let read = reader.get("key/000000", Some(GetOptions::new().with_serializable()));
     let watch = async {
         let from_the_start = Some(WatchOptions::new().with_start_revision(1));
@@ -119,7 +120,7 @@ pub async fn assert_serves_nothing(node: &Node) {
     let (read, watch, sale) = tokio::join!(
         timeout(TIME_TO_ANSWER, read),
         timeout(TIME_TO_ANSWER, watch),
-        try_to_sell(node, "unsold", "nobody")
+        Box::pin(try_to_sell(node, "unsold", "nobody"))
     );
     assert!(!matches!(read, Ok(Ok(_))), "{read:?}");
     assert!(!matches!(watch, Ok(Ok(_))), "{watch:?}");
