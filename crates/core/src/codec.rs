@@ -165,6 +165,9 @@ impl PeerMessage {
                 let reply = EncodedResponse { revision, body: vec![bytes] };
                 Self::Answer { id, answer: Ok(Reply::Encoded(reply, Reservation::default())) }
             }
+            Header::Ping(PingMessage::Ping { padding, .. }) if padding != bytes.len() => {
+                return Err(WireError("a ping's padding has the wrong length"));
+            }
             Header::Ping(message) => Self::Ping(message),
             Header::Cancel { id } => Self::Cancel { id },
             // Without the copy, the part would keep the connection's whole receive buffer alive.

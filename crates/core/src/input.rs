@@ -9,7 +9,7 @@ use tidemark_replica::{Lineage, Name, Space, Stall};
 
 use crate::call::{Allowance, Answer, Operation, Origin};
 use crate::message::PeerMessage;
-use crate::pings::CpuTime;
+use crate::pace::CpuTime;
 use crate::reads::Read;
 use crate::writes::{Drafting, Evaluation};
 

@@ -34,7 +34,7 @@
 //! | `reads` | Makes reads linearizable with ReadIndex, on the leader and on a follower |
 //! | `forwarding` | Tracks the calls that a follower has passed to the leader, and finds out what became of them |
 //! | `admin` | Creates the cluster, and changes its members and its leader |
-//! | `pings` | Measures round trips and bandwidth, so that a slow leader can give way |
+//! | `pace`, `slow_leader` | Measure how well a node keeps up, and advise a slow leader to give way |
 //! | `outbox`, `reply_memory` | Send answers, and keep large ones from filling a link or the memory |
 //! | `message`, `ping_message`, `codec` | Define what nodes send each other, and its bytes |
 //! | [`status`], [`watch`], [`watchdog`] | Pure logic that the host runs beside the core |
@@ -50,11 +50,12 @@ mod message;
 mod node;
 mod outbox;
 mod output;
+mod pace;
 mod ping_message;
-mod pings;
 mod reads;
 mod reply_memory;
 mod router;
+mod slow_leader;
 pub mod status;
 #[cfg(test)]
 mod testing;
@@ -69,8 +70,8 @@ pub use self::input::Input;
 pub use self::message::PeerMessage;
 pub use self::node::Core;
 pub use self::output::Output;
+pub use self::pace::{CpuShares, CpuTime};
 pub use self::ping_message::PingMessage;
-pub use self::pings::CpuTime;
 pub use self::reads::Read;
 pub use self::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation, SMALL_REPLY_BYTES_MAX};
 pub use self::writes::{Drafting, Encoding, Evaluation, Limits};

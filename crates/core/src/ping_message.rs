@@ -1,47 +1,32 @@
-//! The messages with which nodes measure each other.
+//! The messages with which the nodes find out whether a follower would lead better.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_replica::FollowerMeasurement;
 
-/// The padding of a [`PingKind::Burst`].
-pub(crate) const BURST_BYTES: usize = 512 << 10;
+use crate::pace::Pace;
 
-/// What a ping measures.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum PingKind {
-    /// The round trip on the control connection.
-    Direct,
-    /// The round trip behind the entries on the bulk connection.
-    Queued,
-    /// The bandwidth of the bulk connection.
-    Burst,
-}
-
-/// A message that only measures. Every time in it is on the clock of the node that asks.
+/// A message that only measures or advises. No node compares a time in it with its own clock,
+/// unless it has put that time there itself.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants describe their fields")]
 pub enum PingMessage {
-    /// Asks for a `Pong`. `trials` is the sender's count of changes of leader that have not helped.
-    Ping { kind: PingKind, sent: Duration, trials: u32 },
+    /// Asks for a `Pong`. It queues behind the entries, and `padding` zeroes follow it on the wire.
+    Ping { sent: Duration, padding: usize },
     /// Answers a `Ping`.
-    Pong { kind: PingKind, sent: Duration },
-    /// The leader asks a follower to measure itself against the other followers.
-    Survey { began: Duration, with_burst: bool },
-    /// The follower's answer.
-    Measured { began: Duration, measurement: FollowerMeasurement },
-    /// The leader is about to give way, and has counted that in `trials`.
-    GivingWay { trials: u32 },
+    Pong { sent: Duration },
+    /// The leader has been slow since that time, and asks whether a follower can do better.
+    Challenge { since: Duration, pace: Pace },
+    /// The follower has shown that it can.
+    Offer { since: Duration },
 }
 
 impl PingMessage {
     pub(crate) fn is_bulk(&self) -> bool {
-        matches!(self, Self::Ping { kind: PingKind::Queued | PingKind::Burst, .. })
+        matches!(self, Self::Ping { .. })
     }
 
-    /// How many zeroes follow it on the wire.
     pub(crate) fn padding(&self) -> usize {
-        if matches!(self, Self::Ping { kind: PingKind::Burst, .. }) { BURST_BYTES } else { 0 }
+        if let Self::Ping { padding, .. } = self { *padding } else { 0 }
     }
 }

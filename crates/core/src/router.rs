@@ -11,7 +11,7 @@ use std::collections::{BTreeSet, VecDeque};
 use tidemark_kv::{Cancellation, Draft, Prefetched, Refusal};
 use tidemark_log::{Entry, Index};
 use tidemark_mutant::mutant;
-use tidemark_replica::{DiskId, Name, Replica, Waiting};
+use tidemark_replica::{DiskId, ELECTION_TICKS, Name, Replica, Waiting};
 
 use crate::admin::{self, ChangeOutcome, LeaderTransfers};
 use crate::call::{Allowance, Answer, CALL_TICKS_MAX, Call, Operation, Origin};
@@ -238,6 +238,14 @@ impl<T> Router<T> {
             return self.answer(read.origin, Err(unavailable(replica)));
         }
         self.forward(replica, read.into_call(self.now + CALL_TICKS_MAX));
+    }
+
+    /// Whether the oldest write here has waited for two election timeouts if it was forwarded, or
+    /// for four if it is this node's own.
+    pub fn has_overdue_write(&self) -> bool {
+        let deadlines = [self.writes.first_deadline(), self.proposals.first_deadline()];
+        let overdue = self.now + CALL_TICKS_MAX - 4 * ELECTION_TICKS;
+        deadlines.into_iter().flatten().any(|deadline| deadline <= overdue)
     }
 
     /// Ends or reroutes the calls that have waited too long.

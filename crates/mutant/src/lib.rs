@@ -126,6 +126,8 @@ declare_mutants! {
     OverloadIsSlowness,
     /// A slow leader gives way although the last change of leader did not help.
     NoBackoff,
+    /// After a change of leader that did not help, the leader stays even while writes time out.
+    BackOffWhileWritesTimeOut,
     /// An entry commits early when a bare majority has synced it.
     EarlyCommitByMajority,
     /// Entries commit early from a membership on, before that is adopted.

@@ -36,7 +36,6 @@
 //! | `catch_up`, `fetch` | What to apply, what to drop from the log, and where to get a checkpoint |
 //! | `audit` | Whether this node's state differs from a majority's |
 //! | `health`, `fitness` | What a node does about a stalled state or a full disk |
-//! | `slow_leader` | When a leader with a slow link or too little CPU gives way |
 //! | `watch_limit` | How far watchers may read the log |
 //! | `diagnosis`, `waiting` | Why a node cannot serve |
 //! | `identity`, `membership`, `loss` | What is saved beside the term and vote |
@@ -76,7 +75,6 @@ mod replication;
 mod rollback;
 mod seats;
 mod seed;
-mod slow_leader;
 mod status;
 mod status_exchange;
 mod term_check;
@@ -102,9 +100,6 @@ pub use progress::{CommitStatus, Progress};
 pub use replica::Replica;
 pub use seats::{Change, ChangeError};
 pub use seed::Seed;
-pub use slow_leader::{
-    CpuShares, FollowerMeasurement, LeaderMeasurement, SlowLeaderPolicy, Symptom,
-};
 pub use term_check::{Electorate, Round, TermCheck, TermCheckStatus, is_worth_a_round};
 pub use tidemark_kv::kind::Kind;
 pub use waiting::Waiting;

@@ -328,13 +328,14 @@ impl Leadership {
         }
     }
 
-    /// Asks the fit voter with the longest log to campaign, without waiting for it to catch up.
-    pub fn abdicate(&self, cx: &mut Context, fitness: &Fitness) {
+    /// Asks the fit successor with the longest log to campaign, without waiting for it to catch up.
+    pub fn abdicate(&self, cx: &mut Context, fitness: &Fitness, successors: &[DiskId]) {
         let rank = |voter: &Member| {
             let status = cx.status_of(voter)?;
             let last = self.synced_on(cx, voter.disk).max(status.last.index);
             let is_fit = status.is_intact() && fitness.can_take_over(cx, status.health);
-            is_fit.then_some((status.last.term, last, voter.disk))
+            let is_eligible = is_fit && successors.contains(&voter.disk);
+            is_eligible.then_some((status.last.term, last, voter.disk))
         };
         if let Some((.., successor)) = cx.membership().voters().filter_map(rank).max() {
             cx.raft.transfer_leadership_now(successor);

@@ -4,7 +4,8 @@
 use std::fmt;
 
 use fastrand::Rng;
-use tidemark_replica::{CpuShares, DiskId, Name, Space};
+use tidemark_core::CpuShares;
+use tidemark_replica::{DiskId, Name, Space};
 
 use crate::agenda::Time;
 use crate::host::process::Process;

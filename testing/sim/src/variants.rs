@@ -56,7 +56,7 @@ variants! {
         Replica, Ping, Forward, Unreadable, Cancel, Part, NextPart, Answer, NotLeader,
         Fence, Fenced, ReadIndexRequest, ReadIndexResponse,
     }
-    PingMessage { Ping, Pong, Survey, Measured, GivingWay }
+    PingMessage { Ping, Pong, Challenge, Offer }
     MessageKind {
         Status, Append, AppendResponse, Heartbeat, HeartbeatResponse, PreVote, PreVoteResponse,
         Vote, VoteResponse, TimeoutNow, Synced, Confirm, Confirmed,

@@ -10,9 +10,9 @@ use crate::boot::{self, Storage};
 use crate::input::Input;
 use crate::message::PeerMessage;
 use crate::output::Output;
-use crate::pings::Pings;
 use crate::reply_memory::ReplyMemory;
 use crate::router::Router;
+use crate::slow_leader::{Advice, SlowLeaderPolicy};
 use crate::writes::Limits;
 
 /// One node's replica, and the calls that are on their way through it. The [crate's
@@ -20,7 +20,7 @@ use crate::writes::Limits;
 pub struct Core<T> {
     replica: Replica,
     router: Router<T>,
-    pings: Pings,
+    policy: SlowLeaderPolicy,
     /// Empty between polls, and kept for its memory.
     actions: Vec<Action>,
     /// The last [`Output::SnapshotLimit`].
@@ -44,7 +44,7 @@ impl<T> Core<T> {
         let core = Self {
             replica,
             router,
-            pings: Pings::default(),
+            policy: SlowLeaderPolicy::default(),
             actions: Vec::new(),
             snapshot_limit: None,
             watch_limit: None,
@@ -57,14 +57,14 @@ impl<T> Core<T> {
     // Inlined, so that the host's match and this one fold into one and the input is never built.
     #[inline]
     pub fn handle(&mut self, input: Input<'_, T>) {
-        let Self { replica, router, pings, .. } = self;
+        let Self { replica, router, policy, .. } = self;
         match input {
             Input::Call { client, operation, allowance, cancellation } => {
                 router.handle_call(replica, client, operation, allowance, cancellation);
             }
 
             Input::Message(from, PeerMessage::Ping(message)) => {
-                pings.handle_message(replica, router.outbox(), from, message);
+                policy.handle_message(replica, router.outbox(), from, message);
             }
             Input::Message(from, message) => router.handle_message(replica, from, message),
             Input::Dialled(peer, found) => replica.handle_dialled(peer, found),
@@ -86,11 +86,15 @@ impl<T> Core<T> {
                 replica.set_stall(stall);
             }
             Input::ExtraLogBytes(bytes) => replica.set_extra_log_bytes(bytes),
-            Input::Clock(now) => pings.set_clock(now),
-            Input::CpuTime(cpu) => pings.set_cpu_time(cpu),
+            Input::Clock(now) => policy.set_clock(now),
+            Input::CpuTime(cpu) => policy.set_cpu_time(cpu),
             Input::Tick => {
                 replica.tick();
-                pings.tick(replica, router.outbox());
+                match policy.tick(replica, router.has_overdue_write(), router.outbox()) {
+                    Some(Advice::HandOver(successors)) => replica.hand_over_to_any(&successors),
+                    Some(Advice::Abdicate(successors)) => replica.abdicate(&successors),
+                    None => {}
+                }
                 router.tick(replica);
             }
             Input::StepDown => {
@@ -151,7 +155,7 @@ impl<T> Core<T> {
         self.router.outbox().drain_into(outputs);
         for output in &outputs[first_new..] {
             if let Output::Send(_, message) = output {
-                self.pings.note_sent(message);
+                self.policy.note_sent(message);
             }
         }
 

@@ -295,6 +295,11 @@ impl<T> Writes<T> {
         call
     }
 
+    /// The deadline of the oldest ordinary write in the queue.
+    pub fn first_deadline(&self) -> Option<u64> {
+        self.queue.first_deadline()
+    }
+
     /// Removes the oldest ordinary write from the queue if its time is up.
     pub fn pop_expired(&mut self, now: u64) -> Option<Call<T>> {
         self.queue.pop_if(|call| call.is_expired(now)).map(|(call, _)| call)

@@ -69,6 +69,11 @@ impl<T> Proposals<T> {
         self.waiting.len()
     }
 
+    /// The deadline of the oldest proposal.
+    pub fn first_deadline(&self) -> Option<u64> {
+        self.waiting.front().map(|proposal| proposal.deadline)
+    }
+
     /// The call comes back as a call only if its entry is overwritten.
     pub fn push(&mut self, position: Position, call: Call<T>, reply: Reply) {
         let (deadline, proposer) = (call.deadline, Proposer::of(call));

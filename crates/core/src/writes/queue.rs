@@ -22,6 +22,11 @@ impl<T> CallQueue<T> {
         self.calls.len() < self.calls_max && self.bytes < self.bytes_max
     }
 
+    /// The deadline of the oldest call.
+    pub fn first_deadline(&self) -> Option<u64> {
+        self.calls.front().map(|(call, _)| call.deadline)
+    }
+
     pub fn push(&mut self, call: Call<T>) {
         let bytes = call.request().encoded_len();
         self.bytes += bytes;

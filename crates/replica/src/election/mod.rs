@@ -64,6 +64,8 @@ pub(crate) struct Election {
     /// and its id.
     rival: Option<(Term, Position, DiskId)>,
     won_in_doubt: bool,
+    /// Whether this node has abdicated, and has followed no leader since.
+    has_abdicated: bool,
 }
 
 impl Election {
@@ -77,12 +79,19 @@ impl Election {
             grants: BTreeMap::new(),
             rival: None,
             won_in_doubt: false,
+            has_abdicated: false,
         }
     }
 
     /// Whether the last election that this node won needed votes in doubt.
     pub fn won_in_doubt(&self) -> bool {
         self.won_in_doubt
+    }
+
+    /// A node that has abdicated lets the others campaign first. Its log is the longest, so it would
+    /// often lead again if its successor failed to win.
+    pub fn note_abdication(&mut self) {
+        self.has_abdicated = true;
     }
 
     /// Counts a tick on a node that does not lead.
@@ -125,7 +134,8 @@ impl Election {
             return;
         }
         cx.raft.forget_leader();
-        let defers = cx.membership().voters().any(|voter| would_lead_better(cx, voter));
+        let defers = self.has_abdicated
+            || cx.membership().voters().any(|voter| would_lead_better(cx, voter));
         if (defers && silence < timeout + EXTRA_DELAY_TICKS) || !self.may_campaign(cx) {
             return;
         }
@@ -229,6 +239,7 @@ impl Election {
 
     fn note_leader(&mut self, rng: &mut Rng) {
         self.first_round.note_leader();
+        self.has_abdicated = false;
         // Otherwise this leader's death would look like the split vote that came before it.
         self.rival = None;
         if self.failures > 0 || self.timeout < ELECTION_TICKS {

@@ -342,16 +342,17 @@ impl Replica {
         self.hand_over_if(is_chosen)
     }
 
-    /// Passes leadership to the fittest of these disks. Returns whether any can take over.
-    pub fn hand_over_to_any(&mut self, successors: &[DiskId]) -> bool {
-        self.hand_over_if(|_, voter| successors.contains(&voter.disk))
+    /// Passes leadership to the fittest of these disks, if any can take over.
+    pub fn hand_over_to_any(&mut self, successors: &[DiskId]) {
+        self.hand_over_if(|_, voter| successors.contains(&voter.disk));
     }
 
-    /// Asks the voter with the longest log to campaign at once, without the entries that it lacks.
+    /// Asks whichever of these disks has the longest log to campaign at once, without catching up.
     /// This is as safe as any election, but the entries that have not committed may be overwritten.
-    pub fn abdicate(&mut self) {
+    pub fn abdicate(&mut self, successors: &[DiskId]) {
         if let Some(leadership) = &self.leadership {
-            leadership.abdicate(&mut self.cx, &self.fitness);
+            self.election.note_abdication();
+            leadership.abdicate(&mut self.cx, &self.fitness, successors);
         }
         self.reconcile();
     }

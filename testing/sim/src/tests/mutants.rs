@@ -86,6 +86,9 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
             slow_leader::the_leader_stays_when_the_network_is_slow_for_everyone
         }
         Mutant::OverloadIsSlowness => slow_leader::an_overloaded_leader_stays,
+        Mutant::BackOffWhileWritesTimeOut => {
+            slow_leader::no_back_off_keeps_a_leader_under_which_writes_time_out
+        }
         Mutant::NoBackoff => slow_leader::a_change_of_leader_that_did_not_help_is_not_repeated,
         Mutant::EarlyCommitByMajority => {
             last_write::a_write_that_only_a_bare_majority_holds_is_marked_before_it_is_acknowledged

@@ -1,8 +1,8 @@
 //! A slow leader gives way, and leadership stays where it is when every node would be as slow.
 
+use tidemark_core::{CpuShares, Limits};
 use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
-use tidemark_replica::CpuShares;
 
 use super::scenario::{A_WHILE, Scenario, breaks, heals};
 use crate::agenda::{TICK, Time};
@@ -43,6 +43,14 @@ fn expect_success(world: &mut World, calls: Vec<CallId>) -> Checked {
 /// Handicaps the leader under load. Within four seconds there must be one election, and no
 /// write through a follower may fail.
 fn expect_it_to_give_way(world: &mut World, handicap: impl Fn(&mut World, usize)) -> Checked {
+    expect_a_successor(world, 1, handicap)
+}
+
+fn expect_a_successor(
+    world: &mut World,
+    elections_max: u64,
+    handicap: impl Fn(&mut World, usize),
+) -> Checked {
     let leader = world.leader().expect("the scenario has a leader here");
     let follower = (leader + 1) % world.plan.initial_members;
     let term = world.node(follower).term().0;
@@ -50,7 +58,7 @@ fn expect_it_to_give_way(world: &mut World, handicap: impl Fn(&mut World, usize)
     let calls = write_for(world, follower, 4 * SECOND)?;
     require!(world.leader().is_some_and(|it| it != leader), Liveness, "the slow node still leads");
     let elections = world.node(follower).term().0 - term;
-    require!(elections == 1, Liveness, "there were {elections} elections");
+    require!(elections <= elections_max, Liveness, "there were {elections} elections");
     expect_success(world, calls)
 }
 
@@ -180,4 +188,59 @@ pub fn a_change_of_leader_that_did_not_help_is_not_repeated() {
     };
     heals(&Plan::plain(Strict, 5), scenario);
     breaks(Promise::Liveness, Mutant::NoBackoff, &Plan::plain(Strict, 5), scenario);
+}
+
+/// Whoever leads is far from the others, as if its own traffic delayed it.
+#[test]
+fn a_change_of_a_distant_leader_that_did_not_help_is_not_repeated() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let elections = count_elections(world, |world, machine, leads| {
+            world.network.set_uplink(machine, if leads { DISTANT } else { Uplink::default() });
+        })?;
+        require!(elections == 1, Liveness, "there were {elections} elections");
+        Ok(())
+    });
+}
+
+/// A narrow link is ample for a follower, whose log is then as long as any.
+#[test]
+fn a_leader_that_abdicates_passes_over_a_follower_with_a_narrow_link() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let [_, _, others @ ..] = world.leader_first::<5>();
+        let narrow = others.into_iter().max_by_key(|at| world.node(*at).identity().disk);
+        expect_it_to_give_way(world, |world, leader| {
+            world.network.set_uplink(narrow.expect("there are three"), VERY_NARROW);
+            world.network.drop_if(move |from, _, message| from == leader && message.is_bulk());
+        })?;
+        require!(world.leader() != narrow, Liveness, "the node with the narrow link leads");
+        Ok(())
+    });
+}
+
+/// Replaces a distant leader, and narrows the successor's link at the moment when it takes over, so
+/// that the change has not helped. If the successor has to abdicate, an entry that reaches another
+/// voter first costs a second election.
+fn expect_a_narrow_successor_to_give_way(world: &mut World, uplink: Uplink) -> Checked {
+    let first = world.leader().expect("the scenario has a leader here");
+    world.network.set_uplink(first, DISTANT);
+    world.until("another node leads", |it| it.leader().is_some_and(|at| at != first))?;
+    world.network.set_uplink(first, Uplink::default());
+    expect_a_successor(world, 2, |it, at| it.network.set_uplink(at, uplink))
+}
+
+#[test]
+pub fn no_back_off_keeps_a_leader_under_which_writes_time_out() {
+    let scenario: Scenario = |world| expect_a_narrow_successor_to_give_way(world, VERY_NARROW);
+    heals(&Plan::plain(Strict, 5), scenario);
+    heals(&Plan::plain(Strict, 3), scenario);
+    breaks(Promise::Liveness, Mutant::BackOffWhileWritesTimeOut, &Plan::plain(Strict, 5), scenario);
+}
+
+/// So few entries may be on their way that every ping is answered. The writes wait in the queue.
+#[test]
+fn no_back_off_keeps_a_leader_whose_writes_time_out_in_its_queue() {
+    let limits = Limits { window_max: 4, ..Plan::limits(64, 64) };
+    heals(&Plan { limits, ..Plan::plain(Strict, 5) }, |world| {
+        expect_a_narrow_successor_to_give_way(world, NARROW)
+    });
 }
