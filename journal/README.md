@@ -64,6 +64,7 @@ the next number.
 | 50 | [Reserving segments, and seven designs for a cheaper fsync](decisions/050-segment-reservation.md) | Segments are reserved in full. No rival made the fsync cheaper. |
 | 53 | [A CRC does not identify a file](decisions/053-a-crc-is-not-an-identity.md) | A file is kept from an earlier checkpoint by its origin, and a backup is opened before it counts. |
 | 54 | [A full node keeps its state](decisions/054-a-full-node-keeps-its-state.md) | A node asks for room instead of deleting its state, and a leader does not fill its disk for a follower. |
+| 56 | [The simulator must reach what ships](decisions/056-the-simulator-reaches-what-ships.md) | The suite fails on any input, output or message that no random run exercises. |
 
 ## Run logs
 
