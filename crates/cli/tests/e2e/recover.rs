@@ -5,12 +5,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use etcd_client::GetOptions;
-use tidemark_core::status::{MemberStatus, PossibleLoss};
+use tidemark_core::status::PossibleLoss;
 
 use crate::cluster::Cluster;
 use crate::members::add_member;
 use crate::node::Node;
 use crate::program::{assert_says, eventually, init, tidemark};
+use crate::sales::assert_none_set_its_data_aside;
 use crate::tools::{contents, flip_a_bit};
 
 /// The survivor `n1` misses ten writes. Then `n2` and `n3` lose their disks, while `n4` and `n5`,
@@ -45,7 +46,7 @@ async fn an_accepted_loss_is_announced_and_its_writes_and_revisions_never_return
     let done = tidemark(&format!("{recover} --accept-loss")).await.unwrap();
     assert_eq!(number_after(&done, "gives up every write after revision "), held);
     let reported = number_after(&done, "a possible loss from revision ");
-    assert!(reported <= held + 1, "{done}");
+    assert!((cluster.acknowledged["key/000009"].0 + 1..=held + 1).contains(&reported), "{done}");
 
     // The operator goes on without the two that are down.
     cluster.nodes.iter_mut().for_each(Node::kill);
@@ -99,11 +100,8 @@ async fn a_recovered_cluster_is_throttled_only_once_it_takes_writes() {
     cluster.nodes.iter_mut().for_each(Node::start);
     init(&cluster.endpoints(), "").await.unwrap();
     // The third may have come too late to be spared the throttle.
-    let is_voter = |node: &Node, members: &[MemberStatus]| {
-        members.iter().any(|it| it.name == node.name && !it.learner)
-    };
-    let members = cluster.nodes[0].status().await.members;
-    cluster.nodes.retain(|node| is_voter(node, &members));
+    let members = cluster.nodes[0].await_status("ready", |it| it.ready).await.members;
+    cluster.nodes.retain(|node| members.iter().any(|it| it.name == node.name && !it.learner));
     cluster.leader().await;
     cluster.write(2, 100).await;
     cluster.assert_nothing_is_lost().await;
@@ -150,7 +148,9 @@ async fn corruption_in_the_log_is_lost_only_by_an_operator_who_has_been_shown_it
     cluster.start_new("").await;
     cluster.assert_nothing_is_lost().await;
     let loss = cluster.nodes[0].status().await.possible_loss.unwrap();
-    assert_eq!(loss.first_index, corrupted.cast_unsigned());
+    // Without its state, the node may not know that the writes before it were committed.
+    assert_eq!(loss.first_index.cast_signed(), number_after(&warning, "loss from revision "));
+    assert!(loss.first_index.cast_signed() <= corrupted);
 }
 
 #[tokio::test]
@@ -184,6 +184,31 @@ async fn a_corrupt_state_that_the_log_cannot_rebuild_is_refused_and_left_as_it_i
     // Flip the same bit back. Had the state been discarded, there would be nothing to repair.
     corrupted[0] ^= 4;
     corrupt(&dir.join("state"), &corrupted);
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn no_command_touches_the_directory_of_a_node_that_is_running() {
+    let mut cluster = Cluster::start(1, "").await;
+    cluster.write(5, 100).await;
+    let backup = cluster.dir.path().join("backup");
+    tidemark(&format!("backup --endpoints {} {}", cluster.endpoints(), backup.display()))
+        .await
+        .unwrap();
+    let mut empty = Cluster::plan(1, "127.0.0.1", "");
+    empty.nodes[0].start();
+    empty.nodes[0].await_reason("tidemark init").await;
+    for node in [&cluster.nodes[0], &empty.nodes[0]] {
+        for flag in ["", "--accept-loss", "--rejoin", "--adopt"] {
+            node.recover(flag).await.expect_err(flag);
+        }
+        node.restore(&backup).await.unwrap_err();
+        assert!(!node.data_dir.join("RESTORING").exists());
+        assert_none_set_its_data_aside(std::slice::from_ref(node));
+    }
+    empty.start_new("").await;
+    cluster.nodes[0].kill();
     cluster.start_all().await;
     cluster.assert_nothing_is_lost().await;
 }

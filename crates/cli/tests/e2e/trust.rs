@@ -14,6 +14,7 @@ use crate::intruder::{Intruder, Opening};
 use crate::members::{add_member, await_voters};
 use crate::node::Node;
 use crate::program::{assert_says, command, etcdctl, eventually, init, run, tidemark};
+use crate::sales::await_halt;
 use crate::tls::authority;
 
 /// A certificate authority, and a folder of what it has signed.
@@ -300,6 +301,27 @@ async fn members_still_come_and_go_under_tls() {
     cluster.nodes[3].start();
     let knows = |why: &String| why.contains("not a member");
     cluster.nodes[3].await_status("its removal", |it| it.waiting.iter().any(knows)).await;
+}
+
+/// The new cluster does not know the old node's name, and must still show it that it is replaced.
+#[tokio::test]
+async fn under_tls_a_seed_makes_a_cluster_and_a_member_that_was_left_out_halts() {
+    let ca = Authority::new();
+    let mut cluster = ca.start_cluster("").await;
+    cluster.write(3, 10).await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    let mut old = cluster.nodes.pop().unwrap();
+    cluster.nodes[0].recover("--rejoin").await.unwrap();
+    cluster.nodes[1].recover("--accept-loss").await.unwrap();
+    Cluster::list_as_members(&mut cluster.nodes, "");
+    for node in &mut cluster.nodes {
+        node.flags += &ca.peer_flags(&node.name);
+    }
+    cluster.start_new("").await;
+    old.start();
+    await_halt(&old, "has been replaced").await;
+    cluster.assert_nothing_is_lost().await;
 }
 
 /// Waits for the metrics to say that the file with this label expires in that year.

@@ -42,6 +42,8 @@ pub struct Detail {
     pub ready: bool,
     /// It is in doubt: its log may have lost entries that it had acknowledged.
     pub doubt: bool,
+    /// It has stopped serving for good.
+    pub halted: bool,
     /// The oldest entry in its log.
     pub first_index: u64,
     /// The members that it knows of.
@@ -213,6 +215,7 @@ impl Detail {
     /// `"ready"`, or the first reason why not quite.
     pub fn condition(&self) -> &'static str {
         match self {
+            Self { halted: true, .. } => "halted",
             Self { transfer: Some(_), .. } => "receiving state",
             Self { doubt: true, .. } => "in doubt",
             Self { ready: false, .. } => "not ready",

@@ -1,13 +1,9 @@
 //! Scenarios in which empty disks could be mistaken for a new cluster.
 
-use std::fs::{self, File};
-use std::io;
-use std::path::Path;
-
 use anyhow::Result;
 use tidemark_cluster::{node_name, remove_dir_if_present};
 
-use super::operator::expect_no_service;
+use super::operator::{expect_no_service, rename};
 use crate::check::Promise;
 use crate::runner::damage::{Backup, Damage};
 use crate::runner::harness::{ALL, Harness};
@@ -47,10 +43,4 @@ pub(super) fn sole_founder_replaced(harness: &mut Harness) -> Result<()> {
     harness.heal()?;
     // Only on its usual command line does it dial through the links that later scenarios cut.
     harness.terminate(node)
-}
-
-/// Renames a directory durably, so that no later power cut undoes it.
-fn rename(from: &Path, to: &Path) -> io::Result<()> {
-    fs::rename(from, to)?;
-    to.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
 }

@@ -1,11 +1,14 @@
 //! Scenarios in which an operator changes the cluster under load, or follows the runbook.
 
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Result;
 use prost::Message;
-use tidemark_cluster::node_name;
+use tidemark_cluster::{node_name, remove_dir_if_present};
 use tidemark_etcd::{Client, method, pb};
 use tidemark_harness::runtime::runtime;
 
@@ -103,6 +106,67 @@ pub(super) fn accept_loss(harness: &mut Harness) -> Result<()> {
 
     harness.kill(&ALL)?;
     recover(harness, other, "--rejoin")?;
+    create_cluster_from_seed(harness)
+}
+
+/// A majority's volumes fail to mount, and the operator makes a new cluster, which sells slots. The
+/// old volumes are then mounted after all. Their nodes must halt, and answer nobody.
+pub(super) fn old_majority_returns(harness: &mut Harness) -> Result<()> {
+    let [survivor, other, majority @ ..] = harness.shuffled_nodes();
+    harness.await_scrub(survivor)?;
+    harness.pause_clients()?;
+    // A shutdown leaves no runtime directory, which would show a volume to be an old one.
+    ALL.into_iter().try_for_each(|node| harness.terminate(node))?;
+    change_volumes(harness, &majority, "old", None)?;
+    recover(harness, survivor, "--accept-loss")?;
+    recover(harness, other, "--rejoin")?;
+    harness.run.load.set_paused(false);
+    create_cluster_from_seed(harness)?;
+    harness.wait(0..1000)?;
+
+    majority.into_iter().try_for_each(|node| harness.terminate(node))?;
+    change_volumes(harness, &majority, "new", Some("old"))?;
+    expect_no_service(harness, &majority)?;
+    let have_halted = |harness: &Harness| {
+        let views = &harness.run.monitor.reports().views;
+        majority.iter().all(|&node| views[node].detail.as_ref().is_some_and(|it| it.halted))
+    };
+    if !harness.until(SERVICE_LIMIT, have_halted)? {
+        let description = "the nodes of a cluster that has been replaced did not halt";
+        return Err(harness.report_violation(Promise::NoAnswerAlone, description));
+    }
+
+    majority.into_iter().try_for_each(|node| harness.terminate(node))?;
+    change_volumes(harness, &majority, "old", Some("new"))?;
+    for node in majority {
+        remove_dir_if_present(&harness.data_dir(node).with_extension("old"))?;
+    }
+    Ok(())
+}
+
+/// Keeps each stopped node's directory under the extension `away`, and gives it the one that was kept
+/// under `back`.
+fn change_volumes(
+    harness: &mut Harness,
+    nodes: &[usize],
+    away: &str,
+    back: Option<&str>,
+) -> Result<()> {
+    for &node in nodes {
+        harness.inspect_hard_state(node)?;
+        let dir = harness.data_dir(node);
+        rename(dir, &dir.with_extension(away))?;
+        if let Some(back) = back {
+            rename(&dir.with_extension(back), dir)?;
+        }
+        harness.forget_reports(node);
+    }
+    harness.record("another volume mounted", nodes, back.unwrap_or("empty"));
+    Ok(())
+}
+
+/// Starts every node, of which one has a seed and the others are empty, and runs `init`.
+fn create_cluster_from_seed(harness: &mut Harness) -> Result<()> {
     for node in ALL {
         harness.forget_reports(node);
         harness.inspections.seat_was_vacant[node] = false;
@@ -193,6 +257,12 @@ fn expect_init_refused(harness: &mut Harness, seed: usize, words: &str) -> Resul
         return Err(harness.report_violation(Promise::NoAnswerAlone, &description));
     }
     Ok(())
+}
+
+/// Renames a directory durably, so that no later power cut undoes it.
+pub(super) fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    fs::rename(from, to)?;
+    to.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
 }
 
 fn recover(harness: &mut Harness, node: usize, flag: &str) -> Result<()> {
