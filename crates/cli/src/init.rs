@@ -1,14 +1,15 @@
 //! `tidemark init`: creates a new cluster from members that are running on empty disks, of which one
 //! may hold a seed instead.
 //!
-//! The command chooses the cluster's id, and repeats its request until it sees the outcome. If a
-//! reply is lost, a cluster with that id is this command's own work, and any other is a refusal.
+//! The command chooses a token, and repeats its request until it sees the outcome. If a reply is
+//! lost, a cluster whose id begins with that token is this command's own work, and any other is a refusal.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use tidemark_core::status::Status;
 use tidemark_etcd::{CallError, Client, Code};
+use tidemark_replica::InitToken;
 use tidemark_server::api::own;
 
 use crate::endpoints::{Endpoints, statuses};
@@ -34,15 +35,15 @@ pub fn run(args: &Args) -> Result<()> {
     crate::block_on(async {
         loop {
             let step = init.step().await?;
-            let cluster_id = init.cluster_id;
+            let Created { cluster_id, origin } = &init.created;
             match step {
                 Step::Done => {
-                    println!("Created cluster {cluster_id:x}.");
+                    println!("Created cluster {cluster_id:x}{origin}.");
                     return Ok(());
                 }
                 _ if Instant::now() < deadline => tokio::time::sleep(RETRY_PAUSE).await,
                 Step::Starting => {
-                    println!("Created cluster {cluster_id:x}. It does not serve yet.");
+                    println!("Created cluster {cluster_id:x}{origin}. It does not serve yet.");
                     return Ok(());
                 }
                 Step::Waiting(why) => bail!(
@@ -68,15 +69,25 @@ pub enum Step {
 /// One attempt to create one cluster.
 pub struct Init {
     clients: Vec<Client>,
-    cluster_id: u64,
+    token: InitToken,
+    created: Created,
     is_created: bool,
     /// Since when every request has been refused.
     refused_since: Option<Instant>,
 }
 
+/// What the members' statuses have shown of the new cluster.
+#[derive(Default)]
+struct Created {
+    cluster_id: u64,
+    /// A seed whose volume is not mounted looks empty, so the operator is told what came of it.
+    origin: &'static str,
+}
+
 impl Init {
     pub fn new(clients: Vec<Client>) -> Self {
-        Self { clients, cluster_id: fastrand::u64(1..), is_created: false, refused_since: None }
+        let (token, created) = (InitToken(fastrand::u32(1..)), Created::default());
+        Self { clients, token, created, is_created: false, refused_since: None }
     }
 
     /// Looks at every endpoint, and asks for the cluster if it is still needed. An error is final.
@@ -92,7 +103,10 @@ impl Init {
                     has_seed |= status.seed;
                     outside.push(status.name);
                 }
-                Ok(status) if status.cluster_id == self.cluster_id => {
+                Ok(status) if self.token.created(status.cluster_id) => {
+                    let is_seeded = status.possible_loss.is_some();
+                    let origin = if is_seeded { " from the seed" } else { ", which is empty" };
+                    self.created = Created { cluster_id: status.cluster_id, origin };
                     serves |= status.committed_index > 0 && status.ready;
                     inside.push(client.clone());
                 }
@@ -124,7 +138,7 @@ impl Init {
             (true, true) => Step::Done,
             (true, false) => Step::Waiting(format!(
                 "cluster {:x} was created, but {} did not join it",
-                self.cluster_id,
+                self.created.cluster_id,
                 outside.join(", ")
             )),
         })
@@ -132,7 +146,7 @@ impl Init {
 
     /// Returns why the member does not belong to the cluster yet, if it does not.
     async fn request(&mut self, member: &Client) -> Result<Option<String>> {
-        let request = own::InitRequest { cluster_id: self.cluster_id };
+        let request = own::InitRequest { token: self.token.0 };
         let refused_since = self.refused_since.take().unwrap_or_else(Instant::now);
         match member.with_timeout(CALL_TIMEOUT).call::<own::InitReply>(own::INIT, &request).await {
             Ok(own::InitReply { waiting }) => Ok(waiting),

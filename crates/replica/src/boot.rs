@@ -4,6 +4,7 @@
 //! | The disk | Its id | In doubt |
 //! |---|---|---|
 //! | Is empty, or its log was set aside | new | no: it has promised nothing |
+//! | Has lost its log, but not its state | new; it stays in the state's cluster | no |
 //! | Is a copy, or was told that it is | new; the data stays | no |
 //! | Holds writes that a relaxed cluster has lost | new, after a wipe | no |
 //! | Has a log that is possibly lost | the same | yes |
@@ -25,6 +26,12 @@ pub struct StateFound {
     pub applied: Position,
     /// The payload of the last membership entry applied.
     pub membership: Option<Bytes>,
+}
+
+impl StateFound {
+    fn decoded_membership(&self) -> Option<Membership> {
+        Membership::decode(self.membership.as_deref()?).ok()
+    }
 }
 
 /// What the host does next.
@@ -82,6 +89,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
         Identity::decode(host)?
     };
     let copied = sign_of_copy(found);
+    stay_in_cluster_of_state(&mut identity, &state);
 
     if identity.name != config.name && copied.is_none() {
         return Err(BootError::OtherName(identity.name));
@@ -125,8 +133,20 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     Ok(Boot::Start(Box::new(Start { identity, term, vote, state })))
 }
 
+/// A disk that has lost its log still belongs to the cluster that its state came from.
+///
+/// C's log volume fails to mount, while its state holds sales that a seed lacks. If C counted as
+/// empty, the cluster that is made from that seed would admit it, and C would drop that state unasked.
+fn stay_in_cluster_of_state(identity: &mut Identity, state: &StateFound) {
+    let has_forgotten = identity.membership.cluster.is_none() && identity.seed.is_none();
+    if let Some(membership) = state.decoded_membership().filter(|_| has_forgotten) {
+        identity.membership = membership;
+        identity.ever_used = true;
+    }
+}
+
 fn belongs_elsewhere(state: &StateFound, ours: &Membership) -> bool {
-    let theirs = state.membership.as_deref().and_then(|bytes| Membership::decode(bytes).ok());
+    let theirs = state.decoded_membership();
     ours.cluster.is_some() && theirs.is_some_and(|it| !ours.shares_history_with(&it))
 }
 

@@ -19,7 +19,7 @@ use tidemark_mutant::mutant;
 use crate::catch_up::StateTracker;
 use crate::config::ELECTION_TICKS;
 use crate::context::Context;
-use crate::ids::Name;
+use crate::ids::{DiskId, Name};
 use crate::membership::{ClusterConfig, Member, Membership, Role};
 use crate::seed::Seed;
 use crate::status::{BootstrapOffer, Claim};
@@ -28,11 +28,31 @@ use crate::status_exchange::StatusExchange;
 /// How long the answers to one roll call are trusted.
 const ROLL_CALL_TICKS: u64 = 4 * ELECTION_TICKS;
 
+/// A random number, other than zero, that stands for one run of `init`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InitToken(pub u32);
+
+impl InitToken {
+    /// A cluster's id is made of the token and of its creator's disk id.
+    ///
+    /// A creates a cluster from its seed, and reboots with that volume unmounted before `init` has
+    /// heard of it. `init` repeats its request, and A's empty disk creates an empty cluster. If both
+    /// had one id, the seed's return would replace that cluster's writes, and report no loss.
+    fn cluster_id(self, creator: DiskId) -> u64 {
+        (u64::from(self.0) << 32) | (creator.0 & u64::from(u32::MAX))
+    }
+
+    /// Whether this run of `init` created that cluster.
+    pub fn created(self, cluster_id: u64) -> bool {
+        cluster_id >> 32 == u64::from(self.0)
+    }
+}
+
 /// One repetition of the operator's request to create a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InitRequest {
-    /// The new cluster's id, which is not zero.
-    pub cluster_id: u64,
+    /// The same in every repetition.
+    pub token: InitToken,
     /// An index that no cluster has reached: the time of day in microseconds. A cluster that is made
     /// from a seed begins there.
     pub unused_index: Index,
@@ -156,12 +176,12 @@ fn has_listened(cx: &Context) -> bool {
     cx.now >= cx.config.listen_ticks
 }
 
-/// Succeeds if every initial member is ready for the cluster with this id, and returns the creator.
+/// Succeeds if every initial member is ready for this run of `init`, and returns the creator.
 pub(crate) fn check_all_ready(
     cx: &Context,
     exchange: &StatusExchange,
     state: &StateTracker,
-    cluster_id: u64,
+    token: InitToken,
 ) -> Result<Name, InitError> {
     let own_name = &cx.config.name;
     let ours = offer(cx, exchange, state).ok_or_else(|| InitError::NotNew(own_name.clone()))?;
@@ -175,7 +195,7 @@ pub(crate) fn check_all_ready(
         return Err(InitError::TwoSeeds(first.clone(), second.clone()));
     }
     for (name, offer) in &offers {
-        for claim in offer.claims.iter().filter(|claim| claim.cluster_id != cluster_id) {
+        for claim in offer.claims.iter().filter(|claim| !token.created(claim.cluster_id)) {
             check_claim(name, claim, seed)?;
         }
     }
@@ -184,15 +204,17 @@ pub(crate) fn check_all_ready(
     }
     if let Some((name, status)) = others().find(|(_, status)| status.bootstrap.is_none()) {
         let (name, last) = (name.clone(), status.last);
-        return Err(match (status.membership.cluster_id().filter(|id| *id != cluster_id), seed) {
-            (Some(cluster_id), Some(seed)) => {
-                InitError::HoldsData { name, cluster_id, last, seed_last: seed.last }
-            }
-            (Some(cluster_id), None) => InitError::AlreadyMember { name, cluster_id },
-            // It has a seat in a cluster that it may not speak of yet, perhaps this request's.
-            (None, _) if status.has_joined => InitError::Saving(name),
-            (None, _) => InitError::NotNew(name),
-        });
+        return Err(
+            match (status.membership.cluster_id().filter(|id| !token.created(*id)), seed) {
+                (Some(cluster_id), Some(seed)) => {
+                    InitError::HoldsData { name, cluster_id, last, seed_last: seed.last }
+                }
+                (Some(cluster_id), None) => InitError::AlreadyMember { name, cluster_id },
+                // It has a seat in a cluster that it may not speak of yet, perhaps this request's.
+                (None, _) if status.has_joined => InitError::Saving(name),
+                (None, _) => InitError::NotNew(name),
+            },
+        );
     }
     if let Some((name, _)) = offers.iter().find(|(_, offer)| offer.names != ours.names) {
         return Err(InitError::OtherMembers((*name).clone()));
@@ -266,7 +288,8 @@ pub(crate) fn first_membership(cx: &Context, request: InitRequest) -> Membership
             promote: !is_voter,
         })
     };
-    let (cluster_id, mode, window) = (request.cluster_id, cx.mode(), cx.config.window);
+    let (cluster_id, mode, window) =
+        (request.token.cluster_id(cx.disk()), cx.mode(), cx.config.window);
     let mut first = Membership {
         cluster: Some(ClusterConfig { cluster_id, mode, window }),
         members: cx.config.initial_cluster.iter().filter_map(seat).collect(),
@@ -288,11 +311,11 @@ pub(crate) fn is_saving_new_cluster(cx: &Context) -> bool {
     cx.is_rejoining() || (cx.membership().position.index.0 == 0 && cx.durability.is_saving())
 }
 
-/// The answer to a request for this cluster id, once it has been acted on.
-pub(crate) fn outcome(cx: &Context, cluster_id: u64) -> Result<(), InitError> {
+/// The answer to a request, once it has been acted on.
+pub(crate) fn outcome(cx: &Context, token: InitToken) -> Result<(), InitError> {
     let name = cx.config.name.clone();
     match cx.membership().cluster {
-        Some(ours) if ours.cluster_id != cluster_id => {
+        Some(ours) if !token.created(ours.cluster_id) => {
             Err(InitError::AlreadyMember { name, cluster_id: ours.cluster_id })
         }
         Some(_) if !is_saving_new_cluster(cx) => Ok(()),
@@ -305,7 +328,7 @@ mod tests {
     use super::*;
     use crate::testing::{at, blank_context, context, hear, name, status};
 
-    const NEW_ID: u64 = 7;
+    const TOKEN: InitToken = InitToken(7);
 
     /// Three new disks that have listened, of which this node is the first.
     fn three_new_disks() -> (Context, BootstrapOffer) {
@@ -319,7 +342,7 @@ mod tests {
     }
 
     fn check(cx: &Context) -> Result<Name, InitError> {
-        check_all_ready(cx, &StatusExchange::default(), &StateTracker::new(Index(0)), NEW_ID)
+        check_all_ready(cx, &StatusExchange::default(), &StateTracker::new(Index(0)), TOKEN)
     }
 
     fn old_membership() -> Membership {

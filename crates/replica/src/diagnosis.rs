@@ -38,7 +38,7 @@ pub(crate) fn waiting(
     if cx.leader().is_none() {
         return Some(match Forecast::new(cx).why_no_leader(cx) {
             waiting @ Waiting::NoMajority { .. } => stranger().unwrap_or(waiting),
-            Waiting::Election if !may_answer => Waiting::Joining,
+            Waiting::Election if cx.me().is_none() => Waiting::Joining,
             waiting => waiting,
         });
     }
@@ -50,7 +50,10 @@ pub(crate) fn waiting(
         return Some(Waiting::Joining);
     }
     let voters_min = cx.membership().voters_min;
-    (voters_min > 0).then_some(Waiting::Regrowing { voters_min })
+    if voters_min > 0 {
+        return Some(Waiting::Regrowing { voters_min });
+    }
+    (!cx.membership().is_established()).then_some(Waiting::Election)
 }
 
 fn why_no_cluster(cx: &Context, exchange: &StatusExchange, state: &StateTracker) -> Waiting {

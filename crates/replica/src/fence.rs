@@ -8,7 +8,7 @@
 //! on other ports, for a rehearsal, stops nobody. If the old nodes cannot reach any node of the new
 //! cluster, nothing stops them but the operator.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use tidemark_mutant::mutant;
 
@@ -18,13 +18,13 @@ use crate::membership::{Lineage, Member};
 
 #[derive(Default)]
 pub(crate) struct Fence {
-    /// The names that this process has dialled, whether or not anybody answered.
-    dialled: BTreeSet<Name>,
+    /// The names that this process has dialled, each with the cluster that answered last, if any.
+    dialled: BTreeMap<Name, Option<Lineage>>,
 }
 
 impl Fence {
-    pub fn note_dialled(&mut self, name: &Name) {
-        self.dialled.insert(name.clone());
+    pub fn note_dialled(&mut self, name: &Name, found: Option<Lineage>) {
+        self.dialled.insert(name.clone(), found);
     }
 
     /// A starting node dials every member once before it takes part.
@@ -35,15 +35,19 @@ impl Fence {
         mutant!(ServeBeforeDialling => return true);
         let needs_dialling = |it: &&Member| !it.name.is_empty() && it.name != cx.config.name;
         let mut members = cx.membership().members.iter().filter(needs_dialling);
-        members.all(|member| self.dialled.contains(&member.name))
+        members.all(|member| self.dialled.contains_key(&member.name))
     }
-}
 
-/// A node stops for good if a successor of its cluster answers at the address of a member.
-pub(crate) fn is_replaced_by(cx: &Context, dialled: &Name, found: Lineage) -> bool {
-    mutant!(NoFence => return false);
-    let ours = cx.membership();
-    ours.has_name(dialled) && ours.lineage().is_some_and(|ours| found.succeeds(ours))
+    /// A node stops for good if a successor of its cluster answers at the address of a member.
+    ///
+    /// This is asked again whenever the membership changes, because a connection outlasts that.
+    pub fn successor(&self, cx: &Context) -> Option<(Name, Lineage)> {
+        mutant!(NoFence => return None);
+        let ours = cx.membership().lineage()?;
+        let at_members = self.dialled.iter().filter(|(name, _)| cx.membership().has_name(name));
+        let mut found = at_members.filter_map(|(name, found)| Some((name.clone(), (*found)?)));
+        found.find(|(_, found)| found.succeeds(ours))
+    }
 }
 
 #[cfg(test)]
@@ -57,19 +61,24 @@ mod tests {
     fn only_a_later_cluster_of_the_same_root_at_a_members_address_stops_a_node() {
         let cx = context(Mode::Strict, 3);
         let ours = cx.membership().lineage().unwrap();
+        let is_replaced_by = |name: &Name, found| {
+            let mut fence = Fence::default();
+            fence.note_dialled(name, Some(found));
+            fence.successor(&cx).is_some()
+        };
         let successor = Lineage { first_index: Index(100), ..ours };
-        assert!(is_replaced_by(&cx, &name(1), successor));
-        assert!(!is_replaced_by(&cx, &name(7), successor));
-        assert!(!is_replaced_by(&cx, &name(1), ours));
-        assert!(!is_replaced_by(&cx, &name(1), Lineage { root: 9, ..successor }));
+        assert!(is_replaced_by(&name(1), successor));
+        assert!(!is_replaced_by(&name(7), successor));
+        assert!(!is_replaced_by(&name(1), ours));
+        assert!(!is_replaced_by(&name(1), Lineage { root: 9, ..successor }));
     }
 
     #[test]
     fn every_other_member_has_to_be_dialled() {
         let (cx, mut fence) = (context(Mode::Strict, 3), Fence::default());
-        fence.note_dialled(&name(1));
+        fence.note_dialled(&name(1), None);
         assert!(!fence.has_dialled_all(&cx));
-        fence.note_dialled(&name(2));
+        fence.note_dialled(&name(2), None);
         assert!(fence.has_dialled_all(&cx));
     }
 }

@@ -87,7 +87,7 @@ mod wire;
 
 pub use action::Action;
 pub use boot::{Boot, BootError, Start, StateFound, boot};
-pub use bootstrap::{InitError, InitRequest};
+pub use bootstrap::{InitError, InitRequest, InitToken};
 pub use config::{Config, ELECTION_TICKS, WINDOW_DEFAULT};
 pub use doubt::Doubt;
 pub use health::{Space, Stall};

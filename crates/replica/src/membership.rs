@@ -130,6 +130,12 @@ impl Membership {
         self.voters().any(|member| member.disk == disk)
     }
 
+    /// The peer address of each seat that has a name.
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = (Name, String)> {
+        let named = self.members.iter().filter(|member| !member.name.is_empty());
+        named.map(|member| (member.name.clone(), member.peer_address.clone()))
+    }
+
     /// Whether a seat has this name.
     pub(crate) fn has_name(&self, name: &str) -> bool {
         !name.is_empty() && self.members.iter().any(|member| *member.name == *name)
@@ -173,8 +179,10 @@ impl Membership {
 
     /// Whether the cluster may serve. One that was made from a seed may once a majority of its seats
     /// has copied the seed's state. Before that, the loss of one disk would lose every new write.
+    ///
+    /// Any other may once its membership is in the log, so that a state with a write names its cluster.
     pub fn is_established(&self) -> bool {
-        self.voters_min == 0
+        self.voters_min == 0 && self.position.index.0 > 0
     }
 
     /// The payload of a membership entry.

@@ -36,8 +36,8 @@ const CORRUPT_ENTRY_TICKS_MAX: u64 = 2 * ELECTION_TICKS;
 struct Follower {
     /// Its [catch-up target](crate::doubt::CatchUpTarget), once it has been given one.
     target: Option<Position>,
-    /// An entry that it has acknowledged, and that is not in this log.
-    foreign_entry: Option<Position>,
+    /// An entry that it has acknowledged, and that is not in this log, and the tick when it first did.
+    foreign_entry: Option<(Position, u64)>,
     /// The first index of the read of old entries that is under way for it.
     reading: Option<Index>,
     /// What it had acknowledged when it was last checked for a stall.
@@ -177,8 +177,11 @@ impl Leadership {
     }
 
     /// Notes that a follower has acknowledged an entry which is not in this log.
-    pub fn note_foreign_entry(&mut self, follower: DiskId, entry: Position) {
-        self.followers.entry(follower).or_default().foreign_entry = Some(entry);
+    pub fn note_foreign_entry(&mut self, follower: DiskId, entry: Position, now: u64) {
+        let noted = &mut self.followers.entry(follower).or_default().foreign_entry;
+        if noted.is_none_or(|(known, _)| known != entry) {
+            *noted = Some((entry, now));
+        }
     }
 
     /// What this leader has to tell a member.
@@ -194,8 +197,9 @@ impl Leadership {
         let skip_to = behind.and_then(|floor| safe_to_skip(cx, state).filter(|to| *to >= floor));
         let follower = self.followers.entry(disk).or_default();
         let target = *follower.target.get_or_insert(cx.last());
-        // Until we have committed another entry there, it may be we who are out of date.
-        let contradicted = follower.foreign_entry.filter(|it| it.index <= cx.raft.commit_index());
+        let contradicted =
+            follower.foreign_entry.filter(|(entry, at)| contradicts(cx, *entry, *at));
+        let contradicted = contradicted.map(|(entry, _)| entry);
         Some(LeaderDirective { opens, target, behind, skip_to, contradicted })
     }
 
@@ -401,6 +405,23 @@ fn safe_to_skip(cx: &Context, state: &StateTracker) -> Option<Position> {
         status.is_intact().then_some(status.progress.durable_commit)
     })?;
     cx.log().position(held.min(cx.raft.commit_index()))
+}
+
+/// Whether it is certain that the cluster goes on without an entry, which a follower held as committed
+/// at our tick `noted_at`. Otherwise it may be this leader that is out of date.
+///
+/// It is certain once another entry has committed there. In strict mode it is also certain once a
+/// majority has been seen in our term since, because no later leader can have committed the entry. A
+/// rolled-back leader that needs the contradicted followers for its majority never gets any further.
+fn contradicts(cx: &Context, entry: Position, noted_at: u64) -> bool {
+    let is_still_in_term = |voter: &&Member| {
+        let status = cx.status_of(voter).filter(|it| it.term == cx.raft.term());
+        voter.disk == cx.disk()
+            || (status.is_some() && cx.peers.has_echoed(&voter.name, noted_at + 1))
+    };
+    let confirmed = cx.membership().voters().filter(is_still_in_term).count();
+    entry.index <= cx.raft.commit_index()
+        || (cx.mode() == Mode::Strict && confirmed >= cx.membership().majority())
 }
 
 #[cfg(test)]

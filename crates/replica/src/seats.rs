@@ -124,8 +124,13 @@ impl<'a> ChangePlanner<'a> {
         let current = self.cx.membership();
         let next = (0..current.members.len())
             .find_map(|at| self.updated_seat(at).filter(|next| next != current));
-        // The first membership goes into the log too, so that a state names its cluster.
-        next.or_else(|| (current.position == Position::default()).then(|| current.clone()))
+        // The first membership goes into the log too, and so does each loss. So a state, or a backup
+        // of it, names its cluster and says what that has lost.
+        next.or_else(|| {
+            let mut next = current.clone();
+            let has_new_loss = next.losses.merge(&self.cx.identity.losses);
+            (has_new_loss || current.position == Position::default()).then_some(next)
+        })
     }
 
     /// Some voter that remains must have the state, since only voters give it to others.

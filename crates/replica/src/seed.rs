@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Position, Term, Terms};
 use tidemark_mutant::mutant;
 
-use crate::identity::Identity;
+use crate::identity::{Halt, Identity};
 use crate::loss::{Loss, Losses};
 use crate::membership::{Lineage, Membership};
 
@@ -70,7 +70,9 @@ impl Seed {
         mutant!(ReportLossFromLogEnd => return Some(seed));
         let saved = Some(identity.committed).filter(|it| log.term(it.index) == Some(it.term));
         let committed = applied.index.max(saved.unwrap_or_default().index);
-        seed.first_lost = committed.min(last.index) + 1;
+        // A contradicted node cannot tell where the other history left its own.
+        let is_contradicted = matches!(identity.halt, Some(Halt::Contradicted(_)));
+        seed.first_lost = if is_contradicted { Index(1) } else { committed.min(last.index) + 1 };
         Some(seed)
     }
 
@@ -125,6 +127,8 @@ mod tests {
         assert_eq!(seed_of(&identity, 10, 7).unwrap().first_lost, Index(10));
         identity.committed = at(2, 9);
         assert_eq!(seed_of(&identity, 10, 7).unwrap().first_lost, Index(8));
+        identity.halt = Some(Halt::Contradicted(String::new()));
+        assert_eq!(seed_of(&identity, 10, 7).unwrap().first_lost, Index(1));
     }
 
     #[test]

@@ -28,7 +28,8 @@ struct Caller {
 /// A member of a cluster, as a node without one has last heard it.
 struct Claimant {
     cluster_id: u64,
-    has_seat: bool,
+    /// That cluster's membership, if it has a seat for this node.
+    with_our_seat: Option<Membership>,
     heard_at: u64,
     had_leader_at: Option<u64>,
 }
@@ -61,9 +62,14 @@ impl StatusExchange {
     }
 
     /// The address of every name that this node sends to.
+    ///
+    /// Nobody dials a vacant seat, and its node's command line may not name the leader. So a disk
+    /// without a cluster also calls the members of one that has a seat for it.
     pub fn addresses(&self, cx: &Context) -> BTreeMap<Name, String> {
         let callers = self.callers.iter().map(|(name, it)| (name.clone(), it.address.clone()));
         let mut addresses: BTreeMap<Name, String> = callers.collect();
+        let memberships = self.claimants.values().filter_map(|it| it.with_our_seat.as_ref());
+        addresses.extend(memberships.filter(|_| !cx.has_cluster()).flat_map(Membership::addresses));
         addresses.extend(trust::listed_addresses(cx));
         addresses.remove(&cx.config.name);
         addresses
@@ -76,7 +82,7 @@ impl StatusExchange {
         let claim = |(caller, it): (&Name, &Claimant)| Claim {
             caller: caller.clone(),
             cluster_id: it.cluster_id,
-            has_seat: it.has_seat,
+            has_seat: it.with_our_seat.is_some(),
             has_leader: it.had_leader_at.is_some_and(|at| cx.now <= at + cx.config.listen_ticks),
         };
         self.claimants.iter().map(claim).collect()
@@ -85,10 +91,10 @@ impl StatusExchange {
     fn note_claim(&mut self, cx: &Context, from: &Name, status: &PeerStatus) {
         let earlier = self.claimants.remove(from).and_then(|it| it.had_leader_at);
         let Some(cluster_id) = status.membership.cluster_id() else { return };
-        let has_seat = cx.has_seat_in(&status.membership);
+        let with_our_seat = cx.has_seat_in(&status.membership).then(|| status.membership.clone());
         if self.claimants.len() < CALLERS_MAX {
             let had_leader_at = status.has_leader.then_some(cx.now).or(earlier);
-            let claimant = Claimant { cluster_id, has_seat, heard_at: cx.now, had_leader_at };
+            let claimant = Claimant { cluster_id, with_our_seat, heard_at: cx.now, had_leader_at };
             self.claimants.insert(from.clone(), claimant);
         }
     }
@@ -240,6 +246,7 @@ mod tests {
         let peer_address = "rehearsal:1".to_owned();
         let copy = PeerStatus { peer_address, ..status(&context(Mode::Strict, 3), 2) };
         assert!(exchange.admit(&mut cx, &name(2), &copy));
-        assert_eq!(exchange.addresses(&cx), [(name(2), "n2:1".to_owned())].into());
+        let recorded = [1, 2].map(|node| (name(node), format!("n{node}:1")));
+        assert_eq!(exchange.addresses(&cx), recorded.into());
     }
 }

@@ -15,9 +15,7 @@ use crate::status::PeerStatus;
 
 /// The peer address of each member, and of each name on the command line.
 pub(crate) fn listed_addresses(cx: &Context) -> BTreeMap<Name, String> {
-    let members = cx.membership().members.iter().filter(|member| !member.name.is_empty());
-    let members = members.map(|member| (member.name.clone(), member.peer_address.clone()));
-    members.chain(cx.config.initial_cluster.clone()).collect()
+    cx.membership().addresses().chain(cx.config.initial_cluster.clone()).collect()
 }
 
 /// Every name that this disk has known, including those of members that were removed.

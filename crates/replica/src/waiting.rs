@@ -178,22 +178,26 @@ impl fmt::Display for Waiting {
                 "the cluster was made from a seed, and serves once {voters_min} members have its \
                  state: keep them all running"
             ),
-            Self::Stalled(stall) => f.write_str(match stall {
-                Stall::Applying => "the state has stalled: applying entries hangs. Check its disk",
-                Stall::Reading => "the state has stalled: a read of it hangs. Check its disk",
-                Stall::Snapshotting => {
-                    "the state has stalled: its snapshot does not finish. Check its disk"
-                }
-                Stall::Exhausted => {
-                    "this node has run out of disk space or file descriptors. Make room, and it \
-                     resumes by itself"
-                }
-            }),
+            Self::Stalled(stall) => f.write_str(advice_on(*stall)),
             Self::DiskFull => f.write_str(
                 "this node's disk is nearly full, so it takes no new entries while the others \
                  have room. Make room, and it catches up by itself",
             ),
             Self::Rejoining => f.write_str("this node is starting again; no action is needed"),
+        }
+    }
+}
+
+fn advice_on(stall: Stall) -> &'static str {
+    match stall {
+        Stall::Applying => "the state has stalled: applying entries hangs. Check its disk",
+        Stall::Reading => "the state has stalled: a read of it hangs. Check its disk",
+        Stall::Snapshotting => {
+            "the state has stalled: its snapshot does not finish. Check its disk"
+        }
+        Stall::Exhausted => {
+            "this node has run out of disk space or file descriptors. Make room, and it \
+                     resumes by itself"
         }
     }
 }

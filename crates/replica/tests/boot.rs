@@ -155,9 +155,15 @@ fn a_wrong_history_is_wiped_and_a_foreign_state_discarded() {
     let membership = Some(Membership { cluster, ..Membership::default() }.encode());
     let foreign = StateFound { applied: at(1, 2), membership };
     assert!(matches!(
-        boot(&config, &member(Mode::Strict, |_| {}), foreign),
+        boot(&config, &member(Mode::Strict, |_| {}), foreign.clone()),
         Ok(Boot::DiscardState)
     ));
+
+    // Without a log, the state says which cluster the disk belongs to.
+    let mut without_log = member(Mode::Strict, |_| {});
+    without_log.meta.host.clear();
+    let identity = start(Mode::Strict, &without_log, foreign).identity;
+    assert_eq!((identity.membership.cluster, identity.has_joined), (cluster, false));
 }
 
 #[test]

@@ -7,12 +7,12 @@ use tidemark_replica::{DiskId, Membership, Replica, Waiting};
 use crate::cluster::Cluster;
 use crate::machine::{MachineSet, address_of, number_of};
 
-/// Two operators race to create the cluster, each with an id of its own.
-pub const RACING_CLUSTER_IDS: [u64; 2] = [1, 2];
-/// The id in a request to init that is sent to a cluster which exists already.
-pub const MISTAKEN_CLUSTER_ID: u64 = 3;
-/// The id of the first cluster that is made from a seed. Later ones count on from here.
-pub const FIRST_SEEDED_CLUSTER_ID: u64 = 10;
+/// Two operators race to create the cluster, each with a token of its own.
+pub const RACING_TOKENS: [u32; 2] = [1, 2];
+/// The token in a request to init that is sent to a cluster which exists already.
+pub const MISTAKEN_TOKEN: u32 = 3;
+/// The token of the first cluster that is made from a seed. Later ones count on from here.
+pub const FIRST_SEEDED_TOKEN: u32 = 10;
 
 /// What a machine is started with. It changes only for a recovery.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tidemark_core::{Answer, Operation, PeerMessage};
-use tidemark_replica::{InitRequest, Replica};
+use tidemark_replica::{InitRequest, InitToken, Replica};
 
 use crate::agenda::{Agenda, TICK, Time};
 use crate::checks::calls::CallChecker;
@@ -21,7 +21,7 @@ use crate::host::process::Work;
 use crate::latency::LatencyProfile;
 use crate::machine::Machine;
 use crate::network::{Network, Packet, with_unknown_field};
-use crate::operator::{FIRST_SEEDED_CLUSTER_ID, Operator, RACING_CLUSTER_IDS};
+use crate::operator::{FIRST_SEEDED_TOKEN, Operator, RACING_TOKENS};
 use crate::plan::Plan;
 use crate::trace::{self, detail};
 use crate::violation::Checked;
@@ -40,7 +40,7 @@ pub enum Event {
     /// The clients make their next burst of calls.
     Clients,
     /// `tidemark init` repeats its request for a cluster with this id.
-    Init(u64),
+    Init(u32),
     Fault(Fault),
 }
 
@@ -110,8 +110,8 @@ impl World {
             world.boot_after(machine, delay);
         }
         world.agenda.after(0, Event::Clients);
-        for cluster_id in RACING_CLUSTER_IDS {
-            world.agenda.after(0, Event::Init(cluster_id));
+        for token in RACING_TOKENS {
+            world.agenda.after(0, Event::Init(token));
         }
         world
     }
@@ -186,7 +186,7 @@ impl World {
                 self.run(machine, work)?;
             }
             Event::Clients => self.run_clients(),
-            Event::Init(cluster_id) => self.repeat_init(cluster_id),
+            Event::Init(token) => self.repeat_init(token),
             Event::Fault(fault) => self.inject(fault)?,
             // The start was postponed, or the process or connection that this was meant for has ended.
             Event::Boot(_) | Event::Packet(_) | Event::Work { .. } => {}
@@ -244,18 +244,18 @@ impl World {
     }
 
     /// The operator sends one request to init.
-    pub fn request_init(&mut self, machine: usize, cluster_id: u64) -> CallId {
+    pub fn request_init(&mut self, machine: usize, token: u32) -> CallId {
         // The server uses the time of day. The margin is for an old cluster that goes on.
         let unused_index = self.history.highest_index_or_term() + 200;
-        self.call(machine, Operation::Init(InitRequest { cluster_id, unused_index }))
+        self.call(machine, Operation::Init(InitRequest { token: InitToken(token), unused_index }))
     }
 
     /// The operator repeats for so long the request to make the next cluster from a seed.
     pub fn init_for(&mut self, machine: usize, duration: Time) -> Checked {
-        let (cluster_id, end) =
-            (FIRST_SEEDED_CLUSTER_ID + self.history.recoveries(), self.now() + duration);
+        let (token, end) =
+            (FIRST_SEEDED_TOKEN + self.history.recoveries() as u32, self.now() + duration);
         while self.now() < end {
-            self.request_init(machine, cluster_id);
+            self.request_init(machine, token);
             self.run_for(TICK)?;
         }
         Ok(())
@@ -295,12 +295,12 @@ impl World {
     }
 
     /// Asks any initial member, and again soon, until the cluster has committed its first entry.
-    fn repeat_init(&mut self, cluster_id: u64) {
+    fn repeat_init(&mut self, token: u32) {
         if self.history.is_empty() {
             let machine = self.operator.draw_init_target(&mut self.rng);
             let gap = self.rng.u64(1..2 * TICK);
-            self.request_init(machine, cluster_id);
-            self.agenda.after(gap, Event::Init(cluster_id));
+            self.request_init(machine, token);
+            self.agenda.after(gap, Event::Init(token));
         }
     }
 }

@@ -29,7 +29,7 @@ impl Host {
             Self { core, log, storage, is_disk_hung: false, answers, has_stepped_down: false };
         for _ in 0..100 {
             host.call(Operation::Init(tidemark_replica::InitRequest {
-                cluster_id: 7,
+                token: tidemark_replica::InitToken(7),
                 unused_index: Index(0),
             }));
             host.run(Input::Tick);
@@ -118,7 +118,7 @@ fn the_status_tells_a_written_entry_from_a_durable_one() {
     host.is_disk_hung = true;
     host.call(write(1).operation);
     let status = Status::of(host.core.replica());
-    assert_eq!((status.role, status.cluster_id, status.ready), (Role::Leader, 7, true));
+    assert_eq!((status.role, status.cluster_id >> 32, status.ready), (Role::Leader, 7, true));
     assert_eq!(status.written_index, status.durable_index + 1);
     assert_eq!(status.committed_index, status.durable_index);
 }

@@ -15,7 +15,7 @@ use crate::status::{LeaderDirective, PeerStatus, Stamp};
 use crate::term_check::{Round, may_confirm};
 use crate::{
     Action, DiskId, Halt, InitRequest, Lineage, Membership, Message, Name, Rejoin, adoption,
-    bootstrap, fence, rollback, trust,
+    bootstrap, rollback, trust,
 };
 
 /// Connections and Raft messages.
@@ -39,13 +39,17 @@ impl Replica {
     /// Tells the replica that an attempt to connect to this name's address has ended. If a node of a
     /// cluster answered, `found` is that cluster's lineage, whether or not the node let us in.
     pub fn handle_dialled(&mut self, name: &Name, found: Option<Lineage>) {
-        if let Some(found) = found.filter(|found| fence::is_replaced_by(&self.cx, name, *found)) {
-            self.note_seed(found.seed_last);
-            self.halt(Halt::Replaced(name.clone()));
-        }
-        self.fence.note_dialled(name);
+        self.fence.note_dialled(name, found);
+        self.halt_if_replaced();
         self.verify();
         self.reconcile();
+    }
+
+    fn halt_if_replaced(&mut self) {
+        if let Some((name, successor)) = self.fence.successor(&self.cx) {
+            self.note_seed(successor.seed_last);
+            self.halt(Halt::Replaced(name));
+        }
     }
 
     /// Tells the replica that a connection to this name is up, so that it need not wait a tick.
@@ -134,7 +138,7 @@ impl Replica {
         if self.contradicts_log(&response) {
             if let Some(leadership) = &mut self.leadership {
                 let entry = position(response.log_term, response.index);
-                leadership.note_foreign_entry(DiskId(response.from), entry);
+                leadership.note_foreign_entry(DiskId(response.from), entry, self.cx.now);
             }
             return;
         }
@@ -162,7 +166,7 @@ impl Replica {
     pub(super) fn tick_status_exchange(&mut self) {
         self.exchange.expire(self.cx.now);
         mutant!(InitUnasked => if !self.cx.has_cluster() {
-            let request = InitRequest { cluster_id: self.rng.u64(1..), unused_index: self.applied() };
+            let request = InitRequest { token: crate::InitToken(self.rng.u32(1..)), unused_index: self.applied() };
             let _ = self.try_init(request, Some(self.cx.now));
         });
         self.verify();
@@ -361,7 +365,7 @@ impl Replica {
     }
 
     /// Joins a cluster, as a disk that belongs to none. It may have a state all the same: it is a
-    /// seed, or it has lost only its log.
+    /// seed, or it lost its log before it had applied any membership.
     pub(super) fn join(&mut self, membership: Membership) {
         self.adopt(membership);
         if self.applied().0 > 0 || self.cx.identity.seed.is_some() {
@@ -383,6 +387,7 @@ impl Replica {
         if cx.me().is_none() && cx.identity.has_joined && cx.has_seat_in(cx.membership()) {
             self.rejoin(Rejoin::NewId, "this disk's seat has been given to another");
         }
+        self.halt_if_replaced();
         self.exchange.request_broadcast();
     }
 }

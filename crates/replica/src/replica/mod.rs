@@ -181,7 +181,7 @@ impl Replica {
             return;
         }
         leadership.give_way_if_unfit(&mut self.cx, &self.state, &self.fitness);
-        if self.cx.now.is_multiple_of(STATUS_TICKS)
+        if (self.cx.now.is_multiple_of(STATUS_TICKS) || !self.cx.membership().is_established())
             && let Some(planner) = ChangePlanner::new(&self.cx, leadership.opening())
             && let Some(next) = planner.next_automatic_change()
         {
@@ -392,14 +392,14 @@ impl Replica {
             self.try_init(request, None)?;
             self.reconcile();
         }
-        bootstrap::outcome(&self.cx, request.cluster_id)
+        bootstrap::outcome(&self.cx, request.token)
     }
 
     /// Creates the cluster, or passes the request on to its creator. A request that has been passed
     /// on to this node comes with the tick of ours that its status echoed.
     fn try_init(&mut self, request: InitRequest, echoed: Option<u64>) -> Result<(), InitError> {
         let Self { cx, exchange, state, .. } = self;
-        let creator = bootstrap::check_all_ready(cx, exchange, state, request.cluster_id)?;
+        let creator = bootstrap::check_all_ready(cx, exchange, state, request.token)?;
         if creator != cx.config.name {
             if echoed.is_none() {
                 self.send_status(&creator, Some(request));
@@ -407,8 +407,9 @@ impl Replica {
             return Err(InitError::RollCall(creator));
         }
         self.roll_call.check(cx, echoed)?;
-        tracing::info!("creating cluster {:x}", request.cluster_id);
-        self.join(bootstrap::first_membership(&self.cx, request));
+        let first = bootstrap::first_membership(&self.cx, request);
+        tracing::info!("creating cluster {:x}", first.cluster_id().unwrap_or_default());
+        self.join(first);
         Ok(())
     }
 }

@@ -24,16 +24,16 @@ pub struct StatusReply {
 /// What `tidemark init` repeats until the cluster exists.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub struct InitRequest {
-    /// The new cluster's id: random, not zero, and the same in every repetition.
-    #[prost(uint64, tag = "1")]
-    pub cluster_id: u64,
+    /// Random, not zero, and the same in every repetition. It is the upper half of the cluster's id.
+    #[prost(uint32, tag = "2")]
+    pub token: u32,
 }
 
 /// Whether the request has to be repeated.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct InitReply {
     /// Why the request has to be repeated. This is absent once the node durably belongs to the
-    /// cluster with that id.
+    /// cluster that was created for that token.
     #[prost(string, optional, tag = "1")]
     pub waiting: Option<String>,
 }

@@ -120,13 +120,13 @@ impl Service {
     }
 
     pub(super) async fn init(&self, request: own::InitRequest) -> Result<own::InitReply, Failure> {
-        if request.cluster_id == 0 {
-            return Err(Failure::Invalid("a cluster's id cannot be zero".to_owned()));
+        if request.token == 0 {
+            return Err(Failure::Invalid("the token of an init cannot be zero".to_owned()));
         }
         let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
         let unused_index = tidemark_log::Index(now.as_micros() as u64);
-        let request =
-            tidemark_replica::InitRequest { cluster_id: request.cluster_id, unused_index };
+        let token = tidemark_replica::InitToken(request.token);
+        let request = tidemark_replica::InitRequest { token, unused_index };
         match self.backend.admin(Operation::Init(request)).await {
             Ok(_) => Ok(own::InitReply { waiting: None }),
             Err(Failure::Unavailable(why)) => Ok(own::InitReply { waiting: Some(why) }),

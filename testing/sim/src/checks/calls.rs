@@ -224,7 +224,7 @@ impl CallChecker {
                 CoverageMark::MembershipChanged
             }
             (Operation::Init(request), Ok(Reply::Members(members))) => {
-                let is_ours = members.cluster_id() == Some(request.cluster_id);
+                let is_ours = members.cluster_id().is_some_and(|id| request.token.created(id));
                 require!(is_ours, OneHistory, "call {id} was shown another request's cluster");
                 CoverageMark::Created
             }

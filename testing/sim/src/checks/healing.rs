@@ -189,7 +189,12 @@ fn await_healing(
 
 fn rightly_awaits_operator(cluster: Cluster<'_>, mode: Mode) -> bool {
     // The only disk that knew of the latest membership may be among those that were lost.
-    let known = cluster.processes().map(|it| &it.core.replica().identity().membership);
+    // What an outsider has heard of it does not count, since no member believes an outsider.
+    let identities = || cluster.processes().map(|it| it.core.replica().identity());
+    let is_believed = |disk| {
+        identities().any(|it| [it.disk, disk].iter().all(|id| it.membership.member(*id).is_some()))
+    };
+    let known = identities().filter(|it| is_believed(it.disk)).map(|it| &it.membership);
     let known = known.filter(|it| it.cluster.is_some()).max_by_key(|it| it.position);
     known.or(cluster.history.membership()).is_some_and(|membership| {
         is_beyond_repair(cluster, mode, membership) && calls_for_operator(cluster, membership)

@@ -16,7 +16,7 @@ use crate::disks::DiskFault;
 use crate::host::process::Work;
 use crate::machine::{Io, MachineSet, address_of};
 use crate::network::{Connection, Uplink};
-use crate::operator::{MISTAKEN_CLUSTER_ID, member_id};
+use crate::operator::{MISTAKEN_TOKEN, member_id};
 use crate::trace::note;
 use crate::violation::Checked;
 use crate::world::World;
@@ -190,7 +190,7 @@ impl Fault {
             Self::Backup { machine } => world.disks[machine].take_backup(),
             Self::Init { machine } => {
                 if world.operator.may_init_by_mistake(world.cluster()) {
-                    world.request_init(machine, MISTAKEN_CLUSTER_ID);
+                    world.request_init(machine, MISTAKEN_TOKEN);
                 }
             }
             Self::MoveLeader { machine } => command_on(world, machine, Operation::MoveLeader),

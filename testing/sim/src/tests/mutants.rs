@@ -14,6 +14,7 @@ use super::{
 use crate::soak::Soak;
 
 /// The test whose scenario catches this mutant, if random seeds are not expected to.
+#[expect(clippy::too_many_lines, reason = "it is a table")]
 fn scenario_test(mutant: Mutant) -> Option<fn()> {
     Some(match mutant {
         Mutant::IgnoreFence => {

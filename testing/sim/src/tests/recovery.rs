@@ -211,7 +211,9 @@ fn roll_back_with_memory(world: &mut World, count: usize) -> Checked {
     while !rolled_back.iter().all(|it| has_new_id(world, *it)) {
         require!(world.now() < deadline, Liveness, "they go on{}", world.cluster().describe());
         // The checks would take them for sound, because they look so.
-        rolled_back.iter().for_each(|it| world.disks[*it].mark_damaged());
+        for &machine in rolled_back {
+            world.disks[machine].mark_damaged();
+        }
         world.step()?;
     }
     let has_kept_data = witnesses.iter().all(|it| world.node(*it).applied() >= applied);
@@ -226,9 +228,9 @@ fn machines_that_are_rolled_back_with_their_memory_are_told_so_by_a_witness() {
     ends_in(CoverageMark::AwaitsOperator, &plan, |world| roll_back_with_memory(world, 3));
 }
 
-fn repeat_until_voters(world: &mut World, change: &Fault, count: usize) -> Checked {
+fn repeat_until_voters(world: &mut World, change: Fault, count: usize) -> Checked {
     for _ in 0..20 {
-        world.inject(change.clone())?;
+        world.inject(change)?;
         world.run_for(A_WHILE / 4)?;
         if world.history.membership().is_some_and(|it| it.voters().count() == count) {
             return Ok(());
@@ -241,14 +243,14 @@ fn repeat_until_voters(world: &mut World, change: &Fault, count: usize) -> Check
 pub fn a_node_that_missed_the_return_of_two_names_on_its_command_line_believes_them() {
     catches(Mutant::IgnoreListedNames, Promise::Liveness, &Plan::plain(Strict, 5), |world| {
         for (machine, left) in [(4, 4), (3, 3)] {
-            repeat_until_voters(world, &Fault::Remove { machine }, left)?;
+            repeat_until_voters(world, Fault::Remove { machine }, left)?;
         }
         world.catch_up()?;
         world.run_for(A_WHILE / 4)?;
         switch_off(world, &[2])?;
         for (machine, count) in [(3, 4), (4, 5)] {
             world.restart(&[machine], Stop::Kill, &[DiskFault::Emptied])?;
-            repeat_until_voters(world, &Fault::Add { machine, learner: false }, count)?;
+            repeat_until_voters(world, Fault::Add { machine, learner: false }, count)?;
         }
         world.run_for(A_WHILE / 4)?;
         for machine in [0, 1] {

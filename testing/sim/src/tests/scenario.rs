@@ -15,7 +15,7 @@ use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, Stop, corrupt_log};
 use crate::host::process::Work;
 use crate::machine::MachineSet;
-use crate::operator::MISTAKEN_CLUSTER_ID;
+use crate::operator::MISTAKEN_TOKEN;
 use crate::plan::Plan;
 use crate::run::{guarded, summarize};
 use crate::trace;
@@ -181,7 +181,7 @@ impl World {
     /// Repeats a request to init through this machine for a while, as the command does.
     pub fn init_through(&mut self, machine: usize) -> Checked {
         for _ in 0..A_WHILE / TICK {
-            self.request_init(machine, MISTAKEN_CLUSTER_ID);
+            self.request_init(machine, MISTAKEN_TOKEN);
             self.run_for(TICK)?;
         }
         Ok(())
