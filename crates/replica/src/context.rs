@@ -167,7 +167,8 @@ impl Context {
     pub fn send(&mut self, to: DiskId, content: Content) {
         let Some(member) = self.membership().member(to) else { return };
         let (from, opens) = (self.disk(), self.identity.opens);
-        let message = Message(Body::Addressed { from, opens, to, content });
+        let cluster_id = self.membership().cluster_id().expect("only a cluster has members");
+        let message = Message(Body::Addressed { cluster_id, from, opens, to, content });
         self.actions.push(Action::Send(member.name.clone(), message));
     }
 

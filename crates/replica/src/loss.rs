@@ -28,6 +28,11 @@ impl Losses {
         self.0.iter().copied()
     }
 
+    /// The range that `index` lies in, if any.
+    pub(crate) fn covering(&self, index: Index) -> Option<Loss> {
+        self.iter().find(|loss| (loss.from..=loss.through).contains(&index))
+    }
+
     /// Adds the losses of `other`. Returns whether any was new.
     pub(crate) fn merge(&mut self, other: &Self) -> bool {
         let mut ranges: Vec<Loss> = self.iter().chain(other.iter()).collect();

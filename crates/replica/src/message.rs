@@ -25,7 +25,10 @@ pub(crate) enum Body {
     /// For whoever is at the address.
     Status(Box<PeerStatus>),
     /// For one disk only: its successor at the same address made none of its promises.
-    Addressed { from: DiskId, opens: u64, to: DiskId, content: Content },
+    ///
+    /// It names its cluster, because two runs of `init` can give the same disks a seat in two. A disk
+    /// joins one of them, and must not acknowledge the other's entries.
+    Addressed { cluster_id: u64, from: DiskId, opens: u64, to: DiskId, content: Content },
 }
 
 #[derive(Clone, Debug)]

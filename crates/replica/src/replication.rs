@@ -197,10 +197,32 @@ impl Leadership {
         let skip_to = behind.and_then(|floor| safe_to_skip(cx, state).filter(|to| *to >= floor));
         let follower = self.followers.entry(disk).or_default();
         let target = *follower.target.get_or_insert(cx.last());
-        let contradicted =
-            follower.foreign_entry.filter(|(entry, at)| contradicts(cx, *entry, *at));
-        let contradicted = contradicted.map(|(entry, _)| entry);
-        Some(LeaderDirective { opens, target, behind, skip_to, contradicted })
+        let foreign_entry = follower.foreign_entry;
+        let contradicted = foreign_entry.filter(|(entry, at)| self.contradicts(cx, *entry, *at));
+        let (contradicted, committed) = (contradicted.map(|it| it.0), cx.raft.commit_index());
+        Some(LeaderDirective { opens, target, behind, skip_to, contradicted, committed })
+    }
+
+    /// Whether to tell a follower that we lack an entry, which it held as committed at our tick
+    /// `noted_at`. It may be this leader that is out of date, until another entry has committed there
+    /// or a majority has been seen in our term since.
+    ///
+    /// A relaxed follower is told in the second case only if we cannot commit without those like it.
+    /// Otherwise it waits for that commit, after which it may give way by itself.
+    fn contradicts(&self, cx: &Context, entry: Position, noted_at: u64) -> bool {
+        let is_majority = |test: &dyn Fn(&Member) -> bool| {
+            let such = cx.membership().voters().filter(|it| it.disk == cx.disk() || test(it));
+            such.count() >= cx.membership().majority()
+        };
+        let is_confirmed = is_majority(&|voter| {
+            cx.status_of(voter).is_some_and(|status| status.term == self.term)
+                && cx.peers.has_echoed(&voter.name, noted_at + 1)
+        });
+        let can_commit = is_majority(&|voter| {
+            self.followers.get(&voter.disk).is_none_or(|it| it.foreign_entry.is_none())
+        });
+        entry.index <= cx.raft.commit_index()
+            || (is_confirmed && (cx.mode() == Mode::Strict || !can_commit))
     }
 
     // Early commits. raft-rs hears only of durable entries, so whatever it commits itself is safe.
@@ -405,23 +427,6 @@ fn safe_to_skip(cx: &Context, state: &StateTracker) -> Option<Position> {
         status.is_intact().then_some(status.progress.durable_commit)
     })?;
     cx.log().position(held.min(cx.raft.commit_index()))
-}
-
-/// Whether it is certain that the cluster goes on without an entry, which a follower held as committed
-/// at our tick `noted_at`. Otherwise it may be this leader that is out of date.
-///
-/// It is certain once another entry has committed there. In strict mode it is also certain once a
-/// majority has been seen in our term since, because no later leader can have committed the entry. A
-/// rolled-back leader that needs the contradicted followers for its majority never gets any further.
-fn contradicts(cx: &Context, entry: Position, noted_at: u64) -> bool {
-    let is_still_in_term = |voter: &&Member| {
-        let status = cx.status_of(voter).filter(|it| it.term == cx.raft.term());
-        voter.disk == cx.disk()
-            || (status.is_some() && cx.peers.has_echoed(&voter.name, noted_at + 1))
-    };
-    let confirmed = cx.membership().voters().filter(is_still_in_term).count();
-    entry.index <= cx.raft.commit_index()
-        || (cx.mode() == Mode::Strict && confirmed >= cx.membership().majority())
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
 use crate::context::{Context, Urgency};
+use crate::ids::DiskId;
 use crate::membership::Member;
 use crate::progress::DurableProgress;
 use crate::status::PeerStatus;
@@ -103,10 +104,22 @@ pub(crate) fn witness(cx: &mut Context, status: &PeerStatus) {
         // Time alone is not progress, or an idle node would save its identity for ever.
         goes_on && progress.covers(known) && !(is_same_process && known.covers(&progress))
     };
-    if cx.identity.witnessed.get(&status.stamp.disk).is_none_or(advances) {
+    if testimony(cx, status.stamp.disk).as_ref().is_none_or(advances) {
         cx.identity.witnessed.insert(status.stamp.disk, progress);
         cx.request_save(Urgency::Lazy);
     }
+}
+
+/// How far along this node tells a member that it has been.
+///
+/// A relaxed cluster loses entry 10, which C held as committed, and a leader cuts it off C's log. C is
+/// no old copy for having less than it once had.
+pub(crate) fn testimony(cx: &Context, member: DiskId) -> Option<DurableProgress> {
+    let mut progress = *cx.identity.witnessed.get(&member)?;
+    if let Some(loss) = cx.identity.losses.covering(progress.durable_commit) {
+        progress.durable_commit = loss.from - 1;
+    }
+    Some(progress)
 }
 
 #[cfg(test)]

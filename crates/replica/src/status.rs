@@ -149,6 +149,8 @@ pub(crate) struct LeaderDirective {
     pub behind: Option<Position>,
     /// The follower may restart its log here at once, and fetch its state meanwhile.
     pub skip_to: Option<Position>,
-    /// The follower has held this entry as committed, and the leader has committed another there.
+    /// The follower has held this entry as committed, and the leader is certain to lack it.
     pub contradicted: Option<Position>,
+    /// The leader's commit index.
+    pub committed: Index,
 }

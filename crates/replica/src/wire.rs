@@ -52,7 +52,7 @@ pub struct WireEntry {
 #[derive(Serialize, Deserialize)]
 enum Header {
     Status(Box<PeerStatus>),
-    Addressed { from: DiskId, opens: u64, to: DiskId, content: ContentHeader },
+    Addressed { cluster_id: u64, from: DiskId, opens: u64, to: DiskId, content: ContentHeader },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -79,9 +79,11 @@ struct RaftHeader {
 impl Message {
     /// Everything in this message but its entries.
     pub fn header(&self) -> MessageHeader {
-        let (from, opens, to, content) = match &self.0 {
+        let (cluster_id, from, opens, to, content) = match &self.0 {
             Body::Status(status) => return MessageHeader(Header::Status(status.clone())),
-            Body::Addressed { from, opens, to, content } => (*from, *opens, *to, content),
+            Body::Addressed { cluster_id, from, opens, to, content } => {
+                (*cluster_id, *from, *opens, *to, content)
+            }
         };
         let content = match *content {
             Content::Raft(ref raft, furthest_lost) => {
@@ -91,7 +93,7 @@ impl Message {
             Content::Confirm { term, round } => ContentHeader::Confirm { term, round },
             Content::Confirmed { term, round } => ContentHeader::Confirmed { term, round },
         };
-        MessageHeader(Header::Addressed { from, opens, to, content })
+        MessageHeader(Header::Addressed { cluster_id, from, opens, to, content })
     }
 
     /// Passes the term, the kind and the payload of each of this message's entries to `visit`.
@@ -108,9 +110,11 @@ impl Message {
         header: MessageHeader,
         entries: impl Iterator<Item = Result<WireEntry, WireError>>,
     ) -> Result<Self, WireError> {
-        let (from, opens, to, content) = match header.0 {
+        let (cluster_id, from, opens, to, content) = match header.0 {
             Header::Status(status) => return Ok(Self(Body::Status(status))),
-            Header::Addressed { from, opens, to, content } => (from, opens, to, content),
+            Header::Addressed { cluster_id, from, opens, to, content } => {
+                (cluster_id, from, opens, to, content)
+            }
         };
         let content = match content {
             ContentHeader::Raft(header) => {
@@ -120,7 +124,7 @@ impl Message {
             ContentHeader::Confirm { term, round } => Content::Confirm { term, round },
             ContentHeader::Confirmed { term, round } => Content::Confirmed { term, round },
         };
-        Ok(Self(Body::Addressed { from, opens, to, content }))
+        Ok(Self(Body::Addressed { cluster_id, from, opens, to, content }))
     }
 }
 

@@ -107,9 +107,10 @@ impl Intruder {
     }
 
     /// Sends a Raft heartbeat as the disk `from`. A node that believes it moves to `term`.
-    pub async fn send_heartbeat(&mut self, from: u64, to: u64, term: u64) {
+    pub async fn send_heartbeat(&mut self, cluster_id: u64, from: u64, to: u64, term: u64) {
         let (replica_message, addressed, opens, raft, heartbeat) = (0_u8, 1_u8, 1_u64, 0_u8, 2_u8);
-        let header = (replica_message, addressed, from, opens, to, raft, heartbeat, term);
+        let header =
+            (replica_message, addressed, cluster_id, from, opens, to, raft, heartbeat, term);
         let unused_fields = [0_u8; 7];
         let body = postcard::to_stdvec(&(header, unused_fields)).unwrap();
         PeerMessage::decode(body.clone().into()).expect("this is how a heartbeat is encoded");

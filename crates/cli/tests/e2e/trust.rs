@@ -225,7 +225,7 @@ async fn a_member_cannot_send_raft_messages_as_another_members_disk() {
     let heartbeat_from = async |node: &Node, term| {
         let (from, to) = (node.status().await.member_id, target.status().await.member_id);
         let mut intruder = Intruder::connect(target, &opening, None).await.unwrap();
-        intruder.send_heartbeat(from, to, term).await;
+        intruder.send_heartbeat(target.status().await.cluster_id, from, to, term).await;
         intruder.hang_up().await;
     };
     heartbeat_from(other, 2 * TERM).await;

@@ -27,8 +27,10 @@ impl Replica {
         }
         match message.0 {
             Body::Status(status) => self.handle_status(from, status),
-            Body::Addressed { from, opens, to, content } => {
-                if to == self.cx.disk() && self.takes_part() && self.note_opens(from, opens) {
+            Body::Addressed { cluster_id, from, opens, to, content } => {
+                let is_for_us =
+                    (Some(cluster_id), to) == (self.cx.membership().cluster_id(), self.cx.disk());
+                if is_for_us && self.takes_part() && self.note_opens(from, opens) {
                     self.handle_addressed(from, content);
                 }
             }
@@ -191,7 +193,7 @@ impl Replica {
         let status = PeerStatus {
             stamp: Stamp { disk: cx.disk(), process: rollback.process(), tick: cx.now },
             echo,
-            witnessed: echo.and_then(|echo| cx.identity.witnessed.get(&echo.disk).copied()),
+            witnessed: echo.and_then(|echo| rollback::testimony(cx, echo.disk)),
             mode: cx.mode(),
             peer_address: cx.peer_address().to_owned(),
             client_address: cx.config.client_address.clone(),
@@ -329,8 +331,11 @@ impl Replica {
     fn follow_directive(&mut self, directive: LeaderDirective) {
         // A checkpoint may have replaced that entry since the leader heard of it.
         if let Some(entry) = directive.contradicted.filter(|entry| self.cx.log().holds(*entry)) {
-            let how =
-                format!("it holds {entry} as committed, and the leader has committed another");
+            let how = format!("it holds {entry} as committed, and the leader lacks that entry");
+            // Even a relaxed node keeps its data until the cluster has gone on without it.
+            if entry.index > directive.committed {
+                return self.halt(Halt::Contradicted(how));
+            }
             return self.handle_contradiction(how);
         }
         self.target = Some(CatchUpTarget::new(self.term(), directive.target));

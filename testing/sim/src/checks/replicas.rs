@@ -231,7 +231,9 @@ impl ReplicaChecker<'_> {
             Halt::Replaced(_) => (self.history.is_replaced(membership), CoverageMark::Fenced),
             Halt::Contradicted(_) => (
                 self.disks[machine].state_ever_diverged()
-                    || diverged_states >= membership.majority(),
+                    || diverged_states >= membership.majority()
+                    || (self.mode == Mode::Relaxed
+                        && self.history.is_contested(process.core.replica().committed())),
                 CoverageMark::Contradicted,
             ),
         };

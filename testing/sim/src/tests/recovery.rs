@@ -187,7 +187,7 @@ pub fn a_strict_node_that_a_majority_contradicts_halts_and_keeps_its_data() {
     });
 }
 
-/// Rolls the first `count` of five machines back with their memory, and waits until they have noticed.
+/// Rolls so many followers of five machines back with their memory, and waits until they have noticed.
 ///
 /// The same seed gives the same run, so a second world holds exact images of the first one's
 /// processes as they once were.
@@ -198,7 +198,7 @@ fn roll_back_with_memory(world: &mut World, count: usize) -> Checked {
         images.step()?;
     }
     let all = world.leader_first::<5>();
-    let (rolled_back, witnesses) = all.split_at(count);
+    let (witnesses, rolled_back) = all.split_at(5 - count);
     let ids = all.map(|machine| world.node(machine).identity().disk);
     world.write(all[0], 3)?;
     world.run_for(A_WHILE)?;
