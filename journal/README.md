@@ -37,7 +37,7 @@ the next number.
 | 23 | [Short ranges, long ranges, and reads that miss the cache](decisions/023-ranges.md) | Short ranges have threads of their own. |
 | 24 | [Creating a cluster is an explicit act](decisions/024-init.md) | Only `tidemark init` creates a cluster. |
 | 25 | [Two changes of membership in a row](decisions/025-membership-two-changes.md) | A voter is never two memberships behind its log. |
-| 26 | [A recovery gives no orders](decisions/026-stale-recovery.md) | Each node decides whether to join a recovery. |
+| 26 | [A recovery gives no orders](decisions/026-stale-recovery.md) | Each node decides whether to join a recovery. Superseded by 51. |
 | 27 | [A damaged last write](decisions/027-last-write.md) | A write commits on a majority of ack marks, or on one more fsync. |
 | 28 | [An exhaustive model of the safety rules](decisions/028-model-checking.md) | The rules are checked exhaustively on a small model. |
 | 29 | [Versions for the state, backups, entries and the peer protocol](decisions/029-formats.md) | Every format has a version, and an unknown one is refused. |
@@ -62,6 +62,8 @@ the next number.
 | 48 | [The CPU that a write costs, and the hand-offs between threads](decisions/048-cpu-and-hand-offs.md) | Connections share one thread until it is saturated. The aim of 125 µs is missed. |
 | 49 | [Pacing appends, and relaying them when the leader's link is full](decisions/049-paced-appends-and-relays.md) | Appends are paced. Relaying was built, and then removed. |
 | 50 | [Reserving segments, and seven designs for a cheaper fsync](decisions/050-segment-reservation.md) | Segments are reserved in full. No rival made the fsync cheaper. |
+| 51 | [One id, one history](decisions/051-one-id-one-history.md) | A recovery makes a seed, `init` makes a new cluster from it, and old nodes halt. |
+| 52 | [An unreadable mark block, and a node that is contradicted](decisions/052-unreadable-marks-and-halting.md) | What cannot be read counts as the worst, and a strict node halts instead of giving way. |
 | 53 | [A CRC does not identify a file](decisions/053-a-crc-is-not-an-identity.md) | A file is kept from an earlier checkpoint by its origin, and a backup is opened before it counts. |
 | 54 | [A full node keeps its state](decisions/054-a-full-node-keeps-its-state.md) | A node asks for room instead of deleting its state, and a leader does not fill its disk for a follower. |
 | 56 | [The simulator must reach what ships](decisions/056-the-simulator-reaches-what-ships.md) | The suite fails on any input, output or message that no random run exercises. |

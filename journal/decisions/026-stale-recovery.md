@@ -1,5 +1,7 @@
 # 26. A recovery gives no orders
 
+**Superseded by [decision 51](051-one-id-one-history.md).**
+
 ## The problem
 
 `recover --accept-loss` starts a new era, and any report of a higher era made a node wipe itself, whoever

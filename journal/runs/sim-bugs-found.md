@@ -97,3 +97,25 @@ Later changes shifted every seed, so neither can be replayed.
 - **Open:** in relaxed mode a sound learner was told to discard its data, because the leader's note that it had diverged
   outlived the checkpoint that had repaired it. That costs a second transfer, and loses nothing. An earlier soak likewise saw a
   relaxed learner take a new id needlessly (seed 126736 at about `b40c97e`).
+
+## While recovery was rebuilt
+
+Each change shifts the seeds, so these numbers are of builds between `8a3cd0c` and the commit that
+[replaced recovery](../decisions/051-one-id-one-history.md). All are fixed.
+
+| Seed | What happened | The fix |
+|---|---|---|
+| 46747 at `8a3cd0c` | **A safety bug.** Two runs of `init` gave the same disks a seat in two clusters. A node of one acknowledged an entry of the other, because only statuses were checked for their cluster. | Every addressed message names its cluster. |
+| 336 and 10 more of 30,000 | In relaxed mode, a leader died before it had told anybody of a loss. The next leader's report began one index too late. | Whoever stores void entries records the loss. |
+| 36324 | A relaxed loss was recorded only beside the vote. That record was destroyed, and a recovery then omitted the loss. | The leader writes each loss into the membership. |
+| 54473 and 3 more of 100,000 | An empty disk for a vacant seat never called the leader, which was not on its command line. The new rule for joining had caused this. | It calls the members of a cluster that has a seat for it. |
+| 5893, and earlier 126736 | A relaxed learner was taken for an old copy, because a leader had cut off a lost entry that a witness remembered it holding. | A witness does not testify to an index within a reported loss. |
+| 2966 | Two relaxed followers of three held a lost entry as committed. The leader could commit nothing, and nobody said so. | They halt, and raise the alarm. |
+
+The four seeds that were open before:
+
+| Seed | What became of it |
+|---|---|
+| 7317082 | The leader's note that a follower had diverged outlived the checkpoint that repaired it. The note now names the entry, and a follower that no longer holds it ignores the note. |
+| 8136916 | The reported loss began after a deposed leader's last entry. It now begins after the last known commit, and the mutant `ReportLossFromLogEnd` keeps the old rule. |
+| 7121373, 16325 | Both came from the rules by which a node chose between two histories of one id. Those rules are gone. |

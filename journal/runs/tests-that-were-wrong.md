@@ -209,3 +209,12 @@ their replacements yet.
 | A removed member's recovery was not obeyed (`trust.rs`) | It also becomes a cluster of its own at its old address, which must halt nobody | Stricter |
 | An interrupted recovery refused to start, and then jumped its revisions (`testing/faults/tests/recover.rs`) | It is a seed that says that it is incomplete. The jump has a test of its own, with a power cut at every file operation, and so has `--rejoin` | One check is weaker: the preview of a seed no longer says how far the node had got. It must not claim to know of no loss |
 | The fault runner took `possible_loss` for one range | It takes each range by itself | One range from the first loss to the last would have excused the writes between them |
+
+## Two checks of the simulator
+
+Nobody else has checked these changes yet.
+
+| The check | Why it was wrong | What it requires now |
+|---|---|---|
+| `rightly_awaits_operator` judged a stuck cluster by the latest membership that any process had heard of | In seed 47896, only outsiders still knew of a removal, and no member believes an outsider. That is the documented case of "the only disk that knew of a removal is lost" | It goes by the latest membership on a disk that some member takes for a member |
+| `check_halt` allowed a halt only for a diverged state | A relaxed node now also halts if it holds a lost entry as committed, and the leader cannot commit without it. It used to hang | It allows that only if a later leader has really put another entry there |
