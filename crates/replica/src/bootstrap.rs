@@ -12,51 +12,20 @@
 //! grew to five, and that A's disk is replaced. If A concluded that all its initial members are new,
 //! it would serve an empty ledger and sell every slot again.
 
-use serde::{Deserialize, Serialize};
-use tidemark_log::{Index, Position};
+use tidemark_log::Position;
 use tidemark_mutant::mutant;
 
 use crate::catch_up::StateTracker;
 use crate::config::ELECTION_TICKS;
 use crate::context::Context;
-use crate::ids::{DiskId, Name};
+use crate::ids::Name;
 use crate::membership::{ClusterConfig, Member, Membership, Role};
 use crate::seed::Seed;
-use crate::status::{BootstrapOffer, Claim};
+use crate::status::{BootstrapOffer, Claim, InitRequest, InitToken};
 use crate::status_exchange::StatusExchange;
 
 /// How long the answers to one roll call are trusted.
 const ROLL_CALL_TICKS: u64 = 4 * ELECTION_TICKS;
-
-/// A random number, other than zero, that stands for one run of `init`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct InitToken(pub u32);
-
-impl InitToken {
-    /// A cluster's id is made of the token and of its creator's disk id.
-    ///
-    /// A creates a cluster from its seed, and reboots with that volume unmounted before `init` has
-    /// heard of it. `init` repeats its request, and A's empty disk creates an empty cluster. If both
-    /// had one id, the seed's return would replace that cluster's writes, and report no loss.
-    fn cluster_id(self, creator: DiskId) -> u64 {
-        (u64::from(self.0) << 32) | (creator.0 & u64::from(u32::MAX))
-    }
-
-    /// Whether this run of `init` created that cluster.
-    pub fn created(self, cluster_id: u64) -> bool {
-        cluster_id >> 32 == u64::from(self.0)
-    }
-}
-
-/// One repetition of the operator's request to create a cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct InitRequest {
-    /// The same in every repetition.
-    pub token: InitToken,
-    /// An index that no cluster has reached: the time of day in microseconds. A cluster that is made
-    /// from a seed begins there.
-    pub unused_index: Index,
-}
 
 /// Why a request to init has not yielded a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -325,6 +294,8 @@ pub(crate) fn outcome(cx: &Context, token: InitToken) -> Result<(), InitError> {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_log::Index;
+
     use super::*;
     use crate::testing::{at, blank_context, context, hear, name, status};
 

@@ -9,7 +9,8 @@ use std::path::Path;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_formats::{ENTRY, IDENTITY, UnknownFormat};
-use tidemark_log::{Index, Mode, Position};
+use tidemark_log::{Index, Mode, Position, Terms};
+use tidemark_mutant::mutant;
 
 use crate::doubt::Doubt;
 use crate::ids::{DiskId, Name};
@@ -170,6 +171,33 @@ impl Identity {
     /// The identity of a disk that has become a seed. It has a new id, and has promised nothing.
     pub fn of_seed(name: Name, disk: DiskId, seed: Seed) -> Self {
         Self { seed: Some(seed), ..Self::blank(name, disk, true) }
+    }
+
+    /// The seed that this disk makes, if its state is at `applied` and its `log` can take that
+    /// as far as `last`. Returns `None` if the disk holds no data.
+    ///
+    /// Entries that are not known to have committed are kept, because they may have been
+    /// acknowledged. But the reported loss covers them. A is cut off while it leads, with a claim at
+    /// index 10 that never commits, and the others sell the slot at index 10. If A were recovered and
+    /// reported a loss from 11 on, nothing would tell that buyer that the sale is gone.
+    pub fn to_seed(&self, log: &Terms, applied: Position, last: Position) -> Option<Seed> {
+        let has_begun =
+            self.membership.cluster.is_some() && last.index >= self.membership.position.index;
+        if let Some(seed) = self.seed.clone().filter(|_| !has_begun) {
+            // This seed's state has applied entries that may never have committed, so `applied`
+            // says nothing new.
+            let first_lost = seed.first_lost.min(last.index + 1);
+            return Some(Seed { last, first_lost, ..seed });
+        }
+        let mut seed = Seed::of_state(&self.membership, last).filter(|_| last.index.0 > 0)?;
+        seed.earlier_losses.merge(&self.losses);
+        mutant!(ReportLossFromLogEnd => return Some(seed));
+        let saved = Some(self.committed).filter(|it| log.term(it.index) == Some(it.term));
+        let committed = applied.index.max(saved.unwrap_or_default().index);
+        // A contradicted node cannot tell where the other history left its own.
+        let is_contradicted = matches!(self.halt, Some(Halt::Contradicted(_)));
+        seed.first_lost = if is_contradicted { Index(1) } else { committed.min(last.index) + 1 };
+        Some(seed)
     }
 
     /// Becomes a disk that has promised nothing, with the same data.

@@ -87,7 +87,7 @@ mod wire;
 
 pub use action::Action;
 pub use boot::{Boot, BootError, Start, StateFound, boot};
-pub use bootstrap::{InitError, InitRequest, InitToken};
+pub use bootstrap::InitError;
 pub use config::{Config, ELECTION_TICKS, WINDOW_DEFAULT};
 pub use doubt::Doubt;
 pub use health::{Space, Stall};
@@ -100,6 +100,7 @@ pub use progress::{CommitStatus, Progress};
 pub use replica::Replica;
 pub use seats::{Change, ChangeError};
 pub use seed::Seed;
+pub use status::{InitRequest, InitToken};
 pub use term_check::{Electorate, Round, TermCheck, TermCheckStatus, is_worth_a_round};
 pub use tidemark_kv::kind::Kind;
 pub use waiting::Waiting;

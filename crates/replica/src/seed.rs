@@ -6,10 +6,9 @@
 //! [fence](crate::fence) stops the nodes of the old cluster that find the new one.
 
 use serde::{Deserialize, Serialize};
-use tidemark_log::{Index, Position, Term, Terms};
+use tidemark_log::{Index, Position, Term};
 use tidemark_mutant::mutant;
 
-use crate::identity::{Halt, Identity};
 use crate::loss::{Loss, Losses};
 use crate::membership::{Lineage, Membership};
 
@@ -26,9 +25,9 @@ pub struct Seed {
     /// The first revision that the new cluster will report as possibly lost.
     pub first_lost: Index,
     /// The [root](Lineage::root) of that cluster.
-    root: u64,
+    pub(crate) root: u64,
     /// What was lost before this recovery.
-    earlier_losses: Losses,
+    pub(crate) earlier_losses: Losses,
 }
 
 impl Seed {
@@ -42,38 +41,6 @@ impl Seed {
             root: membership.lineage()?.root,
             earlier_losses: membership.losses.clone(),
         })
-    }
-
-    /// The seed that a node's disk makes, if its state is at `applied` and its `log` can take that
-    /// as far as `last`. Returns `None` if the disk holds no data.
-    ///
-    /// Entries that are not known to have committed are kept, because they may have been
-    /// acknowledged. But the reported loss covers them. A is cut off while it leads, with a claim at
-    /// index 10 that never commits, and the others sell the slot at index 10. If A were recovered and
-    /// reported a loss from 11 on, nothing would tell that buyer that the sale is gone.
-    pub fn of_disk(
-        identity: &Identity,
-        log: &Terms,
-        applied: Position,
-        last: Position,
-    ) -> Option<Self> {
-        let has_begun = identity.membership.cluster.is_some()
-            && last.index >= identity.membership.position.index;
-        if let Some(seed) = identity.seed.clone().filter(|_| !has_begun) {
-            // This seed's state has applied entries that may never have committed, so `applied`
-            // says nothing new.
-            let first_lost = seed.first_lost.min(last.index + 1);
-            return Some(Self { last, first_lost, ..seed });
-        }
-        let mut seed = Self::of_state(&identity.membership, last).filter(|_| last.index.0 > 0)?;
-        seed.earlier_losses.merge(&identity.losses);
-        mutant!(ReportLossFromLogEnd => return Some(seed));
-        let saved = Some(identity.committed).filter(|it| log.term(it.index) == Some(it.term));
-        let committed = applied.index.max(saved.unwrap_or_default().index);
-        // A contradicted node cannot tell where the other history left its own.
-        let is_contradicted = matches!(identity.halt, Some(Halt::Contradicted(_)));
-        seed.first_lost = if is_contradicted { Index(1) } else { committed.min(last.index) + 1 };
-        Some(seed)
     }
 
     /// Where the new cluster's log begins. Its revisions jump there, so that no revision which a
@@ -107,10 +74,11 @@ mod tests {
     use tidemark_log::Mode;
 
     use super::*;
+    use crate::identity::{Halt, Identity};
     use crate::testing::{at, blank_context, context, log_ending_at};
 
     fn seed_of(identity: &Identity, last: u64, applied: u64) -> Option<Seed> {
-        Seed::of_disk(identity, &log_ending_at(at(1, last)), at(1, applied), at(1, last))
+        identity.to_seed(&log_ending_at(at(1, last)), at(1, applied), at(1, last))
     }
 
     fn ranges(losses: &Losses) -> Vec<(u64, u64)> {

@@ -6,7 +6,6 @@
 use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Mode, Position, Term};
 
-use crate::bootstrap::InitRequest;
 use crate::health::Health;
 use crate::ids::{DiskId, Name};
 use crate::loss::Losses;
@@ -136,6 +135,36 @@ impl PeerStatus {
             directive: None,
         }
     }
+}
+
+/// A random number, other than zero, that stands for one run of `init`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InitToken(pub u32);
+
+impl InitToken {
+    /// A cluster's id is made of the token and of its creator's disk id.
+    ///
+    /// A creates a cluster from its seed, and reboots with that volume unmounted before `init` has
+    /// heard of it. `init` repeats its request, and A's empty disk creates an empty cluster. If both
+    /// had one id, the seed's return would replace that cluster's writes, and report no loss.
+    pub(crate) fn cluster_id(self, creator: DiskId) -> u64 {
+        (u64::from(self.0) << 32) | (creator.0 & u64::from(u32::MAX))
+    }
+
+    /// Whether this run of `init` created that cluster.
+    pub fn created(self, cluster_id: u64) -> bool {
+        cluster_id >> 32 == u64::from(self.0)
+    }
+}
+
+/// One repetition of the operator's request to create a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InitRequest {
+    /// The same in every repetition.
+    pub token: InitToken,
+    /// An index that no cluster has reached: the time of day in microseconds. A cluster that is made
+    /// from a seed begins there.
+    pub unused_index: Index,
 }
 
 /// What the leader tells one follower.

@@ -254,7 +254,7 @@ fn preview(world: &World, machine: usize) -> Option<(Found, Seed)> {
     let found = Log::examine(Arc::new(disk.files().clone()), log_config(&world.plan)).ok()?;
     let identity = Identity::decode(&found.meta.host).ok()?;
     let last = last_readable(disk, &found)?;
-    let seed = Seed::of_disk(&identity, &found.terms, disk.snapshot.position(), last)?;
+    let seed = identity.to_seed(&found.terms, disk.snapshot.position(), last)?;
     Some((found, seed))
 }
 

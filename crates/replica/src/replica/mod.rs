@@ -16,7 +16,7 @@ use tidemark_log::{Index, Mode, Position, Term, Terms};
 use tidemark_mutant::mutant;
 
 use crate::audit::Audit;
-use crate::bootstrap::{self, InitError, InitRequest, RollCall};
+use crate::bootstrap::{self, InitError, RollCall};
 use crate::catch_up::StateTracker;
 use crate::config::{HEARTBEAT_TICKS, STATUS_TICKS};
 use crate::consensus::RaftRole;
@@ -31,6 +31,7 @@ use crate::outbox::Outbox;
 use crate::replication::Leadership;
 use crate::rollback::RollbackDetector;
 use crate::seats::ChangePlanner;
+use crate::status::InitRequest;
 use crate::status_exchange::StatusExchange;
 use crate::term_check::{Electorate, FollowerChecks, TermCheck, TermCheckStatus};
 use crate::{

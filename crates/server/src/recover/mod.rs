@@ -123,7 +123,7 @@ impl Recovery {
             }
         }
 
-        let Some(seed) = Seed::of_disk(&self.identity, terms, applied, kept) else {
+        let Some(seed) = self.identity.to_seed(terms, applied, kept) else {
             return Err(refused(
                 "this directory holds no data: check that its volume is mounted, recover another \
                  node, or restore a backup",
