@@ -101,7 +101,8 @@ async fn choose(clients: &[Client], local: bool, source: Option<u64>) -> anyhow:
             .then_some((client, (is_source, spare, status.applied_index)))
     });
     let best = usable.max_by_key(|(_, merit)| *merit);
-    Ok(best.context("no node is ready: see `tidemark status`, or add --local")?.0)
+    let advice = if local { "" } else { ", or add --local" };
+    Ok(best.with_context(|| format!("no node is ready: see `tidemark status`{advice}"))?.0)
 }
 
 /// Writes the pieces of a backup to files, and syncs them. Returns the size of those files.
