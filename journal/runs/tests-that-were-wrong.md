@@ -218,3 +218,5 @@ Nobody else has checked these changes yet.
 |---|---|---|
 | `rightly_awaits_operator` judged a stuck cluster by the latest membership that any process had heard of | In seed 47896, only outsiders still knew of a removal, and no member believes an outsider. That is the documented case of "the only disk that knew of a removal is lost" | It goes by the latest membership on a disk that some member takes for a member |
 | `check_halt` allowed a halt only for a diverged state | A relaxed node now also halts if it holds a lost entry as committed, and the leader cannot commit without it. It used to hang | It allows that only if a later leader has really put another entry there |
+| The loss began exactly at a corrupt entry, also on a disk whose state was gone (`recover.rs`) | It begins where the preview said, and no later than that entry | Without its state a node may not know its last commit, and then rightly reports more. A node with its state must still report none of its committed writes |
+| New: two tests in `rollback.rs` required a rolled-back majority to stop, although the witnesses could be frozen before they had heard of its progress | They first wait for a witness's record, and require the nodes in it to lose their ids | Stricter. Where no witness recognises the three, two other tests require the witnesses to halt |

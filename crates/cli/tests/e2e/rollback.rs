@@ -8,10 +8,11 @@
 use std::path::Path;
 
 use futures_util::future::join_all;
+use serde_json::Value;
 
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{assert_says, command, copy, run, tidemark};
+use crate::program::{assert_says, command, copy, eventually, run, tidemark};
 use crate::sales::{assert_none_set_its_data_aside, await_halt, owner, sell, try_to_sell};
 
 async fn shell(script: &str, dir: &Path) {
@@ -28,12 +29,31 @@ async fn take_snapshots(nodes: &[Node]) {
     running().for_each(Node::thaw);
 }
 
-/// Sells the slot, rolls the first three nodes back, and sells it again while the witnesses are
-/// frozen. Copying onto the files that are there keeps their inodes, as the rollback of a volume does.
-async fn sell_twice(cluster: &mut Cluster) {
-    sell(&cluster.nodes[3], "seat", "ada").await;
+/// Makes the first sale, and returns its revision.
+async fn sell_once(cluster: &mut Cluster) -> u64 {
+    let revision = sell(&cluster.nodes[3], "seat", "ada").await;
     cluster.write(5, 100).await;
     cluster.assert_nothing_is_lost().await;
+    revision
+}
+
+/// Waits until a witness has recorded that each of these nodes holds the sale as committed.
+async fn await_record_of_sale(witness: &Node, nodes: &[Node], revision: u64) {
+    let inspect = format!("inspect {} --json", witness.data_dir.display());
+    for node in nodes {
+        let disk = node.status().await.member_id.to_string();
+        eventually("the witness's record", async || {
+            let summary: Value = serde_json::from_str(&tidemark(&inspect).await?).unwrap();
+            let seen = summary["identity"]["witnessed"][&disk]["settled"].as_u64();
+            (seen >= Some(revision)).then_some(()).ok_or(summary.to_string())
+        })
+        .await;
+    }
+}
+
+/// Rolls the first three nodes back, and sells the slot again while the witnesses are frozen. Copying
+/// onto the files that are there keeps their inodes, as the rollback of a volume does.
+async fn sell_again(cluster: &mut Cluster) {
     cluster.nodes[3..].iter().for_each(Node::freeze);
     cluster.nodes[..3].iter_mut().for_each(Node::kill);
     for node in &mut cluster.nodes[..3] {
@@ -88,7 +108,8 @@ async fn assert_witnesses_halt(mut cluster: Cluster) {
 async fn the_witnesses_of_a_majority_that_was_rolled_back_while_it_ran_halt_and_keep_their_data() {
     let mut cluster = Cluster::start(5, "").await;
     take_snapshots(&cluster.nodes[..3]).await;
-    sell_twice(&mut cluster).await;
+    sell_once(&mut cluster).await;
+    sell_again(&mut cluster).await;
     overtake_the_witnesses(&mut cluster).await;
     assert_witnesses_halt(cluster).await;
 }
@@ -101,7 +122,8 @@ async fn the_witnesses_of_a_majority_that_repeats_a_term_halt_and_keep_their_dat
     cluster.nodes.iter_mut().for_each(Node::kill);
     take_snapshots(&cluster.nodes[..3]).await;
     cluster.start_all().await;
-    sell_twice(&mut cluster).await;
+    sell_once(&mut cluster).await;
+    sell_again(&mut cluster).await;
     overtake_the_witnesses(&mut cluster).await;
     assert_witnesses_halt(cluster).await;
 }
@@ -110,6 +132,9 @@ async fn the_witnesses_of_a_majority_that_repeats_a_term_halt_and_keep_their_dat
 /// new ids, so the witnesses either halt or find that no majority is left.
 async fn assert_witnesses_call_the_operator(mut cluster: Cluster) {
     cluster.nodes[3..].iter().for_each(Node::thaw);
+    for node in &cluster.nodes[1..3] {
+        node.await_status("a new id", |it| it.unseated).await;
+    }
     for node in &cluster.nodes[3..] {
         let needs_operator = |why: &String| why.contains("in the runbook");
         node.await_status("an alarm", |it| it.waiting.iter().any(needs_operator)).await;
@@ -132,7 +157,9 @@ async fn assert_witnesses_call_the_operator(mut cluster: Cluster) {
 async fn the_witnesses_of_a_rollback_that_they_recognise_stop_serving_and_keep_their_data() {
     let mut cluster = Cluster::start(5, "").await;
     take_snapshots(&cluster.nodes[..3]).await;
-    sell_twice(&mut cluster).await;
+    let revision = sell_once(&mut cluster).await;
+    await_record_of_sale(&cluster.nodes[3], &cluster.nodes[..3], revision).await;
+    sell_again(&mut cluster).await;
     assert_witnesses_call_the_operator(cluster).await;
 }
 
@@ -144,6 +171,8 @@ async fn the_witnesses_do_not_follow_for_ever_the_one_node_that_they_cannot_reco
     cluster.nodes[0].kill();
     cluster.leader().await;
     take_snapshots(&cluster.nodes[..3]).await;
-    sell_twice(&mut cluster).await;
+    let revision = sell_once(&mut cluster).await;
+    await_record_of_sale(&cluster.nodes[3], &cluster.nodes[1..3], revision).await;
+    sell_again(&mut cluster).await;
     assert_witnesses_call_the_operator(cluster).await;
 }

@@ -113,7 +113,7 @@ async fn the_steps_after_a_disaster_work_as_they_are_written() {
         }
     }
 
-    assert_says(&printed, "Created cluster");
+    assert_says(&printed, " from the seed.");
     assert_says(&printed, "may be lost");
     await_voters(&cluster, 5).await;
     assert_eq!(owner(&cluster.nodes[4], "seat").await.unwrap().0, "ada");
