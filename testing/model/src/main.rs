@@ -1,37 +1,60 @@
-//! Runs every search of the model, the long ones too, or those whose names contain the argument.
+//! Runs every search of the models, the long ones too, or those whose names contain the argument.
 
+use std::fmt::Debug;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use tidemark_model::{Mutant, Scenario, search};
+use tidemark_model::{Search, disks, recovery};
 
 fn main() -> ExitCode {
-    let filter = std::env::args().nth(1).unwrap_or_default();
-    let scenarios = Scenario::QUICK.into_iter().chain(Scenario::LONG);
-    let mut code = ExitCode::SUCCESS;
-    for scenario in scenarios.filter(|scenario| scenario.name.contains(&filter)) {
-        let started = Instant::now();
-        let found = search(scenario, None);
-        let (name, seconds) = (scenario.name, started.elapsed().as_secs_f64());
-        println!("{name}: {} states in {seconds:.1} s", found.states);
+    let mut run = Run { filter: std::env::args().nth(1).unwrap_or_default(), has_failed: false };
+    for scenario in disks::Scenario::QUICK.into_iter().chain(disks::Scenario::LONG) {
+        run.expect_safe(scenario.name, || disks::search(scenario, None));
+    }
+    for scenario in recovery::Scenario::QUICK.into_iter().chain(recovery::Scenario::LONG) {
+        run.expect_safe(scenario.name, || recovery::search(scenario, None));
+    }
+    // This mutant takes too long to catch for the tests, which have all the others.
+    let scenario = disks::Scenario::TAILS_WHILE_MEMBERS_CHANGE;
+    let mutant = disks::Mutant::CommitMembershipUnmarked;
+    let name = format!("{}, with {mutant:?}", scenario.name);
+    run.expect_broken(&name, || disks::search(scenario, Some(mutant)));
+    if run.has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS }
+}
+
+struct Run {
+    filter: String,
+    has_failed: bool,
+}
+
+impl Run {
+    fn expect_safe<V: Debug, S: Debug>(&mut self, name: &str, search: impl Fn() -> Search<V, S>) {
+        let Some(found) = self.timed(name, search) else { return };
         println!("    reached: {}", found.reached.join("; "));
         if let Some((violation, steps)) = found.violation {
             println!("    BROKEN: {violation:?}");
             for step in steps {
                 println!("        {step:?}");
             }
-            code = ExitCode::FAILURE;
+            self.has_failed = true;
         }
     }
-    // This mutant takes too long to catch for the tests, which have all the others.
-    let (scenario, mutant) =
-        (Scenario::TAILS_WHILE_MEMBERS_CHANGE, Mutant::CommitMembershipUnmarked);
-    if scenario.name.contains(&filter) {
-        let is_caught = search(scenario, Some(mutant)).violation.is_some();
-        println!("{mutant:?}: {}", if is_caught { "caught" } else { "NOT CAUGHT" });
-        if !is_caught {
-            code = ExitCode::FAILURE;
+
+    fn expect_broken<V: Debug, S>(&mut self, name: &str, search: impl Fn() -> Search<V, S>) {
+        let Some(found) = self.timed(name, search) else { return };
+        if let Some((violation, _)) = found.violation {
+            println!("    found {violation:?}, as it must");
+        } else {
+            println!("    NOT CAUGHT");
+            self.has_failed = true;
         }
     }
-    code
+
+    /// Runs a search, unless the filter leaves it out.
+    fn timed<V, S>(&self, name: &str, search: impl Fn() -> Search<V, S>) -> Option<Search<V, S>> {
+        let started = Instant::now();
+        let found = name.contains(&self.filter).then(search)?;
+        println!("{name}: {} states in {:.1} s", found.states, started.elapsed().as_secs_f64());
+        Some(found)
+    }
 }

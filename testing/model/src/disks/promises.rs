@@ -2,7 +2,7 @@
 //!
 //! No node can see this record, and no rule reads it.
 
-use crate::state::{Entry, History, Kind, Log, common_prefix};
+use super::state::{Entry, History, Kind, Log, common_prefix};
 
 /// A promise that has been broken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -11,8 +11,6 @@ pub enum Violation {
     LostWrite,
     /// In relaxed mode, the index of a lost write was given to another write.
     ReusedIndex,
-    /// A node gave up an acknowledged write on another's word, although its cluster could work.
-    DiscardedByWorkingCluster,
     /// Two nodes lead in one term.
     TwoLeaders,
     /// Two histories can both take writes.
@@ -22,19 +20,15 @@ pub enum Violation {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Promises {
+pub(super) struct Promises {
     /// The longest log that a leader has committed.
     acknowledged: Log,
     /// How much of it a majority has synced. Relaxed mode may lose only the rest.
     synced: u8,
-    /// How much of it an operator has agreed to lose.
-    loss_accepted: u8,
     /// The last index of a write that relaxed mode has lost.
     void_through: u8,
     /// How often a disk has been damaged, emptied or rolled back.
     disk_faults: u8,
-    /// Whether an operator has removed a voter, which leaves the cluster less to spare.
-    has_shrunk: bool,
     broken: Option<Violation>,
 }
 
@@ -81,17 +75,8 @@ impl Promises {
         self.disk_faults += 1;
     }
 
-    pub fn note_removal(&mut self) {
-        self.has_shrunk = true;
-    }
-
     pub fn note_synced_by_majority(&mut self, synced: u8) {
         self.synced = self.synced.max(synced);
-    }
-
-    /// The operator agrees to lose any write that has been acknowledged up to now, and no later one.
-    pub fn note_loss_accepted(&mut self) {
-        self.loss_accepted = self.acknowledged.len() as u8;
     }
 
     /// A leader has committed `log`, and has told its clients so.
@@ -108,19 +93,6 @@ impl Promises {
             self.report(Violation::ReusedIndex);
         }
         self.acknowledged = log.iter().copied().collect();
-    }
-
-    /// A recovered history has committed `log`, and takes the place of the old one.
-    ///
-    /// Writes that were acknowledged after the operator's decision may go only if disks have failed
-    /// or voters were removed as well. The old cluster is then beyond repair, which [`Violation::TwoClusters`] checks.
-    pub fn note_recovered_commit(&mut self, log: &[Entry]) {
-        let is_accepted = self.acknowledged.len() <= self.loss_accepted.into();
-        if self.is_all_held_by(log) || is_accepted || self.disk_faults > 0 || self.has_shrunk {
-            self.acknowledged = log.iter().copied().collect();
-        } else {
-            self.report(Violation::LostWrite);
-        }
     }
 
     /// A relaxed cluster goes on with only `kept` of the acknowledged entries. It may do so if no

@@ -1,9 +1,9 @@
 //! The rules under test. Each is a named function, and each can be replaced by a [`Mutant`].
 
-use crate::state::{Ack, Entry, Kind, Membership, Node, Position, Recovery, Seat, State};
+use super::state::{Ack, Kind, Membership, Node, Position, State};
 
 /// In relaxed mode, how many entries a node may acknowledge beyond its last fsync.
-pub(crate) const WINDOW: u8 = 1;
+pub(super) const WINDOW: u8 = 1;
 
 /// When a node acknowledges an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,10 +19,12 @@ pub enum Mode {
 pub enum Mutant {
     /// Founders whose disks are all empty create a cluster without being told to.
     BootstrapWithoutInit,
-    /// A node discards its data as soon as it hears of a recovered history.
-    JoinAnyRecovery,
     /// A majority's fsyncs commit an entry, and a bad last write always counts as torn.
     LastWriteIsAlwaysTorn,
+    /// A log with an unreadable mark block goes by the other block, and so reports no intent.
+    TrustOlderMarkBlock,
+    /// Such a log reports an intent up to the end of its last entry's term, and not of its saved term.
+    UnboundedIntentInLogTerm,
     /// A majority's fsyncs commit an entry, whether or not their ack marks cover it.
     CommitUnmarked,
     /// Elections take no notice of a last write that was not all there.
@@ -39,12 +41,6 @@ pub enum Mutant {
     EmptyDiskKeepsId,
     /// An old copy of a disk is taken at its word.
     OldCopyKeepsId,
-    /// A node joins a recovered history although it holds more than that history's origin.
-    JoinWithMoreData,
-    /// A node takes the word of a recovered directory that is served at another address.
-    JoinRehearsal,
-    /// A recovered history takes writes before a majority of the seats has joined it.
-    ServeRecoveryAlone,
     /// In relaxed mode, a majority of votes in doubt is enough.
     RelaxedMajorityInDoubt,
     /// In relaxed mode, a candidate wins although a majority may have synced more than it has.
@@ -57,7 +53,7 @@ pub enum Mutant {
 
 /// How an election ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Outcome {
+pub(super) enum Outcome {
     Won,
     /// Relaxed mode only: the winner holds every committed entry that still exists.
     WonInDoubt,
@@ -66,7 +62,7 @@ pub(crate) enum Outcome {
 
 /// The rules of one durability mode, with at most one of them broken.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Rules {
+pub(super) struct Rules {
     pub mode: Mode,
     pub mutant: Option<Mutant>,
 }
@@ -177,44 +173,17 @@ impl Rules {
             || self.has(Mutant::EndDoubtAtOnce)
     }
 
-    /// Whether the node in `seat` may give up its history for a recovered one.
+    /// The intent of a strict log that cannot read one of its two mark blocks. That block may have
+    /// announced any entry up to the node's saved term.
     ///
-    /// An operator recovers n1 during an outage. The others return and sell slots. If they gave way
-    /// when n1 is started, those sales would vanish.
-    pub fn may_join_recovery(self, state: &State, seat: Seat, recovery: &Recovery) -> bool {
-        let node = &state.nodes[seat];
-        let Some(membership) = &node.membership else { return false };
-        let answers_at_a_seat = recovery.seat.is_some_and(|it| membership.voters[it].is_some())
-            || self.has(Mutant::JoinRehearsal);
-        let loses_nothing = node.last() <= recovery.origin || self.has(Mutant::JoinWithMoreData);
-        let recovered = recovery.seat.map(|it| &state.nodes[it]);
-        // The recovered disk may have failed since, and this node may have the only other copy.
-        let is_whole = recovered.is_none_or(|it| {
-            it.history() == Some(recovery.new_history) && it.len() >= recovery.origin.index
-        });
-        let is_stuck =
-            !self.can_work(state, membership) && node.last().term <= recovery.origin.term;
-        self.has(Mutant::JoinAnyRecovery)
-            || (answers_at_a_seat
-                && is_whole
-                && node.leadership.is_none()
-                && (loses_nothing || is_stuck))
-    }
-
-    /// Whether the node in `seat` may leave a recovered history for the old one, which has a leader.
-    /// It may not once it holds the membership with which the recovered history begins to serve.
-    pub fn may_leave_recovery(state: &State, seat: Seat) -> bool {
-        let node = &state.nodes[seat];
-        let (Some(recovery), Some(ours)) = (state.recovery, node.membership) else { return false };
-        let leads_old = |it: &Node| it.leadership.is_some() && it.history() != node.history();
-        let establishes = |entry: &Entry| {
-            matches!(entry.kind, Kind::Membership(voters)
-                if entry.history == ours.history && voters.iter().flatten().count() >= ours.voters_min)
-        };
-        ours.history == recovery.new_history
-            && recovery.seat != Some(seat)
-            && state.nodes.iter().any(leads_old)
-            && !node.log.iter().any(establishes)
+    /// A to D sync entry 10. It is damaged on C and D, and so is the mark block that C wrote with it.
+    /// If C reported no intent, D's would be overruled, and C, D and E would elect a leader.
+    pub fn intent_without_mark_block(self, node: &Node) -> Option<Position> {
+        match self.mutant {
+            Some(Mutant::TrustOlderMarkBlock) => None,
+            Some(Mutant::UnboundedIntentInLogTerm) => Some(Position::end_of(node.last().term)),
+            _ => Some(Position::end_of(node.term)),
+        }
     }
 
     /// Whether the voters of `membership` have a leader or can elect one, if all of them answer.
@@ -226,11 +195,5 @@ impl Rules {
         let is_led = present.iter().any(|node| node.leadership.is_some());
         (is_led && present.len() >= membership.majority())
             || self.judge(membership, longest, &present, voters - present.len()) != Outcome::Lost
-    }
-
-    /// A recovered history takes no writes until a majority of the old seats has joined it. Until
-    /// then, the old cluster may still be at work on the other seats.
-    pub fn may_serve(self, membership: &Membership) -> bool {
-        membership.voters_min == 0 || self.has(Mutant::ServeRecoveryAlone)
     }
 }

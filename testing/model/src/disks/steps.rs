@@ -3,15 +3,11 @@
 //! There are no messages in flight. A step is one exchange between the nodes that it names, and any
 //! step may be put off for ever, which stands for pauses, partitions and lost messages.
 
-use crate::promises::Violation;
-use crate::rules::{Mode, Mutant, Outcome, Rules, WINDOW};
-use crate::state::{
-    Ack, Entry, Kind, Leadership, Membership, Node, Position, Recovery, SEATS_MAX, Seat, State,
-    common_prefix,
+use super::promises::Violation;
+use super::rules::{Mode, Mutant, Outcome, Rules, WINDOW};
+use super::state::{
+    Ack, Entry, Kind, Leadership, Membership, Node, Position, SEATS_MAX, Seat, State, common_prefix,
 };
-
-/// Every term of a recovered history is above every term of the old one.
-const RECOVERY_TERM: u8 = 100;
 
 /// How far a write gets on its way to the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -24,6 +20,8 @@ pub enum Reach {
     Marked,
     /// The power fails during the fsync. The intent reaches the disk, and the entries do not.
     Torn,
+    /// The power fails during the fsync, and leaves the mark block that it was writing unreadable.
+    TornMarkBlock,
 }
 
 /// What a node with a damaged tail still has, to tell how far its log went.
@@ -33,7 +31,10 @@ pub enum Evidence {
     RuntimeMark,
     /// The power failed. The ack mark and the intent on the disk are readable.
     DiskMark,
-    /// The power failed, and the marks on the disk are damaged too.
+    /// The power failed. The mark block that the last fsync wrote is damaged, and the one before it
+    /// is readable. That one's intent is the ack mark.
+    OlderMarkBlock,
+    /// The power failed, and both mark blocks are damaged too.
     Nothing,
 }
 
@@ -61,16 +62,10 @@ pub enum Step {
     TakeCopy { seat: Seat },
     /// An operator puts that copy back.
     RestoreCopy,
-    /// An operator accepts a loss on a node's directory, or rehearses that on a copy of it.
-    Recover { seat: Seat, is_rehearsal: bool },
-    /// A node gives up its data to join the recovered history.
-    JoinRecovery { seat: Seat },
-    /// A node leaves a recovery that takes no writes yet, to rejoin the old cluster.
-    LeaveRecovery { seat: Seat },
 }
 
 /// Lists the steps that are possible in `state`.
-pub(crate) fn possible(rules: Rules, state: &State, steps: &mut Vec<Step>) {
+pub(super) fn possible(rules: Rules, state: &State, steps: &mut Vec<Step>) {
     let founders_are_empty = state.nodes.iter().all(|it| !it.is_founder || it.membership.is_none());
     // The operator runs `init` once.
     if state.histories == 0 || (founders_are_empty && rules.has(Mutant::BootstrapWithoutInit)) {
@@ -90,22 +85,13 @@ pub(crate) fn possible(rules: Rules, state: &State, steps: &mut Vec<Step>) {
             steps.extend(subsets.map(|heard| Step::Elect { candidate: seat, heard }));
         }
         possible_faults(rules, state, seat, steps);
-        if let Some(recovery) = &state.recovery
-            && membership.history == recovery.old_history
-            && rules.may_join_recovery(state, seat, recovery)
-        {
-            steps.push(Step::JoinRecovery { seat });
-        }
-        if Rules::may_leave_recovery(state, seat) {
-            steps.push(Step::LeaveRecovery { seat });
-        }
     }
 }
 
 fn possible_for_leader(rules: Rules, state: &State, leader: Seat, steps: &mut Vec<Step>) {
     let node = &state.nodes[leader];
     let (Some(membership), Some(leadership)) = (&node.membership, &node.leadership) else { return };
-    if state.budget.writes > 0 && rules.may_serve(membership) {
+    if state.budget.writes > 0 {
         steps.push(Step::Write { leader });
     }
 
@@ -116,9 +102,7 @@ fn possible_for_leader(rules: Rules, state: &State, leader: Seat, steps: &mut Ve
         && !uncommitted.iter().any(|entry| matches!(entry.kind, Kind::Membership(_)))
     {
         for (seat, other) in state.nodes.iter().enumerate().filter(|(seat, _)| *seat != leader) {
-            let is_awaited = membership.voters_min == 0
-                || state.recovery.is_some_and(|it| it.old_voters[seat].is_some());
-            let may_join = is_awaited && other.history().is_none_or(|it| it == membership.history);
+            let may_join = other.history().is_none_or(|it| it == membership.history);
             if membership.voters[seat].is_some() || (may_join && other.term <= node.term) {
                 steps.push(Step::ChangeMembership { leader, seat });
             }
@@ -126,7 +110,9 @@ fn possible_for_leader(rules: Rules, state: &State, leader: Seat, steps: &mut Ve
     }
 
     let reaches: &[Reach] = match rules.mode {
-        Mode::Strict if state.budget.power_cuts > 0 => &[Reach::Synced, Reach::Marked, Reach::Torn],
+        Mode::Strict if state.budget.power_cuts > 0 => {
+            &[Reach::Synced, Reach::Marked, Reach::Torn, Reach::TornMarkBlock]
+        }
         Mode::Strict => &[Reach::Synced, Reach::Marked],
         Mode::Relaxed => &[Reach::Written, Reach::Marked],
     };
@@ -148,9 +134,22 @@ fn possible_faults(rules: Rules, state: &State, seat: Seat, steps: &mut Vec<Step
     if budget.power_cuts > 0 && (rules.mode == Mode::Relaxed || node.leadership.is_some()) {
         steps.push(Step::PowerCut { seat });
     }
-    for kept in (0..node.durable).filter(|_| budget.damaged_tails > 0) {
+    // After the last election, damage can only leave the cluster stuck. That is a violation only
+    // while fewer than half of the disks have had a fault, so further damage is not worth a search.
+    let is_minority = 2 * (state.promises.disk_faults() + 1) < state.nodes.len();
+    let may_damage = budget.damaged_tails > 0 && (budget.elections > 0 || is_minority);
+    for kept in (0..node.durable).filter(|_| may_damage) {
         let evidence = [Evidence::RuntimeMark, Evidence::DiskMark, Evidence::Nothing];
         steps.extend(evidence.map(|evidence| Step::DamageTail { seat, kept, evidence }));
+    }
+    // If the log ends below the ack mark as well, the node knows as little as with no mark at all.
+    if may_damage && rules.mode == Mode::Strict {
+        let evidence = Evidence::OlderMarkBlock;
+        steps.extend((node.marked..=node.durable).map(|kept| Step::DamageTail {
+            seat,
+            kept,
+            evidence,
+        }));
     }
     if budget.empty_disks > 0 {
         steps.push(Step::EmptyDisk { seat });
@@ -158,14 +157,10 @@ fn possible_faults(rules: Rules, state: &State, seat: Seat, steps: &mut Vec<Step
     if budget.old_copies > 0 {
         steps.push(Step::TakeCopy { seat });
     }
-    if budget.recoveries > 0 {
-        steps.push(Step::Recover { seat, is_rehearsal: false });
-        steps.push(Step::Recover { seat, is_rehearsal: true });
-    }
 }
 
 /// The state after `step`, unless the step turns out to be impossible.
-pub(crate) fn take(rules: Rules, before: &State, step: Step) -> Option<State> {
+pub(super) fn take(rules: Rules, before: &State, step: Step) -> Option<State> {
     let mut state = before.clone();
     match step {
         Step::Bootstrap => bootstrap(&mut state),
@@ -193,11 +188,6 @@ pub(crate) fn take(rules: Rules, before: &State, step: Step) -> Option<State> {
             state.copy = Some((seat, state.nodes[seat]));
         }
         Step::RestoreCopy => restore_copy(rules, &mut state),
-        Step::Recover { seat, is_rehearsal } => recover(&mut state, seat, is_rehearsal),
-        Step::JoinRecovery { seat } => join_recovery(rules, &mut state, seat),
-        Step::LeaveRecovery { seat } => {
-            state.nodes[seat] = before.nodes[seat].emptied(before.nodes[seat].disk + 1);
-        }
     }
     if rules.mode == Mode::Relaxed {
         note_what_is_synced(&mut state);
@@ -210,7 +200,7 @@ fn bootstrap(state: &mut State) {
     for (voter, node) in voters.iter_mut().zip(&state.nodes) {
         *voter = node.is_founder.then_some(node.disk);
     }
-    let membership = Membership { history: state.histories, index: 0, voters, voters_min: 0 };
+    let membership = Membership { history: state.histories, index: 0, voters };
     state.histories += 1;
     for node in state.nodes.iter_mut().filter(|node| node.is_founder) {
         node.membership = Some(membership);
@@ -278,8 +268,6 @@ fn change_membership(state: &mut State, leader: Seat, seat: Seat) {
         let empty = learner.emptied(learner.disk);
         *learner = Node { membership, term, log, durable: len, marked: len, ..empty };
         voters[seat] = Some(learner.disk);
-    } else {
-        state.promises.note_removal();
     }
     append(&mut state.nodes[leader], Kind::Membership(voters));
 }
@@ -318,8 +306,14 @@ fn replicate(
         Reach::Synced => (node.marked, node.durable) = (node.durable, node.len()),
         Reach::Marked => (node.marked, node.durable) = (node.len(), node.len()),
         Reach::Torn if is_synced => return None,
-        Reach::Torn => {
-            note_incomplete_write(rules, node, node.last());
+        Reach::TornMarkBlock if node.marked == node.len() => return None,
+        Reach::Torn | Reach::TornMarkBlock => {
+            if reach == Reach::Torn {
+                note_incomplete_write(rules, node, node.last());
+            } else {
+                node.truncate(node.durable);
+                note_unreadable_mark_block(rules, node);
+            }
             cut_power(rules, node);
             state.budget.power_cuts -= 1;
             return Some(());
@@ -349,28 +343,11 @@ fn acknowledge(rules: Rules, state: &mut State, leader: Seat, from: Seat, ack: A
                 membership = Membership { index, voters, ..membership };
             }
         }
-        if membership.voter_count() >= membership.voters_min {
-            membership.voters_min = 0;
-        }
     }
     node.membership = Some(membership);
     node.leadership = Some(leadership);
-    if has_committed && rules.may_serve(&membership) {
-        answer_clients(state, leader, reached);
-    }
-}
-
-fn answer_clients(state: &mut State, leader: Seat, committed: u8) {
-    let node = state.nodes[leader];
-    let log = &node.log[..committed.into()];
-    let new_history = state.recovery.map(|recovery| recovery.new_history);
-    let is_recovered = node.history() == new_history;
-    let has_been_replaced = new_history.is_some() && state.promises.history() == new_history;
-    match (is_recovered, has_been_replaced) {
-        (true, false) => state.promises.note_recovered_commit(log),
-        // Its acknowledgements came from disks that have failed since.
-        (false, true) if state.promises.disk_faults() > 0 => {}
-        _ => state.promises.note_commit(log),
+    if has_committed {
+        state.promises.note_commit(&node.log[..reached.into()]);
     }
 }
 
@@ -388,12 +365,23 @@ fn note_incomplete_write(rules: Rules, node: &mut Node, end: Position) {
     }
 }
 
+fn note_unreadable_mark_block(rules: Rules, node: &mut Node) {
+    if let Some(end) = rules.intent_without_mark_block(node) {
+        note_incomplete_write(rules, node, end);
+    }
+}
+
 fn damage_tail(rules: Rules, node: &mut Node, kept: u8, evidence: Evidence) {
     let mark = match evidence {
         Evidence::RuntimeMark => Some(node.last()),
         Evidence::DiskMark if rules.mode == Mode::Strict => {
             note_incomplete_write(rules, node, node.position(node.durable));
             (kept < node.marked).then(|| node.position(node.marked))
+        }
+        Evidence::OlderMarkBlock => {
+            node.truncate(kept);
+            note_unreadable_mark_block(rules, node);
+            None
         }
         Evidence::DiskMark | Evidence::Nothing => Some(Position::end_of(node.term)),
     };
@@ -422,46 +410,6 @@ fn restore_copy(rules: Rules, state: &mut State) {
         copy.disk = state.nodes[seat].disk + 1;
     }
     state.nodes[seat] = copy;
-}
-
-/// The directory becomes the sole voter and the leader of a new history.
-fn recover(state: &mut State, seat: Seat, is_rehearsal: bool) {
-    state.budget.recoveries -= 1;
-    let old = state.nodes[seat];
-    let old_membership = old.membership.expect("only a member is recovered");
-    let history = state.histories;
-    state.histories += 1;
-    state.recovery = Some(Recovery {
-        seat: (!is_rehearsal).then_some(seat),
-        old_history: old_membership.history,
-        new_history: history,
-        origin: old.last(),
-        old_voters: old_membership.voters,
-    });
-    if is_rehearsal {
-        return;
-    }
-    state.promises.note_loss_accepted();
-
-    let node = &mut state.nodes[seat];
-    *node = Node { term: RECOVERY_TERM, log: old.log, ..old.emptied(old.disk + 1) };
-    let mut voters = [None; SEATS_MAX];
-    voters[seat] = Some(node.disk);
-    let (index, voters_min) = (node.len() + 1, old_membership.majority());
-    node.membership = Some(Membership { history, index, voters, voters_min });
-    append(node, Kind::Membership(voters));
-    (node.durable, node.marked) = (index, index);
-    node.leadership = Some(Leadership { committed: index, ..Leadership::default() });
-}
-
-fn join_recovery(rules: Rules, state: &mut State, seat: Seat) {
-    let (node, recovery) = (state.nodes[seat], state.recovery.expect("there is a recovery"));
-    let membership = node.membership.expect("only a member joins a recovery");
-    let kept = recovery.seat.map_or(0, |it| state.promises.held_by(&state.nodes[it].log));
-    if state.promises.held_by(&node.log) > kept && rules.can_work(state, &membership) {
-        state.promises.report(Violation::DiscardedByWorkingCluster);
-    }
-    state.nodes[seat] = node.emptied(node.disk + 1);
 }
 
 fn note_what_is_synced(state: &mut State) {

@@ -1,6 +1,6 @@
 //! The bounds of each search.
 
-use crate::rules::Mode;
+use super::rules::Mode;
 
 /// How often each kind of step may still happen. Replication and fsyncs have no limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -19,8 +19,6 @@ pub struct Budget {
     pub empty_disks: u8,
     /// Disks that are replaced by an earlier copy of themselves.
     pub old_copies: u8,
-    /// Runs of `recover --accept-loss`, real or rehearsed.
-    pub recoveries: u8,
 }
 
 const NOTHING: Budget = Budget {
@@ -31,7 +29,6 @@ const NOTHING: Budget = Budget {
     damaged_tails: 0,
     empty_disks: 0,
     old_copies: 0,
-    recoveries: 0,
 };
 
 /// A cluster, and what may happen to it. Every order of those events is checked.
@@ -86,13 +83,6 @@ impl Scenario {
     pub const OLD_COPY: Self =
         Self::strict("old copy", 3, Budget { elections: 2, writes: 1, old_copies: 1, ..NOTHING });
 
-    /// An operator recovers a node at any moment, whether or not that is called for.
-    pub const RECOVERY: Self = Self::strict(
-        "recovery",
-        3,
-        Budget { elections: 2, writes: 1, changes: 1, recoveries: 1, ..NOTHING },
-    );
-
     /// A relaxed cluster loses power.
     pub const RELAXED: Self =
         Self::relaxed("relaxed", 3, Budget { elections: 2, writes: 2, power_cuts: 2, ..NOTHING });
@@ -115,19 +105,23 @@ impl Scenario {
     };
 
     /// The searches that take seconds, and run with the tests.
-    pub const QUICK: [Self; 8] = [
+    pub const QUICK: [Self; 7] = [
         Self::GROWTH,
         Self::TAILS,
         Self::TAILS_OF_FIVE,
         Self::EMPTY_DISK,
         Self::OLD_COPY,
-        Self::RECOVERY,
         Self::RELAXED,
         Self::RELAXED_TAILS,
     ];
 
     /// The searches that take minutes.
-    pub const LONG: [Self; 6] = [
+    pub const LONG: [Self; 5] = [
+        Self::strict(
+            "three damaged tails of five",
+            5,
+            Budget { elections: 2, damaged_tails: 3, ..NOTHING },
+        ),
         Self::strict(
             "tails over three terms",
             3,
@@ -139,23 +133,6 @@ impl Scenario {
             Budget { elections: 2, power_cuts: 1, damaged_tails: 2, ..NOTHING },
         ),
         Self::TAILS_WHILE_MEMBERS_CHANGE,
-        Self::strict(
-            "recovery after damage",
-            3,
-            Budget {
-                elections: 2,
-                changes: 1,
-                damaged_tails: 1,
-                empty_disks: 1,
-                recoveries: 1,
-                ..NOTHING
-            },
-        ),
-        Self::strict(
-            "recovery of five",
-            5,
-            Budget { elections: 1, changes: 3, recoveries: 1, ..NOTHING },
-        ),
         Self::relaxed(
             "relaxed over three terms",
             3,

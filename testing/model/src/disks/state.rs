@@ -3,25 +3,25 @@
 use stateright::Representative;
 use tinyvec::ArrayVec;
 
-use crate::promises::Promises;
-use crate::scenario::Budget;
+use super::promises::Promises;
+use super::scenario::Budget;
 
-pub(crate) const SEATS_MAX: usize = 5;
+pub(super) const SEATS_MAX: usize = 5;
 const ENTRIES_MAX: usize = 8;
 
 /// A place in the cluster, with a fixed address. Disks come and go in it.
-pub(crate) type Seat = usize;
+pub(super) type Seat = usize;
 /// Tells apart the disks that have been in one seat. Real ids are random, and here they count up.
-pub(crate) type DiskId = u8;
-/// Tells apart the ledgers that have been created or recovered.
-pub(crate) type History = u8;
+pub(super) type DiskId = u8;
+/// Tells apart the ledgers that have been created.
+pub(super) type History = u8;
 /// The disk that votes in each seat, if any.
-pub(crate) type Voters = [Option<DiskId>; SEATS_MAX];
-pub(crate) type Log = ArrayVec<[Entry; ENTRIES_MAX]>;
+pub(super) type Voters = [Option<DiskId>; SEATS_MAX];
+pub(super) type Log = ArrayVec<[Entry; ENTRIES_MAX]>;
 
 /// Positions are ordered as Raft orders logs: by term, and then by index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Position {
+pub(super) struct Position {
     pub term: u8,
     pub index: u8,
 }
@@ -34,7 +34,7 @@ impl Position {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) enum Kind {
+pub(super) enum Kind {
     /// A sale. Two different entries at one index stand for one slot that was sold twice.
     #[default]
     Write,
@@ -44,26 +44,24 @@ pub(crate) enum Kind {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Entry {
+pub(super) struct Entry {
     pub history: History,
     pub term: u8,
     pub kind: Kind,
 }
 
 /// The number of entries at the start of two logs that are the same.
-pub(crate) fn common_prefix(one: &[Entry], other: &[Entry]) -> u8 {
+pub(super) fn common_prefix(one: &[Entry], other: &[Entry]) -> u8 {
     one.iter().zip(other).take_while(|(a, b)| a == b).count() as u8
 }
 
 /// The latest membership that a node knows to be committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Membership {
+pub(super) struct Membership {
     pub history: History,
     /// The index of its entry, which orders the memberships of one history.
     pub index: u8,
     pub voters: Voters,
-    /// A recovered history takes no writes until it has this many voters. After that it is zero.
-    pub voters_min: usize,
 }
 
 impl Membership {
@@ -83,7 +81,7 @@ impl Membership {
 
 /// How much of the leader's log a node has acknowledged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Ack {
+pub(super) struct Ack {
     /// Entries that it holds as its durability mode demands.
     pub held: u8,
     /// Entries that the ack mark on its disk covers as well.
@@ -92,13 +90,13 @@ pub(crate) struct Ack {
 
 /// What only a leader has. It is lost in a crash.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Leadership {
+pub(super) struct Leadership {
     pub acks: [Ack; SEATS_MAX],
     pub committed: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Node {
+pub(super) struct Node {
     /// Whether the node is named in the `--initial-cluster` that the cluster was created with.
     pub is_founder: bool,
     pub disk: DiskId,
@@ -113,7 +111,8 @@ pub(crate) struct Node {
     /// While the node is in doubt, the highest position that it may have acknowledged.
     pub doubt: Option<Position>,
     /// The end of a last write that was not all there after a power cut. It was either torn before
-    /// it was acknowledged, or damaged afterwards.
+    /// it was acknowledged, or damaged afterwards. It is the end of a term if that write's mark block
+    /// was unreadable.
     pub intent: Option<Position>,
     /// How much of the current leader's log the node must hold to be sure of itself again.
     pub target: Option<u8>,
@@ -163,41 +162,27 @@ impl Node {
     }
 }
 
-/// What an operator's `recover --accept-loss` has left behind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Recovery {
-    /// Where the recovered directory is served. `None` for a rehearsal on other ports.
-    pub seat: Option<Seat>,
-    pub old_history: History,
-    pub new_history: History,
-    /// The end of the log that it went on from.
-    pub origin: Position,
-    /// The voters that the directory knew of. Their seats are the ones that it waits for.
-    pub old_voters: Voters,
-}
-
 /// Everything that exists at one moment.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct State {
-    pub(crate) nodes: ArrayVec<[Node; SEATS_MAX]>,
+pub(super) struct State {
+    pub nodes: ArrayVec<[Node; SEATS_MAX]>,
     /// How many histories have been started.
-    pub(crate) histories: History,
-    pub(crate) recovery: Option<Recovery>,
+    pub histories: History,
     /// An earlier copy of one disk, which an operator may put back.
-    pub(crate) copy: Option<(Seat, Node)>,
+    pub copy: Option<(Seat, Node)>,
     /// What may still happen.
-    pub(crate) budget: Budget,
-    pub(crate) promises: Promises,
+    pub budget: Budget,
+    pub promises: Promises,
 }
 
 impl State {
     /// Whether the disk that `membership` names for `seat` is the one that is there.
-    pub(crate) fn is_present(&self, membership: &Membership, seat: Seat) -> bool {
+    pub fn is_present(&self, membership: &Membership, seat: Seat) -> bool {
         let node = &self.nodes[seat];
         membership.voters[seat] == Some(node.disk) && node.history() == Some(membership.history)
     }
 
-    pub(crate) fn present_voters<'a>(
+    pub fn present_voters<'a>(
         &'a self,
         membership: &'a Membership,
     ) -> impl Iterator<Item = Seat> + 'a {
@@ -223,10 +208,6 @@ impl Representative for State {
         let mut state = self.clone();
         state.nodes = order.iter().map(|old| renumbered(self.nodes[*old], &order)).collect();
         state.copy = self.copy.map(|(seat, node)| (new_seat(seat), renumbered(node, &order)));
-        if let Some(recovery) = &mut state.recovery {
-            recovery.seat = recovery.seat.map(new_seat);
-            reorder(&mut recovery.old_voters, &order);
-        }
         renumber_log(state.promises.acknowledged_mut(), &order);
         state
     }
