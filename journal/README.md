@@ -58,7 +58,7 @@ the next number.
 | 44 | [Reads in one round trip](decisions/044-one-round-trip-reads.md) | A follower asks the leader and the other voters at the same time. |
 | 45 | [Paging without a count](decisions/045-paging-without-a-count.md) | A caller may skip the count of a range. |
 | 46 | [Catch-up and state transfer at 2 TB](decisions/046-catch-up-at-scale.md) | Retention follows the free disk, and transfers and backups resume. |
-| 47 | [A slow leader gives way](decisions/047-slow-leader.md) | A leader gives way to a follower that measures better. |
+| 47 | [A slow leader gives way](decisions/047-slow-leader.md) | A leader gives way to a follower that measures better. Superseded by 55. |
 | 48 | [The CPU that a write costs, and the hand-offs between threads](decisions/048-cpu-and-hand-offs.md) | Connections share one thread until it is saturated. The aim of 125 µs is missed. |
 | 49 | [Pacing appends, and relaying them when the leader's link is full](decisions/049-paced-appends-and-relays.md) | Appends are paced. Relaying was built, and then removed. |
 | 50 | [Reserving segments, and seven designs for a cheaper fsync](decisions/050-segment-reservation.md) | Segments are reserved in full. No rival made the fsync cheaper. |
@@ -66,6 +66,7 @@ the next number.
 | 52 | [An unreadable mark block, and a node that is contradicted](decisions/052-unreadable-marks-and-halting.md) | What cannot be read counts as the worst, and a strict node halts instead of giving way. |
 | 53 | [A CRC does not identify a file](decisions/053-a-crc-is-not-an-identity.md) | A file is kept from an earlier checkpoint by its origin, and a backup is opened before it counts. |
 | 54 | [A full node keeps its state](decisions/054-a-full-node-keeps-its-state.md) | A node asks for room instead of deleting its state, and a leader does not fill its disk for a follower. |
+| 55 | [A slow leader gives way only to a follower that has won trials](decisions/055-slow-leader-trials.md) | The policy only advises, and no back-off holds while writes time out. |
 | 56 | [The simulator must reach what ships](decisions/056-the-simulator-reaches-what-ships.md) | The suite fails on any input, output or message that no random run exercises. |
 
 ## Run logs

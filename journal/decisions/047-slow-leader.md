@@ -1,5 +1,7 @@
 # 47. A slow leader gives way
 
+**Superseded by [decision 55](055-slow-leader-trials.md):** its symptoms, surveys and back-off have been replaced.
+
 ## The problem
 
 Raft replaces a silent leader, but not a slow one. With 20 ms added to the leader's link, everyone's p99 stayed near 60 ms

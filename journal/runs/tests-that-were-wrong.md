@@ -220,3 +220,13 @@ Nobody else has checked these changes yet.
 | `check_halt` allowed a halt only for a diverged state | A relaxed node now also halts if it holds a lost entry as committed, and the leader cannot commit without it. It used to hang | It allows that only if a later leader has really put another entry there |
 | The loss began exactly at a corrupt entry, also on a disk whose state was gone (`recover.rs`) | It begins where the preview said, and no later than that entry | Without its state a node may not know its last commit, and then rightly reports more. A node with its state must still report none of its committed writes |
 | New: two tests in `rollback.rs` required a rolled-back majority to stop, although the witnesses could be frozen before they had heard of its progress | They first wait for a witness's record, and require the nodes in it to lose their ids | Stricter. Where no witness recognises the three, two other tests require the witnesses to halt |
+
+## Tests of the first rules for a slow leader
+
+[Those rules were replaced](../decisions/055-slow-leader-trials.md). Every fault test of them remains, in the simulator and on real
+processes, with the same faults, load and limits. Nobody else has checked these changes yet.
+
+| The change | Why it is as strict |
+|---|---|
+| The scenarios' shared step now takes the most elections that it allows | The existing scenarios still require exactly one. Only the two new ones in which a successor may have to abdicate allow two |
+| The unit tests of the symptoms, surveys, probation and doubling back-off went with their code | The new comparison, trial and back-off have unit tests of their own |

@@ -58,7 +58,11 @@ fn expect_a_successor(
     let calls = write_for(world, follower, 4 * SECOND)?;
     require!(world.leader().is_some_and(|it| it != leader), Liveness, "the slow node still leads");
     let elections = world.node(follower).term().0 - term;
-    require!(elections <= elections_max, Liveness, "there were {elections} elections");
+    require!(
+        (1..=elections_max).contains(&elections),
+        Liveness,
+        "there were {elections} elections"
+    );
     expect_success(world, calls)
 }
 
