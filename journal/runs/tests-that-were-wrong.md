@@ -210,13 +210,14 @@ their replacements yet.
 | An interrupted recovery refused to start, and then jumped its revisions (`testing/faults/tests/recover.rs`) | It is a seed that says that it is incomplete. The jump has a test of its own, with a power cut at every file operation, and so has `--rejoin` | One check is weaker: the preview of a seed no longer says how far the node had got. It must not claim to know of no loss |
 | The fault runner took `possible_loss` for one range | It takes each range by itself | One range from the first loss to the last would have excused the writes between them |
 
-## Two checks of the simulator
+## Three checks of the simulator
 
 Nobody else has checked these changes yet.
 
 | The check | Why it was wrong | What it requires now |
 |---|---|---|
 | `rightly_awaits_operator` judged a stuck cluster by the latest membership that any process had heard of | In seed 47896, only outsiders still knew of a removal, and no member believes an outsider. That is the documented case of "the only disk that knew of a removal is lost" | It goes by the latest membership on a disk that some member takes for a member |
+| `is_sound` took a damaged node for sound as soon as its doubt had ended in memory | A node crashed before it had saved that, and was rightly in doubt again. The check required it to serve in a bare majority | The end of the doubt must be on the disk |
 | `check_halt` allowed a halt only for a diverged state | A relaxed node now also halts if it holds a lost entry as committed, and the leader cannot commit without it. It used to hang | It allows that only if a later leader has really put another entry there |
 | The loss began exactly at a corrupt entry, also on a disk whose state was gone (`recover.rs`) | It begins where the preview said, and no later than that entry | Without its state a node may not know its last commit, and then rightly reports more. A node with its state must still report none of its committed writes |
 | New: two tests in `rollback.rs` required a rolled-back majority to stop, although the witnesses could be frozen before they had heard of its progress | They first wait for a witness's record, and require the nodes in it to lose their ids | Stricter. Where no witness recognises the three, two other tests require the witnesses to halt |

@@ -48,6 +48,7 @@ impl<'a> Cluster<'a> {
             || applier.will_misapply;
         !has_latent_fault
             && identity.doubt.furthest_lost().is_none()
+            && !self.disks[process.machine].is_saved_in_doubt()
             && replica.waiting().is_none()
             && self.history.is_committed(applier.state.position())
             && self.history.membership().is_some_and(|it| it.member(identity.disk).is_some())

@@ -108,6 +108,11 @@ impl Disk {
         Identity::decode(&self.identity).ok()
     }
 
+    /// Whether a crash now would bring back a doubt, whatever the process believes.
+    pub fn is_saved_in_doubt(&self) -> bool {
+        self.is_damaged && self.saved_identity().is_some_and(|it| it.doubt.ack_mark().is_some())
+    }
+
     /// The identity on the real disk, while that is not mounted.
     pub fn unmounted_identity(&self) -> Option<Identity> {
         Identity::decode(&self.unmounted.as_ref()?.identity).ok()
