@@ -187,6 +187,7 @@ impl Consensus {
         match message.msg_type {
             // Only index zero has term zero, and raft-rs gives that term to any index that it lacks.
             MessageType::MsgAppend if message.log_term == 0 && message.index != 0 => return,
+            MessageType::MsgAppend => self.skip_committed_entries(&mut message),
             // A node that lost its tail has less than the leader thinks, and raft-rs would panic.
             MessageType::MsgHeartbeat
                 if !self.log().holds(position(message.commit_term, message.commit)) =>
@@ -205,6 +206,18 @@ impl Consensus {
         // of membership. Ours are not in a form that it knows, so there is nothing to find.
         self.raft.raft_log.applied = self.raft.raft_log.committed;
         self.raft.step(message).expect("only a proposal can be refused, and none is stepped");
+    }
+
+    /// raft-rs ignores all of an append that begins before the commit index, and the leader notices
+    /// only at its next heartbeat. That happens because a follower also learns of commits by other ways.
+    fn skip_committed_entries(&self, append: &mut RaftMessage) {
+        let committed = self.committed();
+        let Some(known) = committed.index.0.checked_sub(append.index + 1) else { return };
+        if append.entries.get(known as usize).is_some_and(|entry| entry.term == committed.term.0) {
+            append.entries = append.take_entries().into_iter().skip(known as usize + 1).collect();
+            append.index = committed.index.0;
+            append.log_term = committed.term.0;
+        }
     }
 
     /// Passes on everything that raft-rs wants to send, in order.
