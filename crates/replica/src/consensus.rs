@@ -455,12 +455,21 @@ impl Consensus {
         }
     }
 
-    /// The appends up to `index` have left a follower's queue, so more may be sent.
+    /// A follower has synced this log up to `index`, so more may be sent.
+    ///
+    /// That also ends a probe, which would otherwise wait for the follower's ack mark. A follower that
+    /// has acknowledged nothing yet does wait, because raft-rs falls back to what was acknowledged.
     pub fn release_in_flight(&mut self, follower: DiskId, index: Index) {
         let last = self.log().last().index;
-        if let Some(progress) = self.raft.mut_prs().get_mut(follower.0)
-            && progress.state == ProgressState::Replicate
+        let Some(progress) = self.raft.mut_prs().get_mut(follower.0) else { return };
+        if progress.state == ProgressState::Probe
+            && progress.matched > 0
+            && index.0 >= progress.next_idx
         {
+            progress.become_replicate();
+            progress.next_idx = index.0 + 1;
+        }
+        if progress.state == ProgressState::Replicate {
             progress.ins.free_to(index.0);
             if progress.next_idx <= last.0 {
                 self.send_append(follower);
