@@ -144,6 +144,19 @@ async fn a_site_that_was_only_frozen_halts_when_it_wakes_and_never_answers_under
     assert_eq!(owner(&cluster.nodes[0], "seat/0").await.unwrap().0, "ada");
 }
 
+/// The three find each other at once. The new cluster answers later, but within the time of one dial.
+#[tokio::test]
+async fn a_dark_site_that_starts_waits_for_a_successor_that_is_slow_to_answer() {
+    let (cluster, mut dark) = go_on_without_a_site(Node::kill).await;
+    cluster.nodes.iter().for_each(Node::freeze);
+    dark.iter_mut().for_each(Node::start);
+    let answer_late = async {
+        tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+        cluster.nodes.iter().for_each(Node::thaw);
+    };
+    tokio::join!(assert_halt_before_selling(&dark), answer_late);
+}
+
 #[tokio::test]
 async fn a_dark_site_that_gets_its_power_back_halts_and_sells_nothing_again() {
     let (mut cluster, mut dark) = go_on_without_a_site(Node::kill).await;
