@@ -39,7 +39,7 @@ each remaining special case in the simulator, and kept those whose loss showed:
 ## Measurements
 
 Four new scenarios of the simulator and three new tests on real processes fail on the old rules at `8a3cd0c`. On the new rules they
-pass, and so do seeds 0 to 49,999 at `22aa127`.
+pass, and so do seeds 0 to 49,999 at `d3f21c6`.
 
 In the simulator, with five nodes, another node leads after this many seconds. Each figure is the median of 24 seeds.
 
