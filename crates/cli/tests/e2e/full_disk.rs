@@ -388,15 +388,18 @@ async fn a_follower_that_missed_the_deletes_gets_its_space_back_from_peers_that_
     a_follower_is_too_full_to_take_the_deletes(256).await;
 }
 
-/// Stops a follower, and lets it fall behind the others' logs. Its disk then has room for their
-/// state of 170 MiB, but not beside its own of 120 MiB. Returns it, and the index of its state.
-async fn leave_behind_with_room_for_one_state(rig: &mut Rig) -> (usize, u64) {
+/// Stops a follower with `stop`, and lets it fall behind the others' logs. Its disk then has room for
+/// their state of 170 MiB, but not beside its own of 120 MiB. Returns it, and an index that it had applied.
+async fn leave_behind_with_room_for_one_state(
+    rig: &mut Rig,
+    stop: impl AsyncFnOnce(&mut Node),
+) -> (usize, u64) {
     let Rig { disks, cluster } = rig;
     let (leader, behind) = (cluster.leader().await, cluster.follower().await);
     put_bulk(&cluster.nodes[leader], 120).await;
     let applied = cluster.nodes[leader].status().await.applied_index;
     cluster.nodes[behind].await_status("the puts", |it| it.applied_index >= applied).await;
-    cluster.nodes[behind].stop().await;
+    stop(&mut cluster.nodes[behind]).await;
     cluster.write(800, 64 << 10).await;
     for node in cluster.nodes.iter().filter(|node| node.is_started()) {
         node.await_status("a trimmed log", |it| it.first_index > applied + 9).await;
@@ -406,10 +409,10 @@ async fn leave_behind_with_room_for_one_state(rig: &mut Rig) -> (usize, u64) {
 }
 
 async fn await_three_refusals_or_a_restart(node: &Node) {
-    let starts = node.messages().matches(" opened ").count();
+    let count = |words| node.messages().matches(words).count();
+    let (starts, refusals) = (count(" opened "), count("bytes still to come"));
     eventually("three tries", async || {
-        let count = |words| node.messages().matches(words).count();
-        (count("bytes still to come") >= 3 || count(" opened ") > starts + 1)
+        (count("bytes still to come") >= refusals + 3 || count(" opened ") > starts + 1)
             .then_some(())
             .ok_or(())
     })
@@ -419,7 +422,7 @@ async fn await_three_refusals_or_a_restart(node: &Node) {
 #[tokio::test]
 async fn a_full_node_keeps_the_only_sound_state() {
     let Some(rig) = &mut Rig::start_with(3, 384, "--scrub-rate 0").await else { return };
-    let (behind, applied) = leave_behind_with_room_for_one_state(rig).await;
+    let (behind, applied) = leave_behind_with_room_for_one_state(rig, Node::stop).await;
     for donor in rig.cluster.nodes.iter().filter(|node| node.is_started()) {
         let list = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten();
         let databases = list(donor.data_dir.join("state"))
@@ -447,13 +450,28 @@ async fn a_full_node_keeps_the_only_sound_state() {
 #[tokio::test]
 async fn a_node_with_no_room_for_a_second_state_keeps_its_own_until_it_gets_what_it_asks_for() {
     let Some(rig) = &mut Rig::start(3, 384).await else { return };
-    let (behind, applied) = leave_behind_with_room_for_one_state(rig).await;
+    let mut flushed = 0;
+    let crash = async |node: &mut Node| {
+        let status = node.await_status("a snapshot", |it| it.state_flushed_index > 0).await;
+        flushed = status.state_flushed_index;
+        node.kill();
+    };
+    let (behind, _) = leave_behind_with_room_for_one_state(rig, crash).await;
     let Rig { disks, cluster } = rig;
+
+    // At first it is part of a bare majority, in which only the leader has the present state.
+    let other = 3 - cluster.leader().await - behind;
+    cluster.nodes[other].kill();
     cluster.nodes[behind].start();
+    await_three_refusals_or_a_restart(&cluster.nodes[behind]).await;
+    assert!(cluster.nodes[behind].status().await.applied_index >= flushed);
+
+    cluster.nodes[other].start();
+    cluster.nodes[other].await_status("ready", |it| it.ready).await;
     let node = &cluster.nodes[behind];
     await_three_refusals_or_a_restart(node).await;
     let asked_bytes = await_room_asked(node, 170 << 20).await;
-    assert!(node.status().await.applied_index >= applied);
+    assert!(node.status().await.applied_index >= flushed);
 
     disks[behind].resize((384 << 20) + asked_bytes);
     node.await_message("installed a checkpoint").await;

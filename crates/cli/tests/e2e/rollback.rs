@@ -5,6 +5,7 @@
 //! the witnesses may fail to recognise the three as old copies. These tests get the same by rolling the
 //! disks back in place, and letting the three pass everything that the witnesses remember of them.
 
+use std::ops::Range;
 use std::path::Path;
 
 use futures_util::future::join_all;
@@ -128,11 +129,11 @@ async fn the_witnesses_of_a_majority_that_repeats_a_term_halt_and_keep_their_dat
     assert_witnesses_halt(cluster).await;
 }
 
-/// The witnesses return while they still remember some or all of the three further along. Those take
+/// The witnesses return while they still remember the `recognised` nodes further along. Those take
 /// new ids, so the witnesses either halt or find that no majority is left.
-async fn assert_witnesses_call_the_operator(mut cluster: Cluster) {
+async fn assert_witnesses_call_the_operator(mut cluster: Cluster, recognised: Range<usize>) {
     cluster.nodes[3..].iter().for_each(Node::thaw);
-    for node in &cluster.nodes[1..3] {
+    for node in &cluster.nodes[recognised] {
         node.await_status("a new id", |it| it.unseated).await;
     }
     for node in &cluster.nodes[3..] {
@@ -160,7 +161,7 @@ async fn the_witnesses_of_a_rollback_that_they_recognise_stop_serving_and_keep_t
     let revision = sell_once(&mut cluster).await;
     await_record_of_sale(&cluster.nodes[3], &cluster.nodes[..3], revision).await;
     sell_again(&mut cluster).await;
-    assert_witnesses_call_the_operator(cluster).await;
+    assert_witnesses_call_the_operator(cluster, 0..3).await;
 }
 
 /// `n1` is down during the first sale, so nobody remembers it further along. Its log then has the
@@ -174,5 +175,5 @@ async fn the_witnesses_do_not_follow_for_ever_the_one_node_that_they_cannot_reco
     let revision = sell_once(&mut cluster).await;
     await_record_of_sale(&cluster.nodes[3], &cluster.nodes[1..3], revision).await;
     sell_again(&mut cluster).await;
-    assert_witnesses_call_the_operator(cluster).await;
+    assert_witnesses_call_the_operator(cluster, 1..3).await;
 }

@@ -299,6 +299,7 @@ async fn a_node_that_is_recovered_twice_does_not_outrank_sales_that_it_lacks() {
 
     cluster.nodes[..2].iter_mut().for_each(Node::start);
     assert_init_is_refused(&cluster.nodes[0], "n2 already belongs").await;
+    tokio::time::sleep(TIME_TO_DECIDE).await;
     assert_none_set_its_data_aside(&cluster.nodes[1..]);
     cluster.nodes[1].await_reason("n3").await;
     cluster.nodes[2].start();
@@ -317,6 +318,7 @@ async fn the_recovered_disk_of_a_removed_member_does_not_disturb_the_cluster() {
 
     cluster.nodes[0].start();
     assert_init_is_refused(&cluster.nodes[0], "refused").await;
+    tokio::time::sleep(TIME_TO_DECIDE).await;
     sales.await_more().await;
     sales.stop().await;
     assert_none_set_its_data_aside(&cluster.nodes[1..]);
