@@ -232,8 +232,7 @@ impl ReplicaChecker<'_> {
             Halt::Contradicted(_) => (
                 self.disks[machine].state_ever_diverged()
                     || diverged_states >= membership.majority()
-                    || (self.mode == Mode::Relaxed
-                        && self.history.is_contested(process.core.replica().committed())),
+                    || (self.mode == Mode::Relaxed && self.holds_up_its_cluster(process)),
                 CoverageMark::Contradicted,
             ),
         };
@@ -241,6 +240,20 @@ impl ReplicaChecker<'_> {
         self.coverage.hit(machine, mark);
         self.disks[machine].mark_damaged();
         Ok(())
+    }
+
+    /// Whether the node holds a lost entry as committed, and no majority is free of such entries.
+    /// Beside such a majority, a relaxed node must heal without an operator.
+    fn holds_up_its_cluster(&self, process: &Process) -> bool {
+        let own = process.core.replica();
+        let membership = &own.identity().membership;
+        let is_free = |voter: &&Member| {
+            let mut replicas = self.cluster().processes().map(|it| it.core.replica());
+            let replica = replicas.find(|it| it.identity().disk == voter.disk);
+            replica.is_some_and(|it| !self.history.is_contested(it.committed()))
+        };
+        self.history.is_contested(own.committed())
+            && membership.voters().filter(is_free).count() < membership.majority()
     }
 
     /// Records a leader's tidemark, but only once the checks have seen the commits under it.
