@@ -183,7 +183,7 @@ differences since `47201f2` for weakened checks that nobody had listed, and foun
 ## Tests of a node that deleted its state to make room
 
 [That feature was removed](../decisions/054-a-full-node-keeps-its-state.md), and its tests required it. The replacements are in
-`crates/cli/tests/e2e/full_disk.rs`, and failed before the removal, the last two in their first form. Nobody else has checked them yet.
+`crates/cli/tests/e2e/full_disk.rs`, and failed before the removal, the last two in their first form.
 
 | Removed | Replaced by | Why it is as strict |
 |---|---|---|
@@ -195,10 +195,14 @@ The first replacement of the second test was itself wrong, and failed in 6 runs 
 room after the deletes. We read the logs of five of those runs. In four, the node had fetched the emptied state and healed without
 help. In the fifth, it asked for room in other words than the test expected. The present tests passed 12 runs of 12.
 
+**Verdict of [the outside check](check-of-recovery-by-seeds.md).** The old tests were wrong, because they required the deletion. The
+first replacement was weaker in two ways that the table does not say: it stopped the follower cleanly instead of killing it, and it
+had lost the phase in which the third node is down. Both are back. After the kill, the applied index is compared with the last
+snapshot's. The second replacement is weaker in that the node may need room from the operator, which follows from the removal.
+
 ## Tests of a recovery that kept the cluster's id
 
-A recovery now makes a seed, and `init` makes a new cluster from it. These tests required the old behaviour. Nobody else has checked
-their replacements yet.
+A recovery now makes a seed, and `init` makes a new cluster from it. These tests required the old behaviour.
 
 | What the test required | What it requires now | Why it is as strict |
 |---|---|---|
@@ -210,9 +214,17 @@ their replacements yet.
 | An interrupted recovery refused to start, and then jumped its revisions (`testing/faults/tests/recover.rs`) | It is a seed that says that it is incomplete. The jump has a test of its own, with a power cut at every file operation, and so has `--rejoin` | One check is weaker: the preview of a seed no longer says how far the node had got. It must not claim to know of no loss |
 | The fault runner took `possible_loss` for one range | It takes each range by itself | One range from the first loss to the last would have excused the writes between them |
 
-## Three checks of the simulator
+**Verdict of the outside check.** The old tests were wrong, because each required a rule that has been replaced.
 
-Nobody else has checked these changes yet.
+| Row | Verdict |
+|---|---|
+| Served without `init`, the cluster's id, empty disks | As strict |
+| A stale recovery | **It was weaker.** The stories of a node that is recovered twice, and of a removed member's disk, had lost the 6 s in which a wrong decision can show. They wait for that again |
+| A removed member's recovery, and `possible_loss` as one range | Stricter |
+| An interrupted recovery | Weaker only in the preview's words, as the row says. Accepted, since the reported range is checked exactly after every cut |
+| Not listed above: five scenarios in the simulator's `recovery.rs`, and four mutants, went with the old rules | Accepted. The rules that they broke are gone, and scenarios with mutants of the new rules took their place |
+
+## Three checks of the simulator, and two of real processes
 
 | The check | Why it was wrong | What it requires now |
 |---|---|---|
@@ -222,12 +234,25 @@ Nobody else has checked these changes yet.
 | The loss began exactly at a corrupt entry, also on a disk whose state was gone (`recover.rs`) | It begins where the preview said, and no later than that entry | Without its state a node may not know its last commit, and then rightly reports more. A node with its state must still report none of its committed writes |
 | New: two tests in `rollback.rs` required a rolled-back majority to stop, although the witnesses could be frozen before they had heard of its progress | They first wait for a witness's record, and require the nodes in it to lose their ids | Stricter. Where no witness recognises the three, two other tests require the witnesses to halt |
 
+**Verdict of the outside check.** It read the changes, and did not replay the seeds that had failed.
+
+| Row | Verdict |
+|---|---|
+| `rightly_awaits_operator` | The old check was wrong. The new one excuses only the documented case, since the disks must still be beyond repair and a node must say so |
+| `is_sound` | The old check was wrong. The new one is as strict, and also fails a node that never saves the end of its doubt |
+| `check_halt` | **It was weaker.** It did not ask whether the leader could commit without the node, and the simulated operator rejoins every node that halts. A server whose relaxed nodes always halted on a lost entry passed 3,000 seeds. The check now requires that no majority is free of lost entries. That server fails it, and the real one passed 25,500 seeds |
+| The start of the loss at a corrupt entry | The old test was wrong for a disk without a state. The new one would accept too wide a range there, which is safe. `testing/faults/tests/recover.rs` still checks the exact start |
+| The two tests in `rollback.rs` | The premise was wrong. But one test waited for a record of three nodes, and required only two to lose their ids. It now requires all three |
+
 ## Tests of the first rules for a slow leader
 
 [Those rules were replaced](../decisions/055-slow-leader-trials.md). Every fault test of them remains, in the simulator and on real
-processes, with the same faults, load and limits. Nobody else has checked these changes yet.
+processes, with the same faults, load and limits.
 
 | The change | Why it is as strict |
 |---|---|
 | The scenarios' shared step now takes the most elections that it allows | The existing scenarios still require exactly one. Only the two new ones in which a successor may have to abdicate allow two |
 | The unit tests of the symptoms, surveys, probation and doubling back-off went with their code | The new comparison, trial and back-off have unit tests of their own |
+
+**Verdict of the outside check.** As strict. No existing scenario lost a fault, a limit or a check, and each still requires exactly
+one election. The old tests were not wrong, and only the unit tests of deleted code went.
