@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_kv::{Cancellation, DraftReply, EncodedResponse, Request, Response};
-use tidemark_log::Term;
+use tidemark_log::{Index, Term};
 use tidemark_replica::{Change, DiskId, ELECTION_TICKS, InitRequest, Membership, Name};
 
 use crate::failure::Failure;
@@ -64,6 +64,15 @@ pub enum Reply {
 }
 
 impl Reply {
+    /// The revision of a finished response.
+    pub(crate) fn revision(&self) -> Option<Index> {
+        match self {
+            Self::Kv(response) => Some(Index(response.revision().cast_unsigned())),
+            Self::Encoded(response, _) => Some(Index(response.revision.cast_unsigned())),
+            Self::Drafted(..) | Self::Members(_) => None,
+        }
+    }
+
     /// Encodes a response, and counts it against `memory` until it is dropped.
     pub(crate) fn encode(response: &Response, memory: &ReplyMemory) -> Self {
         let encoded = EncodedResponse::new(response);

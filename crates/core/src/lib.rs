@@ -32,6 +32,7 @@
 //! | `router` | Moves each call between the components below |
 //! | `writes` | On the leader: queues writes, evaluates them, and waits for their commit |
 //! | `reads` | Makes reads linearizable with ReadIndex, on the leader and on a follower |
+//! | `applying` | Shows committed entries to reads at once, and passes them to the store in batches |
 //! | `forwarding` | Tracks the calls that a follower has passed to the leader, and finds out what became of them |
 //! | `admin` | Creates the cluster, and changes its members and its leader |
 //! | `pace`, `slow_leader` | Measure how well a node keeps up, and advise a slow leader to give way |
@@ -40,6 +41,7 @@
 //! | [`status`], [`watch`], [`watchdog`] | Pure logic that the host runs beside the core |
 
 mod admin;
+mod applying;
 mod boot;
 mod call;
 mod codec;

@@ -9,11 +9,12 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use tidemark_kv::{Cancellation, Draft, Prefetched, Refusal};
-use tidemark_log::{Entry, Index};
+use tidemark_log::{Entry, Index, Position};
 use tidemark_mutant::mutant;
 use tidemark_replica::{DiskId, ELECTION_TICKS, Name, Replica, Waiting};
 
 use crate::admin::{self, ChangeOutcome, LeaderTransfers};
+use crate::applying::Applying;
 use crate::call::{Allowance, Answer, CALL_TICKS_MAX, Call, Operation, Origin};
 use crate::failure::Failure;
 use crate::forwarding::{CostlyPeerCalls, FORWARDED_TICKS_MAX, Forwards, LostForward, RequestIds};
@@ -42,7 +43,12 @@ pub(crate) struct Router<T> {
     proposals: Proposals<T>,
     confirmations: Confirmations<T>,
     read_index_requests: ReadIndexRequests<T>,
-    apply_waits: ApplyWaits<T>,
+    applying: Applying,
+    /// Reads of single keys wait for the recent rows, and wide reads wait for the store.
+    narrow_reads: ApplyWaits<T>,
+    wide_reads: ApplyWaits<T>,
+    /// The highest revision that the leader's answers have shown to this node's clients.
+    acknowledged: Index,
     forwards: Forwards<T>,
     request_ids: RequestIds,
     costly_peer_calls: CostlyPeerCalls,
@@ -51,7 +57,7 @@ pub(crate) struct Router<T> {
 }
 
 impl<T> Router<T> {
-    pub fn new(limits: Limits, seed: u64) -> Self {
+    pub fn new(limits: Limits, seed: u64, stored: Index) -> Self {
         Self {
             now: 0,
             connected: BTreeSet::new(),
@@ -62,7 +68,10 @@ impl<T> Router<T> {
             proposals: Proposals::new(),
             confirmations: Confirmations::new(),
             read_index_requests: ReadIndexRequests::new(),
-            apply_waits: ApplyWaits::new(),
+            applying: Applying::new(stored, limits),
+            narrow_reads: ApplyWaits::new(),
+            wide_reads: ApplyWaits::new(),
+            acknowledged: Index(0),
             forwards: Forwards::new(),
             request_ids: RequestIds::new(seed),
             costly_peer_calls: CostlyPeerCalls::default(),
@@ -134,7 +143,11 @@ impl<T> Router<T> {
                 self.costly_peer_calls.cancel(from, id);
             }
             PeerMessage::Answer { id, answer } => {
-                if let Some((origin, answer)) = self.forwards.finish(from, id, answer) {
+                if let Some((origin, answer, committed)) = self.forwards.finish(from, id, answer) {
+                    if let Some(position) = committed {
+                        self.acknowledged = self.acknowledged.max(position.index);
+                        self.learn_commit(replica, position);
+                    }
                     self.answer(origin, answer);
                 }
             }
@@ -191,10 +204,27 @@ impl<T> Router<T> {
     }
 
     /// Takes the entries that are newly committed up to `through`, as far as they are in memory.
-    pub fn handle_committed(&mut self, through: Index, entries: &[Entry]) {
-        for (origin, reply) in self.forwards.search(through, entries) {
+    pub fn handle_committed(&mut self, through: Index, entries: Vec<Entry>) {
+        for (origin, reply) in self.forwards.search(through, &entries) {
             self.answer(origin, Ok(reply));
         }
+        self.applying.commit(through, entries);
+    }
+
+    /// The store has applied more entries, or has been replaced.
+    pub fn handle_stored(&mut self, replica: &Replica) {
+        self.applying.note_stored(replica.applied());
+    }
+
+    /// Passes committed entries on to the store, if that is due.
+    pub fn poll_applying(&mut self, replica: &mut Replica) {
+        if !self.wide_reads.is_empty() || self.writes.awaits_store() {
+            self.applying.hurry();
+        }
+        if let Some(apply) = self.applying.take_due() {
+            self.outbox.push(apply);
+        }
+        replica.handle_shown(self.applying.shown());
     }
 
     pub fn handle_prefetched(
@@ -251,6 +281,7 @@ impl<T> Router<T> {
     /// Ends or reroutes the calls that have waited too long.
     pub fn tick(&mut self, replica: &mut Replica) {
         self.now += 1;
+        self.applying.hurry();
         self.costly_peer_calls.cancel_expired(self.now);
         self.outbox.drop_expired_replies(self.now);
         self.tick_writes(replica);
@@ -284,7 +315,7 @@ impl<T> Router<T> {
         let (confirmed, committed) = (replica.confirmed(), replica.committed().index);
         while let Some(waiter) = self.confirmations.pop_ready(confirmed, committed) {
             match waiter {
-                Waiter::Read(call, index) => self.apply_waits.push(index, call, self.now),
+                Waiter::Read(call, index) => self.await_state(index, call),
                 Waiter::NoOpWrite { call, answer, .. } => self.answer(call.origin, answer),
             }
         }
@@ -294,8 +325,34 @@ impl<T> Router<T> {
             self.handle_read_index(replica, resolution, calls);
         }
         self.read_index_requests.offer_commit(|position| replica.handle_commit(position));
-        while let Some(call) = self.apply_waits.pop_applied(replica.applied()) {
-            self.outbox.push(Output::Read(Read::new(call, replica.applied())));
+        while let Some(call) = self.narrow_reads.pop_applied(self.applying.shown()) {
+            self.serve(replica, call);
+        }
+        while let Some(call) = self.wide_reads.pop_applied(replica.applied()) {
+            self.serve(replica, call);
+        }
+    }
+
+    fn await_state(&mut self, index: Index, read: Call<T>) {
+        let is_wide = read.request().is_wide();
+        let waits = if is_wide { &mut self.wide_reads } else { &mut self.narrow_reads };
+        waits.push(index, read, self.now);
+    }
+
+    /// Answers a read from the recent rows if they suffice, and otherwise has the host run it.
+    fn serve(&mut self, replica: &Replica, call: Call<T>) {
+        let patch = self.applying.patch_for(call.request());
+        let read = Read::new(call, replica.applied(), patch);
+        match read.run_in_memory(self.writes.reply_memory()) {
+            Some(answer) => self.answer(read.origin, answer),
+            None => self.outbox.push(Output::Read(read)),
+        }
+    }
+
+    /// Takes a position that the leader has committed, perhaps before its entry has arrived.
+    fn learn_commit(&mut self, replica: &mut Replica, position: Position) {
+        if !replica.handle_commit(position) {
+            self.read_index_requests.remember_commit(position);
         }
     }
 
@@ -345,7 +402,9 @@ impl<T> Router<T> {
 
     fn route_read(&mut self, replica: &mut Replica, call: Call<T>) {
         match reads::choose_path(replica, &call) {
-            ReadPath::Local => self.outbox.push(Output::Read(Read::new(call, replica.applied()))),
+            ReadPath::Local => {
+                self.await_state(self.acknowledged.max(replica.committed().index), call)
+            }
             ReadPath::ConfirmLeadership => {
                 match replica.read_index().filter(|_| replica.has_complete_state()) {
                     Some((position, round)) => {
@@ -489,17 +548,15 @@ impl<T> Router<T> {
     ) {
         let position = match resolution {
             Resolution::ReadIndex(it)
-                if reads::is_worth_waiting_for(it.index, replica.applied()) =>
+                if reads::is_worth_waiting_for(it.index, self.applying.shown()) =>
             {
                 it
             }
             _ => return calls.into_iter().for_each(|call| self.forward(replica, call)),
         };
-        if !replica.handle_commit(position) {
-            self.read_index_requests.remember_commit(position);
-        }
+        self.learn_commit(replica, position);
         for call in calls {
-            self.apply_waits.push(position.index, call, self.now);
+            self.await_state(position.index, call);
         }
     }
 
@@ -522,8 +579,14 @@ impl<T> Router<T> {
         if self.read_index_requests.is_overdue(self.now) {
             self.abandon_read_index_requests(replica);
         }
-        for overdue in self.apply_waits.take_overdue(self.now, replica.is_leader()) {
+        let waits = [&mut self.narrow_reads, &mut self.wide_reads];
+        let overdue = waits.map(|it| it.take_overdue(self.now, replica.is_leader()));
+        for overdue in overdue.into_iter().flatten() {
             match overdue {
+                Overdue::Serializable(call) if reads::may_show_state(replica) => {
+                    self.serve(replica, call)
+                }
+                Overdue::Serializable(call) => self.forward(replica, call),
                 Overdue::Expired(call) => self.route(replica, call),
                 Overdue::BetterOnLeader(call) => self.forward(replica, call),
             }

@@ -10,7 +10,8 @@
 //!    [`View`] of the state all that the write could need.
 //! 3. [`Sequencer::evaluate`] returns the [`Response`], and the [`Effects`] that become the payload
 //!    of a log entry.
-//! 4. Once that entry has committed, every node applies it. Applying reads nothing.
+//! 4. Once that entry has committed, every node applies it. Applying reads nothing. The changed rows
+//!    are among the node's [`RecentRows`] at once, and reach the store later.
 //!
 //! All work is charged to a [`Meter`]. A write that costs more than the sequencer has time for is
 //! evaluated on another thread instead, as a [`Draft`].
@@ -34,6 +35,7 @@ mod prefetch;
 mod progress;
 mod range;
 mod receipt;
+mod recent;
 mod refusal;
 mod request;
 mod response;
@@ -57,6 +59,7 @@ pub use prefetch::{Prefetched, prefetch, prefetch_within};
 pub use progress::{HASH_INTERVAL, Membership, Progress};
 pub use range::NOT_COUNTED;
 pub use receipt::{RECEIPT_REPLY_BYTES_MAX, Receipt};
+pub use recent::{Patch, RecentRows};
 pub use refusal::Refusal;
 pub use request::Request;
 pub use response::{EncodedResponse, Response};

@@ -208,6 +208,10 @@ declare_mutants! {
     PruneUnderRead,
     /// Pruning an entry from the overlay also drops later changes to the same key.
     PruneLaterWrites,
+    /// A read sees recent rows although the store lacks an entry before them.
+    ShowRowsPastGap,
+    /// A read sees recent rows in place of the store's later ones.
+    PatchOverLaterView,
     /// What was read for one term's sequencer is judged by another's.
     AcceptForeignTicket,
 }

@@ -18,6 +18,8 @@ use crate::membership::Member;
 /// How far along the state is, as the host has reported it.
 pub(crate) struct StateTracker {
     applied: Index,
+    /// The last index that reads show. The host may keep entries in memory before it applies them.
+    shown: Index,
     /// The last index in the state's last snapshot.
     snapshot: Index,
     /// The last index that the host has been told to apply.
@@ -39,6 +41,7 @@ impl StateTracker {
     pub fn new(applied: Index) -> Self {
         Self {
             applied,
+            shown: applied,
             snapshot: applied,
             requested: applied,
             has_replayed: false,
@@ -52,6 +55,14 @@ impl StateTracker {
 
     pub fn applied(&self) -> Index {
         self.applied
+    }
+
+    pub fn shown(&self) -> Index {
+        self.shown.max(self.applied)
+    }
+
+    pub fn note_shown(&mut self, index: Index) {
+        self.shown = index;
     }
 
     /// How far the state reaches for a peer that may want a copy.

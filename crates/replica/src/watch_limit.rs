@@ -68,8 +68,8 @@ impl WatchLimit {
         if is_stuck_behind_commits(cx, fitness) {
             return Err(WatchRefusal::Stalled);
         }
-        // An event comes only after it is applied, so that a local read shows it too.
-        let index = last_committed_in_files(cx).min(state.applied());
+        // An event comes only once a local read shows it too.
+        let index = last_committed_in_files(cx).min(state.shown());
         let position = cx.log().position(index).filter(|_| state.is_complete(cx));
         let position = position.ok_or(WatchRefusal::CatchingUp)?;
         Ok(Self { position, has_leader: is_leader || is_in_touch_with_leader(cx) })

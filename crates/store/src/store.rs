@@ -259,11 +259,12 @@ impl Store {
         batch.clear();
         let mut blobs = BlobBuffer::default();
         let mut milestones = Vec::new();
+        let mut effects = Vec::with_capacity(entries.len());
         for entry in entries {
             for effect in Effects::of(entry) {
                 let effect = effect?;
-                batch.effect(entry.index, &effect);
-                blobs.add_effect(entry, effect);
+                blobs.add_effect(entry, &effect);
+                effects.push((entry.index, effect));
             }
             blobs.add_entry(entry);
             if entry.kind == kind::MEMBERSHIP {
@@ -274,6 +275,7 @@ impl Store {
                 milestones.push(progress);
             }
         }
+        batch.effects(&effects);
         batch.progress(progress);
 
         // The blobs go first, because RocksDB may start a snapshot as soon as it has the rows.

@@ -44,18 +44,24 @@ pub enum RequestKind {
     Read,
     /// Read every slot from whatever state the node has.
     ReadLocally,
+    /// Read it and one other slot by their keys, linearizably.
+    Look,
+    /// Read it from whatever state the node has.
+    LookLocally,
 }
 
 impl RequestKind {
     fn draw(rng: &mut Rng) -> Self {
-        match rng.u8(..16) {
+        match rng.u8(..20) {
             0 if rng.u8(..8) == 0 => Self::PutAndList,
             0..4 => Self::Put,
             4..8 => Self::Claim,
             8..11 => Self::Release,
             11 => Self::Renew,
             12..15 => Self::Read,
-            _ => Self::ReadLocally,
+            15 => Self::ReadLocally,
+            16..19 => Self::Look,
+            _ => Self::LookLocally,
         }
     }
 }
@@ -148,6 +154,13 @@ impl Clients {
             }
             RequestKind::Read => Request::Range(all),
             RequestKind::ReadLocally => Request::Range(RangeRequest { serializable: true, ..all }),
+            RequestKind::Look => {
+                let get = |key| Op::RequestRange(RangeRequest { key, ..RangeRequest::default() });
+                txn(vec![], vec![get(key), get(vec![b'a' + rng.u8(..self.keys)].into())], vec![])
+            }
+            RequestKind::LookLocally => {
+                Request::Range(RangeRequest { key, serializable: true, ..RangeRequest::default() })
+            }
         }
     }
 }

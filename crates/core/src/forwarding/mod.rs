@@ -156,21 +156,28 @@ impl<T> Forwards<T> {
     }
 
     /// Takes the leader's answer, and returns the client's with any earlier parts joined to it.
+    ///
+    /// The answer to a write also shows a committed position, because the write was evaluated in the
+    /// term that it named.
     pub fn finish(
         &mut self,
         from: &Name,
         id: u64,
         mut answer: Answer,
-    ) -> Option<(Origin<T>, Answer)> {
+    ) -> Option<(Origin<T>, Answer, Option<Position>)> {
         self.answerable_by(from, id)?;
-        let Sent { call, mut parts, .. } = self.sent.remove(&id)?;
+        let Sent { call, mut parts, trace, .. } = self.sent.remove(&id)?;
         if let Ok(Reply::Encoded(reply, _)) = &mut answer
             && !parts.is_empty()
         {
             parts.append(&mut reply.body);
             reply.body = parts;
         }
-        Some((call.origin, answer))
+        let committed = match (trace, answer.as_ref().ok().and_then(Reply::revision)) {
+            (Trace::Traceable { term, .. }, Some(index)) => Some(Position { term, index }),
+            _ => None,
+        };
+        Some((call.origin, answer, committed))
     }
 
     /// Returns a call that its recipient has sent back unwritten.
@@ -536,7 +543,7 @@ mod tests {
         forwards.add_part(&leader, 1, "b".into(), 0);
         let last = EncodedResponse { revision: 9, body: vec!["c".into()] };
         let answer = forwards.finish(&leader, 1, Ok(Reply::Encoded(last, Reservation::default())));
-        let Some((_, Ok(Reply::Encoded(reply, _)))) = answer else { panic!("{answer:?}") };
+        let Some((_, Ok(Reply::Encoded(reply, _)), _)) = answer else { panic!("{answer:?}") };
         assert_eq!(reply.body.concat(), b"abc");
     }
 

@@ -39,8 +39,9 @@ impl<T> Core<T> {
         config: Config,
         limits: Limits,
     ) -> Result<(Self, S::Log), S::Error> {
-        let router = Router::new(limits, config.seed);
+        let seed = config.seed;
         let (replica, log) = boot::recover(storage, config)?;
+        let router = Router::new(limits, seed, replica.applied());
         let core = Self {
             replica,
             router,
@@ -108,7 +109,10 @@ impl<T> Core<T> {
             Input::LogRead { from, entries } => replica.handle_log_read(from, entries),
             Input::LogCorrupt(through) => replica.handle_log_corruption(through),
 
-            Input::Applied(state) => replica.handle_applied(state.position.index, state.hash),
+            Input::Applied(state) => {
+                replica.handle_applied(state.position.index, state.hash);
+                router.handle_stored(replica);
+            }
             Input::Hash(state) => replica.handle_hash(state.position.index, state.hash),
             Input::ApplyBlocked { need, is_corrupt } => {
                 if is_corrupt {
@@ -130,6 +134,7 @@ impl<T> Core<T> {
             Input::CheckpointInstalled { position, membership } => {
                 replica.handle_installed(position, membership.as_deref());
                 replica.handle_fetch_ended(true);
+                router.handle_stored(replica);
             }
             Input::CheckpointFailed => replica.handle_fetch_ended(false),
             Input::CheckpointInterrupted => replica.handle_fetch_interrupted(),
@@ -151,6 +156,7 @@ impl<T> Core<T> {
         // A sole voter confirms its leadership in the poll that asks, so its reads can go at once.
         self.poll_replica();
         self.router.poll_reads(&mut self.replica);
+        self.router.poll_applying(&mut self.replica);
         let first_new = outputs.len();
         self.router.outbox().drain_into(outputs);
         for output in &outputs[first_new..] {
@@ -192,13 +198,13 @@ impl<T> Core<T> {
     fn poll_replica(&mut self) {
         self.replica.poll(&mut self.actions);
         for action in self.actions.drain(..) {
-            if let Action::Apply { through, entries } = &action {
-                self.router.handle_committed(*through, entries);
-            }
-            self.router.outbox().push(match action {
+            let output = match action {
                 Action::Log { op, ticket } => Output::Log { op, ticket },
                 Action::Send(to, message) => Output::Send(to, PeerMessage::Replica(message)),
-                Action::Apply { through, entries } => Output::Apply { through, entries },
+                Action::Apply { through, entries } => {
+                    self.router.handle_committed(through, entries);
+                    continue;
+                }
                 Action::ReadLog { from, through } => Output::ReadLog { from, through },
                 Action::SnapshotState => Output::Snapshot,
                 Action::FetchState { from, disk, at_least } => {
@@ -207,7 +213,8 @@ impl<T> Core<T> {
                 }
                 Action::Restart => Output::Restart,
                 Action::Quit(why) => Output::Quit(why),
-            });
+            };
+            self.router.outbox().push(output);
         }
     }
 }

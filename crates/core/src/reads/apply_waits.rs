@@ -1,4 +1,5 @@
-//! Reads that have a confirmed read index, and wait for this node's state to apply it.
+//! Reads that wait for this node's state to apply an index: a confirmed read index, or for a
+//! serializable read, the last write that this node knows of.
 
 use std::collections::VecDeque;
 
@@ -31,6 +32,8 @@ struct Wait<T> {
 pub(crate) enum Overdue<T> {
     /// Its deadline has passed.
     Expired(Call<T>),
+    /// It is serializable, so a state that lags will do.
+    Serializable(Call<T>),
     /// The leader would serve it sooner.
     BetterOnLeader(Call<T>),
 }
@@ -38,6 +41,10 @@ pub(crate) enum Overdue<T> {
 impl<T> ApplyWaits<T> {
     pub fn new() -> Self {
         Self { waiting: VecDeque::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
     }
 
     pub fn push(&mut self, read_index: Index, read: Call<T>, now: u64) {
@@ -53,9 +60,12 @@ impl<T> ApplyWaits<T> {
     pub fn take_overdue(&mut self, now: u64, is_leader: bool) -> Vec<Overdue<T>> {
         let mut overdue = Vec::new();
         for wait in std::mem::take(&mut self.waiting) {
+            let is_late = wait.since + WAIT_TICKS_MAX <= now;
             if wait.read.is_expired(now) {
                 overdue.push(Overdue::Expired(wait.read));
-            } else if wait.since + WAIT_TICKS_MAX <= now && !is_leader {
+            } else if is_late && wait.read.request().is_serializable() {
+                overdue.push(Overdue::Serializable(wait.read));
+            } else if is_late && !is_leader {
                 overdue.push(Overdue::BetterOnLeader(wait.read));
             } else {
                 self.waiting.push_back(wait);

@@ -17,7 +17,7 @@ mod requests;
 use std::sync::Arc;
 
 use tidemark_kv::{
-    Cancellation, Cost, EncodedResponse, Meter, Refusal, Request, View, read_within,
+    Cancellation, Cost, EncodedResponse, Meter, Patch, Refusal, Request, View, read_within,
 };
 use tidemark_log::Index;
 use tidemark_replica::Replica;
@@ -27,11 +27,11 @@ pub(crate) use self::confirmations::{Confirmations, Waiter};
 pub(crate) use self::requests::{ReadIndexRequests, Resolution};
 use crate::call::{Allowance, Answer, Call, Operation, Origin, Reply};
 use crate::failure::Failure;
-use crate::reply_memory::{ReplyMemory, Reservation};
+use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation};
 
 /// How a read gets its answer.
 pub(crate) enum ReadPath {
-    /// It is serializable, and this node's state serves it as it is.
+    /// It is serializable, and this node serves it without asking any other.
     Local,
     /// This node leads, and serves it after confirming that.
     ConfirmLeadership,
@@ -60,7 +60,7 @@ pub(crate) fn choose_path<T>(replica: &Replica, read: &Call<T>) -> ReadPath {
 ///
 /// A seed has applied entries that never committed, and its cluster may yet be abandoned. A read
 /// before then could show a sale that never happened.
-fn may_show_state(replica: &Replica) -> bool {
+pub(crate) fn may_show_state(replica: &Replica) -> bool {
     replica.has_complete_state()
         && replica.has_replayed()
         && replica.identity().membership.is_established()
@@ -77,14 +77,16 @@ pub struct Read<T> {
     pub allowance: Allowance,
     /// What the state had applied when the read was released.
     at_least: Index,
+    /// The rows of its keys that the state may not have applied yet.
+    patch: Patch,
     cancellation: Cancellation,
 }
 
 impl<T> Read<T> {
-    pub(crate) fn new(call: Call<T>, applied: Index) -> Self {
+    pub(crate) fn new(call: Call<T>, applied: Index, patch: Patch) -> Self {
         let Call { origin, operation, allowance, cancellation, .. } = call;
         let Operation::Kv(request) = operation else { unreachable!("only KV calls are reads") };
-        Self { origin, request, allowance, at_least: applied, cancellation }
+        Self { origin, request, allowance, at_least: applied, patch, cancellation }
     }
 
     pub(crate) fn into_call(self, deadline: u64) -> Call<T> {
@@ -97,6 +99,16 @@ impl<T> Read<T> {
             cancellation,
             term: None,
         }
+    }
+
+    /// Serves the read from its recent rows, if it needs nothing else and is small.
+    pub(crate) fn run_in_memory(&self, memory: &ReplyMemory) -> Option<Answer> {
+        Some(self.answer_from(
+            &self.patch.alone(PART_BYTES_MAX)?,
+            Cost::SEQUENCER_MAX,
+            memory,
+            &|_| (),
+        ))
     }
 
     /// Serves the read, which fails as too costly if it needs more than `cost_max`. See
@@ -112,6 +124,16 @@ impl<T> Read<T> {
         if view.applied().index < self.at_least {
             return Err(Refusal::StateUnreadable.into());
         }
+        self.answer_from(&self.patch.over(view), cost_max, memory, on_progress)
+    }
+
+    fn answer_from(
+        &self,
+        view: &impl View,
+        cost_max: Cost,
+        memory: &ReplyMemory,
+        on_progress: &dyn Fn(usize),
+    ) -> Answer {
         let meter = Meter::new(cost_max).until(&self.cancellation).reporting(on_progress);
         let response = read_within(view, &self.request, &meter)?;
         match self.origin {
@@ -143,7 +165,12 @@ mod tests {
         let run = |reply_bytes| {
             let allowance = Allowance { costly: false, reply_bytes };
             let call = Call { origin: Origin::Peer("n1".into(), 1), allowance, ..read(1) };
-            Read::new(call, Index(1)).run(&state, Cost::UNLIMITED, &memory, &|_| ())
+            Read::new(call, Index(1), Patch::default()).run(
+                &state,
+                Cost::UNLIMITED,
+                &memory,
+                &|_| (),
+            )
         };
         assert!(matches!(run(100), Err(Failure::ReplyTooLarge(_))));
         let _held = run(PART_BYTES_MAX).unwrap();
@@ -153,7 +180,14 @@ mod tests {
     #[test]
     fn a_read_is_refused_on_a_state_that_is_behind_its_read_index() {
         let (state, memory) = (MemoryState::default(), ReplyMemory::new(1));
-        let run = |index| Read::new(read(1), index).run(&state, Cost::UNLIMITED, &memory, &|_| ());
+        let run = |index| {
+            Read::new(read(1), index, Patch::default()).run(
+                &state,
+                Cost::UNLIMITED,
+                &memory,
+                &|_| (),
+            )
+        };
         assert!(run(Index(0)).is_ok());
         assert_eq!(run(Index(1)).unwrap_err(), Refusal::StateUnreadable.into());
     }

@@ -78,6 +78,10 @@ impl<T> Drafts<T> {
         self.queue.has_room()
     }
 
+    pub fn awaits_store(&self) -> bool {
+        !self.awaiting_state.is_empty()
+    }
+
     pub fn push(&mut self, call: Call<T>) {
         self.queue.push(call);
     }

@@ -223,6 +223,11 @@ impl<T> Writes<T> {
         Some(Evaluation { call, ticket: sequencer.begin(), bytes })
     }
 
+    /// Whether a costly write waits for the store to apply the writes before it.
+    pub fn awaits_store(&self) -> bool {
+        self.drafts.awaits_store()
+    }
+
     pub fn next_to_draft(&mut self) -> Option<Drafting<T>> {
         self.drafts.start_next(self.sequencer.as_mut()?, self.applied, &self.reply_memory)
     }

@@ -5,3 +5,4 @@ mod etcd;
 mod limits;
 mod overlay;
 mod pages;
+mod recent;

@@ -123,6 +123,11 @@ impl Replica {
         self.audit.note_current(index, hash);
     }
 
+    /// Reads now show the entries up to `index`, although the state may not have applied them yet.
+    pub fn handle_shown(&mut self, index: Index) {
+        self.state.note_shown(index);
+    }
+
     /// The running hash at one of the regular indexes at which every replica records it.
     pub fn handle_hash(&mut self, index: Index, hash: u64) {
         self.audit.note_regular(index, hash);

@@ -35,10 +35,10 @@ impl BlobBuffer {
         self.bytes += entry.payload.len();
     }
 
-    pub fn add_effect(&mut self, entry: &Entry, Effect { content, replaced, .. }: Effect) {
-        if let Some((meta, bytes)) = content.filter(|(_, value)| is_blob(value.len())) {
+    pub fn add_effect(&mut self, entry: &Entry, Effect { content, replaced, .. }: &Effect) {
+        if let Some((meta, bytes)) = content.as_ref().filter(|(_, value)| is_blob(value.len())) {
             let offset = (bytes.as_ptr().addr() - entry.payload.as_ptr().addr()) as u32;
-            self.blobs.push(Blob { id: meta.value_id(), offset, bytes });
+            self.blobs.push(Blob { id: meta.value_id(), offset, bytes: bytes.clone() });
             self.bytes += size_of::<Blob>();
         }
         if let Some((id, len)) = replaced.filter(|(_, len)| is_blob(*len)) {

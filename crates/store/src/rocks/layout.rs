@@ -85,8 +85,31 @@ impl Batch {
         &self.rocks
     }
 
-    /// Adds an effect of the entry at `index`.
-    pub fn effect(&mut self, index: Index, effect: &Effect) {
+    /// Adds effects, which are in the order of the log and come with their entries' indexes.
+    ///
+    /// Only the last change to each key is written. Sorted keys find much of their path through the
+    /// memtable in the processor's cache.
+    pub fn effects(&mut self, effects: &[(Index, Effect)]) {
+        let mut by_key: Vec<(&[u8], usize)> =
+            effects.iter().enumerate().map(|(at, (_, effect))| (&effect.key[..], at)).collect();
+        by_key.sort_unstable();
+        for changes in by_key.chunk_by(|a, b| a.0 == b.0) {
+            let (index, effect) = &effects[changes[changes.len() - 1].1];
+            self.row(*index, effect);
+        }
+        let replaced_blob = |(index, effect): &(Index, Effect)| {
+            effect.replaced.filter(|(_, len)| is_blob(*len)).map(|(id, _)| (id, *index))
+        };
+        let mut replaced: Vec<(ValueId, Index)> =
+            effects.iter().filter_map(replaced_blob).collect();
+        replaced.sort_unstable();
+        for (id, index) in replaced {
+            self.fill(&[index.0], &[]);
+            self.rocks.put(blob_tombstone_key(id), &self.value);
+        }
+    }
+
+    fn row(&mut self, index: Index, effect: &Effect) {
         self.key.clear();
         self.key.push(ROW);
         self.key.extend_from_slice(&effect.key);
@@ -101,10 +124,6 @@ impl Batch {
             self.rocks.put(&self.key, &self.value);
         } else {
             self.rocks.delete(&self.key);
-        }
-        if let Some((id, _)) = effect.replaced.filter(|(_, len)| is_blob(*len)) {
-            self.fill(&[index.0], &[]);
-            self.rocks.put(blob_tombstone_key(id), &self.value);
         }
     }
 

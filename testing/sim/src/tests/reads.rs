@@ -4,7 +4,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use tidemark_core::{Operation, PeerMessage};
+use tidemark_core::{Operation, PeerMessage, Reply};
 use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Pledge, Replica};
@@ -180,4 +180,21 @@ pub fn an_answer_to_a_followers_former_process_confirms_nothing() {
     let plan = Plan::plain(Strict, 5);
     heals(&plan, scenario);
     breaks(Promise::Linearizability, Mutant::ReuseRoundsAfterRestart, &plan, scenario);
+}
+
+#[test]
+fn a_serializable_read_shows_what_its_node_has_just_acknowledged() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        for kind in [RequestKind::LookLocally, RequestKind::ReadLocally] {
+            for machine in (0..5).cycle().take(20) {
+                world.write(machine, 1)?;
+                let written = world.history.last_committed().index;
+                let read = world.request(machine, kind);
+                let Ok(Reply::Kv(response)) = world.answer_to(read)? else { panic!("it failed") };
+                let shown = response.revision().cast_unsigned();
+                require!(shown >= written.0, Linearizability, "it shows {shown}, not {written}");
+            }
+        }
+        Ok(())
+    });
 }

@@ -14,8 +14,8 @@ use tidemark_store::{StagedCheckpoint, Store, StoreError, StoreStats};
 use super::{ApplyConfig, Command, Report, SharedQueue, memory_bytes};
 use crate::workers::throttle::IoThrottle;
 
-/// The size of one write to RocksDB. Larger ones are no faster, and keep reads waiting for longer.
-const BATCH_BYTES_MAX: usize = 1 << 20;
+/// The size of one write to RocksDB. The core's batches are usually smaller.
+const BATCH_BYTES_MAX: usize = 4 << 20;
 /// A read of the log is bounded by count too, because entries without a payload add no bytes.
 const BATCH_ENTRIES_MAX: u64 = 8192;
 /// How often the store is polled while it has work, and while it has none.

@@ -1,0 +1,84 @@
+//! Takes committed entries to the state: into memory at once, and into the store in large batches.
+//!
+//! Reads of single keys see an entry as soon as it is among the [recent rows](RecentRows). A batch
+//! goes to the store at the next tick or once it is large, and at once if anything waits for it.
+
+use tidemark_kv::{Patch, RecentRows, Request, kind};
+use tidemark_log::{Entry, Index};
+
+use crate::output::Output;
+use crate::writes::Limits;
+
+/// A batch is due once it is this share of what a leader may have proposed and not yet applied.
+const BATCH_SHARE: usize = 8;
+
+pub(crate) struct Applying {
+    recent: RecentRows,
+    limits: Limits,
+    /// The last entry that has been committed, and the last that the host has been told to apply.
+    committed: Index,
+    requested: Index,
+    /// The end of the range between the two, as far as it is in memory.
+    batch: Vec<Entry>,
+    batch_bytes: usize,
+    is_due: bool,
+}
+
+impl Applying {
+    pub fn new(stored: Index, limits: Limits) -> Self {
+        Self {
+            recent: RecentRows::new(stored, limits.overlay_bytes_max),
+            limits,
+            committed: stored,
+            requested: stored,
+            batch: Vec::new(),
+            batch_bytes: 0,
+            is_due: false,
+        }
+    }
+
+    /// The last entry that a read of single keys now shows.
+    pub fn shown(&self) -> Index {
+        self.recent.shown()
+    }
+
+    pub fn patch_for(&self, request: &Request) -> Patch {
+        self.recent.patch_for(request)
+    }
+
+    pub fn note_stored(&mut self, index: Index) {
+        self.recent.note_stored(index);
+    }
+
+    /// Takes the entries that are newly committed up to `through`, as far as they are in memory.
+    pub fn commit(&mut self, through: Index, mut entries: Vec<Entry>) {
+        self.recent.extend(&entries);
+        if entries.first().is_none_or(|first| first.index != self.committed + 1) {
+            // The host reads everything before a gap from the log.
+            self.batch.clear();
+        }
+        self.committed = through;
+        self.batch_bytes += entries.iter().map(|entry| entry.payload.len()).sum::<usize>();
+        // A new leader waits until the store has the entry that opens its term.
+        self.is_due |= entries.iter().any(|entry| entry.kind != kind::EFFECTS);
+        self.batch.append(&mut entries);
+    }
+
+    /// Makes the next [`Self::take_due`] give the store everything that has been committed.
+    pub fn hurry(&mut self) {
+        self.is_due = true;
+    }
+
+    pub fn take_due<T>(&mut self) -> Option<Output<T>> {
+        let is_due = std::mem::take(&mut self.is_due)
+            || self.shown() < self.committed
+            || self.batch.len() * BATCH_SHARE >= self.limits.unapplied_max as usize
+            || self.batch_bytes * BATCH_SHARE >= self.limits.overlay_bytes_max;
+        if !is_due || self.requested == self.committed {
+            return None;
+        }
+        self.requested = self.committed;
+        self.batch_bytes = 0;
+        Some(Output::Apply { through: self.committed, entries: std::mem::take(&mut self.batch) })
+    }
+}

@@ -1,0 +1,243 @@
+//! Keeps the rows that recent committed entries have changed, so that the store can lag behind.
+//!
+//! Writing rows to the store in large batches costs far less than writing them at every commit. A
+//! read must not wait for the next batch, so it sees the store's rows with the recent ones laid over
+//! them. That equals the state at the last recent entry as long as:
+//!
+//! > the store has applied every entry before the first recent one.
+//!
+//! Only single keys are looked up here. A request that names a range waits for the store instead.
+
+use bytes::Bytes;
+use tidemark_log::{Entry, Index, Position};
+use tidemark_mutant::mutant;
+
+use crate::layer::{Latest, Layer, Layered};
+use crate::prefetch::spans;
+use crate::{Cost, Effect, Effects, Keys, Meta, Meter, Refusal, Request, Span, View, Visitor};
+
+/// An entry that changes more keys than this is left to the store: there is no time for it here.
+const ENTRY_KEYS_MAX: usize = 512;
+/// What a row takes besides the bytes of its entry.
+const ROW_BYTES: usize = 2 * size_of::<(Bytes, Latest)>();
+/// A generation ends once it has this share of the memory.
+const GENERATION_SHARE: usize = 8;
+
+/// The rows that some consecutive entries have changed. They are dropped together, which costs
+/// less than finding each again.
+#[derive(Debug, Default)]
+struct Generation {
+    rows: Layer,
+    bytes: usize,
+}
+
+/// The latest change to each key, for the entries after `floor` and up to `through`.
+#[derive(Debug)]
+pub struct RecentRows {
+    floor: Index,
+    through: Position,
+    /// The last entry of the older generation.
+    older_through: Index,
+    older: Generation,
+    newer: Generation,
+    /// The last entry that the store has applied.
+    stored: Index,
+    bytes_max: usize,
+    /// Empty between calls, and kept for its memory.
+    effects: Vec<Effect>,
+}
+
+impl RecentRows {
+    /// Starts without rows, above a store that has applied `stored`.
+    pub fn new(stored: Index, bytes_max: usize) -> Self {
+        Self {
+            floor: stored,
+            through: Position { index: stored, ..Position::default() },
+            older_through: stored,
+            older: Generation::default(),
+            newer: Generation::default(),
+            stored,
+            bytes_max,
+            effects: Vec::new(),
+        }
+    }
+
+    /// The last entry that a read of single keys now shows. It never falls.
+    pub fn shown(&self) -> Index {
+        if self.joins_store() { self.through.index } else { self.stored }
+    }
+
+    /// Recent rows are used only if no entry lies between them and the store.
+    ///
+    /// Entry 10 sells a slot, and is too large to be kept here. If a read laid entry 11 over a store
+    /// that ends at 9, it would show the slot as free at revision 11.
+    fn joins_store(&self) -> bool {
+        mutant!(ShowRowsPastGap => return self.stored <= self.through.index);
+        (self.floor..=self.through.index).contains(&self.stored)
+    }
+
+    /// Notes that every view of the store that is taken from now on shows `index`.
+    pub fn note_stored(&mut self, index: Index) {
+        self.stored = self.stored.max(index);
+        if self.newer.bytes >= self.bytes_max / GENERATION_SHARE
+            && self.older_through <= self.stored
+        {
+            self.floor = self.older_through;
+            self.older_through = self.through.index;
+            std::mem::swap(&mut self.older, &mut self.newer);
+            self.newer.clear();
+        }
+    }
+
+    /// Takes consecutive committed entries. Those that do not fit are left out, and so are all later
+    /// ones until the store has caught up with the rows that are here.
+    pub fn extend(&mut self, entries: &[Entry]) {
+        for entry in entries {
+            if entry.index != self.through.index + 1 {
+                if self.stored < self.through.index || entry.index <= self.stored {
+                    continue;
+                }
+                self.restart_before(entry);
+            }
+            self.add(entry);
+        }
+    }
+
+    fn restart_before(&mut self, entry: &Entry) {
+        self.older.clear();
+        self.newer.clear();
+        self.floor = entry.index - 1;
+        self.older_through = self.floor;
+        self.through.index = self.floor;
+    }
+
+    /// Adds all of an entry's effects, or none.
+    fn add(&mut self, entry: &Entry) {
+        let is_whole = Effects::of(entry).all(|effect| {
+            effect.is_ok_and(|effect| {
+                self.effects.push(effect);
+                self.effects.len() <= ENTRY_KEYS_MAX
+            })
+        });
+        let bytes = entry.payload.len() + self.effects.len() * ROW_BYTES;
+        if is_whole && self.older.bytes + self.newer.bytes + bytes <= self.bytes_max {
+            let row = |it: Effect| (it.key, Latest { index: entry.index, content: it.content });
+            self.newer.rows.extend(self.effects.drain(..).map(row));
+            self.newer.bytes += bytes;
+            self.through = entry.position();
+        }
+        self.effects.clear();
+    }
+
+    /// What the store may lack of the keys that a request names. A [wide](Request::is_wide) request
+    /// gets nothing, and sees the store as it is.
+    pub fn patch_for(&self, request: &Request) -> Patch {
+        let mut patch = Patch::default();
+        if request.is_wide() || !self.joins_store() {
+            return patch;
+        }
+        patch.through = self.through;
+        patch.is_complete = true;
+        for key in spans(request).map(Span::start) {
+            let generations = [&self.newer, &self.older];
+            match generations.iter().find_map(|it| it.rows.get_key_value(key)) {
+                Some((key, latest)) => drop(patch.rows.insert(key.clone(), latest.clone())),
+                None => patch.is_complete = false,
+            }
+        }
+        patch
+    }
+}
+
+impl Generation {
+    fn clear(&mut self) {
+        self.rows.clear();
+        self.bytes = 0;
+    }
+}
+
+/// The recent rows of one request's keys. It can go to another thread.
+#[derive(Debug, Default)]
+pub struct Patch {
+    rows: Layer,
+    through: Position,
+    /// Whether every key of the request has a row here.
+    is_complete: bool,
+}
+
+impl Patch {
+    /// The state of the request's keys, if that needs no store and its values are within `bytes_max`.
+    pub fn alone(&self, bytes_max: usize) -> Option<impl View> {
+        let values = self.rows.values().filter_map(|latest| latest.content.as_ref());
+        let is_small = values.map(|(_, value)| value.len()).sum::<usize>() <= bytes_max;
+        (self.is_complete && is_small).then_some(Patched {
+            keys: Layered { above: &self.rows, below: &NoKeys },
+            applied: self.through,
+        })
+    }
+
+    /// The state of the request's keys, given a view that was taken after this patch was made.
+    ///
+    /// A view that has overtaken the patch is shown as it is. Otherwise the patch could hide a later
+    /// change, at a revision that should show it.
+    pub fn over<'a, V: View>(&'a self, view: &'a V) -> impl View {
+        static NO_ROWS: std::sync::LazyLock<Layer> = std::sync::LazyLock::new(Layer::default);
+        let (above, applied) = if view.applied().index < self.through.index {
+            (&self.rows, self.through)
+        } else {
+            mutant!(PatchOverLaterView => return Patched {
+                keys: Layered { above: &self.rows, below: view },
+                applied: view.applied(),
+            });
+            (&*NO_ROWS, view.applied())
+        };
+        Patched { keys: Layered { above, below: view }, applied }
+    }
+}
+
+struct Patched<'a, K> {
+    keys: Layered<'a, K>,
+    applied: Position,
+}
+
+impl<K: Keys> Keys for Patched<'_, K> {
+    fn scan(&self, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        self.scan_charging_skips(span, &Meter::new(Cost::UNLIMITED), visit)
+    }
+
+    fn scan_charging_skips(
+        &self,
+        span: Span<'_>,
+        meter: &Meter<'_>,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), Refusal> {
+        self.keys.scan_charging_skips(span, meter, visit)
+    }
+
+    fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
+        self.keys.value(key, meta)
+    }
+
+    fn values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
+        self.keys.values(rows)
+    }
+}
+
+impl<K: Keys> View for Patched<'_, K> {
+    fn applied(&self) -> Position {
+        self.applied
+    }
+}
+
+/// What lies beneath a patch that has every key of its request.
+struct NoKeys;
+
+impl Keys for NoKeys {
+    fn scan(&self, _: Span<'_>, _: &mut Visitor<'_>) -> Result<(), Refusal> {
+        unreachable!("a complete patch has a row for each key")
+    }
+
+    fn value(&self, _: &[u8], _: Meta) -> Result<Bytes, Refusal> {
+        unreachable!("a complete patch has each value")
+    }
+}

@@ -1,0 +1,75 @@
+//! A read of recent rows over a store that lags gives the answer of the state that it names.
+
+use fastrand::Rng;
+use tidemark_etcd::pb::RangeRequest;
+
+use crate::testing::{Requests, Serial, put};
+use crate::{MemoryState, RecentRows, Request, View, read, revision};
+
+/// A log, and the state after each of its prefixes.
+fn history(seed: u64) -> (Serial, Vec<MemoryState>) {
+    let (mut serial, mut requests) = (Serial::default(), Requests::new(seed));
+    let mut states = vec![MemoryState::default()];
+    while states.len() < 200 {
+        let request = requests.next(revision(serial.next_index()));
+        let _ = serial.run(&request);
+        if serial.log.len() == states.len() {
+            states.push(serial.state.clone());
+        }
+    }
+    (serial, states)
+}
+
+fn get(key: impl Into<bytes::Bytes>) -> Request {
+    Request::Range(RangeRequest { key: key.into(), ..RangeRequest::default() })
+}
+
+#[test]
+fn whatever_is_left_out_and_however_far_the_store_lags_a_read_shows_one_state() {
+    let mut answered_alone = 0;
+    for seed in 0..200 {
+        let ((serial, states), mut rng) = (history(seed), Rng::with_seed(seed));
+        let keys: Vec<_> = (serial.log.iter().flat_map(crate::Effects::of).flatten()).collect();
+        let bytes_max = *rng.choice(&[500, 4000, 1 << 20]).unwrap();
+        let mut recent = RecentRows::new(states[0].applied().index, bytes_max);
+        let (mut committed, mut stored, mut shown) = (0, 0, 0);
+        while committed < serial.log.len() {
+            let next = serial.log.len().min(committed + rng.usize(1..4));
+            if rng.u8(..16) > 0 {
+                recent.extend(&serial.log[committed..next]);
+            }
+            committed = next;
+            if rng.u8(..4) == 0 {
+                stored = rng.usize(stored..=committed);
+                recent.note_stored(states[stored].applied().index);
+            }
+            assert!((shown..=committed).contains(&(recent.shown().0 as usize)));
+            shown = recent.shown().0 as usize;
+
+            let request = get(rng.choice(&keys).unwrap().key.clone());
+            let (patch, view) = (recent.patch_for(&request), rng.usize(stored..=committed));
+            let answer = read(&patch.over(&states[view]), &request);
+            assert_eq!(answer, read(&states[view.max(shown)], &request), "seed {seed}");
+            if let Some(alone) = patch.alone(usize::MAX) {
+                assert_eq!(read(&alone, &request), read(&states[shown], &request));
+                answered_alone += 1;
+            }
+        }
+    }
+    assert!(answered_alone > 1000);
+}
+
+#[test]
+fn rows_are_used_again_once_the_store_has_caught_up_with_an_overflow() {
+    let (mut serial, mut recent) =
+        (Serial::default(), RecentRows::new(tidemark_log::Index(0), 4000));
+    for _ in 0..20 {
+        serial.run(&put("key", vec![7; 1000])).unwrap();
+    }
+    recent.extend(&serial.log[..10]);
+    assert_eq!(recent.shown().0, 3);
+    recent.note_stored(serial.log[9].index);
+    recent.extend(&serial.log[10..12]);
+    assert_eq!(recent.shown().0, 12);
+    assert!(recent.patch_for(&get("key")).alone(999).is_none());
+}
