@@ -51,16 +51,16 @@ pub(crate) fn is_led_by(replica: &Replica, member: DiskId) -> bool {
 }
 
 /// The calls that wait for leadership to reach the member that each of them named.
-pub(crate) struct LeaderTransfers<T> {
-    waiting: Vec<(DiskId, Call<T>)>,
+pub(crate) struct LeaderTransfers {
+    waiting: Vec<(DiskId, Call)>,
 }
 
-impl<T> LeaderTransfers<T> {
+impl LeaderTransfers {
     pub fn new() -> Self {
         Self { waiting: Vec::new() }
     }
 
-    pub fn push(&mut self, successor: DiskId, call: Call<T>) {
+    pub fn push(&mut self, successor: DiskId, call: Call) {
         self.waiting.push((successor, call));
     }
 
@@ -70,11 +70,10 @@ impl<T> LeaderTransfers<T> {
         is_leader: impl Fn(DiskId) -> bool,
         membership: &Membership,
         now: u64,
-    ) -> Vec<(Origin<T>, Answer)> {
-        let has_ended = |(successor, call): &mut (DiskId, Call<T>)| {
-            is_leader(*successor) || call.is_expired(now)
-        };
-        let answer = |(successor, call): (DiskId, Call<T>)| {
+    ) -> Vec<(Origin, Answer)> {
+        let has_ended =
+            |(successor, call): &mut (DiskId, Call)| is_leader(*successor) || call.is_expired(now);
+        let answer = |(successor, call): (DiskId, Call)| {
             if is_leader(successor) {
                 return (call.origin, Ok(Reply::Members(membership.clone())));
             }

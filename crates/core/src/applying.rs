@@ -69,7 +69,7 @@ impl Applying {
         self.is_due = true;
     }
 
-    pub fn take_due<T>(&mut self) -> Option<Output<T>> {
+    pub fn take_due(&mut self) -> Option<Output> {
         let is_due = std::mem::take(&mut self.is_due)
             || self.shown() < self.committed
             || self.batch.len() * BATCH_SHARE >= self.limits.unapplied_max as usize

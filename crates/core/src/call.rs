@@ -84,16 +84,19 @@ impl Reply {
 /// The one answer to a call.
 pub type Answer = Result<Reply, Failure>;
 
-/// Who waits for an answer. `T` is whatever the host needs to reach a client.
+/// Identifies a client's call while it is open on this node.
+pub type CallHandle = usize;
+
+/// Who waits for an answer.
 #[derive(Debug)]
-pub enum Origin<T> {
+pub enum Origin {
     /// A client of this node.
-    Client(T),
+    Client(CallHandle),
     /// The node of this name, which forwarded the call under this id.
     Peer(Name, u64),
 }
 
-impl<T> Origin<T> {
+impl Origin {
     /// The id under which another node forwarded the call, if one did.
     pub(crate) fn forwarded_as(&self) -> Option<u64> {
         match self {
@@ -106,8 +109,8 @@ impl<T> Origin<T> {
 /// A call that has not been answered. It cannot be cloned, so it is in one place at a time, and
 /// answering it consumes its origin.
 #[derive(Debug)]
-pub(crate) struct Call<T> {
-    pub origin: Origin<T>,
+pub(crate) struct Call {
+    pub origin: Origin,
     pub operation: Operation,
     /// The tick at which it fails.
     pub deadline: u64,
@@ -117,7 +120,7 @@ pub(crate) struct Call<T> {
     pub term: Option<Term>,
 }
 
-impl<T> Call<T> {
+impl Call {
     /// The request of a call that is known to be an [`Operation::Kv`].
     pub fn request(&self) -> &Request {
         let Operation::Kv(request) = &self.operation else {

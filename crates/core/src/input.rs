@@ -3,30 +3,22 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_kv::{Cancellation, Draft, Prefetched, Progress};
+use tidemark_kv::{Draft, Prefetched, Progress};
 use tidemark_log::{Entry, Index, Notice, Position};
 use tidemark_replica::{Lineage, Name, Space, Stall};
 
-use crate::call::{Allowance, Answer, Operation, Origin};
+use crate::admission::NewCall;
+use crate::call::{Answer, Origin};
 use crate::message::PeerMessage;
 use crate::pace::CpuTime;
 use crate::reads::Read;
 use crate::writes::{Drafting, Evaluation};
 
-/// One thing that has happened. `T` is whatever the host needs to reach a client.
+/// One thing that has happened. `C` is whatever the host needs to reach a client.
 #[derive(Debug)]
-pub enum Input<'a, T> {
-    /// A client has made a call. The host bounds how many calls are open at once.
-    Call {
-        /// Comes back with the answer.
-        client: T,
-        /// What the client asks for.
-        operation: Operation,
-        /// The resources that this attempt may use.
-        allowance: Allowance,
-        /// The host sets this once nobody waits for the answer.
-        cancellation: Cancellation,
-    },
+pub enum Input<'a, C> {
+    /// A client has made a call.
+    Call(NewCall<C>),
 
     /// A message has arrived from the node that calls itself by this name.
     Message(&'a Name, PeerMessage),
@@ -52,7 +44,7 @@ pub enum Input<'a, T> {
     /// The disk can afford to retain this much more log than is configured.
     ExtraLogBytes(u64),
     /// The time since the host started, as of the inputs that follow. It serves only to notice a
-    /// slow leader, and no answer's correctness depends on it.
+    /// slow leader or an overload, and no answer's correctness depends on it.
     Clock(Duration),
     /// The CPU time of the thread that runs the core. A host that knows it gives it before each tick.
     CpuTime(CpuTime),
@@ -116,16 +108,15 @@ pub enum Input<'a, T> {
     },
 
     /// The result of `Output::Prefetch`.
-    Prefetched(Evaluation<T>, Prefetched),
+    Prefetched(Evaluation, Prefetched),
     /// The result of `Output::Draft`.
-    Drafted(Drafting<T>, Box<Draft>),
-    /// The result of `Output::Read` or `Output::Encode`. If the origin is a client, the host
-    /// may answer it directly instead.
-    Served(Origin<T>, Answer),
+    Drafted(Drafting, Box<Draft>),
+    /// The result of `Output::Read` or `Output::Encode`.
+    Served(Origin, Answer),
     /// An `Output::Prefetch` was not started, because the state has stalled.
-    NotPrefetched(Evaluation<T>),
+    NotPrefetched(Evaluation),
     /// An `Output::Draft` was not started, because the state has stalled.
-    NotDrafted(Drafting<T>),
+    NotDrafted(Drafting),
     /// An `Output::Read` was not started, because the state has stalled.
-    NotRead(Read<T>),
+    NotRead(Read),
 }

@@ -12,14 +12,15 @@
 //! 3. The host calls [`Core::poll`] once. The more inputs it has handled since the last poll, the
 //!    larger are the batches of entries and messages, so batching needs no timer.
 //! 4. The host carries out every [`Output`] in order, without blocking. Work that takes time goes
-//!    to another thread, and its result comes back as an input. The host then returns to step 2.
+//!    to another thread, and its result comes back as an input. The host passes on the answers of
+//!    [`Core::drain_answers`], and returns to step 2.
 //!
 //! After [`Output::Restart`] the host drops the core, closes its files and returns to step 1. At
 //! any time it may look at [`Core::replica`], but it can change the replica only through an input.
 //!
 //! # What a client can rely on
 //!
-//! Every call gets exactly one answer, and waits in the core for at most [`CALL_TICKS_MAX`]. A call
+//! Every call gets exactly one answer, and each attempt at it waits for at most [`CALL_TICKS_MAX`]. A call
 //! is routed a second time only if it certainly has not been written. For that to hold, the host
 //! must never deliver a [`PeerMessage`] twice.
 //!
@@ -29,6 +30,7 @@
 //! |---|---|
 //! | `boot` | Takes a disk in any condition to a running replica |
 //! | `node` | Defines [`Core`], which gives each input to the replica or to the router |
+//! | `admission` | Lets a call in, makes it wait, refuses it, or tries it again |
 //! | `router` | Moves each call between the components below |
 //! | `writes` | On the leader: queues writes, evaluates them, and waits for their commit |
 //! | `reads` | Makes reads linearizable with ReadIndex, on the leader and on a follower |
@@ -41,6 +43,7 @@
 //! | [`status`], [`watch`], [`watchdog`] | Pure logic that the host runs beside the core |
 
 mod admin;
+mod admission;
 mod applying;
 mod boot;
 mod call;
@@ -65,8 +68,9 @@ pub mod watch;
 pub mod watchdog;
 mod writes;
 
+pub use self::admission::{Client, NewCall};
 pub use self::boot::{LogDirectory, Storage, examine_log};
-pub use self::call::{Allowance, Answer, CALL_TICKS_MAX, Operation, Origin, Reply};
+pub use self::call::{Allowance, Answer, CALL_TICKS_MAX, CallHandle, Operation, Origin, Reply};
 pub use self::failure::Failure;
 pub use self::input::Input;
 pub use self::message::PeerMessage;

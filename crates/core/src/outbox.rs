@@ -9,14 +9,16 @@ use std::collections::BTreeMap;
 use tidemark_kv::EncodedResponse;
 use tidemark_replica::Name;
 
-use crate::call::{Answer, CALL_TICKS_MAX, Origin, Reply};
+use crate::call::{Answer, CALL_TICKS_MAX, CallHandle, Origin, Reply};
 use crate::message::PeerMessage;
 use crate::output::Output;
 use crate::reply_memory::{PART_BYTES_MAX, Reservation};
 use crate::writes::Encoding;
 
-pub(crate) struct Outbox<T> {
-    outputs: Vec<Output<T>>,
+pub(crate) struct Outbox {
+    outputs: Vec<Output>,
+    /// The answers to this node's own clients.
+    answers: Vec<(CallHandle, Answer)>,
     /// What is left to send of each large reply, by the node that asked and its id for the call.
     unsent: BTreeMap<(Name, u64), Unsent>,
 }
@@ -28,12 +30,12 @@ struct Unsent {
     expires: u64,
 }
 
-impl<T> Outbox<T> {
+impl Outbox {
     pub fn new() -> Self {
-        Self { outputs: Vec::new(), unsent: BTreeMap::new() }
+        Self { outputs: Vec::new(), answers: Vec::new(), unsent: BTreeMap::new() }
     }
 
-    pub fn push(&mut self, output: Output<T>) {
+    pub fn push(&mut self, output: Output) {
         self.outputs.push(output);
     }
 
@@ -41,17 +43,21 @@ impl<T> Outbox<T> {
         self.push(Output::Send(to, message));
     }
 
-    pub fn drain_into(&mut self, outputs: &mut Vec<Output<T>>) {
+    pub fn drain_into(&mut self, outputs: &mut Vec<Output>) {
         outputs.append(&mut self.outputs);
     }
 
+    pub fn drain_answers(&mut self) -> impl Iterator<Item = (CallHandle, Answer)> {
+        self.answers.drain(..)
+    }
+
     /// Gives the one answer to a call.
-    pub fn answer(&mut self, origin: Origin<T>, answer: Answer, now: u64) {
+    pub fn answer(&mut self, origin: Origin, answer: Answer, now: u64) {
         match (origin, answer) {
             (origin, Ok(Reply::Drafted(reply, reservation))) => {
                 self.push(Output::Encode(Encoding::new(origin, reply, reservation)));
             }
-            (Origin::Client(client), answer) => self.push(Output::Answer(client, answer)),
+            (Origin::Client(client), answer) => self.answers.push((client, answer)),
             (Origin::Peer(to, id), Ok(Reply::Encoded(reply, reservation))) => {
                 self.send_part(to, id, reply, reservation, now);
             }

@@ -4,17 +4,14 @@ use tidemark_kv::Draft;
 use tidemark_log::{Entry, Index, Op, Ticket};
 use tidemark_replica::{DiskId, Name, WatchLimit, WatchRefusal};
 
-use crate::call::Answer;
 use crate::message::PeerMessage;
 use crate::reads::Read;
 use crate::writes::{Drafting, Encoding, Evaluation};
 
 /// One thing for the host to do. The host carries outputs out in order, and none of them may block
-/// the thread that runs the core. `T` is whatever the host needs to reach a client.
+/// the thread that runs the core.
 #[derive(Debug)]
-pub enum Output<T> {
-    /// Answer a client.
-    Answer(T, Answer),
+pub enum Output {
     /// Deliver this message at most once, to whoever listens at this name's address.
     Send(Name, PeerMessage),
 
@@ -69,13 +66,13 @@ pub enum Output<T> {
     DiscardCheckpoint,
 
     /// Call [`Evaluation::prefetch`] on a view taken after now, and report `Input::Prefetched`.
-    Prefetch(Evaluation<T>),
+    Prefetch(Evaluation),
     /// Call [`Drafting::run`] on a view taken after now, and report `Input::Drafted`.
-    Draft(Drafting<T>),
+    Draft(Drafting),
     /// Call [`Read::run`] on a view taken after now, and report `Input::Served`.
-    Read(Read<T>),
+    Read(Read),
     /// Call [`Encoding::run`], and report `Input::Served`.
-    Encode(Encoding<T>),
+    Encode(Encoding),
     /// Drop this on another thread, because it may consist of very many allocations.
     Discard(Box<Draft>),
 

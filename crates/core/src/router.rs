@@ -14,8 +14,9 @@ use tidemark_mutant::mutant;
 use tidemark_replica::{DiskId, ELECTION_TICKS, Name, Replica, Waiting};
 
 use crate::admin::{self, ChangeOutcome, LeaderTransfers};
+use crate::admission::Attempt;
 use crate::applying::Applying;
-use crate::call::{Allowance, Answer, CALL_TICKS_MAX, Call, Operation, Origin};
+use crate::call::{Answer, CALL_TICKS_MAX, Call, Operation, Origin};
 use crate::failure::Failure;
 use crate::forwarding::{CostlyPeerCalls, FORWARDED_TICKS_MAX, Forwards, LostForward, RequestIds};
 use crate::message::PeerMessage;
@@ -29,34 +30,34 @@ use crate::writes::{
     self, Decided, Decision, Drafting, Evaluation, Fences, Limits, Proposals, Writes,
 };
 
-pub(crate) struct Router<T> {
+pub(crate) struct Router {
     /// Ticks since this boot.
     now: u64,
     /// The nodes that a message would reach now.
     connected: BTreeSet<Name>,
     /// Clients' calls that have nowhere to go yet. They are routed again when something changes.
-    parked: VecDeque<Call<T>>,
+    parked: VecDeque<Call>,
     /// The leader, and whether this node could serve calls, as of the last poll.
     last_seen: (Option<DiskId>, bool),
-    writes: Writes<T>,
+    writes: Writes,
     fences: Fences,
-    proposals: Proposals<T>,
-    confirmations: Confirmations<T>,
-    read_index_requests: ReadIndexRequests<T>,
+    proposals: Proposals,
+    confirmations: Confirmations,
+    read_index_requests: ReadIndexRequests,
     applying: Applying,
     /// Reads of single keys wait for the recent rows, and wide reads wait for the store.
-    narrow_reads: ApplyWaits<T>,
-    wide_reads: ApplyWaits<T>,
+    narrow_reads: ApplyWaits,
+    wide_reads: ApplyWaits,
     /// The highest revision that the leader's answers have shown to this node's clients.
     acknowledged: Index,
-    forwards: Forwards<T>,
+    forwards: Forwards,
     request_ids: RequestIds,
     costly_peer_calls: CostlyPeerCalls,
-    transfers: LeaderTransfers<T>,
-    outbox: Outbox<T>,
+    transfers: LeaderTransfers,
+    outbox: Outbox,
 }
 
-impl<T> Router<T> {
+impl Router {
     pub fn new(limits: Limits, seed: u64, stored: Index) -> Self {
         Self {
             now: 0,
@@ -80,7 +81,7 @@ impl<T> Router<T> {
         }
     }
 
-    pub fn outbox(&mut self) -> &mut Outbox<T> {
+    pub fn outbox(&mut self) -> &mut Outbox {
         &mut self.outbox
     }
 
@@ -93,19 +94,13 @@ impl<T> Router<T> {
     }
 
     /// Gives the one answer to a call.
-    pub fn answer(&mut self, origin: Origin<T>, answer: Answer) {
+    pub fn answer(&mut self, origin: Origin, answer: Answer) {
         self.outbox.answer(origin, answer, self.now);
     }
 
-    pub fn handle_call(
-        &mut self,
-        replica: &mut Replica,
-        client: T,
-        operation: Operation,
-        allowance: Allowance,
-        cancellation: Cancellation,
-    ) {
-        let origin = Origin::Client(client);
+    pub fn handle_attempt(&mut self, replica: &mut Replica, attempt: Attempt) {
+        let Attempt { handle, operation, allowance, cancellation } = attempt;
+        let origin = Origin::Client(handle);
         if let Operation::Init(request) = operation {
             return self.answer(origin, admin::init(replica, request));
         }
@@ -123,7 +118,8 @@ impl<T> Router<T> {
             PeerMessage::Forward { id, to, term, operation, allowance } => {
                 let origin = Origin::Peer(from.clone(), id);
                 let deadline = self.now + FORWARDED_TICKS_MAX;
-                let cancellation = Cancellation::default();
+                let cancellation =
+                    if allowance.costly { Cancellation::default() } else { Cancellation::NEVER };
                 let call =
                     Call { origin, operation, deadline, allowance, cancellation, term: Some(term) };
                 if !accepts_requests(replica, from, to) {
@@ -230,7 +226,7 @@ impl<T> Router<T> {
     pub fn handle_prefetched(
         &mut self,
         replica: &mut Replica,
-        write: Evaluation<T>,
+        write: Evaluation,
         rows: Prefetched,
     ) {
         self.follow_term(replica);
@@ -242,7 +238,7 @@ impl<T> Router<T> {
     pub fn handle_drafted(
         &mut self,
         replica: &mut Replica,
-        write: Drafting<T>,
+        write: Drafting,
         mut draft: Box<Draft>,
     ) {
         self.follow_term(replica);
@@ -252,18 +248,18 @@ impl<T> Router<T> {
         self.outbox.push(Output::Discard(draft));
     }
 
-    pub fn handle_not_prefetched(&mut self, write: Evaluation<T>) {
+    pub fn handle_not_prefetched(&mut self, write: Evaluation) {
         let call = self.writes.abandon(write);
         self.park(call);
     }
 
-    pub fn handle_not_drafted(&mut self, write: Drafting<T>) {
+    pub fn handle_not_drafted(&mut self, write: Drafting) {
         let call = self.writes.abandon_draft(write);
         self.park(call);
     }
 
     /// The state has stalled, so the leader is asked instead, if that is another node.
-    pub fn handle_not_read(&mut self, replica: &Replica, read: Read<T>) {
+    pub fn handle_not_read(&mut self, replica: &Replica, read: Read) {
         if self.reachable_leader(replica).is_none() {
             return self.answer(read.origin, Err(unavailable(replica)));
         }
@@ -333,14 +329,14 @@ impl<T> Router<T> {
         }
     }
 
-    fn await_state(&mut self, index: Index, read: Call<T>) {
+    fn await_state(&mut self, index: Index, read: Call) {
         let is_wide = read.request().is_wide();
         let waits = if is_wide { &mut self.wide_reads } else { &mut self.narrow_reads };
         waits.push(index, read, self.now);
     }
 
     /// Answers a read from the recent rows if they suffice, and otherwise has the host run it.
-    fn serve(&mut self, replica: &Replica, call: Call<T>) {
+    fn serve(&mut self, replica: &Replica, call: Call) {
         let patch = self.applying.patch_for(call.request());
         let read = Read::new(call, replica.applied(), patch);
         match read.run_in_memory(self.writes.reply_memory()) {
@@ -357,7 +353,7 @@ impl<T> Router<T> {
     }
 
     /// Sends a call that certainly has not been written to wherever it should go now.
-    fn route(&mut self, replica: &mut Replica, call: Call<T>) {
+    fn route(&mut self, replica: &mut Replica, call: Call) {
         self.follow_term(replica);
         if call.is_expired(self.now) {
             return self.answer(call.origin, Err(unavailable(replica)));
@@ -400,7 +396,7 @@ impl<T> Router<T> {
         }
     }
 
-    fn route_read(&mut self, replica: &mut Replica, call: Call<T>) {
+    fn route_read(&mut self, replica: &mut Replica, call: Call) {
         match reads::choose_path(replica, &call) {
             ReadPath::Local => {
                 self.await_state(self.acknowledged.max(replica.committed().index), call)
@@ -420,7 +416,7 @@ impl<T> Router<T> {
 
     /// Holds a call that has not been written and has nowhere to go. A forwarded call goes back to
     /// its sender instead, which routes it again.
-    fn park(&mut self, call: Call<T>) {
+    fn park(&mut self, call: Call) {
         match call.origin {
             Origin::Client(_) => self.parked.push_back(call),
             Origin::Peer(name, id) => self.outbox.send(name, PeerMessage::NotLeader { id }),
@@ -432,7 +428,7 @@ impl<T> Router<T> {
         self.route_all(replica, calls);
     }
 
-    fn route_all(&mut self, replica: &mut Replica, calls: impl IntoIterator<Item = Call<T>>) {
+    fn route_all(&mut self, replica: &mut Replica, calls: impl IntoIterator<Item = Call>) {
         for call in calls {
             self.route(replica, call);
         }
@@ -483,12 +479,12 @@ impl<T> Router<T> {
     }
 
     /// The index that this write would take, or `None` if this node may not propose it now.
-    fn index_to_propose_at(&self, replica: &Replica, write: &Call<T>) -> Option<Index> {
+    fn index_to_propose_at(&self, replica: &Replica, write: &Call) -> Option<Index> {
         let may_propose = replica.is_leader() && !replica.is_handing_over();
         (may_propose && self.fences.admits(write, replica.term())).then(|| replica.next_index())
     }
 
-    fn carry_out(&mut self, replica: &mut Replica, call: Call<T>, decision: Decision) {
+    fn carry_out(&mut self, replica: &mut Replica, call: Call, decision: Decision) {
         match decision {
             Decision::Propose(effects, reply) => {
                 self.proposals.push(replica.propose(effects), call, reply);
@@ -500,7 +496,7 @@ impl<T> Router<T> {
         }
     }
 
-    fn confirm_no_op(&mut self, replica: &mut Replica, call: Call<T>, saw: Index, answer: Answer) {
+    fn confirm_no_op(&mut self, replica: &mut Replica, call: Call, saw: Index, answer: Answer) {
         match replica.round_for_no_op() {
             Some(round) => {
                 self.confirmations.push(round, Waiter::NoOpWrite { call, saw, answer });
@@ -511,7 +507,7 @@ impl<T> Router<T> {
 
     fn tick_writes(&mut self, replica: &mut Replica) {
         let now = self.now;
-        let is_over = |call: &Call<T>| call.is_expired(now) || call.cancellation.is_cancelled();
+        let is_over = |call: &Call| call.is_expired(now) || call.cancellation.is_cancelled();
         let costly = self.writes.take_costly(is_over);
         self.route_all(replica, costly);
         while let Some(call) = self.writes.pop_expired(now) {
@@ -544,7 +540,7 @@ impl<T> Router<T> {
         &mut self,
         replica: &mut Replica,
         resolution: Resolution,
-        calls: Vec<Call<T>>,
+        calls: Vec<Call>,
     ) {
         let position = match resolution {
             Resolution::ReadIndex(it)
@@ -560,7 +556,7 @@ impl<T> Router<T> {
         }
     }
 
-    fn abandon_confirmation(&mut self, replica: &mut Replica, waiter: Waiter<T>) {
+    fn abandon_confirmation(&mut self, replica: &mut Replica, waiter: Waiter) {
         match waiter {
             Waiter::Read(call, _) | Waiter::NoOpWrite { call, .. } => self.route(replica, call),
         }
@@ -600,7 +596,7 @@ impl<T> Router<T> {
     }
 
     /// Passes a client's call to the leader. A call that was forwarded is never forwarded again.
-    fn forward(&mut self, replica: &Replica, call: Call<T>) {
+    fn forward(&mut self, replica: &Replica, call: Call) {
         let (Origin::Client(_), Some((leader, to))) =
             (&call.origin, self.reachable_leader(replica))
         else {
@@ -635,7 +631,7 @@ impl<T> Router<T> {
         }
     }
 
-    fn end_forwards(&mut self, replica: &mut Replica, lost: Vec<LostForward<T>>, why: &str) {
+    fn end_forwards(&mut self, replica: &mut Replica, lost: Vec<LostForward>, why: &str) {
         for forward in lost {
             if let Some((leader, cancel)) = forward.cancel_message() {
                 self.outbox.send(leader, cancel);

@@ -11,12 +11,19 @@ use tidemark_log::{Entry, Error, FaultDisk, Found, Index, Log, Mode, Position, S
 use tidemark_replica::{Config, Start};
 
 use crate::call::Call;
-use crate::{Allowance, Limits, LogDirectory, Operation, Origin, SMALL_REPLY_BYTES_MAX, Storage};
+use crate::{
+    Allowance, CallHandle, Client, Limits, LogDirectory, Operation, Origin, SMALL_REPLY_BYTES_MAX,
+    Storage,
+};
 
 /// The tick at which every call of a test expires.
 pub const DEADLINE: u64 = 100;
 
 pub const LIMITS: Limits = Limits {
+    share_units: 16,
+    open_writes_max: 64,
+    open_bytes_max: 1 << 20,
+    open_request_bytes_max: 1 << 20,
     queue_max: 8,
     queue_bytes_max: 1 << 20,
     window_max: 4,
@@ -27,22 +34,41 @@ pub const LIMITS: Limits = Limits {
     reply_bytes_max: 1 << 20,
 };
 
+#[derive(Debug, Default)]
+pub struct TestClient {
+    pub has_left: bool,
+}
+
+impl TestClient {
+    pub const MEMORY_BYTES: usize = 1 << 20;
+}
+
+impl Client for TestClient {
+    fn has_left(&mut self) -> bool {
+        self.has_left
+    }
+
+    fn reserve_reply(&mut self, bytes: usize) -> bool {
+        bytes <= Self::MEMORY_BYTES
+    }
+}
+
 pub fn at(term: u64, index: u64) -> Position {
     Position { term: Term(term), index: Index(index) }
 }
 
 /// A call that overwrites the key `slot`, from the client of this number.
-pub fn write(client: u32) -> Call<u32> {
+pub fn write(client: CallHandle) -> Call {
     let put = PutRequest { key: "slot".into(), value: "sold".into(), ..PutRequest::default() };
     call(client, Request::Put(put))
 }
 
-pub fn costly_write(client: u32) -> Call<u32> {
+pub fn costly_write(client: CallHandle) -> Call {
     Call { allowance: Allowance { costly: true, ..Allowance::default() }, ..write(client) }
 }
 
 /// A linearizable read of the key `slot`.
-pub fn read(client: u32) -> Call<u32> {
+pub fn read(client: CallHandle) -> Call {
     call(client, Request::Range(RangeRequest { key: "slot".into(), ..RangeRequest::default() }))
 }
 
@@ -60,7 +86,7 @@ pub fn state_with_long_value() -> MemoryState {
     state
 }
 
-pub fn call(client: u32, request: Request) -> Call<u32> {
+pub fn call(client: CallHandle, request: Request) -> Call {
     Call {
         origin: Origin::Client(client),
         operation: Operation::Kv(Arc::new(request)),
@@ -72,8 +98,8 @@ pub fn call(client: u32, request: Request) -> Call<u32> {
 }
 
 /// The numbers of the clients that made these calls.
-pub fn clients(calls: impl IntoIterator<Item = Call<u32>>) -> Vec<u32> {
-    let client_of = |call: Call<u32>| match call.origin {
+pub fn clients(calls: impl IntoIterator<Item = Call>) -> Vec<CallHandle> {
+    let client_of = |call: Call| match call.origin {
         Origin::Client(client) => client,
         Origin::Peer(..) => unreachable!("the calls of a test come from clients"),
     };

@@ -34,18 +34,27 @@ impl Cost {
 
 /// Tells the threads that work on a request that nobody waits for it any more. Clones share the
 /// flag.
-#[derive(Clone, Debug, Default)]
-pub struct Cancellation(Arc<AtomicBool>);
+#[derive(Clone, Debug)]
+pub struct Cancellation(Option<Arc<AtomicBool>>);
+
+impl Default for Cancellation {
+    fn default() -> Self {
+        Self(Some(Arc::default()))
+    }
+}
 
 impl Cancellation {
+    /// For a request that nobody can cancel. It costs no allocation.
+    pub const NEVER: Self = Self(None);
+
     /// Makes every meter of this request refuse its next charge.
     pub fn cancel(&self) {
-        self.0.store(true, Relaxed);
+        self.0.iter().for_each(|flag| flag.store(true, Relaxed));
     }
 
     /// Whether [`Self::cancel`] has been called.
     pub fn is_cancelled(&self) -> bool {
-        self.0.load(Relaxed)
+        self.0.as_ref().is_some_and(|flag| flag.load(Relaxed))
     }
 }
 

@@ -168,6 +168,10 @@ declare_mutants! {
     AcceptOutsidersRequests,
     /// A leader queues any number of writes.
     UnboundedQueue,
+    /// A connection may have any number of calls under way.
+    UnboundedShare,
+    /// A write whose outcome is unknown is attempted again.
+    RepeatUnknownOutcome,
     /// A leader writes at full speed although its compaction has fallen behind.
     IgnoreCompactionPressure,
     /// A leader's overlay outlives its term.

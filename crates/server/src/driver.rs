@@ -1,4 +1,4 @@
-//! The server's host for the core: one thread, which also serves the sockets to the other members.
+//! The server's host for the core: one thread, which also serves the sockets of clients and members.
 //!
 //! In each round the driver passes every waiting event to the core, polls the core once, and hands
 //! each output to the thread that carries it out. It never waits for the disk. What to do about an
@@ -16,12 +16,13 @@ use tidemark_store::StagedCheckpoint;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
-use crate::admission::{Admission, Attempt, Caller};
+use crate::api::caller::Caller;
 use crate::cpu_time::ThreadCpu;
 use crate::error::{Exit, NodeError};
 use crate::event::Event;
 use crate::observe::metrics::{Metrics, Stage};
 use crate::observe::reporter::StatusReporter;
+use crate::observe::shared_status::SharedStatus;
 use crate::observe::stage_timer::StageTimer;
 use crate::observe::write_trace::WriteTrace;
 use crate::peer::catch_up::{CatchUp, CatchUpEvent};
@@ -37,7 +38,7 @@ const EVENTS_PER_ROUND_MAX: usize = 1024;
 
 pub(crate) struct Driver {
     pub core: Core<Caller>,
-    pub admission: Admission,
+    pub status: Arc<SharedStatus>,
     pub log: Arc<Log>,
     pub applier: Arc<Applier>,
     pub barrier: Arc<SnapshotBarrier>,
@@ -56,7 +57,7 @@ pub(crate) struct Driver {
     pub applied: watch::Sender<u64>,
     pub watch_limit: watch::Sender<Result<WatchLimit, WatchRefusal>>,
     /// Empty between rounds, and kept for its memory.
-    pub outputs: Vec<Output<Caller>>,
+    pub outputs: Vec<Output>,
     /// A checkpoint that has arrived, until the core says whether to install it.
     pub fetched: Option<StagedCheckpoint>,
     /// Dropped when the core has stepped down, which wakes whoever asked it to.
@@ -114,6 +115,12 @@ impl Driver {
         }
         self.outputs = outputs;
         self.readers.submit(now);
+        for (caller, answer) in self.core.drain_answers() {
+            if let Some(trace) = &mut self.write_trace {
+                trace.note_answer(&caller, &answer);
+            }
+            caller.answer(answer, &self.status, &self.metrics, now);
+        }
         self.reporter.watch_elections(self.core.replica());
         Continue(())
     }
@@ -127,7 +134,6 @@ impl Driver {
         }
         self.core.handle(Input::Tick);
         self.links.connect_to(self.core.replica().addresses());
-        self.admission.tick(self.core.replica().misses_leader());
         self.reporter.tick(self.core.replica());
         self.catch_up.transfer.keep_free(self.space.latest().transfer_margin_bytes());
         self.catch_up.throttle.set_suspended(self.core.is_regrowing());
@@ -135,11 +141,7 @@ impl Driver {
 
     fn handle(&mut self, event: Event, now: Instant) -> Flow {
         match event {
-            Event::Call(client, operation) => {
-                let Attempt { allowance, cancellation, .. } = &client.attempt;
-                let (allowance, cancellation) = (*allowance, cancellation.clone());
-                self.core.handle(Input::Call { client, operation, allowance, cancellation });
-            }
+            Event::Call(call) => self.core.handle(Input::Call(call)),
             Event::Peer(event) => self.handle_peer_event(event, now),
             Event::Log(notice) => self.handle_notice(notice, now)?,
             Event::State(report) => self.handle_report(report, now)?,
@@ -149,8 +151,10 @@ impl Driver {
                     self.core.handle(Input::Prefetched(write, rows));
                 }
             }
-            Event::Reader(ReaderEvent::Served(origin, answer)) => {
-                self.core.handle(Input::Served(origin, answer));
+            Event::Reader(ReaderEvent::Served(answers)) => {
+                for (origin, answer) in answers {
+                    self.core.handle(Input::Served(origin, answer));
+                }
             }
             Event::Reader(ReaderEvent::Drafted(write, draft)) => {
                 self.core.handle(Input::Drafted(write, draft));
@@ -270,12 +274,11 @@ impl Driver {
         Continue(())
     }
 
-    fn perform(&mut self, output: Output<Caller>, now: Instant) -> Flow {
+    fn perform(&mut self, output: Output, now: Instant) -> Flow {
         if let Some(trace) = &mut self.write_trace {
             trace.note_output(&output);
         }
         match output {
-            Output::Answer(caller, answer) => caller.answer(answer),
             Output::Send(to, message) => {
                 self.stage_timer.sent(&message, now);
                 self.links.send(&to, message);

@@ -1,14 +1,14 @@
 //! Everything that other threads tell the driver, which turns most of it into the core's inputs.
 //!
-//! The channel has no bound of its own, because each sender has one. Admission bounds the calls,
+//! The channel has no bound of its own, because each sender has one. The API server's budget bounds the calls,
 //! the core's window bounds the prefetches, and a socket or a read of old entries has one event in
 //! the channel at a time.
 
-use tidemark_core::Operation;
+use tidemark_core::NewCall;
 use tidemark_log::{Index, Notice};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::admission::Caller;
+use crate::api::caller::Caller;
 use crate::mailbox::Mailbox;
 use crate::peer::PeerEvent;
 use crate::peer::catch_up::CatchUpEvent;
@@ -18,7 +18,7 @@ use crate::workers::space::SpaceEvent;
 
 pub(crate) enum Event {
     /// A client has made a call.
-    Call(Caller, Operation),
+    Call(NewCall<Caller>),
     /// From the connections to other nodes.
     Peer(PeerEvent),
     /// From the log's threads.

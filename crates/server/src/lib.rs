@@ -7,14 +7,13 @@
 //!
 //! - [`config`] holds the flags, and `sizing` derives the bounds of every queue from them.
 //! - [`run()`], `node`, `storage` and `open` start a node and stop it.
-//! - [`api`] serves clients, within the limits of `admission`.
+//! - [`api`] serves clients.
 //! - [`peer`] connects the members to each other, and transfers the state between them.
 //! - [`net`] has what those two share: listening sockets, TLS and limits on connections.
 //! - [`workers`] does whatever may wait for the disk: applying, reading and scrubbing.
 //! - [`observe`] produces the status and the metrics.
 //! - [`recover`] and [`formats`] work on the directory of a stopped node.
 
-mod admission;
 pub mod api;
 pub mod config;
 mod cpu_time;

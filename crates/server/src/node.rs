@@ -4,14 +4,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use tidemark_core::CALL_TICKS_MAX;
 use tidemark_core::watchdog::Watchdog;
 use tidemark_task::BackgroundTask;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::Signal;
 use tokio::sync::{oneshot, watch};
 
-use crate::admission::Admission;
 use crate::api::backend::Backend;
 use crate::api::{ApiServer, Listeners};
 use crate::config::Config;
@@ -75,9 +73,7 @@ impl Node {
         let (watch_limit, watched_limit) = watch::channel(replica.watch_limit());
         let status = Arc::new(SharedStatus::default());
         let backend = Backend {
-            calls: inbox.mailbox(|(caller, operation)| Event::Call(caller, operation)),
-            admission: Admission::new(4 * config.queue_bytes_max()),
-            call_time_max: config.tick() * CALL_TICKS_MAX as u32,
+            calls: inbox.mailbox(Event::Call),
             status: status.clone(),
             applied: applied_watch,
             watch_limit: watched_limit,
@@ -116,7 +112,7 @@ impl Node {
             Links::new(handshake, inbox.mailbox(Event::Peer), 2 * config.queue_bytes_max(), sender);
         let driver = Driver {
             core,
-            admission: backend.admission.clone(),
+            status: status.clone(),
             log: log.clone(),
             applier: applier.clone(),
             barrier: barrier.clone(),
@@ -139,14 +135,15 @@ impl Node {
         };
 
         let (driver_runtime, driver_outcome) = spawn_driver(driver.run(events, config.tick()))?;
-        let peers = PeerListener::new(driver_runtime, inbox.mailbox(Event::Peer), catch_up);
+        let peers = PeerListener::new(driver_runtime.clone(), inbox.mailbox(Event::Peer), catch_up);
         let peer_listener = RuntimeThread::start("peer-listener")?;
         peer_listener.serve(peer_socket, |socket| peers.run(socket))?;
 
         wait_briefly_until_ready(config, &status);
         let listeners = Listeners::bind(config)?;
         let reloader = Reloader::new(listeners.tls(), &tls, metrics.certificates.clone());
-        let api_server = ApiServer::start(config, listeners, Arc::new(backend), metrics)?;
+        let api_server =
+            ApiServer::start(config, listeners, driver_runtime, Arc::new(backend), metrics)?;
         let election_timeout = config.election_timeout;
         Ok(Self {
             api_server,
@@ -206,7 +203,7 @@ fn wait_briefly_until_ready(config: &Config, status: &SharedStatus) {
     }
 }
 
-/// Starts the driver's thread, and returns its runtime, which also serves the peers' sockets.
+/// Starts the driver's thread, and returns its runtime, which also serves the sockets.
 /// The thread ends with the driver, and closes those sockets.
 fn spawn_driver(
     driver: impl Future<Output = Result<Exit, NodeError>> + Send + 'static,

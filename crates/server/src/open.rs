@@ -9,7 +9,7 @@ use tidemark_log::{Found, Log, Position};
 use tidemark_replica::Start;
 use tidemark_store::{SnapshotGuard, Store};
 
-use crate::admission::Caller;
+use crate::api::caller::Caller;
 use crate::config::Config;
 use crate::error::NodeError;
 use crate::event::{Event, Inbox};

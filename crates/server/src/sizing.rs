@@ -17,7 +17,6 @@ use tidemark_log::Mode;
 use tidemark_replica::{ELECTION_TICKS, WINDOW_DEFAULT};
 use tidemark_store::{Store, StoreConfig};
 
-use crate::admission;
 use crate::config::{Config, Durability};
 use crate::workers::apply::ApplyConfig;
 use crate::workers::scrub::ScrubConfig;
@@ -28,6 +27,8 @@ use crate::workers::throttle::{IoThrottle, ThrottleConfig};
 /// member's machine was off and never refused a connection.
 const LISTEN_BEFORE_INIT: Duration = Duration::from_millis(1500);
 const MIB: usize = 1 << 20;
+/// Doubled during a change of leader, this lasts for 600 ms at 10,000 writes/s through one node.
+const OPEN_WRITES_MAX: usize = 3072;
 
 /// The largest log entry, which holds the effects of the largest request and their framing. It is
 /// the same on every node, and fits in the smallest segment that a node may have.
@@ -69,7 +70,7 @@ impl Config {
     /// The size of reply that a write may have without a reservation. If every open write had one,
     /// they would take an eighth of the limit, or a quarter just after a change of leader.
     pub(crate) fn unreserved_reply_bytes(&self) -> usize {
-        let bytes = self.memory_limit_bytes as usize / 8 / admission::WRITES_MAX;
+        let bytes = self.memory_limit_bytes as usize / 8 / OPEN_WRITES_MAX;
         bytes.clamp(SMALL_REPLY_BYTES_MAX, PART_BYTES_MAX)
     }
 
@@ -131,7 +132,14 @@ impl Config {
 
     pub(crate) fn for_core(&self) -> Limits {
         Limits {
-            queue_max: 5 * admission::FAILOVER_WRITES_MAX,
+            // At 2 ms a call, one connection can still make 250,000 small writes a second.
+            share_units: 512,
+            open_writes_max: OPEN_WRITES_MAX,
+            open_bytes_max: 4 * self.queue_bytes_max(),
+            // A follower that sends them all to a new leader does not overflow that connection's queue.
+            open_request_bytes_max: 3 * self.queue_bytes_max() / 2,
+            // The writes of five nodes fit, even just after a change of leader.
+            queue_max: 5 * 2 * OPEN_WRITES_MAX,
             queue_bytes_max: 2 * self.queue_bytes_max(),
             window_max: 2048,
             unapplied_max: 8192,

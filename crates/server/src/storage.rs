@@ -9,7 +9,7 @@ use tidemark_log::Log;
 use tidemark_store::{SnapshotGuard, Store};
 use tidemark_task::BackgroundTask;
 
-use crate::admission::Caller;
+use crate::api::caller::Caller;
 use crate::config::Config;
 use crate::error::{Exit, NodeError};
 use crate::event::{Event, Inbox};

@@ -66,6 +66,24 @@ impl RequestKind {
     }
 }
 
+/// What a node keeps of a call.
+#[derive(Debug)]
+pub struct Caller {
+    pub id: CallId,
+    /// It is set when the client gives up.
+    pub cancellation: tidemark_kv::Cancellation,
+}
+
+impl tidemark_core::Client for Caller {
+    fn has_left(&mut self) -> bool {
+        self.cancellation.is_cancelled()
+    }
+
+    fn reserve_reply(&mut self, _: usize) -> bool {
+        !self.id.is_multiple_of(11)
+    }
+}
+
 /// Decides when clients call, which machine they call, and what they send.
 pub struct Clients {
     machines: usize,

@@ -38,6 +38,8 @@ pub struct Plan {
     pub unreadable_per_mille: u32,
     /// The core's limits on queued and unapplied writes.
     pub limits: Limits,
+    /// Over how many connections the calls to a node are spread.
+    pub connections: u64,
     /// One call in this many is made as a costly one, so that drafts meet every fault and check.
     pub costly_every: Option<usize>,
     /// The state is snapshotted whenever it has applied this many entries.
@@ -73,6 +75,7 @@ impl Plan {
             limits: Self::limits(64, 64),
             extra_log_bytes: 0,
             unreadable_per_mille: 0,
+            connections: 100,
             costly_every: None,
             snapshot_entries: 1 << 30,
             value_bytes_max: 300,
@@ -98,9 +101,12 @@ impl Plan {
             lag_entries_max: pick(rng, [4, 16, 64]),
             limits: Limits {
                 overlay_bytes_max: pick(rng, [2 << 10, 1 << 20]),
+                share_units: pick(rng, [4, 512, 512]),
+                open_writes_max: pick(rng, [16, 3072, 3072]),
                 reply_bytes_max: pick(rng, [1, 1 << 20]),
                 ..Self::limits(pick(rng, [2, 8, 64]), pick(rng, [4, 64, 64]))
             },
+            connections: pick(rng, [3, 100]),
             costly_every: Some(pick(rng, [2, 7, 7, 7])),
             snapshot_entries: pick(rng, [1, 8, 32, 1 << 30]),
             keys: pick(rng, [1, 3, 6]),
@@ -116,6 +122,10 @@ impl Plan {
 
     pub fn limits(window_max: usize, unapplied_max: u64) -> Limits {
         Limits {
+            share_units: 1 << 20,
+            open_writes_max: 1 << 24,
+            open_bytes_max: 1 << 40,
+            open_request_bytes_max: 1 << 30,
             queue_max: 4 * window_max,
             queue_bytes_max: 1 << 20,
             window_max,

@@ -5,10 +5,10 @@
 
 use std::ops::Deref;
 
-use tidemark_core::{Core, Input, Operation, Output, PeerMessage, PingMessage};
+use tidemark_core::{Answer, Core, Input, NewCall, Operation, Output, PeerMessage, PingMessage};
 use tidemark_replica::{Action, Change, MessageKind};
 
-use crate::clients::CallId;
+use crate::clients::Caller;
 
 /// An enum whose variants are listed here.
 trait Listed {
@@ -34,7 +34,7 @@ macro_rules! variants {
 }
 
 variants! {
-    Input<'_, CallId> {
+    Input<'_, Caller> {
         Call, Message, Dialled, Connected, Disconnected, MessagesLost,
         Health, ExtraLogBytes, Clock, CpuTime, Tick, StepDown,
         Log, LogRead, LogCorrupt,
@@ -43,8 +43,8 @@ variants! {
         CheckpointUnfinished,
         Prefetched, Drafted, Served, NotPrefetched, NotDrafted, NotRead,
     }
-    Output<CallId> {
-        Answer, Send, Log, ReadLog, Apply, Snapshot, SnapshotLimit, WatchLimit,
+    Output {
+        Send, Log, ReadLog, Apply, Snapshot, SnapshotLimit, WatchLimit,
         FetchCheckpoint, InstallCheckpoint, DiscardCheckpoint,
         Prefetch, Draft, Read, Encode, Discard,
         SteppedDown, Restart, Quit,
@@ -72,7 +72,7 @@ struct Variant {
 
 impl Variant {
     /// The replica's action from which the core has made this output. No host sees the action itself.
-    fn of_action_behind(output: &Output<CallId>) -> Option<Self> {
+    fn of_action_behind(output: &Output) -> Option<Self> {
         let name = match output {
             Output::Log { .. } => "Log",
             Output::Send(_, PeerMessage::Replica(_)) => "Send",
@@ -116,12 +116,12 @@ impl VariantSet {
 
 /// A core that records what passes through it. A message counts when it arrives.
 pub struct RecordingCore {
-    core: Core<CallId>,
+    core: Core<Caller>,
     exercised: VariantSet,
 }
 
 impl RecordingCore {
-    pub fn new(core: Core<CallId>) -> Self {
+    pub fn new(core: Core<Caller>) -> Self {
         Self { core, exercised: VariantSet::default() }
     }
 
@@ -129,11 +129,11 @@ impl RecordingCore {
         &self.exercised
     }
 
-    pub fn handle(&mut self, input: Input<'_, CallId>) {
+    pub fn handle(&mut self, input: Input<'_, Caller>) {
         let exercised = &mut self.exercised;
         exercised.insert(input.variant());
         match &input {
-            Input::Call { operation, .. } => {
+            Input::Call(NewCall { operation, .. }) => {
                 exercised.insert(operation.variant());
                 if let Operation::Change(change) = operation {
                     exercised.insert(change.variant());
@@ -152,7 +152,11 @@ impl RecordingCore {
         self.core.handle(input);
     }
 
-    pub fn poll(&mut self, outputs: &mut Vec<Output<CallId>>) {
+    pub fn take_answers(&mut self) -> Vec<(Caller, Answer)> {
+        self.core.drain_answers().collect()
+    }
+
+    pub fn poll(&mut self, outputs: &mut Vec<Output>) {
         self.core.poll(outputs);
         for output in outputs {
             self.exercised.insert(output.variant());
@@ -164,9 +168,9 @@ impl RecordingCore {
 }
 
 impl Deref for RecordingCore {
-    type Target = Core<CallId>;
+    type Target = Core<Caller>;
 
-    fn deref(&self) -> &Core<CallId> {
+    fn deref(&self) -> &Core<Caller> {
         &self.core
     }
 }

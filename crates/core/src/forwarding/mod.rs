@@ -63,8 +63,8 @@ impl RequestIds {
 }
 
 /// On a follower: the forwarded calls that have not been answered, by id.
-pub(crate) struct Forwards<T> {
-    sent: BTreeMap<u64, Sent<T>>,
+pub(crate) struct Forwards {
+    sent: BTreeMap<u64, Sent>,
     /// The tick of the last message from each node that calls have been forwarded to.
     heard_at: BTreeMap<Name, u64>,
     /// The last committed index that has been searched for receipts, or skipped.
@@ -72,11 +72,11 @@ pub(crate) struct Forwards<T> {
     inquiry: Inquiry,
 }
 
-struct Sent<T> {
+struct Sent {
     to: Name,
     /// The last tick at which that node was still the leader.
     led_at: u64,
-    call: Call<T>,
+    call: Call,
     /// The parts of a large reply that have arrived.
     parts: Vec<Bytes>,
     trace: Trace,
@@ -96,13 +96,13 @@ enum Trace {
     Untraceable,
 }
 
-impl<T> Sent<T> {
+impl Sent {
     fn is_traceable(&self) -> bool {
         matches!(self.trace, Trace::Traceable { .. })
     }
 }
 
-impl<T> Forwards<T> {
+impl Forwards {
     pub fn new() -> Self {
         Self {
             sent: BTreeMap::new(),
@@ -117,7 +117,7 @@ impl<T> Forwards<T> {
         &mut self,
         id: u64,
         to: Name,
-        call: Call<T>,
+        call: Call,
         (term, after): (Term, Index),
         now: u64,
     ) {
@@ -164,7 +164,7 @@ impl<T> Forwards<T> {
         from: &Name,
         id: u64,
         mut answer: Answer,
-    ) -> Option<(Origin<T>, Answer, Option<Position>)> {
+    ) -> Option<(Origin, Answer, Option<Position>)> {
         self.answerable_by(from, id)?;
         let Sent { call, mut parts, trace, .. } = self.sent.remove(&id)?;
         if let Ok(Reply::Encoded(reply, _)) = &mut answer
@@ -181,7 +181,7 @@ impl<T> Forwards<T> {
     }
 
     /// Returns a call that its recipient has sent back unwritten.
-    pub fn take_back(&mut self, from: &Name, id: u64) -> Option<Call<T>> {
+    pub fn take_back(&mut self, from: &Name, id: u64) -> Option<Call> {
         self.answerable_by(from, id)?;
         self.sent.remove(&id).map(|sent| sent.call)
     }
@@ -190,13 +190,13 @@ impl<T> Forwards<T> {
     ///
     /// Otherwise another node could acknowledge a write that never happened. The node need not
     /// still be a member, because a leader that removes itself has to report its success.
-    fn answerable_by(&mut self, from: &Name, id: u64) -> Option<&mut Sent<T>> {
+    fn answerable_by(&mut self, from: &Name, id: u64) -> Option<&mut Sent> {
         self.sent.get_mut(&id).filter(|sent| sent.to == *from)
     }
 
     /// Notes that the answers from this node may have been lost. Begins an inquiry into the writes
     /// that are traceable, and removes the other calls.
-    pub fn note_lost(&mut self, name: &Name) -> Vec<LostForward<T>> {
+    pub fn note_lost(&mut self, name: &Name) -> Vec<LostForward> {
         for (id, sent) in self.sent.iter_mut().filter(|(_, sent)| sent.to == *name) {
             sent.may_be_lost = true;
             if sent.is_traceable() {
@@ -209,7 +209,7 @@ impl<T> Forwards<T> {
     /// Begins an inquiry into the writes that were sent before `current` began, or so long ago that
     /// the leader must have let go of them.
     pub fn inquire_after_overdue(&mut self, current: Term, now: u64) {
-        let is_overdue = |sent: &Sent<T>| match sent.trace {
+        let is_overdue = |sent: &Sent| match sent.trace {
             Trace::Traceable { sent_at, term, .. } => {
                 term < current || (sent_at + FORWARDED_TICKS_MAX < now && sent.parts.is_empty())
             }
@@ -244,7 +244,7 @@ impl<T> Forwards<T> {
 
     /// Searches the entries that are newly committed up to `through`, and returns the writes that
     /// their receipts answer. `entries` is the end of that range, and may lack its beginning.
-    pub fn search(&mut self, through: Index, entries: &[Entry]) -> Vec<(Origin<T>, Reply)> {
+    pub fn search(&mut self, through: Index, entries: &[Entry]) -> Vec<(Origin, Reply)> {
         let before_entries = entries.first().map_or(through, |entry| entry.index - 1);
         assert!(entries.last().is_none_or(|entry| entry.index == through));
         if before_entries > self.searched {
@@ -265,7 +265,7 @@ impl<T> Forwards<T> {
     ///
     /// A receipt without a reply still shows that the write has happened. The client must then wait
     /// for the leader's answer, because sending the write again would apply it twice.
-    fn take_receipt(&mut self, entry: &Entry) -> Option<(Origin<T>, Reply)> {
+    fn take_receipt(&mut self, entry: &Entry) -> Option<(Origin, Reply)> {
         let id = Receipt::id_in(entry)?;
         let sent = self.sent.get_mut(&id)?;
         let Some(body) = Receipt::of(entry).and_then(|receipt| receipt.reply) else {
@@ -310,9 +310,9 @@ impl<T> Forwards<T> {
     }
 
     /// Removes the writes that have no receipt up to their cutoff. They may be routed again.
-    pub fn take_unwritten(&mut self) -> Vec<LostForward<T>> {
+    pub fn take_unwritten(&mut self) -> Vec<LostForward> {
         let Some(cutoff) = self.inquiry.take_reached(self.searched) else { return Vec::new() };
-        let is_covered = |_: &u64, sent: &mut Sent<T>| matches!(sent.trace, Trace::Traceable { term, .. } if term <= cutoff.position.term);
+        let is_covered = |_: &u64, sent: &mut Sent| matches!(sent.trace, Trace::Traceable { term, .. } if term <= cutoff.position.term);
         self.sent.extract_if(..=cutoff.through, is_covered).map(LostForward::new).collect()
     }
 
@@ -327,14 +327,14 @@ impl<T> Forwards<T> {
 
     /// Removes the costly calls that nobody waits for. An ordinary call stays until it is answered,
     /// so that a client cannot exceed its connection's share by cancelling calls.
-    pub fn take_cancelled(&mut self) -> Vec<LostForward<T>> {
+    pub fn take_cancelled(&mut self) -> Vec<LostForward> {
         self.take_if(|sent| sent.call.allowance.costly && sent.call.cancellation.is_cancelled())
     }
 
     /// Removes the calls that have expired, and the untraceable ones whose answer may be lost or whose
     /// recipient has ceased to lead. A write waits an election timeout longer than a read, because a
     /// deposed leader that is alive soon learns what became of its entries, and says so.
-    pub fn take_overdue(&mut self, now: u64) -> Vec<LostForward<T>> {
+    pub fn take_overdue(&mut self, now: u64) -> Vec<LostForward> {
         self.take_if(|sent| {
             let grace_ticks = if sent.call.operation.is_read() { 1 } else { ELECTION_TICKS };
             let is_hopeless = sent.may_be_lost || sent.led_at + grace_ticks <= now;
@@ -342,25 +342,25 @@ impl<T> Forwards<T> {
         })
     }
 
-    fn take_if(&mut self, is_lost: impl Fn(&Sent<T>) -> bool) -> Vec<LostForward<T>> {
+    fn take_if(&mut self, is_lost: impl Fn(&Sent) -> bool) -> Vec<LostForward> {
         self.sent.extract_if(.., |_, sent| is_lost(sent)).map(LostForward::new).collect()
     }
 }
 
 /// A forwarded call whose answer is no longer expected.
-pub(crate) struct LostForward<T> {
+pub(crate) struct LostForward {
     id: u64,
     to: Name,
-    call: Call<T>,
+    call: Call,
     trace: Trace,
 }
 
-impl<T> LostForward<T> {
-    fn new((id, Sent { to, call, trace, .. }): (u64, Sent<T>)) -> Self {
+impl LostForward {
+    fn new((id, Sent { to, call, trace, .. }): (u64, Sent)) -> Self {
         Self { id, to, call, trace }
     }
 
-    pub fn into_call(self) -> Call<T> {
+    pub fn into_call(self) -> Call {
         self.call
     }
 
@@ -373,7 +373,7 @@ impl<T> LostForward<T> {
     ///
     /// Only a read may. A write may have committed although its answer was lost, and sending it
     /// again would apply it twice.
-    pub fn retry_or_fail(self, why: &str) -> (Call<T>, Option<Failure>) {
+    pub fn retry_or_fail(self, why: &str) -> (Call, Option<Failure>) {
         let may_have_written = !self.call.operation.is_read();
         let why = match self.trace {
             Trace::Written(index) => format!("the reply to the write at revision {index} was lost"),
@@ -415,7 +415,7 @@ mod tests {
     use crate::testing::{DEADLINE, at, clients, costly_write, read, write};
 
     /// The calls are forwarded to `n1` at tick 0 in term 1, under the ids 1, 2 and so on.
-    fn forwarded<const N: usize>(calls: [Call<u32>; N]) -> Forwards<u32> {
+    fn forwarded<const N: usize>(calls: [Call; N]) -> Forwards {
         let mut forwards = Forwards::new();
         for (id, call) in (1..).zip(calls) {
             forwards.insert(id, "n1".into(), call, (Term(1), Index(0)), 0);
@@ -423,7 +423,7 @@ mod tests {
         forwards
     }
 
-    fn clients_of(lost: Vec<LostForward<u32>>) -> Vec<u32> {
+    fn clients_of(lost: Vec<LostForward>) -> Vec<u32> {
         clients(lost.into_iter().map(|forward| forward.call))
     }
 
@@ -455,7 +455,7 @@ mod tests {
 
     /// Loses the leader, searches these entries, and takes the last of them as the cutoff.
     /// Returns how many writes were answered, and the clients of those that may be sent again.
-    fn inquire(forwards: &mut Forwards<u32>, entries: &[Entry]) -> (usize, Vec<u32>) {
+    fn inquire(forwards: &mut Forwards, entries: &[Entry]) -> (usize, Vec<u32>) {
         assert!(forwards.note_lost(&"n1".into()).is_empty());
         let last = entries.last().unwrap().index;
         forwards.set_cutoff(at(2, last.0));

@@ -4,9 +4,11 @@
 mod tests;
 
 use tidemark_log::Index;
-use tidemark_replica::{Action, Config, Replica, WatchLimit, WatchRefusal};
+use tidemark_replica::{Action, Config, Replica, Waiting, WatchLimit, WatchRefusal};
 
+use crate::admission::{Admission, Client};
 use crate::boot::{self, Storage};
+use crate::call::Answer;
 use crate::input::Input;
 use crate::message::PeerMessage;
 use crate::output::Output;
@@ -16,10 +18,11 @@ use crate::slow_leader::{Advice, SlowLeaderPolicy};
 use crate::writes::Limits;
 
 /// One node's replica, and the calls that are on their way through it. The [crate's
-/// documentation](crate) gives the order of calls. `T` is whatever the host needs to reach a client.
-pub struct Core<T> {
+/// documentation](crate) gives the order of calls. `C` is whatever the host needs to reach a client.
+pub struct Core<C> {
     replica: Replica,
-    router: Router<T>,
+    admission: Admission<C>,
+    router: Router,
     policy: SlowLeaderPolicy,
     /// Empty between polls, and kept for its memory.
     actions: Vec<Action>,
@@ -31,7 +34,7 @@ pub struct Core<T> {
     is_stepping_down: bool,
 }
 
-impl<T> Core<T> {
+impl<C: Client> Core<C> {
     /// Recovers a node from its storage, and returns its core and its open log. The seed in
     /// `config` must differ from boot to boot.
     pub fn boot<S: Storage>(
@@ -44,6 +47,7 @@ impl<T> Core<T> {
         let router = Router::new(limits, seed, replica.applied());
         let core = Self {
             replica,
+            admission: Admission::new(limits),
             router,
             policy: SlowLeaderPolicy::default(),
             actions: Vec::new(),
@@ -57,12 +61,10 @@ impl<T> Core<T> {
     /// Takes one input. What the host must do about it comes from the next [`Self::poll`].
     // Inlined, so that the host's match and this one fold into one and the input is never built.
     #[inline]
-    pub fn handle(&mut self, input: Input<'_, T>) {
-        let Self { replica, router, policy, .. } = self;
+    pub fn handle(&mut self, input: Input<'_, C>) {
+        let Self { replica, admission, router, policy, .. } = self;
         match input {
-            Input::Call { client, operation, allowance, cancellation } => {
-                router.handle_call(replica, client, operation, allowance, cancellation);
-            }
+            Input::Call(call) => admission.receive(call),
 
             Input::Message(from, PeerMessage::Ping(message)) => {
                 policy.handle_message(replica, router.outbox(), from, message);
@@ -87,7 +89,10 @@ impl<T> Core<T> {
                 replica.set_stall(stall);
             }
             Input::ExtraLogBytes(bytes) => replica.set_extra_log_bytes(bytes),
-            Input::Clock(now) => policy.set_clock(now),
+            Input::Clock(now) => {
+                policy.set_clock(now);
+                admission.set_clock(now);
+            }
             Input::CpuTime(cpu) => policy.set_cpu_time(cpu),
             Input::Tick => {
                 replica.tick();
@@ -96,6 +101,8 @@ impl<T> Core<T> {
                     Some(Advice::Abdicate(successors)) => replica.abdicate(&successors),
                     None => {}
                 }
+                let stall = replica.stall().map(|stall| Waiting::Stalled(stall).to_string());
+                admission.tick(replica.misses_leader(), stall.as_deref());
                 router.tick(replica);
             }
             Input::StepDown => {
@@ -150,12 +157,12 @@ impl<T> Core<T> {
     }
 
     /// Appends everything that the host must now do to `outputs`.
-    pub fn poll(&mut self, outputs: &mut Vec<Output<T>>) {
-        self.poll_replica();
-        self.router.poll(&mut self.replica);
-        // A sole voter confirms its leadership in the poll that asks, so its reads can go at once.
-        self.poll_replica();
-        self.router.poll_reads(&mut self.replica);
+    pub fn poll(&mut self, outputs: &mut Vec<Output>) {
+        self.poll_calls();
+        // An answer may make room for a waiting call, or call for another attempt.
+        while self.admission.has_attempts() {
+            self.poll_calls();
+        }
         self.router.poll_applying(&mut self.replica);
         let first_new = outputs.len();
         self.router.outbox().drain_into(outputs);
@@ -179,6 +186,11 @@ impl<T> Core<T> {
         }
     }
 
+    /// Takes the answers that the polls so far have produced.
+    pub fn drain_answers(&mut self) -> impl Iterator<Item = (C, Answer)> {
+        self.admission.drain_answers()
+    }
+
     /// The replica, for status reports, for the addresses of peers, and for the simulator's checks.
     pub fn replica(&self) -> &Replica {
         &self.replica
@@ -193,6 +205,20 @@ impl<T> Core<T> {
     /// The memory for large replies, which [`Read::run`](crate::Read::run) needs.
     pub fn reply_memory(&self) -> ReplyMemory {
         self.router.reply_memory().clone()
+    }
+
+    fn poll_calls(&mut self) {
+        while let Some(attempt) = self.admission.next_attempt() {
+            self.router.handle_attempt(&mut self.replica, attempt);
+        }
+        self.poll_replica();
+        self.router.poll(&mut self.replica);
+        // A sole voter confirms its leadership in the poll that asks, so its reads can go at once.
+        self.poll_replica();
+        self.router.poll_reads(&mut self.replica);
+        for (handle, answer) in self.router.outbox().drain_answers() {
+            self.admission.finish(handle, answer);
+        }
     }
 
     fn poll_replica(&mut self) {

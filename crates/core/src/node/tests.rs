@@ -2,16 +2,18 @@
 
 use std::collections::VecDeque;
 
-use tidemark_kv::{Cancellation, Cost, Response};
+use tidemark_kv::{Cost, Response};
 use tidemark_log::{Step, SteppedLog};
 
 use super::*;
+use crate::NewCall;
 use crate::status::{Role, Status};
+use crate::testing::TestClient;
 use crate::testing::{LIMITS, MemoryStorage, read, replica_config, write};
 use crate::{Allowance, Answer, CALL_TICKS_MAX, Failure, Operation, Reply};
 
 struct Host {
-    core: Core<u32>,
+    core: Core<TestClient>,
     log: SteppedLog,
     storage: MemoryStorage,
     /// While this is set, the log writes entries but never syncs them.
@@ -40,16 +42,23 @@ impl Host {
     }
 
     fn call(&mut self, operation: Operation) {
-        let (allowance, cancellation) = (Allowance::default(), Cancellation::default());
-        self.run(Input::Call { client: 1, operation, allowance, cancellation });
+        let (client, allowance) = (TestClient::default(), Allowance::default());
+        self.run(Input::Call(NewCall {
+            client,
+            connection: 1,
+            operation,
+            allowance,
+            timeout_ticks: 1000,
+        }));
     }
 
     /// Handles an input, and everything that follows from it.
-    fn run(&mut self, input: Input<'static, u32>) {
+    fn run(&mut self, input: Input<'static, TestClient>) {
         let (mut inputs, mut outputs) = (VecDeque::from([input]), Vec::new());
         while let Some(input) = inputs.pop_front() {
             self.core.handle(input);
             self.core.poll(&mut outputs);
+            self.answers.extend(self.core.drain_answers().map(|(_, answer)| answer));
             inputs.extend(outputs.drain(..).filter_map(|output| self.perform(output)));
             for step in [Step::Write, Step::Sync, Step::Mark] {
                 if self.log.wants(step) && (step == Step::Write || !self.is_disk_hung) {
@@ -59,7 +68,7 @@ impl Host {
         }
     }
 
-    fn perform(&mut self, output: Output<u32>) -> Option<Input<'static, u32>> {
+    fn perform(&mut self, output: Output) -> Option<Input<'static, TestClient>> {
         let state = &mut self.storage.state;
         match output {
             Output::Log { op, ticket } => assert_eq!(self.log.submit(op).unwrap(), ticket),
@@ -75,7 +84,6 @@ impl Host {
                 let answer = read.run(state, Cost::UNLIMITED, &self.core.reply_memory(), &|_| ());
                 return Some(Input::Served(read.origin, answer));
             }
-            Output::Answer(_, answer) => self.answers.push(answer),
             Output::SteppedDown => self.has_stepped_down = true,
             Output::SnapshotLimit(_) | Output::WatchLimit(_) => {}
             other => panic!("a sole voter asked for {other:?}"),
@@ -93,11 +101,10 @@ fn a_write_is_answered_once_it_is_durable_and_a_later_read_sees_it() {
     host.is_disk_hung = false;
     host.run(Input::Tick);
     host.call(read(1).operation);
-    let [Ok(Reply::Kv(Response::Put(_))), Ok(Reply::Kv(Response::Range(range)))] =
-        &host.answers[..]
-    else {
+    let [Ok(Reply::Kv(Response::Put(_))), Ok(Reply::Encoded(reply, _))] = &host.answers[..] else {
         panic!("{:?}", host.answers)
     };
+    let Some(Response::Range(range)) = reply.decode(read(1).request()) else { panic!("{reply:?}") };
     assert_eq!(range.kvs[0].value, "sold");
 }
 

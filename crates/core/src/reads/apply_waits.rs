@@ -17,28 +17,28 @@ pub(crate) fn is_worth_waiting_for(read_index: Index, applied: Index) -> bool {
     read_index <= applied + WAIT_ENTRIES_MAX
 }
 
-pub(crate) struct ApplyWaits<T> {
-    waiting: VecDeque<Wait<T>>,
+pub(crate) struct ApplyWaits {
+    waiting: VecDeque<Wait>,
 }
 
-struct Wait<T> {
+struct Wait {
     read_index: Index,
     /// The tick at which the wait began.
     since: u64,
-    read: Call<T>,
+    read: Call,
 }
 
 /// A read that has waited too long.
-pub(crate) enum Overdue<T> {
+pub(crate) enum Overdue {
     /// Its deadline has passed.
-    Expired(Call<T>),
+    Expired(Call),
     /// It is serializable, so a state that lags will do.
-    Serializable(Call<T>),
+    Serializable(Call),
     /// The leader would serve it sooner.
-    BetterOnLeader(Call<T>),
+    BetterOnLeader(Call),
 }
 
-impl<T> ApplyWaits<T> {
+impl ApplyWaits {
     pub fn new() -> Self {
         Self { waiting: VecDeque::new() }
     }
@@ -47,17 +47,17 @@ impl<T> ApplyWaits<T> {
         self.waiting.is_empty()
     }
 
-    pub fn push(&mut self, read_index: Index, read: Call<T>, now: u64) {
+    pub fn push(&mut self, read_index: Index, read: Call, now: u64) {
         self.waiting.push_back(Wait { read_index, since: now, read });
     }
 
     /// Removes the oldest read if the state has applied its read index. Served any sooner, it could
     /// miss a write that was acknowledged before the read began.
-    pub fn pop_applied(&mut self, applied: Index) -> Option<Call<T>> {
+    pub fn pop_applied(&mut self, applied: Index) -> Option<Call> {
         self.waiting.pop_front_if(|wait| wait.read_index <= applied).map(|wait| wait.read)
     }
 
-    pub fn take_overdue(&mut self, now: u64, is_leader: bool) -> Vec<Overdue<T>> {
+    pub fn take_overdue(&mut self, now: u64, is_leader: bool) -> Vec<Overdue> {
         let mut overdue = Vec::new();
         for wait in std::mem::take(&mut self.waiting) {
             let is_late = wait.since + WAIT_TICKS_MAX <= now;

@@ -9,27 +9,27 @@ use tidemark_replica::Round;
 use crate::call::{Answer, Call};
 
 /// Something that waits for a round of confirmation.
-pub(crate) enum Waiter<T> {
+pub(crate) enum Waiter {
     /// A read, with its read index.
-    Read(Call<T>, Index),
+    Read(Call, Index),
     /// A write that changed nothing, such as a claim on a slot that is taken. Its answer reflects
     /// the entries up to `saw`.
-    NoOpWrite { call: Call<T>, saw: Index, answer: Answer },
+    NoOpWrite { call: Call, saw: Index, answer: Answer },
 }
 
 /// The waiters in the order of their rounds. `R` is a parameter only so that tests can make rounds.
-pub(crate) struct Confirmations<T, R = Round> {
-    reads: VecDeque<(R, Waiter<T>)>,
+pub(crate) struct Confirmations<R = Round> {
+    reads: VecDeque<(R, Waiter)>,
     /// These also wait for a commit, and so for an fsync. No read may be queued behind them.
-    no_op_writes: VecDeque<(R, Waiter<T>)>,
+    no_op_writes: VecDeque<(R, Waiter)>,
 }
 
-impl<T, R: Copy + Ord> Confirmations<T, R> {
+impl<R: Copy + Ord> Confirmations<R> {
     pub fn new() -> Self {
         Self { reads: VecDeque::new(), no_op_writes: VecDeque::new() }
     }
 
-    pub fn push(&mut self, round: R, waiter: Waiter<T>) {
+    pub fn push(&mut self, round: R, waiter: Waiter) {
         match waiter {
             Waiter::Read(..) => self.reads.push_back((round, waiter)),
             Waiter::NoOpWrite { .. } => self.no_op_writes.push_back((round, waiter)),
@@ -37,8 +37,8 @@ impl<T, R: Copy + Ord> Confirmations<T, R> {
     }
 
     /// Removes a waiter that may go on, given the last round that a majority confirmed.
-    pub fn pop_ready(&mut self, confirmed: R, committed: Index) -> Option<Waiter<T>> {
-        let is_ready = |(round, waiter): &mut (R, Waiter<T>)| {
+    pub fn pop_ready(&mut self, confirmed: R, committed: Index) -> Option<Waiter> {
+        let is_ready = |(round, waiter): &mut (R, Waiter)| {
             is_leadership_confirmed(*round, confirmed) && saw_only_committed(waiter, committed)
         };
         let ready = self.reads.pop_front_if(is_ready);
@@ -47,13 +47,13 @@ impl<T, R: Copy + Ord> Confirmations<T, R> {
 
     /// Removes the oldest waiter if its time is up. Only a write that waits for a commit can be held
     /// up for long, because a round that fails ends the term.
-    pub fn pop_expired(&mut self, now: u64) -> Option<Waiter<T>> {
-        let is_expired = |(_, waiter): &mut (R, Waiter<T>)| matches!(waiter, Waiter::NoOpWrite { call, .. } if call.is_expired(now));
+    pub fn pop_expired(&mut self, now: u64) -> Option<Waiter> {
+        let is_expired = |(_, waiter): &mut (R, Waiter)| matches!(waiter, Waiter::NoOpWrite { call, .. } if call.is_expired(now));
         self.no_op_writes.pop_front_if(is_expired).map(|(_, waiter)| waiter)
     }
 
     /// Removes every waiter, because the term is over and its rounds with it.
-    pub fn take_all(&mut self) -> impl Iterator<Item = Waiter<T>> + use<T, R> {
+    pub fn take_all(&mut self) -> impl Iterator<Item = Waiter> + use<R> {
         let Self { reads, no_op_writes } = std::mem::replace(self, Self::new());
         reads.into_iter().chain(no_op_writes).map(|(_, waiter)| waiter)
     }
@@ -73,7 +73,7 @@ fn is_leadership_confirmed<R: Copy + Ord>(round: R, confirmed: R) -> bool {
 ///
 /// A claim that is refused because of an uncommitted sale would report the slot as taken. If the
 /// leader then failed and the sale were lost, no order of writes would explain that answer.
-fn saw_only_committed<T>(waiter: &Waiter<T>, committed: Index) -> bool {
+fn saw_only_committed(waiter: &Waiter, committed: Index) -> bool {
     mutant!(AnswerFromUncommitted => return true);
     match waiter {
         Waiter::NoOpWrite { saw, .. } => *saw <= committed,
@@ -87,7 +87,7 @@ mod tests {
     use crate::Failure;
     use crate::testing::{DEADLINE, read, write};
 
-    fn no_op_write(saw: u64) -> Waiter<u32> {
+    fn no_op_write(saw: u64) -> Waiter {
         Waiter::NoOpWrite { call: write(1), saw: Index(saw), answer: Err(Failure::Overloaded) }
     }
 

@@ -41,7 +41,7 @@ pub(crate) enum ReadPath {
     Forward,
 }
 
-pub(crate) fn choose_path<T>(replica: &Replica, read: &Call<T>) -> ReadPath {
+pub(crate) fn choose_path(replica: &Replica, read: &Call) -> ReadPath {
     let is_following = replica.leader().is_some() && !replica.is_leader();
     let is_lagging = is_following && replica.is_far_behind();
     if read.request().is_serializable() && may_show_state(replica) && !is_lagging {
@@ -68,9 +68,9 @@ pub(crate) fn may_show_state(replica: &Replica) -> bool {
 
 /// A read that may now be served from this node's state.
 #[derive(Debug)]
-pub struct Read<T> {
+pub struct Read {
     /// Who waits for the answer.
-    pub origin: Origin<T>,
+    pub origin: Origin,
     /// What they asked for.
     pub request: Arc<Request>,
     /// The resources that it may use.
@@ -82,14 +82,14 @@ pub struct Read<T> {
     cancellation: Cancellation,
 }
 
-impl<T> Read<T> {
-    pub(crate) fn new(call: Call<T>, applied: Index, patch: Patch) -> Self {
+impl Read {
+    pub(crate) fn new(call: Call, applied: Index, patch: Patch) -> Self {
         let Call { origin, operation, allowance, cancellation, .. } = call;
         let Operation::Kv(request) = operation else { unreachable!("only KV calls are reads") };
         Self { origin, request, allowance, at_least: applied, patch, cancellation }
     }
 
-    pub(crate) fn into_call(self, deadline: u64) -> Call<T> {
+    pub(crate) fn into_call(self, deadline: u64) -> Call {
         let Self { origin, request, allowance, cancellation, .. } = self;
         Call {
             origin,
@@ -138,10 +138,9 @@ impl<T> Read<T> {
         let response = read_within(view, &self.request, &meter)?;
         match self.origin {
             // The API server reserves the memory, and refuses the read if it has none.
-            Origin::Client(_) if self.allowance.costly => {
+            Origin::Client(_) => {
                 Ok(Reply::Encoded(EncodedResponse::new(&response), Reservation::default()))
             }
-            Origin::Client(_) => Ok(Reply::Kv(response)),
             Origin::Peer(..) => match response.encoded_len() {
                 bytes if bytes > self.allowance.reply_bytes => Err(Failure::ReplyTooLarge(bytes)),
                 bytes if !memory.has_room_for(bytes) => Err(Failure::Overloaded),

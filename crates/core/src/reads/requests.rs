@@ -14,23 +14,24 @@ use crate::call::Call;
 /// How much longer than the leader the other voters may take to answer. Every voter is asked again
 /// at the first of these ticks.
 const VOTERS_TICKS_MAX: u64 = 3;
+const REQUEST_TICKS_MAX: u64 = 8 * ELECTION_TICKS;
 
-pub(crate) struct ReadIndexRequests<T> {
+pub(crate) struct ReadIndexRequests {
     /// The reads that the next request will be for.
-    unsent: Vec<Call<T>>,
+    unsent: Vec<Call>,
     /// The requests that are not resolved yet, by id.
-    sent: BTreeMap<u64, Request<T>>,
+    sent: BTreeMap<u64, Request>,
     /// The highest read index that has arrived before its entry did. It is known to be committed,
     /// so the entry can be applied on arrival, without waiting for the next heartbeat.
     pending_commit: Option<Position>,
 }
 
-struct Request<T> {
+struct Request {
     to: Name,
     sent_at: u64,
     check: TermCheck,
     response: Option<Response>,
-    reads: Vec<Call<T>>,
+    reads: Vec<Call>,
 }
 
 #[derive(Clone, Copy)]
@@ -48,7 +49,7 @@ pub(crate) enum Resolution {
     Failed,
 }
 
-impl<T> Request<T> {
+impl Request {
     fn resolution(
         &self,
         now: u64,
@@ -63,12 +64,12 @@ impl<T> Request<T> {
     }
 }
 
-impl<T> ReadIndexRequests<T> {
+impl ReadIndexRequests {
     pub fn new() -> Self {
         Self { unsent: Vec::new(), sent: BTreeMap::new(), pending_commit: None }
     }
 
-    pub fn push(&mut self, read: Call<T>) {
+    pub fn push(&mut self, read: Call) {
         self.unsent.push(read);
     }
 
@@ -79,7 +80,7 @@ impl<T> ReadIndexRequests<T> {
         is_worth_a_round(self.unsent.len(), recent.map(|request| request.reads.len()).sum())
     }
 
-    pub fn take_unsent(&mut self) -> Vec<Call<T>> {
+    pub fn take_unsent(&mut self) -> Vec<Call> {
         std::mem::take(&mut self.unsent)
     }
 
@@ -102,19 +103,21 @@ impl<T> ReadIndexRequests<T> {
         &mut self,
         now: u64,
         status_of: impl Fn(TermCheck) -> TermCheckStatus,
-    ) -> Option<(Resolution, Vec<Call<T>>)> {
+    ) -> Option<(Resolution, Vec<Call>)> {
         let (id, resolution) = (self.sent.iter())
             .find_map(|(id, request)| Some((*id, request.resolution(now, &status_of)?)))?;
         self.sent.remove(&id).map(|request| (resolution, request.reads))
     }
 
-    /// Whether some request has gone unanswered for an election timeout.
+    /// Whether some request has gone unanswered for so long that it must have been lost. A broken
+    /// connection and a change of leader are noticed sooner. A shorter time would give up every request
+    /// of a follower that is far from its leader.
     pub fn is_overdue(&self, now: u64) -> bool {
-        self.sent.values().any(|request| request.sent_at + ELECTION_TICKS <= now)
+        self.sent.values().any(|request| request.sent_at + REQUEST_TICKS_MAX <= now)
     }
 
     /// Forgets every request that has been sent, and returns their reads.
-    pub fn take_sent(&mut self) -> impl Iterator<Item = Call<T>> + use<T> {
+    pub fn take_sent(&mut self) -> impl Iterator<Item = Call> + use<> {
         std::mem::take(&mut self.sent).into_values().flat_map(|request| request.reads)
     }
 
@@ -136,7 +139,7 @@ mod tests {
     use crate::testing::{at, clients, read};
 
     /// Request 7 was sent to `n1` at tick 0, for the reads of clients 1 and 2.
-    fn with_one_request() -> ReadIndexRequests<u32> {
+    fn with_one_request() -> ReadIndexRequests {
         let mut requests = ReadIndexRequests::new();
         requests.push(read(1));
         requests.push(read(2));

@@ -126,11 +126,11 @@ impl SlowLeaderPolicy {
     }
 
     /// Follows the replica's tick. The caller acts on the advice before it proposes any write.
-    pub fn tick<T>(
+    pub fn tick(
         &mut self,
         replica: &Replica,
         has_overdue_write: bool,
-        outbox: &mut Outbox<T>,
+        outbox: &mut Outbox,
     ) -> Option<Advice> {
         let (now, tenure) = (self.usage.at, (replica.term(), replica.is_leader()));
         if std::mem::replace(&mut self.tenure, tenure) != tenure {
@@ -148,12 +148,7 @@ impl SlowLeaderPolicy {
         if replica.is_handing_over() { None } else { self.advise(replica) }
     }
 
-    fn challenge_if_slow<T>(
-        &mut self,
-        replica: &Replica,
-        is_overdue: bool,
-        outbox: &mut Outbox<T>,
-    ) {
+    fn challenge_if_slow(&mut self, replica: &Replica, is_overdue: bool, outbox: &mut Outbox) {
         let Some(pace) = self.samples.pace(is_overdue) else { return };
         let now = self.usage.at;
         let must_stay = self.back_off.as_mut().is_some_and(|it| it.holds(pace, now));
@@ -192,10 +187,10 @@ impl SlowLeaderPolicy {
     }
 
     /// Takes a message. Only a voter is heard, and only the leader can challenge.
-    pub fn handle_message<T>(
+    pub fn handle_message(
         &mut self,
         replica: &Replica,
-        outbox: &mut Outbox<T>,
+        outbox: &mut Outbox,
         from: &Name,
         message: PingMessage,
     ) {
@@ -225,7 +220,7 @@ impl SlowLeaderPolicy {
         }
     }
 
-    fn begin_trial<T>(&mut self, replica: &Replica, outbox: &mut Outbox<T>) {
+    fn begin_trial(&mut self, replica: &Replica, outbox: &mut Outbox) {
         let (Some(contest), Some(own)) = (&mut self.contest, self.samples.pace(false)) else {
             return;
         };
@@ -237,10 +232,10 @@ impl SlowLeaderPolicy {
         }
     }
 
-    fn continue_trial<T>(
+    fn continue_trial(
         &mut self,
         replica: &Replica,
-        outbox: &mut Outbox<T>,
+        outbox: &mut Outbox,
         from: &Name,
         sent: Duration,
     ) {
@@ -278,7 +273,7 @@ fn peers(replica: &Replica) -> Peers {
     Peers { all: other_voters(replica).count(), needed }
 }
 
-fn broadcast<T>(replica: &Replica, outbox: &mut Outbox<T>, message: impl Fn(&Name) -> PingMessage) {
+fn broadcast(replica: &Replica, outbox: &mut Outbox, message: impl Fn(&Name) -> PingMessage) {
     for voter in other_voters(replica) {
         outbox.send(voter.name.clone(), PeerMessage::Ping(message(&voter.name)));
     }

@@ -19,13 +19,13 @@ const BULK_ENTRIES_MAX: usize = 1;
 
 /// A costly write on its way through a worker thread.
 #[derive(Debug)]
-pub struct Drafting<T> {
-    call: Call<T>,
+pub struct Drafting {
+    call: Call,
     ticket: DraftTicket,
     entry_bytes_max: usize,
 }
 
-impl<T> Drafting<T> {
+impl Drafting {
     /// Evaluates the write. This takes long, unless the call is cancelled. See
     /// [`Meter::reporting`] for `on_progress`.
     pub fn run(&self, view: &impl View, on_progress: &dyn Fn(usize)) -> Draft {
@@ -34,41 +34,41 @@ impl<T> Drafting<T> {
         Draft::new(view, self.call.request(), self.entry_bytes_max, &meter)
     }
 
-    pub(crate) fn call(&self) -> &Call<T> {
+    pub(crate) fn call(&self) -> &Call {
         &self.call
     }
 }
 
 /// The reply to a costly write, which would take too long to encode on the core's thread.
 #[derive(Debug)]
-pub struct Encoding<T> {
-    origin: Origin<T>,
+pub struct Encoding {
+    origin: Origin,
     reply: Box<DraftReply>,
     reservation: Reservation,
 }
 
-impl<T> Encoding<T> {
-    pub(crate) fn new(origin: Origin<T>, reply: Box<DraftReply>, reservation: Reservation) -> Self {
+impl Encoding {
+    pub(crate) fn new(origin: Origin, reply: Box<DraftReply>, reservation: Reservation) -> Self {
         Self { origin, reply, reservation }
     }
 
     /// Encodes the reply, and returns it with whoever waits for it.
-    pub fn run(self) -> (Origin<T>, Answer) {
+    pub fn run(self) -> (Origin, Answer) {
         let encoded = EncodedResponse::new(&self.reply.finish());
         (self.origin, Ok(Reply::Encoded(encoded, self.reservation)))
     }
 }
 
-pub(super) struct Drafts<T> {
+pub(super) struct Drafts {
     limits: Limits,
-    queue: CallQueue<T>,
+    queue: CallQueue,
     /// The writes whose turn has come, until the state has applied what their tickets require.
-    awaiting_state: VecDeque<Drafting<T>>,
+    awaiting_state: VecDeque<Drafting>,
     /// How many are with a worker thread.
     running: usize,
 }
 
-impl<T> Drafts<T> {
+impl Drafts {
     pub fn new(limits: Limits) -> Self {
         let queue = CallQueue::new(limits.window_max, limits.queue_bytes_max);
         Self { limits, queue, awaiting_state: VecDeque::new(), running: 0 }
@@ -82,7 +82,7 @@ impl<T> Drafts<T> {
         !self.awaiting_state.is_empty()
     }
 
-    pub fn push(&mut self, call: Call<T>) {
+    pub fn push(&mut self, call: Call) {
         self.queue.push(call);
     }
 
@@ -92,7 +92,7 @@ impl<T> Drafts<T> {
         sequencer: &mut Sequencer,
         applied: Index,
         memory: &ReplyMemory,
-    ) -> Option<Drafting<T>> {
+    ) -> Option<Drafting> {
         while self.running + self.awaiting_state.len() < self.limits.drafts_max
             && sequencer.bulk_entries() < BULK_ENTRIES_MAX
             && let Some((call, _)) =
@@ -107,7 +107,7 @@ impl<T> Drafts<T> {
         Some(drafting)
     }
 
-    pub fn finish(&mut self, drafting: Drafting<T>) -> (Call<T>, DraftTicket) {
+    pub fn finish(&mut self, drafting: Drafting) -> (Call, DraftTicket) {
         self.running -= 1;
         (drafting.call, drafting.ticket)
     }
@@ -116,8 +116,8 @@ impl<T> Drafts<T> {
     pub fn take_if(
         &mut self,
         mut sequencer: Option<&mut Sequencer>,
-        wanted: impl Fn(&Call<T>) -> bool,
-    ) -> Vec<Call<T>> {
+        wanted: impl Fn(&Call) -> bool,
+    ) -> Vec<Call> {
         let mut taken = self.queue.take_if(&wanted);
         while let Some(drafting) = self.awaiting_state.pop_front_if(|it| wanted(&it.call)) {
             if let Some(sequencer) = &mut sequencer {

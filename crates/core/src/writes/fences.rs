@@ -49,7 +49,7 @@ impl Fences {
     }
 
     /// Whether the leader of `term` may propose this write.
-    pub fn admits<T>(&self, write: &Call<T>, term: Term) -> bool {
+    pub fn admits(&self, write: &Call, term: Term) -> bool {
         let Origin::Peer(_, id) = write.origin else { return true };
         is_meant_for(write, term) && !self.is_fenced(id)
     }
@@ -68,7 +68,7 @@ impl Fences {
 ///
 /// A sale is on its way to A in term 1. B leads term 2, and the sender, which finds no receipt,
 /// sends the sale to B. If A led term 3 and proposed the first copy, the sale would happen twice.
-fn is_meant_for<T>(write: &Call<T>, term: Term) -> bool {
+fn is_meant_for(write: &Call, term: Term) -> bool {
     mutant!(ProposeInAnyTerm => return true);
     write.term == Some(term)
 }
@@ -78,7 +78,7 @@ mod tests {
     use super::*;
     use crate::testing::write;
 
-    fn forwarded(id: u64, term: u64) -> Call<u32> {
+    fn forwarded(id: u64, term: u64) -> Call {
         Call { origin: Origin::Peer("n1".into(), id), term: Some(Term(term)), ..write(0) }
     }
 

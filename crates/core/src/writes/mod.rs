@@ -37,9 +37,17 @@ use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, SMALL_REPLY_BYTES_MAX};
 /// window meanwhile, so a write that needs more is tried again as a costly one.
 const PREFETCH_COST_MAX: Cost = Cost { rows: 768, bytes: 512 << 10 };
 
-/// The bounds on the work that a leader has in hand.
+/// The bounds on the work that a node has in hand.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
+    /// The units that one connection has for reads. It has as many again for writes.
+    pub share_units: usize,
+    /// The number of its clients' writes that a node has open. It doubles during a change of leader.
+    pub open_writes_max: usize,
+    /// The memory that its clients' open calls take.
+    pub open_bytes_max: usize,
+    /// The size of their requests. All of them may have to be sent to a new leader at once.
+    pub open_request_bytes_max: usize,
     /// The number of writes in the queue.
     pub queue_max: usize,
     /// The size of the writes in the queue.
@@ -60,13 +68,13 @@ pub struct Limits {
 
 /// An ordinary write on its way through a prefetch.
 #[derive(Debug)]
-pub struct Evaluation<T> {
-    call: Call<T>,
+pub struct Evaluation {
+    call: Call,
     ticket: ReadTicket,
     bytes: usize,
 }
 
-impl<T> Evaluation<T> {
+impl Evaluation {
     /// Reads what the write could need, unless that costs too much or the call is cancelled.
     pub fn prefetch(&self, view: &impl View) -> Prefetched {
         let meter = Meter::new(PREFETCH_COST_MAX).until(&self.call.cancellation);
@@ -78,7 +86,7 @@ impl<T> Evaluation<T> {
         self.call.request()
     }
 
-    pub(crate) fn call(&self) -> &Call<T> {
+    pub(crate) fn call(&self) -> &Call {
         &self.call
     }
 }
@@ -125,7 +133,7 @@ pub(crate) fn may_evaluate(replica: &Replica) -> bool {
 }
 
 /// The writes that have been admitted and not yet proposed.
-pub(crate) struct Writes<T> {
+pub(crate) struct Writes {
     limits: Limits,
     /// The term that this node leads.
     term: Option<Term>,
@@ -133,16 +141,16 @@ pub(crate) struct Writes<T> {
     sequencer: Option<Sequencer>,
     /// The applied index that the sequencer was last told.
     applied: Index,
-    queue: CallQueue<T>,
+    queue: CallQueue,
     /// The present size of the window.
     window: usize,
     prefetching: usize,
     prefetching_bytes: usize,
-    drafts: Drafts<T>,
+    drafts: Drafts,
     reply_memory: ReplyMemory,
 }
 
-impl<T> Writes<T> {
+impl Writes {
     pub fn new(limits: Limits) -> Self {
         Self {
             limits,
@@ -189,12 +197,12 @@ impl<T> Writes<T> {
         self.sequencer = None;
     }
 
-    pub fn has_room_for(&self, write: &Call<T>) -> bool {
+    pub fn has_room_for(&self, write: &Call) -> bool {
         mutant!(UnboundedQueue => return true);
         if write.allowance.costly { self.drafts.has_room() } else { self.queue.has_room() }
     }
 
-    pub fn admit(&mut self, write: Call<T>) {
+    pub fn admit(&mut self, write: Call) {
         if write.allowance.costly { self.drafts.push(write) } else { self.queue.push(write) }
     }
 
@@ -213,7 +221,7 @@ impl<T> Writes<T> {
 
     /// Moves the oldest write into the window, if there is room beside the `proposed` writes that
     /// wait for their commit.
-    pub fn next_to_prefetch(&mut self, proposed: usize) -> Option<Evaluation<T>> {
+    pub fn next_to_prefetch(&mut self, proposed: usize) -> Option<Evaluation> {
         let sequencer = self.sequencer.as_mut()?;
         let has_room = self.prefetching + proposed < self.window
             && sequencer.bytes() + self.prefetching_bytes < self.limits.overlay_bytes_max;
@@ -228,17 +236,17 @@ impl<T> Writes<T> {
         self.drafts.awaits_store()
     }
 
-    pub fn next_to_draft(&mut self) -> Option<Drafting<T>> {
+    pub fn next_to_draft(&mut self) -> Option<Drafting> {
         self.drafts.start_next(self.sequencer.as_mut()?, self.applied, &self.reply_memory)
     }
 
     /// Evaluates an ordinary write, given the index that it would take if this node may propose.
     pub fn evaluate(
         &mut self,
-        write: Evaluation<T>,
+        write: Evaluation,
         rows: Prefetched,
         index: Option<Index>,
-    ) -> (Call<T>, Decision) {
+    ) -> (Call, Decision) {
         let (Some(sequencer), Some(index)) = (&mut self.sequencer, index) else {
             return (self.abandon(write), Decision::Reroute);
         };
@@ -260,10 +268,10 @@ impl<T> Writes<T> {
     /// Like [`Self::evaluate`], for a costly write and its draft.
     pub fn adopt(
         &mut self,
-        write: Drafting<T>,
+        write: Drafting,
         draft: &mut Draft,
         index: Option<Index>,
-    ) -> (Call<T>, Decision) {
+    ) -> (Call, Decision) {
         let (Some(sequencer), Some(index)) = (&mut self.sequencer, index) else {
             return (self.abandon_draft(write), Decision::Reroute);
         };
@@ -283,7 +291,7 @@ impl<T> Writes<T> {
     }
 
     /// Takes back an ordinary write without evaluating it.
-    pub fn abandon(&mut self, write: Evaluation<T>) -> Call<T> {
+    pub fn abandon(&mut self, write: Evaluation) -> Call {
         self.end_prefetch(write.bytes);
         if let Some(sequencer) = &mut self.sequencer {
             sequencer.abandon(write.ticket);
@@ -292,7 +300,7 @@ impl<T> Writes<T> {
     }
 
     /// Takes back a costly write without evaluating it.
-    pub fn abandon_draft(&mut self, write: Drafting<T>) -> Call<T> {
+    pub fn abandon_draft(&mut self, write: Drafting) -> Call {
         let (call, ticket) = self.drafts.finish(write);
         if let Some(sequencer) = &mut self.sequencer {
             sequencer.abandon_draft(ticket);
@@ -306,17 +314,17 @@ impl<T> Writes<T> {
     }
 
     /// Removes the oldest ordinary write from the queue if its time is up.
-    pub fn pop_expired(&mut self, now: u64) -> Option<Call<T>> {
+    pub fn pop_expired(&mut self, now: u64) -> Option<Call> {
         self.queue.pop_if(|call| call.is_expired(now)).map(|(call, _)| call)
     }
 
     /// Removes every ordinary write from the queue.
-    pub fn take_queued(&mut self) -> Vec<Call<T>> {
+    pub fn take_queued(&mut self) -> Vec<Call> {
         self.queue.take_if(|_| true)
     }
 
     /// Removes the costly writes that are wanted and have not reached a worker thread.
-    pub fn take_costly(&mut self, wanted: impl Fn(&Call<T>) -> bool) -> Vec<Call<T>> {
+    pub fn take_costly(&mut self, wanted: impl Fn(&Call) -> bool) -> Vec<Call> {
         self.drafts.take_if(self.sequencer.as_mut(), wanted)
     }
 

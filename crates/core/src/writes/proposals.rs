@@ -11,30 +11,30 @@ use crate::failure::Failure;
 
 /// The proposals in the order of their positions. They outlive the term in which they were made,
 /// because the next leader may commit them.
-pub(crate) struct Proposals<T> {
-    waiting: VecDeque<Proposal<T>>,
+pub(crate) struct Proposals {
+    waiting: VecDeque<Proposal>,
 }
 
-struct Proposal<T> {
+struct Proposal {
     position: Position,
-    proposer: Proposer<T>,
+    proposer: Proposer,
     /// The answer, if the entry commits.
     reply: Reply,
     deadline: u64,
 }
 
 /// What is kept of a proposed call.
-enum Proposer<T> {
+enum Proposer {
     /// This node's client has made the write, so this node must be able to send it again.
-    Client(Call<T>),
+    Client(Call),
     /// The node of this name holds the write under this id.
     Peer(Name, u64),
     /// It is a change of membership, which is never repeated.
-    Operator(Origin<T>),
+    Operator(Origin),
 }
 
-impl<T> Proposer<T> {
-    fn of(call: Call<T>) -> Self {
+impl Proposer {
+    fn of(call: Call) -> Self {
         match (&call.operation, &call.origin) {
             (Operation::Kv(_), Origin::Client(_)) => Self::Client(call),
             (Operation::Kv(_), Origin::Peer(name, id)) => Self::Peer(name.clone(), *id),
@@ -42,7 +42,7 @@ impl<T> Proposer<T> {
         }
     }
 
-    fn into_origin(self) -> Origin<T> {
+    fn into_origin(self) -> Origin {
         match self {
             Self::Client(call) => call.origin,
             Self::Peer(name, id) => Origin::Peer(name, id),
@@ -52,15 +52,15 @@ impl<T> Proposer<T> {
 }
 
 /// What to do about a proposal of which there is nothing more to learn.
-pub(crate) enum Decided<T> {
-    Answer(Origin<T>, Answer),
+pub(crate) enum Decided {
+    Answer(Origin, Answer),
     /// The entry can never commit, so the write may be routed again.
-    Reroute(Call<T>),
+    Reroute(Call),
     /// The same holds for a write that this node forwarded under this id, and which it must route.
     Return(Name, u64),
 }
 
-impl<T> Proposals<T> {
+impl Proposals {
     pub fn new() -> Self {
         Self { waiting: VecDeque::new() }
     }
@@ -75,7 +75,7 @@ impl<T> Proposals<T> {
     }
 
     /// The call comes back as a call only if its entry is overwritten.
-    pub fn push(&mut self, position: Position, call: Call<T>, reply: Reply) {
+    pub fn push(&mut self, position: Position, call: Call, reply: Reply) {
         let (deadline, proposer) = (call.deadline, Proposer::of(call));
         self.waiting.push_back(Proposal { position, proposer, reply, deadline });
     }
@@ -85,7 +85,7 @@ impl<T> Proposals<T> {
         &mut self,
         committed: Index,
         status_of: impl Fn(Position) -> CommitStatus,
-    ) -> Option<Decided<T>> {
+    ) -> Option<Decided> {
         let position = self.waiting.front()?.position;
         let status = final_status(status_of(position), position.index <= committed)?;
         let Proposal { proposer, reply, .. } = self.waiting.pop_front()?;
@@ -106,7 +106,7 @@ impl<T> Proposals<T> {
     }
 
     /// Removes the oldest proposal if its time is up. Its entry may still commit.
-    pub fn pop_expired(&mut self, now: u64) -> Option<(Origin<T>, Answer)> {
+    pub fn pop_expired(&mut self, now: u64) -> Option<(Origin, Answer)> {
         let proposal = self.waiting.pop_front_if(|proposal| proposal.deadline <= now)?;
         let why = "no majority acknowledged the write in time".to_owned();
         Some((proposal.proposer.into_origin(), Err(Failure::OutcomeUnknown(why))))
@@ -131,7 +131,7 @@ mod tests {
     use crate::testing::{DEADLINE, at, write};
 
     /// One proposal, at index 10 of term 2.
-    fn proposed() -> Proposals<u32> {
+    fn proposed() -> Proposals {
         let mut proposals = Proposals::new();
         proposals.push(at(2, 10), write(1), Reply::Members(Membership::default()));
         proposals

@@ -4,15 +4,15 @@ use std::collections::VecDeque;
 
 use crate::call::Call;
 
-pub(super) struct CallQueue<T> {
+pub(super) struct CallQueue {
     /// Each call with the size of its request.
-    calls: VecDeque<(Call<T>, usize)>,
+    calls: VecDeque<(Call, usize)>,
     bytes: usize,
     calls_max: usize,
     bytes_max: usize,
 }
 
-impl<T> CallQueue<T> {
+impl CallQueue {
     pub fn new(calls_max: usize, bytes_max: usize) -> Self {
         Self { calls: VecDeque::new(), bytes: 0, calls_max, bytes_max }
     }
@@ -27,21 +27,21 @@ impl<T> CallQueue<T> {
         self.calls.front().map(|(call, _)| call.deadline)
     }
 
-    pub fn push(&mut self, call: Call<T>) {
+    pub fn push(&mut self, call: Call) {
         let bytes = call.request().encoded_len();
         self.bytes += bytes;
         self.calls.push_back((call, bytes));
     }
 
     /// Removes the oldest call if it is wanted, and returns it with its size.
-    pub fn pop_if(&mut self, wanted: impl FnOnce(&Call<T>) -> bool) -> Option<(Call<T>, usize)> {
+    pub fn pop_if(&mut self, wanted: impl FnOnce(&Call) -> bool) -> Option<(Call, usize)> {
         let (call, bytes) = self.calls.pop_front_if(|(call, _)| wanted(call))?;
         self.bytes -= bytes;
         Some((call, bytes))
     }
 
     /// Removes every call that is wanted, wherever it is in the queue.
-    pub fn take_if(&mut self, wanted: impl Fn(&Call<T>) -> bool) -> Vec<Call<T>> {
+    pub fn take_if(&mut self, wanted: impl Fn(&Call) -> bool) -> Vec<Call> {
         let mut taken = Vec::new();
         for (call, bytes) in std::mem::take(&mut self.calls) {
             if wanted(&call) {

@@ -5,7 +5,7 @@ use super::*;
 use crate::testing::{LIMITS, call, costly_write, state_with_long_value, write};
 
 /// The leader of term 1, with an empty state and this many writes in its queue.
-fn leading(queued: u32) -> Writes<u32> {
+fn leading(queued: u32) -> Writes {
     let mut writes = Writes::new(LIMITS);
     writes.enter_term(Some(Term(1)));
     writes.note_applied(Index(0));
@@ -15,11 +15,11 @@ fn leading(queued: u32) -> Writes<u32> {
     writes
 }
 
-fn start_all(writes: &mut Writes<u32>, proposed: usize) -> Vec<Evaluation<u32>> {
+fn start_all(writes: &mut Writes, proposed: usize) -> Vec<Evaluation> {
     std::iter::from_fn(|| writes.next_to_prefetch(proposed)).collect()
 }
 
-fn decide(writes: &mut Writes<u32>, write: Evaluation<u32>, index: Option<Index>) -> Decision {
+fn decide(writes: &mut Writes, write: Evaluation, index: Option<Index>) -> Decision {
     let rows = write.prefetch(&MemoryState::default());
     writes.evaluate(write, rows, index).1
 }

@@ -23,7 +23,7 @@ const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(30);
 const SILENCE_MAX: Duration = Duration::from_mins(1);
 
 /// Accepts a backup call, unless one is running, and hands it to the thread that reads files.
-pub(super) async fn start(service: &Arc<Service>, mut call: Call<'_>) {
+pub(super) async fn start(service: &Arc<Service>, mut call: Call) {
     let admitted = async {
         // Its one repeated field has a fixed width, so it is no larger once decoded.
         let request: BackupRequest = decode::flat(call.request().await?)?;
@@ -34,7 +34,7 @@ pub(super) async fn start(service: &Arc<Service>, mut call: Call<'_>) {
     };
     let (backup_permit, at_least, held) = match admitted.await {
         Ok(admitted) => admitted,
-        Err(why) => return call.fail(&why),
+        Err(why) => return call.fail(&why, &service.metrics),
     };
     let Some((_, mut replies)) = call.into_stream() else { return };
     let backend = Arc::clone(&service.backend);

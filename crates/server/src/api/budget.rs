@@ -96,6 +96,10 @@ pub(super) struct Charge {
 }
 
 impl Charge {
+    pub(super) fn account(&self) -> &Arc<Account> {
+        &self.account
+    }
+
     /// Whether the budget is overdrawn by half, so that a connection which adds to it must be
     /// closed.
     pub(super) fn exceeds_hard_limit(&self) -> bool {

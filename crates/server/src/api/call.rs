@@ -4,6 +4,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::{Context, Waker};
 
 use bytes::{Buf, BufMut, Bytes};
 use h2::server::SendResponse;
@@ -50,42 +51,85 @@ impl Buf for Outgoing {
 }
 
 /// A call that has been accepted and not yet answered.
-pub(super) struct Call<'a> {
+pub(super) struct Call {
     requests: Requests,
-    respond: SendResponse<Outgoing>,
-    charge: Charge,
-    account: &'a Arc<Account>,
-    metrics: &'a Metrics,
+    /// The first message, while the end of the request has yet to arrive.
+    first: Option<Bytes>,
+    responder: Responder,
 }
 
-impl<'a> Call<'a> {
+/// The means to answer a call.
+pub(super) struct Responder {
+    respond: SendResponse<Outgoing>,
+    pub charge: Charge,
+}
+
+impl Call {
     /// Accepts a call, or refuses it if the connection's account cannot afford one.
     pub(super) fn admit(
         body: RecvStream,
         mut respond: SendResponse<Outgoing>,
-        account: &'a Arc<Account>,
-        metrics: &'a Metrics,
+        account: &Arc<Account>,
+        metrics: &Metrics,
     ) -> Option<Self> {
         let charge = account
             .charge(CALL_BYTES)
             .inspect_err(|why| send_failure(&mut respond, metrics, why))
             .ok()?;
         let requests = Requests { body, deframer: Deframer::new(super::REQUEST_BYTES_MAX) };
-        Some(Self { requests, respond, charge, account, metrics })
+        Some(Self { requests, first: None, responder: Responder { respond, charge } })
     }
 
-    /// Receives the call's only request. No work is done until the client has finished sending it.
+    /// Receives the call's only request. No work is done until the client has finished sending it. It
+    /// is safe to cancel this and call it again.
     pub(super) async fn request(&mut self) -> Result<Bytes, Failure> {
-        let request = self.requests.next(&mut self.charge).await?;
-        match (request, self.requests.next(&mut self.charge).await?) {
-            (Some(request), None) => Ok(request),
+        let charge = &mut self.responder.charge;
+        if self.first.is_none() {
+            self.first = self.requests.next(charge).await?;
+        }
+        match (self.requests.next(charge).await?, self.first.take()) {
+            (None, Some(request)) => Ok(request),
             _ => Err(Failure::Invalid("this method takes exactly one message".to_owned())),
         }
     }
 
-    /// Waits until the client has cancelled the call.
-    pub(super) async fn cancelled(&mut self) {
-        let _ = poll_fn(|cx| self.respond.poll_reset(cx)).await;
+    pub(super) fn into_responder(self) -> Responder {
+        self.responder
+    }
+
+    /// Answers a call that may have changed something, and so can no longer be refused.
+    pub(super) fn answer(self, reply: &impl Message) {
+        let Responder { mut respond, mut charge } = self.responder;
+        charge.overdraw(reply.encoded_len());
+        // An error means that the client has gone, which leaves nothing to do.
+        let Ok(mut stream) = respond.send_response(response_head(), false) else { return };
+        let outgoing = Outgoing { frames: grpc::encode(reply), _charge: charge, _permit: None };
+        let _ = stream.send_data(outgoing, false);
+        let _ = stream.send_trailers(trailers(&Status::OK));
+    }
+
+    pub(super) fn fail(self, why: &Failure, metrics: &Metrics) {
+        self.responder.fail(why, metrics);
+    }
+
+    /// Begins an answer of many messages.
+    pub(super) fn into_stream(self) -> Option<(Requests, Replies)> {
+        let Responder { mut respond, charge } = self.responder;
+        let replies = Replies {
+            stream: respond.send_response(response_head(), false).ok()?,
+            batch_permits: Arc::new(Semaphore::new(BATCHES_UNSENT_MAX)),
+            account: Arc::clone(charge.account()),
+            _call: charge,
+        };
+        let deframer = Deframer::new(super::decode::SMALL_BYTES_MAX);
+        Some((Requests { deframer, ..self.requests }, replies))
+    }
+}
+
+impl Responder {
+    /// Whether the client has cancelled the call, or closed its connection.
+    pub(super) fn is_abandoned(&mut self) -> bool {
+        self.respond.poll_reset(&mut Context::from_waker(Waker::noop())).is_ready()
     }
 
     /// Answers a call of the `KV` service. A read is refused if there is no memory for its answer.
@@ -95,6 +139,7 @@ impl<'a> Call<'a> {
         header: &ResponseHeader,
         reply: EncodedResponse,
         is_write: bool,
+        metrics: &Metrics,
     ) {
         let bytes = reply.body_len();
         if is_write {
@@ -102,49 +147,22 @@ impl<'a> Call<'a> {
         } else if bytes > SMALL_REPLY_BYTES
             && let Err(why) = self.charge.grow(bytes)
         {
-            return self.fail(&why);
+            return self.fail(&why, metrics);
         }
         let Ok(mut stream) = self.respond.send_response(response_head(), false) else { return };
         let (mut frames, rest) = frame(header, reply);
         // The charge goes with the last piece, since one buffer may be behind them all.
         for next in rest {
             let frames = std::mem::replace(&mut frames, next);
-            let charge = self.account.overdraw(0);
+            let charge = self.charge.account().overdraw(0);
             let _ = stream.send_data(Outgoing { frames, _charge: charge, _permit: None }, false);
         }
         let _ = stream.send_data(Outgoing { frames, _charge: self.charge, _permit: None }, false);
         let _ = stream.send_trailers(trailers(&Status::OK));
     }
 
-    /// Answers a call that may have changed something, and so can no longer be refused.
-    pub(super) fn answer_write(mut self, reply: &impl Message) {
-        self.charge.overdraw(reply.encoded_len());
-        self.send(reply);
-    }
-
-    /// Sends the reply. An error means that the client has gone, which leaves nothing to do.
-    fn send(mut self, reply: &impl Message) {
-        let Ok(mut stream) = self.respond.send_response(response_head(), false) else { return };
-        let outgoing =
-            Outgoing { frames: grpc::encode(reply), _charge: self.charge, _permit: None };
-        let _ = stream.send_data(outgoing, false);
-        let _ = stream.send_trailers(trailers(&Status::OK));
-    }
-
-    pub(super) fn fail(mut self, why: &Failure) {
-        send_failure(&mut self.respond, self.metrics, why);
-    }
-
-    /// Begins an answer of many messages.
-    pub(super) fn into_stream(mut self) -> Option<(Requests, Replies)> {
-        let replies = Replies {
-            stream: self.respond.send_response(response_head(), false).ok()?,
-            batch_permits: Arc::new(Semaphore::new(BATCHES_UNSENT_MAX)),
-            account: Arc::clone(self.account),
-            _call: self.charge,
-        };
-        let deframer = Deframer::new(super::decode::SMALL_BYTES_MAX);
-        Some((Requests { deframer, ..self.requests }, replies))
+    pub(super) fn fail(mut self, why: &Failure, metrics: &Metrics) {
+        send_failure(&mut self.respond, metrics, why);
     }
 }
 

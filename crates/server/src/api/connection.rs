@@ -1,25 +1,28 @@
 //! One client's HTTP/2 connection.
 //!
-//! Its calls are futures inside its own task, not tasks of their own. One turn reads every request
-//! that has arrived, advances every call that can, and then writes all their replies at once.
+//! In each turn it writes the replies that the driver has queued, with one system call, and passes on
+//! the requests that have arrived. A call needs no task and no future, unless its request arrives in
+//! pieces. A connection that has used up its turn goes on after every other socket has been looked at.
 
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
-use std::time::Duration;
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
 
-use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use http::request::Parts;
 use tokio::sync::watch;
 use tokio::task::coop::unconstrained;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::task::yield_now;
+use tokio::time::{sleep, timeout};
 
 use super::budget::{Account, Charge};
-use super::call::Call;
-use super::route::{Method, route};
+use super::call::{Call, Outgoing};
+use super::route::Method;
 use super::service::Service;
-use super::session::Session;
 use super::socket::Socket;
 use crate::net::tls::Stream;
 
@@ -35,18 +38,93 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const HOARDING_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// Time for a client that is alive to finish its calls and move to a new connection.
 const EVICTION_NOTICE: Duration = Duration::from_secs(2);
+const EVICTED: &str = "memory is short, and it holds some that it does not use";
+/// How long one connection may keep the driver's thread at a time.
+const TURN: Duration = Duration::from_micros(100);
 
-/// Serves a connection until the client leaves. An error is a reason for closing it that an
-/// operator may want to see. `on_calls` runs whenever calls have arrived.
-pub(super) async fn serve(
-    stream: Stream,
-    service: Arc<Service>,
-    account: Arc<Account>,
-    mut stopping: watch::Receiver<bool>,
-    on_calls: impl Fn(),
-) -> Result<(), &'static str> {
-    let streams_max = account.streams_max();
-    let socket = Socket::new(stream);
+type Http2 = h2::server::Connection<Socket, Outgoing>;
+
+/// A connection that has passed any TLS handshake.
+pub(super) struct Connection {
+    /// No other connection of this process has the same.
+    pub number: u64,
+    pub service: Arc<Service>,
+    pub account: Arc<Account>,
+    pub stopping: watch::Receiver<bool>,
+}
+
+impl Connection {
+    /// Serves it until the client leaves. An error is a reason for closing it that an operator may
+    /// want to see. `on_first_call` runs when a call has arrived.
+    pub async fn serve(
+        self,
+        stream: Stream,
+        on_first_call: impl FnOnce(),
+    ) -> Result<(), &'static str> {
+        let Self { number, service, account, mut stopping } = self;
+        let socket = Socket::new(stream);
+        let Some(http2) = handshake(socket.clone(), account.streams_max()).await? else {
+            return Ok(());
+        };
+        let tables = StreamTables { charge: account.overdraw(0), streams: 0 };
+        let mut turns = Turns {
+            number,
+            service,
+            account: Arc::clone(&account),
+            socket,
+            http2,
+            tables,
+            has_calls: false,
+            has_backlog: false,
+        };
+        let mut receiving = FuturesUnordered::new();
+        let mut on_first_call = Some(on_first_call);
+
+        // These seldom happen, so they are polled only when they have woken the task.
+        let mut interruptions = FuturesUnordered::new();
+        interruptions.push(
+            async {
+                drop(stopping.wait_for(|stopping| *stopping).await);
+                Interruption::Stopping
+            }
+            .boxed(),
+        );
+        interruptions.push(
+            async {
+                until_hoarding(&account).await;
+                Interruption::Hoarding
+            }
+            .boxed(),
+        );
+        poll_fn(|cx| {
+            while let Poll::Ready(Some(interruption)) = interruptions.poll_next_unpin(cx) {
+                match interruption {
+                    Interruption::Stopping => {}
+                    Interruption::Hoarding => interruptions
+                        .push(sleep(EVICTION_NOTICE).map(|()| Interruption::Evicted).boxed()),
+                    Interruption::Evicted => return Poll::Ready(Err(EVICTED)),
+                }
+                turns.http2.graceful_shutdown();
+            }
+            let turn = poll_fn(|cx| turns.take(cx, &mut receiving));
+            // The turn has a budget of its own. Tokio's would end it before it had written.
+            let polled = pin!(unconstrained(turn)).poll(cx);
+            if let Some(on_first_call) = on_first_call.take_if(|_| turns.has_calls) {
+                on_first_call();
+            }
+            polled
+        })
+        .await
+    }
+}
+
+enum Interruption {
+    Stopping,
+    Hoarding,
+    Evicted,
+}
+
+async fn handshake(socket: Socket, streams_max: usize) -> Result<Option<Http2>, &'static str> {
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(streams_max as u32)
         // After a pause we find many calls that timed out. That is no attack.
@@ -54,70 +132,92 @@ pub(super) async fn serve(
         .initial_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         .max_header_list_size(HEADER_BYTES_MAX)
-        .handshake(socket.clone());
-    let mut connection = match timeout(HANDSHAKE_TIMEOUT, handshake).await {
-        Ok(Ok(connection)) => connection,
-        Ok(Err(why)) if !why.is_io() => return Err("it does not speak gRPC, or expects TLS"),
-        _ => return Ok(()),
-    };
+        .handshake(socket);
+    match timeout(HANDSHAKE_TIMEOUT, handshake).await {
+        Ok(Ok(connection)) => Ok(Some(connection)),
+        Ok(Err(why)) if !why.is_io() => Err("it does not speak gRPC, or expects TLS"),
+        _ => Ok(None),
+    }
+}
 
-    let session = Session::new(Arc::clone(&account));
-    let mut calls = FuturesUnordered::new();
-    let mut hoarding_checks = interval(HOARDING_CHECK_INTERVAL);
-    hoarding_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut stop = pin!(stopping.wait_for(|stopping| *stopping));
-    let (mut draining, mut evicted) = (false, false);
-    let mut tables = StreamTables { charge: account.overdraw(0), streams: 0 };
-    let closed = poll_fn(|cx| {
-        if !draining && stop.as_mut().poll(cx).is_ready() {
-            draining = true;
-            connection.graceful_shutdown();
-        }
-        while hoarding_checks.poll_tick(cx).is_ready() {
-            if evicted {
-                return Poll::Ready(());
-            }
-            if account.is_hoarding() {
-                evicted = true;
-                connection.graceful_shutdown();
-                hoarding_checks.reset_after(EVICTION_NOTICE);
-            }
-        }
-        loop {
-            while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {}
-            let (mut admitted, mut refused) = (0, 0);
-            // This also writes what the calls have queued.
-            let is_open = socket.corked(cx, |cx| {
-                while let Poll::Ready(next) = connection.poll_accept(cx) {
-                    let Some(Ok((request, respond))) = next else { return false };
-                    let (head, body) = request.into_parts();
-                    let Some(call) = Call::admit(body, respond, &account, &service.metrics) else {
-                        refused += 1;
-                        continue;
-                    };
-                    admitted += 1;
-                    // Without `unconstrained`, a batch of replies would use up the budget that Tokio
-                    // gives this task for one turn, and leave none for writing them.
-                    let method = Method::of(&head, service.range_count);
-                    calls.push(unconstrained(route(&service, &session, method, call)));
+async fn until_hoarding(account: &Account) {
+    while !account.is_hoarding() {
+        sleep(HOARDING_CHECK_INTERVAL).await;
+    }
+}
+
+/// What a connection needs in each of its turns.
+struct Turns {
+    number: u64,
+    service: Arc<Service>,
+    account: Arc<Account>,
+    socket: Socket,
+    http2: Http2,
+    tables: StreamTables,
+    has_calls: bool,
+    /// Whether the last turn left calls that h2 has read.
+    has_backlog: bool,
+}
+
+/// The calls whose requests have yet to arrive in full.
+type Receiving = FuturesUnordered<BoxFuture<'static, ()>>;
+
+impl Turns {
+    /// Takes one turn, and is ready if the connection has ended.
+    fn take(
+        &mut self,
+        cx: &mut Context<'_>,
+        receiving: &mut Receiving,
+    ) -> Poll<Result<(), &'static str>> {
+        let (socket, ends) = (self.socket.clone(), Instant::now() + TURN);
+        let mut refused = 0;
+        // This also writes the replies that have been queued.
+        let is_open = socket.corked(cx, ends, !self.has_backlog, |cx| {
+            self.has_backlog = false;
+            while let Poll::Ready(next) = self.http2.poll_accept(cx) {
+                let Some(Ok((request, respond))) = next else { return false };
+                let (head, body) = request.into_parts();
+                match Call::admit(body, respond, &self.account, &self.service.metrics) {
+                    Some(call) => self.begin(call, &head, receiving),
+                    None => refused += 1,
                 }
-                true
-            });
-            if !is_open.unwrap_or(false) {
-                return Poll::Ready(());
+                if ends <= Instant::now() {
+                    self.has_backlog = true;
+                    break;
+                }
             }
-            if !tables.grow_to(account.charges() + refused) {
-                evicted = true;
-                return Poll::Ready(());
-            }
-            if admitted == 0 {
-                return Poll::Pending;
-            }
-            on_calls();
+            true
+        });
+        if !is_open.unwrap_or(false) {
+            return Poll::Ready(Ok(()));
         }
-    });
-    closed.await;
-    if evicted { Err("memory is short, and it holds some that it does not use") } else { Ok(()) }
+        while let Poll::Ready(Some(())) = receiving.poll_next_unpin(cx) {}
+        if !self.tables.grow_to(self.account.charges() + refused) {
+            return Poll::Ready(Err(EVICTED));
+        }
+        if self.has_backlog || socket.has_more() {
+            // This wakes the task once the runtime has run the others and looked for new events.
+            let _ = pin!(yield_now()).poll(cx);
+        }
+        Poll::Pending
+    }
+
+    fn begin(&mut self, mut call: Call, head: &Parts, receiving: &mut Receiving) {
+        self.has_calls = true;
+        let method = match Method::of(head, self.service.range_count) {
+            Method::Kv(method) => method,
+            Method::Other(method) => return method.serve(&self.service, call),
+        };
+        let polled = pin!(call.request()).poll(&mut Context::from_waker(Waker::noop()));
+        if let Poll::Ready(request) = polled {
+            return method.serve(&self.service, self.number, call, request);
+        }
+        let (service, number) = (Arc::clone(&self.service), self.number);
+        receiving.push(Box::pin(async move {
+            let request = call.request().await;
+            method.serve(&service, number, call, request);
+        }));
+    }
 }
 
 /// h2's tables, which keep the size that they had when the most streams were open.

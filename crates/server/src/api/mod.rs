@@ -1,26 +1,26 @@
 //! The API server: everything that a client or an operator can connect to.
 //!
-//! It runs on threads of its own and reaches the rest of the node only through `Backend`. So
-//! nothing that a client sends, or fails to read, can hold up consensus.
+//! Clients' connections are served on the driver's thread, so a call reaches the core and its answer
+//! leaves without waking another thread. Each connection has a budget of time for each turn. Whatever
+//! may take longer runs elsewhere: handshakes, watches, backups, probes and the rarer methods.
 //!
-//! A request passes through these modules in order: `socket`, `connection`, `call`, `route`,
-//! `decode`, `service`, `session` and `backend`. Its memory is counted in `budget`, and `threads`
-//! decides where its connection runs. The change feed is served by `watch`, backups by `backup`, and
-//! the HTTP port by `probes`. [`own`] defines the methods that etcd does not have.
+//! A request passes through these modules in order: `socket`, `connection`, `call`, `route`, `decode`
+//! and `service`. Its answer comes back through `caller`, and its memory is counted in `budget`. The
+//! change feed is served by `watch`, backups by `backup`, and the HTTP port by `probes`. [`own`]
+//! defines the methods that etcd does not have.
 
 pub(crate) mod backend;
 mod backup;
 mod budget;
 mod call;
+pub(crate) mod caller;
 mod connection;
 mod decode;
 pub mod own;
 mod probes;
 mod route;
 mod service;
-mod session;
 mod socket;
-mod threads;
 pub mod watch;
 mod watch_relay;
 
@@ -29,32 +29,32 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use budget::{Account, Budget};
+use budget::Budget;
+use connection::Connection;
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use service::Service;
-use threads::ConnectionThreads;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 
 use crate::api::backend::Backend;
 use crate::config::Config;
 use crate::net::connection_pool::{ConnectionPool, Slot};
 use crate::net::listen::{ListenError, accept, listen};
-use crate::net::tls::{ClientTls, warn_if_exposed};
+use crate::net::tls::{ClientTls, Stream, warn_if_exposed};
 use crate::observe::metrics::Metrics;
 use crate::runtime_thread::RuntimeThread;
 
 /// etcd's default `--max-request-bytes`.
 pub const REQUEST_BYTES_MAX: usize = 3 << 19;
 
-/// The most threads for connections. All but one sleep until the load needs them.
-const THREADS_MAX: usize = 4;
 /// How much of the memory limit it takes to allow one more connection, which idles at about 22 KiB.
 const MEMORY_BYTES_PER_CONNECTION: u64 = 128 << 10;
 /// How long open calls may take to finish when the server stops.
 const DRAIN_TIME_MAX: Duration = Duration::from_millis(500);
 /// TCP looks for a client that vanished once its connection has been idle for this long.
 const KEEPALIVE_IDLE: Duration = Duration::from_mins(1);
+const DISPLACED: &str = "there are too many connections, and this one has made no call";
 
 /// The API server's sockets, which are bound before it starts.
 pub(crate) struct Listeners {
@@ -78,41 +78,40 @@ impl Listeners {
     }
 }
 
-/// The running API server. Dropping it closes every connection at once.
+/// The running API server. Its connections end with the driver's thread.
 pub(crate) struct ApiServer {
     /// Tells connections and streams to end. Each holds a receiver until it has ended.
     stopping: tokio::sync::watch::Sender<bool>,
-    _threads: Vec<RuntimeThread>,
+    _threads: [RuntimeThread; 3],
 }
 
 impl ApiServer {
-    /// Starts to serve.
+    /// Starts to serve, with the connections on the `driver`'s runtime.
     pub fn start(
         config: &Config,
         listeners: Listeners,
+        driver: Handle,
         backend: Arc<Backend>,
         metrics: Arc<Metrics>,
     ) -> io::Result<Self> {
         warn_if_exposed("--listen-client", listeners.client.local_addr()?, listeners.tls.is_on());
         let readers = RuntimeThread::start("api-readers")?;
-        let service = Arc::new(Service::new(config, backend, metrics, readers.handle().clone()));
-        let mut threads = (0..config.threads(THREADS_MAX))
-            .map(|number| RuntimeThread::start(&format!("api-{number}")))
-            .collect::<io::Result<Vec<_>>>()?;
+        let aside = RuntimeThread::start("api")?;
+        let handles = (readers.handle().clone(), aside.handle().clone());
+        let service = Arc::new(Service::new(config, backend, metrics, handles.0, handles.1));
         let stopping = service.stopping.clone();
         let acceptor = Acceptor {
             service: Arc::clone(&service),
             tls: listeners.tls,
-            threads: ConnectionThreads::new(threads.iter().map(|thread| thread.handle().clone())),
+            driver,
             connections_max: connections_max(config),
             budget: Budget::new(config.memory_limit_bytes as usize / 8),
         };
         // A supervisor restarts a node whose probe is late, so probes share a thread with no client.
         let probes = RuntimeThread::start("probes")?;
         probes.serve(listeners.http, |listener| probes::serve(listener, service))?;
-        threads[0].serve(listeners.client, |listener| acceptor.run(listener))?;
-        threads.extend([readers, probes]);
-        Ok(Self { stopping, _threads: threads })
+        aside.serve(listeners.client, |listener| acceptor.run(listener))?;
+        Ok(Self { stopping, _threads: [aside, readers, probes] })
     }
 
     /// Tells clients to go elsewhere, and blocks until the calls under way are answered, or for
@@ -132,12 +131,11 @@ fn connections_max(config: &Config) -> usize {
     (config.memory_limit_bytes / MEMORY_BYTES_PER_CONNECTION).min(descriptors / 4 * 3) as usize
 }
 
-/// Accepts clients and hands them to the threads. A connection and all its calls are one task, so
-/// they share no lock with another core, and the replies of one commit leave in one write.
+/// Accepts clients, does their TLS handshakes, and hands them to the driver's thread.
 struct Acceptor {
     service: Arc<Service>,
     tls: ClientTls,
-    threads: Arc<ConnectionThreads>,
+    driver: Handle,
     connections_max: usize,
     budget: Arc<Budget>,
 }
@@ -159,50 +157,47 @@ impl Acceptor {
                 );
                 continue;
             };
-            // A socket belongs to the runtime that registered it, so it is moved unregistered.
-            let Ok(socket) = socket.into_std() else { continue };
-            let client = AcceptedClient {
-                socket,
-                from,
-                slot,
+            // A socket belongs to the runtime that registered it, and cannot be moved from under TLS.
+            let registered = {
+                let _entered = self.driver.enter();
+                socket.into_std().and_then(configure_socket)
+            };
+            let Ok(socket) = registered else { continue };
+            let connection = Connection {
+                number,
+                service: Arc::clone(&self.service),
                 account: self.budget.open_account(),
                 stopping: self.service.stopping.subscribe(),
             };
-            let connection = client.serve(Arc::clone(&self.service), self.tls.clone());
-            Arc::clone(&self.threads).spawn(number, Box::pin(connection));
+            let client = AcceptedClient { from, slot, connection };
+            tokio::spawn(client.hand_over(socket, self.tls.clone(), self.driver.clone()));
         }
     }
 }
 
-/// A client's connection on its way to the thread that will serve it.
+/// A client's connection on its way to the driver's thread.
 struct AcceptedClient {
-    socket: std::net::TcpStream,
     from: SocketAddr,
     slot: Slot<IpAddr>,
-    account: Arc<Account>,
-    stopping: tokio::sync::watch::Receiver<bool>,
+    connection: Connection,
 }
 
 impl AcceptedClient {
-    /// Serves the connection until it ends, or is displaced before its first call.
-    async fn serve(self, service: Arc<Service>, tls: ClientTls) {
-        let Self { socket, from, slot, account, stopping } = self;
-        let handshake = async { tls.accept(configure_socket(socket)?).await };
-        let serve = Box::pin(async {
-            match handshake.await {
-                Ok(stream) => {
-                    let served =
-                        connection::serve(stream, service, account, stopping, || slot.pin());
-                    served.await.unwrap_or_else(|why| log_refusal(from, why));
-                }
-                // Load balancers connect and hang up all day.
-                Err(why) if why.kind() == io::ErrorKind::UnexpectedEof => {}
-                Err(why) => log_refusal(from, why),
-            }
-        });
-        if slot.hold(serve).await.is_none() {
-            log_refusal(from, "there are too many connections, and this one has made no call");
+    async fn hand_over(self, socket: TcpStream, tls: ClientTls, driver: Handle) {
+        match self.slot.hold(Box::pin(tls.accept(socket))).await {
+            Some(Ok(stream)) => drop(driver.spawn(self.serve(stream))),
+            // Load balancers connect and hang up all day.
+            Some(Err(why)) if why.kind() == io::ErrorKind::UnexpectedEof => {}
+            Some(Err(why)) => log_refusal(self.from, why),
+            None => log_refusal(self.from, DISPLACED),
         }
+    }
+
+    /// Serves the connection until it ends, or is displaced before its first call.
+    async fn serve(self, stream: Stream) {
+        let Self { from, slot, connection } = self;
+        let served = slot.hold(Box::pin(connection.serve(stream, || slot.pin()))).await;
+        served.unwrap_or(Err(DISPLACED)).unwrap_or_else(|why| log_refusal(from, why));
     }
 }
 

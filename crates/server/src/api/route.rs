@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use http::HeaderValue;
 use http::request::Parts;
 use prost::Message;
@@ -12,19 +13,28 @@ use tidemark_kv::Request;
 
 use super::call::Call;
 use super::service::{Service, not_served};
-use super::session::{CallState, Session, parse_timeout};
 use super::{decode, own};
 use crate::config::RangeCount;
+use crate::observe::metrics::Metrics;
 
 /// The metadata with which a caller overrides `--range-count`.
 const RANGE_COUNT_KEY: &str = "tidemark-range-count";
 
-type Decode = fn(bytes::Bytes) -> Result<Request, Failure>;
+/// A transaction that is wide and larger than this is validated on another thread than the driver's.
+const QUICK_TXN_BYTES_MAX: usize = 2 << 10;
+
+type Decode = fn(Bytes) -> Result<Request, Failure>;
 
 /// The method that a call names, with the few request headers that it needs.
 pub(super) enum Method {
-    Kv { decode: Decode, timeout: Option<Duration> },
+    Kv(Kv),
     Other(Other),
+}
+
+/// A method of the `KV` service.
+pub(super) struct Kv {
+    decode: Decode,
+    timeout: Option<Duration>,
 }
 
 /// The methods outside the `KV` service, which are rare enough that their speed does not matter.
@@ -45,9 +55,11 @@ pub(super) enum Other {
 
 impl Method {
     pub(super) fn of(head: &Parts, default_count: RangeCount) -> Self {
-        let kv = |decode: Decode| Self::Kv {
-            decode,
-            timeout: head.headers.get("grpc-timeout").and_then(parse_timeout),
+        let kv = |decode: Decode| {
+            Self::Kv(Kv {
+                decode,
+                timeout: head.headers.get("grpc-timeout").and_then(parse_timeout),
+            })
         };
         Self::Other(match head.uri.path() {
             method::PUT => return kv(|bytes| decode::flat(bytes).map(Request::Put)),
@@ -89,63 +101,98 @@ fn range_count(head: &Parts, default: RangeCount) -> Result<RangeCount, Failure>
     }
 }
 
-/// Receives a call's request, runs its method, and sends the reply.
-pub(super) async fn route(
-    service: &Arc<Service>,
-    session: &Session,
-    method: Method,
-    mut call: Call<'_>,
-) {
-    let (decode, timeout) = match method {
-        Method::Kv { decode, timeout } => (decode, timeout.unwrap_or(service.call_timeout)),
-        // Boxed, so that the future of every put is not as large as the largest of these.
-        Method::Other(other) => return Box::pin(route_other(service, other, call)).await,
-    };
-    let request = match call.request().await.and_then(decode) {
-        Ok(request) => request,
-        Err(why) => return call.fail(&why),
-    };
-    let is_write = !request.is_read_only();
-    let state = CallState::default();
-    let outcome = tokio::select! {
-        biased;
-        () = call.cancelled() => Err(Failure::Abandoned),
-        outcome = service.kv(session, request, &state) => outcome,
-        () = tokio::time::sleep(timeout) => Err(state.timed_out(is_write)),
-    };
-    match outcome {
-        Ok(reply) => {
-            call.answer_kv(&service.backend.status.header(reply.revision), reply, is_write);
+/// Reads a `grpc-timeout` header: up to eight digits and a unit.
+fn parse_timeout(header: &HeaderValue) -> Option<Duration> {
+    let (unit, digits) = header.as_bytes().split_last().filter(|(_, digits)| digits.len() <= 8)?;
+    let count: u64 = std::str::from_utf8(digits).ok()?.parse().ok()?;
+    Some(match unit {
+        b'H' => Duration::from_hours(count),
+        b'M' => Duration::from_mins(count),
+        b'S' => Duration::from_secs(count),
+        b'm' => Duration::from_millis(count),
+        b'u' => Duration::from_micros(count),
+        b'n' => Duration::from_nanos(count),
+        _ => return None,
+    })
+}
+
+impl Kv {
+    /// Takes a call whose request has arrived, or has failed to.
+    pub(super) fn serve(
+        self,
+        service: &Arc<Service>,
+        connection: u64,
+        call: Call,
+        request: Result<Bytes, Failure>,
+    ) {
+        let is_large = request.as_ref().is_ok_and(|bytes| bytes.len() > QUICK_TXN_BYTES_MAX);
+        match request.and_then(self.decode) {
+            Ok(request @ Request::Txn(_)) if is_large && request.is_wide() => {
+                let moved = Arc::clone(service);
+                service
+                    .aside
+                    .spawn(async move { moved.submit(call, request, connection, self.timeout) });
+            }
+            Ok(request) => service.submit(call, request, connection, self.timeout),
+            Err(why) => call.fail(&why, &service.metrics),
         }
-        Err(why) => call.fail(&why),
     }
 }
 
-async fn route_other(service: &Arc<Service>, method: Other, call: Call<'_>) {
+impl Other {
+    /// Serves the call on another thread than the driver's.
+    pub(super) fn serve(self, service: &Arc<Service>, call: Call) {
+        let moved = Arc::clone(service);
+        service.aside.spawn(async move { serve_other(&moved, self, call).await });
+    }
+}
+
+async fn serve_other(service: &Arc<Service>, method: Other, call: Call) {
+    let metrics = &service.metrics;
     match method {
         Other::Watch { needs_leader } => super::watch::start(service, call, needs_leader),
         Other::Backup => super::backup::start(service, call).await,
-        Other::Status => unary(call, |own::Empty {}| async { Ok(service.status()) }).await,
-        Other::OwnStatus => unary(call, |own::Empty {}| async { Ok(service.own_status()) }).await,
-        Other::Init => unary(call, |request| service.init(request)).await,
-        Other::Alarm => unary(call, |request| async move { service.alarm(request) }).await,
-        Other::MoveLeader => unary(call, |request| service.move_leader(request)).await,
-        Other::MemberList => unary(call, |request| service.member_list(request)).await,
-        Other::MemberAdd => unary(call, |request| service.member_add(request)).await,
-        Other::MemberPromote => unary(call, |request| service.member_promote(request)).await,
-        Other::MemberRemove => unary(call, |request| service.member_remove(request)).await,
-        Other::Refused(why) => call.fail(&why),
+        Other::Status => unary(call, metrics, |own::Empty {}| async { Ok(service.status()) }).await,
+        Other::OwnStatus => {
+            unary(call, metrics, |own::Empty {}| async { Ok(service.own_status()) }).await
+        }
+        Other::Init => unary(call, metrics, |request| service.init(request)).await,
+        Other::Alarm => unary(call, metrics, |request| async move { service.alarm(request) }).await,
+        Other::MoveLeader => unary(call, metrics, |request| service.move_leader(request)).await,
+        Other::MemberList => unary(call, metrics, |request| service.member_list(request)).await,
+        Other::MemberAdd => unary(call, metrics, |request| service.member_add(request)).await,
+        Other::MemberPromote => {
+            unary(call, metrics, |request| service.member_promote(request)).await
+        }
+        Other::MemberRemove => unary(call, metrics, |request| service.member_remove(request)).await,
+        Other::Refused(why) => call.fail(&why, metrics),
     }
 }
 
 /// Serves a method that has one small request and one reply.
 async fn unary<Q: Message + Default, A: Message, F: Future<Output = Result<A, Failure>>>(
-    mut call: Call<'_>,
+    mut call: Call,
+    metrics: &Metrics,
     answer: impl FnOnce(Q) -> F,
 ) {
     let request = call.request().await.and_then(decode::small);
     match async { answer(request?).await }.await {
-        Ok(reply) => call.answer_write(&reply),
-        Err(why) => call.fail(&why),
+        Ok(reply) => call.answer(&reply),
+        Err(why) => call.fail(&why, metrics),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_timeout_is_read_as_grpc_defines_it() {
+        let parse = |text| parse_timeout(&HeaderValue::from_static(text));
+        assert_eq!(parse("250m"), Some(Duration::from_millis(250)));
+        assert_eq!(parse("99999999H"), Some(Duration::from_hours(99_999_999)));
+        for malformed in ["", "S", "5", "5s", "-5S", "123456789S"] {
+            assert_eq!(parse(malformed), None, "{malformed}");
+        }
     }
 }

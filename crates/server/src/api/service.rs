@@ -1,26 +1,26 @@
 //! Implements the methods that have one request and one reply, independently of HTTP/2.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_core::status::{MemberStatus, Role, Status};
 use tidemark_core::watch::Feed;
-use tidemark_core::{Failure, Operation, Reply};
+use tidemark_core::{Allowance, Failure, NewCall, Operation};
 use tidemark_etcd::pb;
 use tidemark_etcd::pb::alarm_request::AlarmAction;
-use tidemark_kv::{EncodedResponse, Request};
+use tidemark_kv::Request;
 use tidemark_replica::{Change, DiskId};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
+use super::call::Call;
+use super::caller::{Caller, encoded};
 use super::own;
-use super::session::{CallState, Session};
 use super::watch_relay::Relay;
-use crate::admission::Attempt;
-use crate::api::backend::{Backend, mismatched_reply};
+use crate::api::backend::Backend;
 use crate::config::{Config, RangeCount};
-use crate::observe::metrics::{Metrics, Stage};
+use crate::observe::metrics::Metrics;
 
 /// Clients choose what to send by the server's version, so we give that of the API that we follow.
 const API_VERSION: &str = "3.5.0";
@@ -39,7 +39,10 @@ pub(super) struct Service {
     /// Each connection and stream holds a receiver until it ends.
     pub(super) stopping: watch::Sender<bool>,
     /// The deadline of a call that names none.
-    pub(super) call_timeout: Duration,
+    call_timeout: Duration,
+    tick: Duration,
+    /// The thread for every method that need not be quick, which keeps those off the driver's.
+    pub(super) aside: Handle,
     /// What a `Range` does about `count` if its caller does not say.
     pub(super) range_count: RangeCount,
     unreserved_reply_bytes: usize,
@@ -53,6 +56,7 @@ impl Service {
         backend: Arc<Backend>,
         metrics: Arc<Metrics>,
         readers: Handle,
+        aside: Handle,
     ) -> Self {
         let scheme = |tls: bool| if tls { "https" } else { "http" };
         Self {
@@ -64,6 +68,8 @@ impl Service {
             readers,
             stopping: watch::Sender::new(false),
             call_timeout: config.call_timeout(),
+            tick: config.tick(),
+            aside,
             range_count: config.range_count,
             unreserved_reply_bytes: config.unreserved_reply_bytes(),
             client_scheme: scheme(config.client_tls.is_some()),
@@ -71,20 +77,25 @@ impl Service {
         }
     }
 
-    /// Serves a range, a put, a delete or a transaction.
-    pub(super) async fn kv(
+    /// Passes a range, a put, a delete or a transaction to the driver, which answers it.
+    pub(super) fn submit(
         &self,
-        session: &Session,
+        call: Call,
         request: Request,
-        state: &CallState,
-    ) -> Result<EncodedResponse, Failure> {
-        request.validate()?;
-        let stage = if request.is_read_only() { Stage::Read } else { Stage::Write };
-        let started = Instant::now();
-        let (request, reply_bytes) = (Arc::new(request), self.unreserved_reply_bytes);
-        let reply = session.serve(&self.backend, request, reply_bytes, state).await?;
-        self.metrics.stage(stage, started.elapsed());
-        encoded(reply)
+        connection: u64,
+        timeout: Option<Duration>,
+    ) {
+        if let Err(why) = request.validate() {
+            return call.fail(&why.into(), &self.metrics);
+        }
+        let timeout_ticks = timeout.unwrap_or(self.call_timeout).div_duration_f64(self.tick) as u64;
+        self.backend.calls.post(NewCall {
+            client: Caller::of(call, !request.is_read_only()),
+            connection,
+            operation: Operation::Kv(Arc::new(request)),
+            allowance: Allowance { costly: false, reply_bytes: self.unreserved_reply_bytes },
+            timeout_ticks: timeout_ticks.saturating_add(1),
+        });
     }
 
     /// Returns a revision that covers every write acknowledged so far, by making a linearizable
@@ -92,7 +103,7 @@ impl Service {
     pub(super) async fn latest_revision(&self) -> Result<u64, Failure> {
         let key = Bytes::from_static(b"\0");
         let read = pb::RangeRequest { key, count_only: true, ..Default::default() };
-        let reply = self.backend.kv(Arc::new(Request::Range(read)), Attempt::default()).await?;
+        let reply = self.backend.call(Operation::Kv(Arc::new(Request::Range(read)))).await?;
         Ok(encoded(reply)?.revision.cast_unsigned())
     }
 
@@ -242,14 +253,6 @@ impl Service {
 /// The ids of the members that have raised the `NOSPACE` alarm.
 fn alarmed(status: &Status) -> impl Iterator<Item = u64> {
     status.members.iter().filter(|member| member.nospace_alarm).map(|member| member.id)
-}
-
-fn encoded(reply: Reply) -> Result<EncodedResponse, Failure> {
-    match reply {
-        Reply::Kv(response) => Ok(EncodedResponse::new(&response)),
-        Reply::Encoded(reply, _) => Ok(reply),
-        Reply::Drafted(..) | Reply::Members(_) => Err(mismatched_reply()),
-    }
 }
 
 /// The header of a reply that shows this node's applied state.

@@ -4,19 +4,16 @@
 //!   this, a client that sends requests and never reads could pile refusals up beyond any budget.
 //! - It can be *corked*, and then collects small writes. h2 flushes after every message of 256 bytes
 //!   or more, so each such reply would take one system call, and its trailers another.
-//! - It follows its connection from [one thread to another](super::threads).
+//! - It has a budget for each turn, so that no client can keep the driver's thread from the others.
 
 use std::io::{self, IoSlice};
-use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::thread::{self, ThreadId};
+use std::time::Instant;
 
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
-use tokio_util::either::Either;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
 use crate::net::tls::Stream;
 
@@ -24,6 +21,8 @@ use crate::net::tls::Stream;
 const UNSENT_BYTES_MAX: usize = 16 << 10;
 /// Room for the trailers that usually follow a write, so that they need no second allocation.
 const TRAILERS_BYTES: usize = 32;
+/// The most that one read takes. h2 parses all of that before the budget is looked at again.
+const READ_BYTES_MAX: usize = 32 << 10;
 
 /// A handle on the socket. h2 has one, and the connection's task keeps another to cork it.
 #[derive(Clone)]
@@ -31,8 +30,15 @@ pub(super) struct Socket(Arc<Mutex<State>>);
 
 struct State {
     stream: Stream,
-    /// The thread that last served the connection.
-    thread: ThreadId,
+    /// When the present turn ends. There is none during the handshake.
+    turn_ends: Option<Instant>,
+    /// Whether a read or a write has been put off until the next turn.
+    has_more: bool,
+    /// Whether this turn has read, and has written without the cork. Each may do so once, however late.
+    has_read: bool,
+    has_written: bool,
+    /// It is not read while calls that it has read before still wait.
+    may_read: bool,
     is_corked: bool,
     /// Whether a flush was put off by the cork, and has not been completed since.
     owes_flush: bool,
@@ -45,7 +51,11 @@ impl Socket {
     pub(super) fn new(stream: Stream) -> Self {
         Self(Arc::new(Mutex::new(State {
             stream,
-            thread: thread::current().id(),
+            turn_ends: None,
+            has_more: false,
+            has_read: false,
+            has_written: false,
+            may_read: true,
             is_corked: false,
             owes_flush: false,
             unsent: Vec::new(),
@@ -55,26 +65,40 @@ impl Socket {
 
     /// Runs `work`, and then sends all that it wrote and flushed. What cannot be sent yet is kept,
     /// and the task is woken to call this again. `work` must poll all that waits for the socket.
+    ///
+    /// Reads and large writes are put off once `turn_ends` has passed. See [`Self::has_more`].
     pub(super) fn corked<T>(
         &self,
         cx: &mut Context<'_>,
+        turn_ends: Instant,
+        may_read: bool,
         work: impl FnOnce(&mut Context<'_>) -> T,
     ) -> io::Result<T> {
-        self.0.lock().cork();
+        self.0.lock().cork(turn_ends, may_read);
         let outcome = work(cx);
         self.0.lock().uncork(cx)?;
         Ok(outcome)
     }
+
+    /// Whether the last turn ended with work left. Nothing wakes the task for that.
+    pub(super) fn has_more(&self) -> bool {
+        self.0.lock().has_more
+    }
 }
 
 impl State {
-    fn cork(&mut self) {
+    fn cork(&mut self, turn_ends: Instant, may_read: bool) {
         self.is_corked = true;
-        let current = thread::current().id();
-        if std::mem::replace(&mut self.thread, current) != current {
-            // If this fails, the other thread goes on waking the task, which is only slower.
-            drop(self.register_with_current_runtime());
-        }
+        self.turn_ends = Some(turn_ends);
+        self.has_more = false;
+        self.has_read = false;
+        self.may_read = may_read;
+        self.has_written = false;
+    }
+
+    fn is_turn_over(&mut self) -> bool {
+        self.has_more = self.has_more || self.turn_ends.is_some_and(|at| at <= Instant::now());
+        self.has_more
     }
 
     fn uncork(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
@@ -82,16 +106,6 @@ impl State {
         if self.owes_flush {
             self.owes_flush = self.write(cx, AsyncWrite::poll_flush)?.is_pending();
         }
-        Ok(())
-    }
-
-    /// Tokio cannot move a socket from under TLS, so the socket is replaced by a duplicate.
-    fn register_with_current_runtime(&mut self) -> io::Result<()> {
-        let socket = match &mut self.stream {
-            Either::Left(socket) => socket,
-            Either::Right(tls) => tls.get_mut().0,
-        };
-        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
         Ok(())
     }
 
@@ -133,11 +147,12 @@ impl AsyncRead for Socket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let mut state = self.0.lock();
-        if state.is_write_blocked {
-            Poll::Pending
-        } else {
-            Pin::new(&mut state.stream).poll_read(cx, buffer)
+        state.has_more |= !state.may_read;
+        if state.is_write_blocked || !state.may_read || (state.has_read && state.is_turn_over()) {
+            return Poll::Pending;
         }
+        state.has_read = true;
+        Pin::new(&mut (&mut state.stream).take(READ_BYTES_MAX as u64)).poll_read(cx, buffer)
     }
 }
 
@@ -164,6 +179,10 @@ impl AsyncWrite for Socket {
             }
             return Poll::Ready(Ok(bytes));
         }
+        if state.has_written && state.is_turn_over() {
+            return Poll::Pending;
+        }
+        state.has_written = true;
         // If this has to wait, the writer will come back and flush again. A flush before then would
         // succeed, and let the socket be read although it cannot be written.
         state.owes_flush = false;
@@ -198,11 +217,16 @@ mod tests {
     use std::pin::pin;
     use std::time::Duration;
 
-    use tokio::io::AsyncReadExt;
+    use tokio::net::TcpStream;
     use tokio::time::timeout;
+    use tokio_util::either::Either;
 
     use super::*;
     use crate::fixture::PATIENCE;
+
+    fn never() -> Instant {
+        Instant::now() + Duration::from_hours(1)
+    }
 
     /// Returns a socket on the current runtime, and its client's end.
     fn connect() -> (Socket, std::net::TcpStream) {
@@ -235,12 +259,12 @@ mod tests {
                 assert_eq!(socket.0.lock().unsent.len(), 602);
                 written
             };
-            socket.corked(cx, work).unwrap()
+            socket.corked(cx, never(), true, work).unwrap()
         });
         turn.await;
         // A new socket is known to be writable only once the runtime has looked.
         let drain = poll_fn(|cx| {
-            socket.corked(cx, |_| ()).unwrap();
+            socket.corked(cx, never(), true, |_| ()).unwrap();
             if socket.0.lock().unsent.is_empty() { Poll::Ready(()) } else { Poll::Pending }
         });
         drain.await;
@@ -253,7 +277,11 @@ mod tests {
         let bytes: Vec<u8> = (0..32 << 20).map(|at: u32| (at % 251) as u8).collect();
         let mut rest = &bytes[..];
         let mut write_all = pin!(poll_fn(|cx| {
-            ready!(socket.corked(cx, |cx| write_pieces(&socket, cx, &mut rest)).unwrap());
+            ready!(
+                socket
+                    .corked(cx, never(), true, |cx| write_pieces(&socket, cx, &mut rest))
+                    .unwrap()
+            );
             if socket.0.lock().unsent.is_empty() { Poll::Ready(()) } else { Poll::Pending }
         }));
         let pause = Duration::from_millis(100);
@@ -271,16 +299,16 @@ mod tests {
         assert!(reader.join().unwrap() == bytes);
     }
 
-    #[test]
-    fn a_socket_that_has_moved_no_longer_needs_its_first_runtime() {
-        let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let (mut socket, mut client) = runtime().unwrap().block_on(async { connect() });
-        client.write_all(b"?").unwrap();
-        let moved = async move {
-            poll_fn(|cx| Poll::Ready(socket.corked(cx, |_| ()))).await.unwrap();
-            socket.read_u8().await.unwrap()
-        };
-        let read = std::thread::spawn(move || runtime().unwrap().block_on(moved));
-        assert_eq!(read.join().unwrap(), b'?');
+    #[tokio::test]
+    async fn a_turn_that_is_over_still_reads_once_and_says_that_there_is_more() {
+        let (socket, mut client) = connect();
+        client.write_all(b"abc").unwrap();
+        assert_eq!(socket.clone().read_u8().await.unwrap(), b'a');
+        let mut cx = Context::from_waker(std::task::Waker::noop());
+        let read =
+            |cx: &mut Context<'_>| pin!(socket.clone().read_u8()).poll(cx).map(Result::unwrap);
+        let reads =
+            socket.corked(&mut cx, Instant::now(), true, |cx| [read(cx), read(cx)]).unwrap();
+        assert_eq!((reads, socket.has_more()), ([Poll::Ready(b'b'), Poll::Pending], true));
     }
 }

@@ -33,12 +33,6 @@ impl SharedStatus {
         self.status.lock().ready
     }
 
-    /// Returns what the node is waiting for, if work on its state is stalled.
-    pub fn stall_reason(&self) -> Option<String> {
-        let status = self.status.lock();
-        status.waiting.clone().filter(|_| status.state_stalled)
-    }
-
     /// Returns the header for a reply that shows the ledger as of `revision`.
     pub fn header(&self, revision: i64) -> ResponseHeader {
         ResponseHeader {

@@ -12,7 +12,7 @@ use tidemark_core::{Answer, Operation, Output, PeerMessage, Reply};
 use tidemark_log::{Index, Notice, Op, Ticket};
 use tidemark_replica::{Name, Pledge};
 
-use crate::admission::Caller;
+use crate::api::caller::Caller;
 
 /// A node that catches up passes many sampled indexes at once. Only the last few are logged.
 const SAMPLES_PER_STEP_MAX: usize = 16;
@@ -54,7 +54,16 @@ impl WriteTrace {
         }
     }
 
-    pub fn note_output(&mut self, output: &Output<Caller>) {
+    pub fn note_answer(&mut self, caller: &Caller, answer: &Answer) {
+        if let (Some(admitted), Some(index)) =
+            (caller.write_began_at(), self.sampled_revision(answer))
+        {
+            log_step(index, "admitted", None, admitted);
+            log_step(index, "answered", None, Instant::now());
+        }
+    }
+
+    pub fn note_output(&mut self, output: &Output) {
         match output {
             Output::Send(to, message) => {
                 let steps = ["append_sent", "ack_sent", "forward_received", "answer_sent"];
@@ -68,14 +77,6 @@ impl WriteTrace {
                 self.reach("submitted", None, last.index);
             }
             Output::Apply { through, .. } => self.reach("committed", None, *through),
-            Output::Answer(caller, answer) => {
-                if let (Some(admitted), Some(index)) =
-                    (caller.write_admitted_at(), self.sampled_revision(answer))
-                {
-                    log_step(index, "admitted", None, admitted);
-                    log_step(index, "answered", None, Instant::now());
-                }
-            }
             _ => {}
         }
     }

@@ -13,12 +13,11 @@ use std::time::{Duration, Instant};
 
 use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 use tidemark_core::{
-    Answer, Core, Drafting, Encoding, Evaluation, Input, Origin, Read, ReplyMemory,
+    Answer, Client, Core, Drafting, Encoding, Evaluation, Input, Origin, Read, ReplyMemory,
 };
 use tidemark_kv::{Cost, Draft, Prefetched};
 use tidemark_store::Store;
 
-use crate::admission::Caller;
 use crate::mailbox::Mailbox;
 use crate::workers::pool::{Pool, Work};
 
@@ -32,11 +31,11 @@ const KEYS_COST_MAX: Cost = Cost { rows: 8192, bytes: 2 << 20 };
 /// The results that reader threads hand to the driver.
 pub(crate) enum ReaderEvent {
     /// Writes whose rows have been read, and the time when the first of them was submitted.
-    Prefetched(Instant, Vec<(Evaluation<Caller>, Prefetched)>),
-    /// The answer to a call that a peer forwarded is ready to be sent.
-    Served(Origin<Caller>, Answer),
+    Prefetched(Instant, Vec<(Evaluation, Prefetched)>),
+    /// Answers are ready to be sent.
+    Served(Vec<(Origin, Answer)>),
     /// A costly write has been evaluated.
-    Drafted(Drafting<Caller>, Box<Draft>),
+    Drafted(Drafting, Box<Draft>),
 }
 
 /// The driver's handle on all the pools. Jobs are collected, and start at [`Self::submit`].
@@ -103,7 +102,7 @@ impl Readers {
 
     /// Reads the rows that a write depends on. Even a row in memory is read on another thread,
     /// because any read may take RocksDB's mutex, which RocksDB sometimes holds across I/O.
-    pub fn prefetch(&mut self, evaluation: Evaluation<Caller>) {
+    pub fn prefetch(&mut self, evaluation: Evaluation) {
         if evaluation.request().is_wide() {
             self.wide_prefetchers.push(evaluation);
         } else {
@@ -112,7 +111,7 @@ impl Readers {
     }
 
     /// Serves a read, on the pool that suits its cost.
-    pub fn serve(&mut self, read: Read<Caller>) {
+    pub fn serve(&mut self, read: Read) {
         let pool = match (read.allowance.costly, read.request.is_wide()) {
             (true, _) => &mut self.long_ranges,
             (false, true) => &mut self.short_ranges,
@@ -122,12 +121,12 @@ impl Readers {
     }
 
     /// Evaluates a costly write.
-    pub fn draft(&mut self, drafting: Drafting<Caller>) {
+    pub fn draft(&mut self, drafting: Drafting) {
         self.drafters.push(drafting);
     }
 
     /// Encodes the reply to a costly write, and sends it on.
-    pub fn encode(&mut self, encoding: Encoding<Caller>) {
+    pub fn encode(&mut self, encoding: Encoding) {
         self.finishers.push(FinishJob::Reply(encoding));
     }
 
@@ -137,7 +136,7 @@ impl Readers {
     }
 
     /// Gives the core back the jobs that are queued behind hung reads, to be served elsewhere.
-    pub fn return_waiting(&mut self, core: &mut Core<Caller>, now: Instant) {
+    pub fn return_waiting(&mut self, core: &mut Core<impl Client>, now: Instant) {
         let Some(time) = now.checked_sub(STALLED_WAIT_MAX) else { return };
         for pool in [&mut self.narrow_prefetchers, &mut self.wide_prefetchers] {
             pool.take_waiting_since(time)
@@ -173,8 +172,8 @@ struct Prefetcher {
 }
 
 impl Work for Prefetcher {
-    type Job = Evaluation<Caller>;
-    type Output = (Evaluation<Caller>, Prefetched);
+    type Job = Evaluation;
+    type Output = (Evaluation, Prefetched);
 
     fn run(&self, evaluation: Self::Job, _: &Lane) -> Option<Self::Output> {
         let prefetched = evaluation.prefetch(&self.store.view());
@@ -196,17 +195,17 @@ struct ReadServer {
 }
 
 impl Work for ReadServer {
-    type Job = Read<Caller>;
-    type Output = ReaderEvent;
+    type Job = Read;
+    type Output = (Origin, Answer);
 
-    fn run(&self, read: Self::Job, lane: &Lane) -> Option<ReaderEvent> {
+    fn run(&self, read: Self::Job, lane: &Lane) -> Option<Self::Output> {
         let on_progress = |rows| lane.note_progress(rows);
         let answer = read.run(&self.store.view(), self.cost_max, &self.replies, &on_progress);
-        answer_or_relay(read.origin, answer)
+        Some((read.origin, answer))
     }
 
-    fn deliver(&self, _since: Instant, events: Vec<ReaderEvent>) {
-        post_all(&self.mailbox, events);
+    fn deliver(&self, _since: Instant, answers: Vec<Self::Output>) {
+        self.mailbox.post(ReaderEvent::Served(answers));
     }
 }
 
@@ -217,7 +216,7 @@ struct Drafter {
 }
 
 impl Work for Drafter {
-    type Job = Drafting<Caller>;
+    type Job = Drafting;
     type Output = ();
 
     /// It posts the result at once, since the next job may take long.
@@ -232,7 +231,7 @@ impl Work for Drafter {
 
 /// What remains to be done for a draft once the core has accepted or rejected it.
 enum FinishJob {
-    Reply(Encoding<Caller>),
+    Reply(Encoding),
     Draft(Box<Draft>),
 }
 
@@ -243,14 +242,11 @@ struct Finisher {
 
 impl Work for Finisher {
     type Job = FinishJob;
-    type Output = ReaderEvent;
+    type Output = (Origin, Answer);
 
-    fn run(&self, job: FinishJob, _: &Lane) -> Option<ReaderEvent> {
+    fn run(&self, job: FinishJob, _: &Lane) -> Option<Self::Output> {
         match job {
-            FinishJob::Reply(encoding) => {
-                let (origin, answer) = encoding.run();
-                answer_or_relay(origin, answer)
-            }
+            FinishJob::Reply(encoding) => Some(encoding.run()),
             FinishJob::Draft(draft) => {
                 drop(draft);
                 None
@@ -258,24 +254,7 @@ impl Work for Finisher {
         }
     }
 
-    fn deliver(&self, _since: Instant, events: Vec<ReaderEvent>) {
-        post_all(&self.mailbox, events);
-    }
-}
-
-/// Answers a client of this node at once. A peer's answer has to go through the driver.
-fn answer_or_relay(origin: Origin<Caller>, answer: Answer) -> Option<ReaderEvent> {
-    match origin {
-        Origin::Client(caller) => {
-            caller.answer(answer);
-            None
-        }
-        origin @ Origin::Peer(..) => Some(ReaderEvent::Served(origin, answer)),
-    }
-}
-
-fn post_all(mailbox: &Mailbox<ReaderEvent>, events: Vec<ReaderEvent>) {
-    for event in events {
-        mailbox.post(event);
+    fn deliver(&self, _since: Instant, answers: Vec<Self::Output>) {
+        self.mailbox.post(ReaderEvent::Served(answers));
     }
 }

@@ -206,7 +206,7 @@ fn apply(blobs: &BlobStore, tombstones: &MemoryTombstones, entries: &[Entry]) {
             if let Some((id, _)) = effect.replaced.filter(|(_, len)| is_blob(*len)) {
                 tombstones.replaced_by.borrow_mut().insert(id, entry.index);
             }
-            buffer.add_effect(entry, effect);
+            buffer.add_effect(entry, &effect);
         }
         buffer.add_entry(entry);
     }

@@ -8,7 +8,6 @@ use super::calls::CallChecker;
 use super::history::History;
 use super::votes::VoteChecker;
 use crate::agenda::Time;
-use crate::clients::CallId;
 use crate::cluster::Cluster;
 use crate::coverage::{Coverage, CoverageMark};
 use crate::disks::Disks;
@@ -69,9 +68,9 @@ impl ReplicaChecker<'_> {
     /// A disk that was rolled back must not take part. Returns false if it is about to, and nothing
     /// could have stopped it. The caller then drops the outputs and kills the process, and the disk
     /// comes back empty.
-    pub fn may_proceed(&mut self, process: &Process, outputs: &[Output<CallId>]) -> Checked<bool> {
+    pub fn may_proceed(&mut self, process: &Process, outputs: &[Output]) -> Checked<bool> {
         let (machine, replica) = (process.machine, process.core.replica());
-        let pledges = |output: &Output<CallId>| match output {
+        let pledges = |output: &Output| match output {
             Output::Send(_, PeerMessage::Replica(message)) => message.pledge() != Pledge::Nothing,
             _ => false,
         };

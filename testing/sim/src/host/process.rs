@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 use tidemark_core::{
-    Allowance, CALL_TICKS_MAX, Core, CpuTime, Drafting, Evaluation, Input, Output, PeerMessage,
-    Read,
+    Allowance, CALL_TICKS_MAX, Core, CpuTime, Drafting, Evaluation, Input, NewCall, Output,
+    PeerMessage, Read,
 };
 use tidemark_kv::Cost;
 use tidemark_log::{Index, Position, Step, SteppedLog};
@@ -17,7 +17,7 @@ use tidemark_replica::{Pledge, Space, Stall};
 use crate::agenda::{TICK, Time, as_duration};
 use crate::checks::replicas::ReplicaSummary;
 use crate::checks::watchers::Watcher;
-use crate::clients::{CallId, LARGE_REPLY_BYTES_MAX, has_large_reply};
+use crate::clients::{CallId, Caller, LARGE_REPLY_BYTES_MAX, has_large_reply};
 use crate::coverage::CoverageMark;
 use crate::faults::Stop;
 use crate::host::log::LogThreads;
@@ -56,12 +56,12 @@ pub enum Work {
     /// The oldest of the log's notices arrives.
     Notice,
     State(StateWork),
-    Prefetch(Evaluation<CallId>),
-    Draft(Drafting<CallId>),
-    Read(Read<CallId>),
+    Prefetch(Evaluation),
+    Draft(Drafting),
+    Read(Read),
     ReadLog(Index, Index),
     /// The result of another thread's work reaches the core.
-    Input(Input<'static, CallId>),
+    Input(Input<'static, Caller>),
 }
 
 /// The server's watchdog, on the threads that the simulator plays.
@@ -120,7 +120,7 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(machine: usize, core: Core<CallId>, log: SteppedLog, applier: Applier) -> Self {
+    pub fn new(machine: usize, core: Core<Caller>, log: SteppedLog, applier: Applier) -> Self {
         Self {
             machine,
             watcher: Watcher::new(core.replica().identity().disk.0),
@@ -292,7 +292,15 @@ impl World {
             let costly = self.plan.costly_every.is_some_and(|every| id.is_multiple_of(every));
             Allowance { costly, ..Allowance::default() }
         };
-        process.core.handle(Input::Call { client: id, operation, allowance, cancellation });
+        let (client, connection) = (Caller { id, cancellation }, id as u64 % self.plan.connections);
+        let timeout_ticks = CALL_TICKS_MAX;
+        process.core.handle(Input::Call(NewCall {
+            client,
+            connection,
+            operation,
+            allowance,
+            timeout_ticks,
+        }));
     }
 
     fn tick(&mut self, process: &mut Process) -> Checked {
@@ -361,7 +369,7 @@ impl World {
             return Ok(());
         }
         // The checks must know of an entry before they hear that it is committed.
-        let is_for_log = |output: &mut Output<CallId>| matches!(output, Output::Log { .. });
+        let is_for_log = |output: &mut Output| matches!(output, Output::Log { .. });
         for output in outputs.extract_if(.., is_for_log) {
             self.perform(process, output)?;
         }
@@ -369,11 +377,15 @@ impl World {
         for output in outputs {
             self.perform(process, output)?;
         }
+        for (Caller { id, .. }, answer) in process.core.take_answers() {
+            process.open_calls.remove(&id);
+            self.answer(process.machine, process.core.replica(), id, answer)?;
+        }
         self.plan_state_work(process);
         Ok(())
     }
 
-    fn perform(&mut self, process: &mut Process, output: Output<CallId>) -> Checked {
+    fn perform(&mut self, process: &mut Process, output: Output) -> Checked {
         let (machine, latency) = (process.machine, self.latency);
         match output {
             Output::Send(to, message) => {
@@ -385,10 +397,6 @@ impl World {
                     }
                 }
                 self.send(machine, number_of(&to), message)?;
-            }
-            Output::Answer(id, answer) => {
-                process.open_calls.remove(&id);
-                self.answer(machine, process.core.replica(), id, answer)?;
             }
             Output::Prefetch(it) => self.schedule_with(machine, latency.read, Work::Prefetch(it)),
             Output::Read(it) => self.schedule_with(machine, latency.read, Work::Read(it)),

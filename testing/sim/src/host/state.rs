@@ -13,7 +13,7 @@ use tidemark_log::{Entry, Error, Index, Position};
 use tidemark_replica::{DiskId, Kind};
 
 use crate::agenda::{TICK, Time};
-use crate::clients::CallId;
+use crate::clients::Caller;
 use crate::coverage::CoverageMark;
 use crate::host::process::{Process, Work};
 use crate::latency::Latency;
@@ -93,7 +93,7 @@ pub struct Applier {
     /// A checkpoint that has arrived, until the core says whether to install it.
     fetched: Option<State>,
     /// What is on its way to the core, in order.
-    reports: VecDeque<Input<'static, CallId>>,
+    reports: VecDeque<Input<'static, Caller>>,
 }
 
 impl Applier {
@@ -215,7 +215,7 @@ impl World {
         Ok(false)
     }
 
-    fn report(&mut self, process: &mut Process, report: Input<'static, CallId>) {
+    fn report(&mut self, process: &mut Process, report: Input<'static, Caller>) {
         process.applier.reports.push_back(report);
         self.schedule_with(process.machine, Latency::QUICK, Work::State(StateWork::Report));
     }

@@ -38,10 +38,10 @@ const TICK: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
 /// Accepts a `Watch` call, and hands it to the thread that reads files.
-pub(super) fn start(service: &Arc<Service>, call: Call<'_>, needs_leader: bool) {
+pub(super) fn start(service: &Arc<Service>, call: Call, needs_leader: bool) {
     let access = watch_relay::access(*service.backend.watch_limit.borrow());
     if let Err(refusal) = access {
-        return call.fail(&refusal);
+        return call.fail(&refusal, &service.metrics);
     }
     let Some((requests, replies)) = call.into_stream() else { return };
     let mut stream = Stream {

@@ -1,0 +1,377 @@
+//! The one place where a client's call is let in, made to wait, refused, or tried again.
+//!
+//! A call passes two checks. It first takes some *units* of its connection's *share*, and waits if the
+//! connection has used them all, so that a greedy client slows only itself. It then needs room on the
+//! node, and is refused at once if there is none, so that overload costs the leader nothing.
+//!
+//! Every call is first attempted with a small [`Allowance`]. One that turns out to need a long scan or
+//! a large reply comes back unapplied, and is attempted again as a *costly* call. A connection has only
+//! two of those under way, so connections take turns at the few threads that serve them.
+//!
+//! A call stays here until the router has answered it, even if its client has left. Otherwise a client
+//! could queue any amount of work by cancelling each call as soon as it was admitted.
+
+mod overload;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+use slab::Slab;
+use tidemark_kv::{Cancellation, Refusal};
+use tidemark_mutant::mutant;
+
+use self::overload::WriteLimit;
+use crate::call::{Allowance, Answer, CALL_TICKS_MAX, CallHandle, Operation};
+use crate::failure::Failure;
+use crate::writes::Limits;
+
+/// A call takes one unit, and one more for each of these in its request.
+const UNIT_BYTES: usize = 4 << 10;
+/// A call that names a range or many keys takes this many more: it may visit a thousand rows.
+const WIDE_UNITS: usize = 31;
+const COSTLY_CALLS_MAX: usize = 2;
+/// How often a call is attempted before its client is told of contention.
+const ATTEMPTS_MAX: u8 = 7;
+/// The memory that an open call takes in addition to its request.
+const CALL_OVERHEAD_BYTES: usize = 2 << 10;
+
+/// What the host keeps of a call in order to answer it.
+pub trait Client {
+    /// Whether nobody waits for the answer any more. It is asked once a tick.
+    fn has_left(&mut self) -> bool;
+
+    /// Sets aside memory for a reply of this size, in place of any that was set aside before. Returns
+    /// whether there is that much.
+    fn reserve_reply(&mut self, bytes: usize) -> bool;
+}
+
+/// A call that has just arrived.
+#[derive(Debug)]
+pub struct NewCall<C> {
+    /// Comes back with the answer.
+    pub client: C,
+    /// Calls with the same number count against the same share.
+    pub connection: u64,
+    /// What the client asks for.
+    pub operation: Operation,
+    /// The resources that the first attempt may use.
+    pub allowance: Allowance,
+    /// After so many ticks, work on the call ends wherever that is safe.
+    pub timeout_ticks: u64,
+}
+
+/// One attempt at a call, for the router.
+pub(crate) struct Attempt {
+    pub handle: CallHandle,
+    pub operation: Operation,
+    pub allowance: Allowance,
+    pub cancellation: Cancellation,
+}
+
+struct Open<C> {
+    /// This is `None` once the client has been told that the node has given up.
+    client: Option<C>,
+    connection: u64,
+    operation: Operation,
+    allowance: Allowance,
+    cancellation: Cancellation,
+    deadline: u64,
+    request_bytes: usize,
+    units: usize,
+    /// The share that its units count against.
+    kind: Kind,
+    attempts: u8,
+    stage: Stage,
+    /// The tick at which it entered that stage.
+    since: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// It waits for this share of its connection.
+    Waiting(Kind),
+    /// The router has it. It was admitted at this time, beside so many other writes.
+    Routed { at: Duration, beside: usize },
+}
+
+/// The three shares of a connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Read,
+    Write,
+    Costly,
+}
+
+#[derive(Default)]
+struct Share {
+    used: usize,
+    waiting: VecDeque<CallHandle>,
+}
+
+pub(crate) struct Admission<C> {
+    limits: Limits,
+    now: u64,
+    clock: Duration,
+    calls: Slab<Open<C>>,
+    /// The shares of each connection that has open calls.
+    connections: HashMap<u64, [Share; 3], foldhash::fast::FixedState>,
+    /// How many calls the router has, how many of them are writes, and the size of their requests.
+    routed: usize,
+    routed_writes: usize,
+    routed_bytes: usize,
+    write_limit: WriteLimit,
+    admitted: VecDeque<CallHandle>,
+    answered: Vec<(C, Answer)>,
+}
+
+impl<C: Client> Admission<C> {
+    pub fn new(limits: Limits) -> Self {
+        Self {
+            limits,
+            now: 0,
+            clock: Duration::ZERO,
+            calls: Slab::new(),
+            connections: HashMap::default(),
+            routed: 0,
+            routed_writes: 0,
+            routed_bytes: 0,
+            write_limit: WriteLimit::new(limits.open_writes_max),
+            admitted: VecDeque::new(),
+            answered: Vec::new(),
+        }
+    }
+
+    pub fn set_clock(&mut self, clock: Duration) {
+        self.clock = clock;
+    }
+
+    pub fn receive(&mut self, call: NewCall<C>) {
+        let NewCall { client, connection, operation, allowance, timeout_ticks } = call;
+        let (request_bytes, wide_units) = match &operation {
+            Operation::Kv(it) => (it.encoded_len(), if it.is_wide() { WIDE_UNITS } else { 0 }),
+            _ => (0, 0),
+        };
+        let kind = if operation.is_read() { Kind::Read } else { Kind::Write };
+        let handle = self.calls.insert(Open {
+            client: Some(client),
+            connection,
+            operation,
+            allowance,
+            cancellation: Cancellation::default(),
+            deadline: self.now.saturating_add(timeout_ticks),
+            request_bytes,
+            units: (1 + wide_units + request_bytes / UNIT_BYTES).min(self.limits.share_units),
+            kind,
+            attempts: 0,
+            stage: Stage::Waiting(kind),
+            since: self.now,
+        });
+        self.wait_for(kind, handle);
+    }
+
+    /// Returns the next attempt that the router should make.
+    pub fn next_attempt(&mut self) -> Option<Attempt> {
+        let handle = self.admitted.pop_front()?;
+        let Open { operation, allowance, cancellation, .. } = &self.calls[handle];
+        let (operation, cancellation) = (operation.clone(), cancellation.clone());
+        Some(Attempt { handle, operation, allowance: *allowance, cancellation })
+    }
+
+    pub fn has_attempts(&self) -> bool {
+        !self.admitted.is_empty()
+    }
+
+    /// Takes the router's answer to an attempt.
+    pub fn finish(&mut self, handle: CallHandle, answer: Answer) {
+        let call = &mut self.calls[handle];
+        let Stage::Routed { at, beside } = call.stage else {
+            unreachable!("the router answers each attempt once")
+        };
+        self.routed -= 1;
+        self.routed_bytes -= call.request_bytes;
+        if call.kind == Kind::Write {
+            self.routed_writes -= 1;
+            if answer.is_ok() && call.attempts == 1 {
+                self.write_limit.note_success(self.clock.saturating_sub(at), beside);
+            }
+        }
+        let may_repeat = call.attempts < ATTEMPTS_MAX && call.client.is_some();
+        let raised = answer.as_ref().err().and_then(|why| raised_allowance(call, why));
+        let (connection, kind, is_costly) = (call.connection, call.kind, call.attempts > 1);
+        if let Some(allowance) = raised.filter(|_| may_repeat) {
+            call.allowance = allowance;
+            if !is_costly {
+                return self.wait_for(Kind::Costly, handle);
+            }
+            self.attempt(handle);
+        } else {
+            self.close(handle, answer);
+        }
+        self.admit_waiting(connection, kind);
+    }
+
+    pub fn drain_answers(&mut self) -> impl Iterator<Item = (C, Answer)> {
+        self.answered.drain(..)
+    }
+
+    /// Ends the calls whose time is up. `stall` says why the node's disk holds calls up, if it does.
+    pub fn tick(&mut self, misses_leader: bool, stall: Option<&str>) {
+        self.now += 1;
+        self.write_limit.tick(self.clock, misses_leader);
+        let mut given_up = Vec::new();
+        for (handle, call) in &mut self.calls {
+            let (Some(client), waited) = (&mut call.client, self.now - call.since) else {
+                continue;
+            };
+            if self.now > call.deadline || (waited > 1 && client.has_left()) {
+                call.cancellation.cancel();
+            }
+            match (call.stage, stall) {
+                (Stage::Waiting(_), _) if call.cancellation.is_cancelled() => {
+                    given_up.push((handle, Refusal::Cancelled.into()));
+                }
+                (Stage::Waiting(kind), _) if kind != Kind::Costly && waited > CALL_TICKS_MAX => {
+                    given_up.push((handle, Failure::Overloaded));
+                }
+                // The router cannot take a call back from a thread that hangs on the disk.
+                (Stage::Routed { .. }, Some(why)) if waited > CALL_TICKS_MAX => {
+                    let is_read = call.kind == Kind::Read;
+                    let failure =
+                        if is_read { Failure::Unavailable } else { Failure::OutcomeUnknown };
+                    call.cancellation.cancel();
+                    self.answered
+                        .extend(call.client.take().map(|it| (it, Err(failure(why.into())))));
+                }
+                _ => {}
+            }
+        }
+        self.stop_waiting(given_up);
+    }
+
+    fn stop_waiting(&mut self, given_up: Vec<(CallHandle, Failure)>) {
+        let mut affected = Vec::new();
+        for (handle, why) in given_up {
+            affected.push((self.calls[handle].connection, self.calls[handle].kind));
+            self.close(handle, Err(why));
+        }
+        affected.sort_unstable_by_key(|(connection, kind)| (*connection, *kind as u8));
+        affected.dedup();
+        for (connection, _) in &affected {
+            for share in self.connections.get_mut(connection).into_iter().flatten() {
+                share.waiting.retain(|handle| self.calls.contains(*handle));
+            }
+        }
+        for (connection, kind) in affected {
+            self.admit_waiting(connection, kind);
+        }
+    }
+
+    fn wait_for(&mut self, kind: Kind, handle: CallHandle) {
+        let call = &mut self.calls[handle];
+        call.stage = Stage::Waiting(kind);
+        call.since = self.now;
+        let (connection, own_kind) = (call.connection, call.kind);
+        self.connections.entry(connection).or_default()[kind as usize].waiting.push_back(handle);
+        self.admit_waiting(connection, own_kind);
+    }
+
+    /// Attempts the calls for which a connection's shares have room, and forgets an idle connection.
+    fn admit_waiting(&mut self, connection: u64, kind: Kind) {
+        while let Some(handle) = self.take_turn(connection, kind) {
+            self.attempt(handle);
+        }
+    }
+
+    fn take_turn(&mut self, connection: u64, kind: Kind) -> Option<CallHandle> {
+        let shares = self.connections.get_mut(&connection)?;
+        let costly = &mut shares[Kind::Costly as usize];
+        if let Some(handle) = costly.waiting.pop_front_if(|_| costly.used < COSTLY_CALLS_MAX) {
+            costly.used += 1;
+            return Some(handle);
+        }
+        let share = &mut shares[kind as usize];
+        let units = |handle: CallHandle| self.calls[handle].units;
+        let fits = |handle: &mut CallHandle| {
+            mutant!(UnboundedShare => return true);
+            share.used + units(*handle) <= self.limits.share_units
+        };
+        if let Some(handle) = share.waiting.pop_front_if(fits) {
+            share.used += units(handle);
+            return Some(handle);
+        }
+        if shares.iter().all(|share| share.used == 0 && share.waiting.is_empty()) {
+            self.connections.remove(&connection);
+        }
+        None
+    }
+
+    /// Gives a call that has its turn to the router, or refuses it if the node has no room.
+    ///
+    /// A write cannot be refused once it is committed, so the memory for a large reply is reserved
+    /// first. Otherwise 400 small transactions that each return 15 MB would make the node hold 6 GB.
+    fn attempt(&mut self, handle: CallHandle) {
+        let has_room = self.has_room_for(handle);
+        let call = &mut self.calls[handle];
+        call.attempts += 1;
+        call.stage = Stage::Routed { at: self.clock, beside: self.routed_writes };
+        call.since = self.now;
+        let reserves = |client: &mut C| client.reserve_reply(call.allowance.reply_bytes);
+        if !has_room || (call.attempts > 1 && !call.client.as_mut().is_some_and(reserves)) {
+            return self.close(handle, Err(Failure::Overloaded));
+        }
+        self.routed += 1;
+        self.routed_writes += usize::from(call.kind == Kind::Write);
+        self.routed_bytes += call.request_bytes;
+        self.admitted.push_back(handle);
+    }
+
+    /// The other calls of the same connection are counted twice. A connection with many open calls is
+    /// therefore refused first, and the last room goes to those with few.
+    fn has_room_for(&mut self, handle: CallHandle) -> bool {
+        let call = &self.calls[handle];
+        let others = self.connections[&call.connection][call.kind as usize].used - call.units;
+        let memory_bytes = self.routed_bytes + (self.routed + others) * CALL_OVERHEAD_BYTES;
+        // An operator can act however busy the node is.
+        !matches!(call.operation, Operation::Kv(_))
+            || (memory_bytes <= self.limits.open_bytes_max
+                && self.routed_bytes <= self.limits.open_request_bytes_max
+                && (call.kind == Kind::Read || self.write_limit.admits(self.routed_writes, others)))
+    }
+
+    /// Answers a call that the router does not have, and gives back what it held of its shares.
+    fn close(&mut self, handle: CallHandle, answer: Answer) {
+        let call = self.calls.remove(handle);
+        let shares = self.connections.get_mut(&call.connection).expect("it had an open call");
+        if call.attempts > 0 {
+            shares[call.kind as usize].used -= call.units;
+        }
+        if call.attempts > 1 {
+            shares[Kind::Costly as usize].used -= 1;
+        }
+        self.answered.extend(call.client.map(|client| (client, answer)));
+    }
+}
+
+/// The allowance with which to try again after this failure, if any would help. Each of these
+/// failures means that nothing was written.
+fn raised_allowance<C>(call: &Open<C>, why: &Failure) -> Option<Allowance> {
+    let allowance = call.allowance;
+    match *why {
+        Failure::Refused(Refusal::TooCostly | Refusal::Contended) => {
+            Some(Allowance { costly: true, ..allowance })
+        }
+        // Only a draft has its reply encoded on another thread. The eighth is for keys that are put
+        // before the next attempt.
+        Failure::ReplyTooLarge(bytes) => Some(Allowance {
+            costly: allowance.costly || call.kind == Kind::Write,
+            reply_bytes: allowance.reply_bytes.max(bytes.saturating_add(bytes / 8)),
+        }),
+        Failure::OutcomeUnknown(_) => {
+            mutant!(RepeatUnknownOutcome => return Some(allowance));
+            None
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,85 @@
+//! Whoever waits for the answer to a call that the core has.
+
+use std::time::Instant;
+
+use tidemark_core::{Answer, Client, Failure, Reply};
+use tidemark_kv::EncodedResponse;
+use tokio::sync::oneshot;
+
+use super::budget::Charge;
+use super::call::{Call, Responder};
+use crate::observe::metrics::{Metrics, Stage};
+use crate::observe::shared_status::SharedStatus;
+
+pub(crate) enum Caller {
+    /// A client of the `KV` service. The driver queues the answer on its connection.
+    Stream(Stream),
+    /// A task of this node, which makes a call as a part of some other method.
+    Task(oneshot::Sender<Answer>),
+}
+
+pub(crate) struct Stream {
+    responder: Responder,
+    is_write: bool,
+    began: Instant,
+    /// The memory that is set aside for a large reply.
+    reserved: Option<Charge>,
+}
+
+impl Caller {
+    pub(super) fn of(call: Call, is_write: bool) -> Self {
+        let responder = call.into_responder();
+        Self::Stream(Stream { responder, is_write, began: Instant::now(), reserved: None })
+    }
+
+    /// When the call arrived, if it is a client's write.
+    pub fn write_began_at(&self) -> Option<Instant> {
+        let Self::Stream(stream) = self else { return None };
+        stream.is_write.then_some(stream.began)
+    }
+
+    pub fn answer(self, answer: Answer, status: &SharedStatus, metrics: &Metrics, now: Instant) {
+        let Stream { responder, is_write, began, reserved } = match self {
+            Self::Stream(stream) => stream,
+            Self::Task(sender) => return drop(sender.send(answer)),
+        };
+        drop(reserved);
+        match answer.and_then(encoded) {
+            Ok(reply) => {
+                let stage = if is_write { Stage::Write } else { Stage::Read };
+                metrics.stage(stage, now.saturating_duration_since(began));
+                responder.answer_kv(&status.header(reply.revision), reply, is_write, metrics);
+            }
+            Err(why) => responder.fail(&why, metrics),
+        }
+    }
+}
+
+impl Client for Caller {
+    fn has_left(&mut self) -> bool {
+        match self {
+            Self::Stream(stream) => stream.responder.is_abandoned(),
+            Self::Task(sender) => sender.is_closed(),
+        }
+    }
+
+    fn reserve_reply(&mut self, bytes: usize) -> bool {
+        let Self::Stream(stream) = self else { return true };
+        stream.reserved = None;
+        stream.reserved = stream.responder.charge.account().charge(bytes).ok();
+        stream.reserved.is_some()
+    }
+}
+
+pub(super) fn encoded(reply: Reply) -> Result<EncodedResponse, Failure> {
+    match reply {
+        Reply::Kv(response) => Ok(EncodedResponse::new(&response)),
+        Reply::Encoded(reply, _) => Ok(reply),
+        Reply::Drafted(..) | Reply::Members(_) => Err(mismatched_reply()),
+    }
+}
+
+/// The failure for a reply of the wrong kind, which only a faulty leader sends.
+pub(super) fn mismatched_reply() -> Failure {
+    Failure::OutcomeUnknown("the leader's answer was for another kind of request".to_owned())
+}
