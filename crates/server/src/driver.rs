@@ -115,12 +115,6 @@ impl Driver {
         }
         self.outputs = outputs;
         self.readers.submit(now);
-        if let Some(rival) = crate::api::caller::RIVAL.get() {
-            let batch: Vec<_> = self.core.drain_answers().collect();
-            if !batch.is_empty() {
-                drop(rival.send(batch));
-            }
-        }
         for (caller, answer) in self.core.drain_answers() {
             if let Some(trace) = &mut self.write_trace {
                 trace.note_answer(&caller, &answer);

@@ -100,9 +100,7 @@ impl Node {
         let reporter = StatusReporter::new(config, sources, status.clone(), metrics.clone());
         reporter.publish(replica);
 
-        let sender = (config.threads(2) > 1 && experiment("TM_SEND") != 1)
-            .then(|| RuntimeThread::start("sender"))
-            .transpose()?;
+        let sender = (config.threads(2) > 1).then(|| RuntimeThread::start("sender")).transpose()?;
         let readers = Readers::new(
             config.reader_threads(),
             &store,
@@ -211,27 +209,10 @@ fn spawn_driver(
     driver: impl Future<Output = Result<Exit, NodeError>> + Send + 'static,
 ) -> io::Result<(Handle, DriverOutcome)> {
     // The only blocking work on this runtime is the resolution of peers' host names.
-    let tick = Duration::from_micros(experiment("TM_TICK"));
-    let began = parking_lot::Mutex::new(Instant::now());
-    let began = Arc::new(began);
-    let began2 = began.clone();
-    let runtime = Builder::new_current_thread()
-        .enable_all()
-        .thread_name("resolve")
-        .event_interval(experiment("TM_EVENTS").max(61) as u32)
-        .on_thread_park(move || {
-            if let Some(left) = tick.checked_sub(began.lock().elapsed())
-                && left > Duration::from_micros(10)
-            {
-                thread::sleep(left);
-            }
-        })
-        .on_thread_unpark(move || *began2.lock() = Instant::now())
-        .build()?;
+    let runtime = Builder::new_current_thread().enable_all().thread_name("resolve").build()?;
     let handle = runtime.handle().clone();
     let (report, outcome) = oneshot::channel();
     let thread = BackgroundTask::<()>::spawn("driver", move |_| {
-        let _ = rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1000));
         // The driver is spawned as a task, because a socket can wake a task on its own thread
         // without a system call.
         let ended = runtime.block_on(runtime.spawn(driver));
@@ -242,9 +223,4 @@ fn spawn_driver(
     })?;
     thread.detach();
     Ok((handle, outcome))
-}
-
-/// A switch for comparing designs.
-pub(crate) fn experiment(name: &str) -> u64 {
-    std::env::var(name).map_or(0, |it| it.parse().unwrap_or(0))
 }

@@ -83,8 +83,3 @@ pub(super) fn encoded(reply: Reply) -> Result<EncodedResponse, Failure> {
 pub(super) fn mismatched_reply() -> Failure {
     Failure::OutcomeUnknown("the leader's answer was for another kind of request".to_owned())
 }
-
-/// The rival design: one client thread, which gets the answers of each round as one batch.
-pub(crate) static RIVAL: std::sync::OnceLock<
-    tokio::sync::mpsc::UnboundedSender<Vec<(Caller, Answer)>>,
-> = std::sync::OnceLock::new();

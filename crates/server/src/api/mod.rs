@@ -97,25 +97,6 @@ impl ApiServer {
         warn_if_exposed("--listen-client", listeners.client.local_addr()?, listeners.tls.is_on());
         let readers = RuntimeThread::start("api-readers")?;
         let aside = RuntimeThread::start("api")?;
-        let driver = if crate::node::experiment("TM_RIVAL") == 1 {
-            let thread = Box::leak(Box::new(RuntimeThread::start("clients")?));
-            let (sender, mut batches) = tokio::sync::mpsc::unbounded_channel::<
-                Vec<(caller::Caller, tidemark_core::Answer)>,
-            >();
-            drop(caller::RIVAL.set(sender));
-            let (status, metrics) = (backend.status.clone(), metrics.clone());
-            thread.handle().spawn(async move {
-                while let Some(batch) = batches.recv().await {
-                    let now = Instant::now();
-                    for (caller, answer) in batch {
-                        caller.answer(answer, &status, &metrics, now);
-                    }
-                }
-            });
-            thread.handle().clone()
-        } else {
-            driver
-        };
         let handles = (readers.handle().clone(), aside.handle().clone());
         let service = Arc::new(Service::new(config, backend, metrics, handles.0, handles.1));
         let stopping = service.stopping.clone();

@@ -33,9 +33,6 @@ const KEPT_BYTES_MAX: usize = 2 << 20;
 const PLACEMENT: Placement =
     Placement { period: Duration::from_millis(10), light: 0.0..24e6, heavy: 12e6..f64::INFINITY };
 
-const ALWAYS: Placement =
-    Placement { period: Duration::from_millis(10), light: 0.0..0.0, heavy: 0.0..f64::INFINITY };
-
 /// Decides which thread writes a connection. The rates are in bytes a second. The two ranges
 /// overlap, so that a connection does not keep moving back and forth.
 struct Placement {
@@ -100,7 +97,7 @@ impl Links {
             events,
             queue_bytes_max,
             sender,
-            placement: if crate::node::experiment("TM_SEND") == 2 { &ALWAYS } else { &PLACEMENT },
+            placement: &PLACEMENT,
             by_name: BTreeMap::new(),
         }
     }
