@@ -115,6 +115,7 @@ impl Driver {
         }
         self.outputs = outputs;
         self.readers.submit(now);
+        self.links.flush();
         for (caller, answer) in self.core.drain_answers() {
             if let Some(trace) = &mut self.write_trace {
                 trace.note_answer(&caller, &answer);

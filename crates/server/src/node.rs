@@ -100,7 +100,6 @@ impl Node {
         let reporter = StatusReporter::new(config, sources, status.clone(), metrics.clone());
         reporter.publish(replica);
 
-        let sender = (config.threads(2) > 1).then(|| RuntimeThread::start("sender")).transpose()?;
         let readers = Readers::new(
             config.reader_threads(),
             &store,
@@ -109,7 +108,7 @@ impl Node {
             &core.reply_memory(),
         );
         let links =
-            Links::new(handshake, inbox.mailbox(Event::Peer), 2 * config.queue_bytes_max(), sender);
+            Links::new(handshake, inbox.mailbox(Event::Peer), 2 * config.queue_bytes_max())?;
         let driver = Driver {
             core,
             status: status.clone(),

@@ -270,14 +270,6 @@ impl Config {
     pub fn state_dir(&self) -> PathBuf {
         self.data_dir.join("state")
     }
-
-    /// Returns the number of threads for a pool that could use `wanted`. It gets no more than there
-    /// are cores, and at most one for every 128 MiB of the memory limit, because each thread has
-    /// its own stack and allocator cache.
-    pub fn threads(&self, wanted: usize) -> usize {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        wanted.min(cores).min((self.memory_limit_bytes / (128 * MIB)) as usize).max(1)
-    }
 }
 
 /// The runtime directory of a node that was not given one: a folder named after `data_dir`, which

@@ -1,24 +1,28 @@
 //! The connections that this node dials, and the bounded queue in front of each.
 //!
-//! A connection is normally written from the driver's thread, which saves a hand-off between
-//! threads. While a bulk connection carries much data it moves to the sender thread. Copying every
-//! entry to four followers would otherwise take half of the time of a leader's driver.
+//! Each peer has two. The *bulk* connection carries entries and forwarded requests, and the *control*
+//! connection carries everything that must not wait behind those. While the bulk connection keeps up,
+//! small messages share its write.
+//!
+//! The *sender* thread dials, and notices when a connection breaks or has room again. The driver
+//! writes the messages of a round itself, which saves a hand-off, unless they are large. Copying every
+//! entry to four followers would otherwise take a quarter of the time of a leader's driver.
 
-use std::collections::BTreeMap;
-use std::convert::Infallible;
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
 use std::io;
-use std::ops::Range;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
 use tidemark_core::PeerMessage;
 use tidemark_replica::Name;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::runtime::Handle;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::AbortHandle;
 
 use super::occupants::Occupancy;
 use super::{Handshake, PeerEvent, Purpose, frame};
@@ -30,59 +34,66 @@ const REDIAL_MIN: Duration = Duration::from_millis(10);
 const REDIAL_MAX: Duration = Duration::from_millis(200);
 /// A buffer that a burst made larger than this is given back.
 const KEPT_BYTES_MAX: usize = 2 << 20;
-const PLACEMENT: Placement =
-    Placement { period: Duration::from_millis(10), light: 0.0..24e6, heavy: 12e6..f64::INFINITY };
-
-/// Decides which thread writes a connection. The rates are in bytes a second. The two ranges
-/// overlap, so that a connection does not keep moving back and forth.
-struct Placement {
-    /// The time over which the rate is measured.
-    period: Duration,
-    /// At these rates a connection stays on the driver's thread.
-    light: Range<f64>,
-    /// At these rates a connection stays on the sender thread.
-    heavy: Range<f64>,
-}
+/// The sender thread writes the messages of a round that are larger than this in all.
+const INLINE_BYTES_MAX: usize = 16 << 10;
+/// One write takes no more messages than make up this size, so that every peer gets its turn.
+const WRITE_BYTES_MAX: usize = 512 << 10;
+/// Small messages stay on the control connection for this long after the bulk one has been full.
+const RIDE_PAUSE: Duration = Duration::from_secs(1);
 
 /// The connections to every other member.
 pub(crate) struct Links {
     handshake: Handshake,
     events: Mailbox<PeerEvent>,
     queue_bytes_max: usize,
-    /// The sender thread. A node with little memory or one core has none.
-    sender: Option<RuntimeThread>,
-    placement: &'static Placement,
     by_name: BTreeMap<Name, Link>,
+    sender: RuntimeThread,
 }
 
-/// The two connections to one peer, and the task that keeps them up.
+/// The queues for one peer, and the task that keeps its connections up.
 struct Link {
     address: String,
-    lanes: Lanes,
+    shared: Arc<Shared>,
     task: AbortHandle,
+    /// The messages of the present round.
+    unflushed: Vec<PeerMessage>,
 }
 
-#[derive(Clone, Default)]
-struct Lanes {
-    control: Arc<Lane>,
-    bulk: Arc<Lane>,
-}
-
-/// The queue of messages for one connection. It outlives the connection.
 #[derive(Default)]
-struct Lane {
-    /// This is `None` while there is no connection, and after the queue has overflowed.
-    queue: Mutex<Option<Queue>>,
-    wake: Notify,
+struct Shared {
+    /// Whoever holds this lock writes. It is taken before the lock of the queues.
+    connections: Mutex<Option<Connections>>,
+    /// This is `None` while there are no connections, and after a queue has overflowed.
+    queues: Mutex<Option<Queues>>,
+    /// Cuts short the pause before the task dials again.
+    hurry: Notify,
+}
+
+struct Queues {
+    control: Queue,
+    bulk: Queue,
+    /// Wakes the task, on the sender thread.
+    task: Waker,
 }
 
 #[derive(Default)]
 struct Queue {
-    /// Numbers the lane's connections, so that the writer of an old one takes nothing meant for the
-    /// next.
-    connection: u64,
-    messages: Vec<PeerMessage>,
+    /// Each message with its weight.
+    messages: VecDeque<(PeerMessage, usize)>,
     bytes: usize,
+}
+
+impl Queue {
+    /// Moves the oldest messages to `batch`, for as long as they are `wanted` and fit in one write.
+    fn take_into(&mut self, batch: &mut Vec<PeerMessage>, wanted: impl Fn(&PeerMessage) -> bool) {
+        let floor = self.bytes.saturating_sub(WRITE_BYTES_MAX);
+        while let Some((message, weight)) =
+            self.messages.pop_front_if(|(it, _)| self.bytes > floor && wanted(it))
+        {
+            self.bytes -= weight;
+            batch.push(message);
+        }
+    }
 }
 
 impl Links {
@@ -90,19 +101,12 @@ impl Links {
         handshake: Handshake,
         events: Mailbox<PeerEvent>,
         queue_bytes_max: usize,
-        sender: Option<RuntimeThread>,
-    ) -> Self {
-        Self {
-            handshake,
-            events,
-            queue_bytes_max,
-            sender,
-            placement: &PLACEMENT,
-            by_name: BTreeMap::new(),
-        }
+    ) -> io::Result<Self> {
+        let sender = RuntimeThread::start("sender")?;
+        Ok(Self { handshake, events, queue_bytes_max, by_name: BTreeMap::new(), sender })
     }
 
-    /// Keeps connections to exactly these names, on the current runtime.
+    /// Keeps connections to exactly these names.
     pub fn connect_to(&mut self, addresses: BTreeMap<Name, String>) {
         let stale = |name: &Name, link: &mut Link| addresses.get(name) != Some(&link.address);
         for (name, link) in self.by_name.extract_if(.., stale) {
@@ -111,17 +115,21 @@ impl Links {
         }
         for (name, address) in addresses {
             self.by_name.entry(name.clone()).or_insert_with(|| {
-                let lanes = Lanes::default();
+                let shared = Arc::<Shared>::default();
                 let dialler = Dialler {
                     handshake: self.handshake.clone(),
                     events: self.events.clone(),
                     occupancy: self.handshake.occupants.start_dialling(&name),
                     name,
                     address: address.clone(),
-                    lanes: lanes.clone(),
-                    sender: self.sender.as_ref().map(|it| (it.handle().clone(), self.placement)),
+                    shared: shared.clone(),
                 };
-                Link { address, lanes, task: tokio::spawn(dialler.run()).abort_handle() }
+                Link {
+                    address,
+                    shared,
+                    task: self.sender.handle().spawn(dialler.run()).abort_handle(),
+                    unflushed: Vec::new(),
+                }
             });
         }
     }
@@ -129,29 +137,57 @@ impl Links {
     /// Cuts short the pause before the next attempt to connect to this name.
     pub fn hurry(&self, name: &Name) {
         if let Some(link) = self.by_name.get(name) {
-            link.lanes.control.wake.notify_one();
+            link.shared.hurry.notify_one();
         }
     }
 
-    /// Queues a message. If the queue is full, the connection is closed. Dropping just this message
-    /// would let a later one arrive without the core learning that an earlier one was lost.
-    pub fn send(&self, to: &Name, message: PeerMessage) {
-        let Some(link) = self.by_name.get(to) else { return };
-        let lane = if message.is_bulk() { &link.lanes.bulk } else { &link.lanes.control };
-        let mut queue = lane.queue.lock();
-        let Some(Queue { messages, bytes, .. }) = queue.as_mut() else { return };
-        let was_empty = messages.is_empty();
-        if *bytes > self.queue_bytes_max {
-            *queue = None;
-        } else {
-            *bytes += message.weight();
-            messages.push(message);
+    /// Keeps a message for the next [`Self::flush`].
+    pub fn send(&mut self, to: &Name, message: PeerMessage) {
+        if let Some(link) = self.by_name.get_mut(to) {
+            link.unflushed.push(message);
         }
-        let should_wake = was_empty || queue.is_none();
-        drop(queue);
-        if should_wake {
-            lane.wake.notify_one();
+    }
+
+    /// Writes the messages of a round, or has the sender thread do so.
+    pub fn flush(&mut self) {
+        let mut bytes = 0;
+        let mut due = Vec::new();
+        for link in self.by_name.values_mut().filter(|link| !link.unflushed.is_empty()) {
+            if let Some((task, queued_bytes)) = link.enqueue(self.queue_bytes_max) {
+                bytes += queued_bytes;
+                due.push((&link.shared, task));
+            }
         }
+        for (shared, task) in due {
+            let mut connections =
+                if bytes <= INLINE_BYTES_MAX { shared.connections.try_lock() } else { None };
+            match connections.as_deref_mut() {
+                Some(Some(connections)) => connections.write(shared, &task),
+                _ => task.wake(),
+            }
+        }
+    }
+}
+
+impl Link {
+    /// Moves the round's messages to the queues. Returns the task's waker, and the size of the queues.
+    ///
+    /// If a queue is full, the connections are closed. Dropping just one message would let a later one
+    /// arrive without the core learning that an earlier one was lost.
+    fn enqueue(&mut self, queue_bytes_max: usize) -> Option<(Waker, usize)> {
+        let mut guard = self.shared.queues.lock();
+        for message in self.unflushed.drain(..) {
+            let Queues { control, bulk, .. } = guard.as_mut()?;
+            let queue = if message.is_bulk() { bulk } else { control };
+            if queue.bytes > queue_bytes_max {
+                guard.take()?.task.wake();
+                return None;
+            }
+            let weight = message.weight();
+            queue.bytes += weight;
+            queue.messages.push_back((message, weight));
+        }
+        guard.as_ref().map(|queues| (queues.task.clone(), queues.control.bytes + queues.bulk.bytes))
     }
 }
 
@@ -162,9 +198,7 @@ struct Dialler {
     name: Name,
     address: String,
     occupancy: Occupancy,
-    lanes: Lanes,
-    /// The sender thread, if there is one, and the rule for moving the bulk connection to it.
-    sender: Option<(Handle, &'static Placement)>,
+    shared: Arc<Shared>,
 }
 
 impl Dialler {
@@ -172,14 +206,14 @@ impl Dialler {
         let Self { name, address, .. } = &self;
         let mut pause = REDIAL_MIN;
         let mut last_error = String::new();
-        for connection in 0.. {
+        loop {
             let error = match self.dial().await {
                 Err(error) => error,
                 Ok((control, bulk)) => {
                     tracing::info!("connected to {name} at {address}");
                     pause = REDIAL_MIN;
                     last_error.clear();
-                    self.write_until_broken(connection, control, bulk).await
+                    self.write_until_broken(control, bulk).await
                 }
             };
             self.occupancy.set(None);
@@ -187,7 +221,7 @@ impl Dialler {
                 last_error = error.to_string();
                 tracing::info!("no connection to {name} at {address}: {last_error}");
             }
-            drop(tokio::time::timeout(pause, self.lanes.control.wake.notified()).await);
+            drop(tokio::time::timeout(pause, self.shared.hurry.notified()).await);
             pause = REDIAL_MAX.min(2 * pause);
         }
     }
@@ -205,99 +239,134 @@ impl Dialler {
     }
 
     /// Writes both queues to their connections until either fails, and returns that failure.
-    async fn write_until_broken(
-        &self,
-        connection: u64,
-        control: Stream,
-        bulk: Stream,
-    ) -> io::Error {
-        let lanes = [&self.lanes.control, &self.lanes.bulk];
-        for lane in lanes {
-            *lane.queue.lock() = Some(Queue { connection, ..Queue::default() });
-        }
+    async fn write_until_broken(&self, control: Stream, bulk: Stream) -> io::Error {
+        let task = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
+        let (control, bulk) = (Connection::new(control), Connection::new(bulk));
+        *self.shared.connections.lock() = Some(Connections { control, bulk, failure: None });
+        *self.shared.queues.lock() =
+            Some(Queues { control: Queue::default(), bulk: Queue::default(), task });
         self.events.post(PeerEvent::Up(self.name.clone()));
-        let writer =
-            |lane: &Arc<Lane>, stream| ConnectionWriter { lane: lane.clone(), connection, stream };
-        let Err(error) = tokio::try_join!(
-            writer(&self.lanes.control, control).run(None),
-            writer(&self.lanes.bulk, bulk).run(self.sender.as_ref())
-        );
-        for lane in lanes {
-            *lane.queue.lock() = None;
-        }
+        let error = poll_fn(|cx| {
+            let mut guard = self.shared.connections.lock();
+            let connections = guard.as_mut().expect("only this task closes them");
+            connections.write(&self.shared, cx.waker());
+            let closed =
+                || connections.control.check_open(cx).and(connections.bulk.check_open(cx)).err();
+            connections.failure.take().or_else(closed).map_or(Poll::Pending, Poll::Ready)
+        })
+        .await;
+        *self.shared.queues.lock() = None;
+        *self.shared.connections.lock() = None;
         self.events.post(PeerEvent::Down(self.name.clone()));
         error
     }
 }
 
-/// Writes one lane's queue to one connection.
-struct ConnectionWriter {
-    lane: Arc<Lane>,
-    connection: u64,
-    stream: Stream,
+struct Connections {
+    control: Connection,
+    bulk: Connection,
+    /// Why they must be closed, once that is so.
+    failure: Option<io::Error>,
 }
 
-impl ConnectionWriter {
-    /// Ends only when the connection fails.
-    async fn run(mut self, sender: Option<&(Handle, &Placement)>) -> io::Result<Infallible> {
-        loop {
-            let Some((sender, Placement { period, light, heavy })) = sender else {
-                self = self.run_while(0.0..f64::INFINITY, Duration::MAX).await?;
-                continue;
-            };
-            self = self.run_while(light.clone(), *period).await?;
-            // The task is put in a set, because dropping a set cancels its tasks.
-            let mut away = JoinSet::new();
-            away.spawn_on(self.run_while(heavy.clone(), *period), sender);
-            self = away.join_next().await.expect("there is one")??;
+impl Connections {
+    /// Makes at most one write to each connection, without waiting. `task` is woken if more is to be
+    /// done, at once or when a connection has room again.
+    fn write(&mut self, shared: &Shared, task: &Waker) {
+        if self.failure.is_none()
+            && let Err(error) = self.try_write(shared, task)
+        {
+            self.failure = Some(error);
+            task.wake_by_ref();
         }
     }
 
-    /// Writes until the rate over one `period` leaves the range `bytes_per_sec`.
-    async fn run_while(mut self, bytes_per_sec: Range<f64>, period: Duration) -> io::Result<Self> {
-        let (mut messages, mut sending) = (Vec::new(), BytesMut::new());
-        let (mut since, mut sent_bytes) = (Instant::now(), 0);
-        loop {
-            match self.lane.queue.lock().as_mut() {
-                Some(queue) if queue.connection != self.connection => {
-                    // This writer outlived its connection on the sender thread, and has consumed a
-                    // wake-up that was meant for its successor.
-                    self.lane.wake.notify_one();
-                    return Err(io::Error::other("there is a newer connection"));
-                }
-                Some(queue) => {
-                    std::mem::swap(&mut queue.messages, &mut messages);
-                    queue.bytes = 0;
-                }
-                None => return Err(io::Error::other("it does not keep up with what is sent")),
+    fn try_write(&mut self, shared: &Shared, task: &Waker) -> io::Result<()> {
+        let Self { control, bulk, .. } = self;
+        let mut guard = shared.queues.lock();
+        let queues = guard
+            .as_mut()
+            .ok_or_else(|| io::Error::other("it does not keep up with what is sent"))?;
+        if bulk.unsent.is_empty() && !queues.bulk.messages.is_empty() {
+            if bulk.full_at.is_none_or(|at| at.elapsed() > RIDE_PAUSE) {
+                queues.control.take_into(&mut bulk.batch, PeerMessage::may_ride_along);
             }
-            for message in messages.drain(..) {
-                frame::put(&mut sending, |out| message.encode(out));
-            }
-            if !sending.is_empty() {
-                self.stream.write_all(&sending).await?;
-                self.stream.flush().await?;
-                sent_bytes += sending.len();
-                sending.clear();
-                if sending.capacity() > KEPT_BYTES_MAX {
-                    sending = BytesMut::new();
-                }
-                let elapsed = since.elapsed();
-                if elapsed > period {
-                    if !bytes_per_sec.contains(&(sent_bytes as f64 / elapsed.as_secs_f64())) {
-                        return Ok(self);
-                    }
-                    since += elapsed;
-                    sent_bytes = 0;
-                }
-            }
-            tokio::select! {
-                biased;
-                () = self.lane.wake.notified() => {}
-                // The peer never writes here, so this ends only when the connection does.
-                read = self.stream.read_u8() => return read.and(Err(io::ErrorKind::InvalidData.into())),
+            queues.bulk.take_into(&mut bulk.batch, |_| true);
+        }
+        if control.unsent.is_empty() {
+            queues.control.take_into(&mut control.batch, |_| true);
+        }
+        let has_more = [&queues.control, &queues.bulk].map(|queue| !queue.messages.is_empty());
+        drop(guard);
+        for (connection, has_more) in [control, bulk].into_iter().zip(has_more) {
+            if connection.poll_send(&mut Context::from_waker(task))?.is_ready() && has_more {
+                task.wake_by_ref();
             }
         }
+        Ok(())
+    }
+}
+
+/// One connection, and the bytes that are on their way into it.
+struct Connection {
+    stream: Stream,
+    /// Empty between writes, and kept for its memory.
+    batch: Vec<PeerMessage>,
+    unsent: BytesMut,
+    /// Whether TLS may still hold bytes that it has accepted.
+    needs_flush: bool,
+    /// When it last could not take all that there was.
+    full_at: Option<Instant>,
+}
+
+impl Connection {
+    fn new(stream: Stream) -> Self {
+        Self {
+            stream,
+            batch: Vec::new(),
+            unsent: BytesMut::new(),
+            needs_flush: false,
+            full_at: None,
+        }
+    }
+
+    /// The peer never writes here, so a read ends only when the connection does.
+    fn check_open(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
+        let mut byte = [0];
+        let mut read = ReadBuf::new(&mut byte);
+        match Pin::new(&mut self.stream).poll_read(cx, &mut read)? {
+            Poll::Pending => Ok(()),
+            Poll::Ready(()) if read.filled().is_empty() => Err(io::ErrorKind::UnexpectedEof.into()),
+            Poll::Ready(()) => Err(io::ErrorKind::InvalidData.into()),
+        }
+    }
+
+    fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        for message in self.batch.drain(..) {
+            frame::put(&mut self.unsent, |out| message.encode(out));
+        }
+        let sent = self.poll_send_all(cx);
+        if sent.is_pending() {
+            self.full_at = Some(Instant::now());
+        }
+        sent
+    }
+
+    fn poll_send_all(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while !self.unsent.is_empty() {
+            self.needs_flush = true;
+            match ready!(Pin::new(&mut self.stream).poll_write(cx, &self.unsent))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                sent if sent < self.unsent.len() => self.unsent.advance(sent),
+                _ if self.unsent.capacity() > KEPT_BYTES_MAX => self.unsent = BytesMut::new(),
+                _ => self.unsent.clear(),
+            }
+        }
+        if self.needs_flush {
+            ready!(Pin::new(&mut self.stream).poll_flush(cx))?;
+            self.needs_flush = false;
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
