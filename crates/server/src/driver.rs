@@ -17,12 +17,12 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
 use crate::api::caller::Caller;
+use crate::api::placement::Answers;
 use crate::cpu_time::ThreadCpu;
 use crate::error::{Exit, NodeError};
 use crate::event::Event;
 use crate::observe::metrics::{Metrics, Stage};
 use crate::observe::reporter::StatusReporter;
-use crate::observe::shared_status::SharedStatus;
 use crate::observe::stage_timer::StageTimer;
 use crate::observe::write_trace::WriteTrace;
 use crate::peer::catch_up::{CatchUp, CatchUpEvent};
@@ -38,7 +38,7 @@ const EVENTS_PER_ROUND_MAX: usize = 1024;
 
 pub(crate) struct Driver {
     pub core: Core<Caller>,
-    pub status: Arc<SharedStatus>,
+    pub answers: Answers,
     pub log: Arc<Log>,
     pub applier: Arc<Applier>,
     pub barrier: Arc<SnapshotBarrier>,
@@ -116,12 +116,13 @@ impl Driver {
         self.outputs = outputs;
         self.readers.submit(now);
         self.links.flush();
-        for (caller, answer) in self.core.drain_answers() {
+        let is_leader = self.core.replica().is_leader();
+        let answers = self.core.drain_answers().inspect(|(caller, answer)| {
             if let Some(trace) = &mut self.write_trace {
-                trace.note_answer(&caller, &answer);
+                trace.note_answer(caller, answer);
             }
-            caller.answer(answer, &self.status, &self.metrics, now);
-        }
+        });
+        self.answers.deliver(is_leader, answers);
         self.reporter.watch_elections(self.core.replica());
         Continue(())
     }

@@ -11,6 +11,7 @@ use tokio::signal::unix::Signal;
 use tokio::sync::{oneshot, watch};
 
 use crate::api::backend::Backend;
+use crate::api::placement::Answers;
 use crate::api::{ApiServer, Listeners};
 use crate::config::Config;
 use crate::driver::Driver;
@@ -109,9 +110,11 @@ impl Node {
         );
         let links =
             Links::new(handshake, inbox.mailbox(Event::Peer), 2 * config.queue_bytes_max())?;
+        let answers = Answers::start(status.clone(), metrics.clone())?;
+        let placement = answers.placement();
         let driver = Driver {
             core,
-            status: status.clone(),
+            answers,
             log: log.clone(),
             applier: applier.clone(),
             barrier: barrier.clone(),
@@ -141,8 +144,13 @@ impl Node {
         wait_briefly_until_ready(config, &status);
         let listeners = Listeners::bind(config)?;
         let reloader = Reloader::new(listeners.tls(), &tls, metrics.certificates.clone());
-        let api_server =
-            ApiServer::start(config, listeners, driver_runtime, Arc::new(backend), metrics)?;
+        let api_server = ApiServer::start(
+            config,
+            listeners,
+            placement(driver_runtime),
+            Arc::new(backend),
+            metrics,
+        )?;
         let election_timeout = config.election_timeout;
         Ok(Self {
             api_server,

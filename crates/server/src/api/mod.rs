@@ -1,7 +1,6 @@
 //! The API server: everything that a client or an operator can connect to.
 //!
-//! Clients' connections are served on the driver's thread, so a call reaches the core and its answer
-//! leaves without waking another thread. Each connection has a budget of time for each turn. Whatever
+//! Clients' connections are served on the driver's thread, unless the node leads: see `placement`. Each connection has a budget of time for each turn. Whatever
 //! may take longer runs elsewhere: handshakes, watches, backups, probes and the rarer methods.
 //!
 //! A request passes through these modules in order: `socket`, `connection`, `call`, `route`, `decode`
@@ -17,6 +16,7 @@ pub(crate) mod caller;
 mod connection;
 mod decode;
 pub mod own;
+pub(crate) mod placement;
 mod probes;
 mod route;
 mod service;
@@ -31,11 +31,11 @@ use std::time::{Duration, Instant};
 
 use budget::Budget;
 use connection::Connection;
+use placement::Placement;
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use service::Service;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
 
 use crate::api::backend::Backend;
 use crate::config::Config;
@@ -86,11 +86,11 @@ pub(crate) struct ApiServer {
 }
 
 impl ApiServer {
-    /// Starts to serve, with the connections on the `driver`'s runtime.
+    /// Starts to serve.
     pub fn start(
         config: &Config,
         listeners: Listeners,
-        driver: Handle,
+        placement: Placement,
         backend: Arc<Backend>,
         metrics: Arc<Metrics>,
     ) -> io::Result<Self> {
@@ -103,7 +103,7 @@ impl ApiServer {
         let acceptor = Acceptor {
             service: Arc::clone(&service),
             tls: listeners.tls,
-            driver,
+            placement,
             connections_max: connections_max(config),
             budget: Budget::new(config.memory_limit_bytes as usize / 8),
         };
@@ -131,11 +131,11 @@ fn connections_max(config: &Config) -> usize {
     (config.memory_limit_bytes / MEMORY_BYTES_PER_CONNECTION).min(descriptors / 4 * 3) as usize
 }
 
-/// Accepts clients, does their TLS handshakes, and hands them to the driver's thread.
+/// Accepts clients, does their TLS handshakes, and hands them to the thread that will serve them.
 struct Acceptor {
     service: Arc<Service>,
     tls: ClientTls,
-    driver: Handle,
+    placement: Placement,
     connections_max: usize,
     budget: Arc<Budget>,
 }
@@ -157,12 +157,9 @@ impl Acceptor {
                 );
                 continue;
             };
-            // A socket belongs to the runtime that registered it, and cannot be moved from under TLS.
-            let registered = {
-                let _entered = self.driver.enter();
-                socket.into_std().and_then(configure_socket)
-            };
-            let Ok(socket) = registered else { continue };
+            if configure_socket(&socket).is_err() {
+                continue;
+            }
             let connection = Connection {
                 number,
                 service: Arc::clone(&self.service),
@@ -170,12 +167,12 @@ impl Acceptor {
                 stopping: self.service.stopping.subscribe(),
             };
             let client = AcceptedClient { from, slot, connection };
-            tokio::spawn(client.hand_over(socket, self.tls.clone(), self.driver.clone()));
+            tokio::spawn(client.hand_over(socket, self.tls.clone(), self.placement.clone()));
         }
     }
 }
 
-/// A client's connection on its way to the driver's thread.
+/// A client's connection on its way to the thread that will serve it.
 struct AcceptedClient {
     from: SocketAddr,
     slot: Slot<IpAddr>,
@@ -183,9 +180,9 @@ struct AcceptedClient {
 }
 
 impl AcceptedClient {
-    async fn hand_over(self, socket: TcpStream, tls: ClientTls, driver: Handle) {
+    async fn hand_over(self, socket: TcpStream, tls: ClientTls, placement: Placement) {
         match self.slot.hold(Box::pin(tls.accept(socket))).await {
-            Some(Ok(stream)) => drop(driver.spawn(self.serve(stream))),
+            Some(Ok(stream)) => placement.spawn(Box::pin(self.serve(stream))),
             // Load balancers connect and hang up all day.
             Some(Err(why)) if why.kind() == io::ErrorKind::UnexpectedEof => {}
             Some(Err(why)) => log_refusal(self.from, why),
@@ -201,11 +198,10 @@ impl AcceptedClient {
     }
 }
 
-fn configure_socket(socket: std::net::TcpStream) -> io::Result<TcpStream> {
+fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    sockopt::set_socket_keepalive(&socket, true)?;
-    sockopt::set_tcp_keepidle(&socket, KEEPALIVE_IDLE)?;
-    TcpStream::from_std(socket)
+    sockopt::set_socket_keepalive(socket, true)?;
+    Ok(sockopt::set_tcp_keepidle(socket, KEEPALIVE_IDLE)?)
 }
 
 /// Logs a refused connection, but not so often that a stranger could fill the disk.

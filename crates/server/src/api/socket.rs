@@ -1,19 +1,24 @@
-//! A client's socket, as h2 sees it. It differs from the stream beneath it in three ways.
+//! A client's socket, as h2 sees it. It differs from the stream beneath it in four ways.
 //!
 //! - It is not read while it cannot be written. A refusal costs us memory until it is sent. Without
 //!   this, a client that sends requests and never reads could pile refusals up beyond any budget.
 //! - It can be *corked*, and then collects small writes. h2 flushes after every message of 256 bytes
 //!   or more, so each such reply would take one system call, and its trailers another.
 //! - It has a budget for each turn, so that no client can keep the driver's thread from the others.
+//! - It follows its connection from [one thread to another](super::placement).
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::thread::{self, ThreadId};
 use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio_util::either::Either;
 
 use crate::net::tls::Stream;
 
@@ -30,6 +35,8 @@ pub(super) struct Socket(Arc<Mutex<State>>);
 
 struct State {
     stream: Stream,
+    /// The thread whose runtime watches the socket, once a turn has made sure of that.
+    thread: Option<ThreadId>,
     /// When the present turn ends. There is none during the handshake.
     turn_ends: Option<Instant>,
     /// Whether a read or a write has been put off until the next turn.
@@ -51,6 +58,7 @@ impl Socket {
     pub(super) fn new(stream: Stream) -> Self {
         Self(Arc::new(Mutex::new(State {
             stream,
+            thread: None,
             turn_ends: None,
             has_more: false,
             has_read: false,
@@ -88,12 +96,27 @@ impl Socket {
 
 impl State {
     fn cork(&mut self, turn_ends: Instant, may_read: bool) {
+        let current = thread::current().id();
+        if self.thread.replace(current) != Some(current) {
+            // If this fails, the other thread goes on waking the task, which is only slower.
+            drop(self.register_with_current_runtime());
+        }
         self.is_corked = true;
         self.turn_ends = Some(turn_ends);
         self.has_more = false;
         self.has_read = false;
         self.may_read = may_read;
         self.has_written = false;
+    }
+
+    /// Tokio cannot move a socket from under TLS, so the socket is replaced by a duplicate.
+    fn register_with_current_runtime(&mut self) -> io::Result<()> {
+        let socket = match &mut self.stream {
+            Either::Left(socket) => socket,
+            Either::Right(tls) => tls.get_mut().0,
+        };
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
     }
 
     fn is_turn_over(&mut self) -> bool {
@@ -217,9 +240,7 @@ mod tests {
     use std::pin::pin;
     use std::time::Duration;
 
-    use tokio::net::TcpStream;
     use tokio::time::timeout;
-    use tokio_util::either::Either;
 
     use super::*;
     use crate::fixture::PATIENCE;
@@ -303,6 +324,7 @@ mod tests {
     async fn a_turn_that_is_over_still_reads_once_and_says_that_there_is_more() {
         let (socket, mut client) = connect();
         client.write_all(b"abc").unwrap();
+        poll_fn(|cx| Poll::Ready(socket.corked(cx, never(), true, |_| ()))).await.unwrap();
         assert_eq!(socket.clone().read_u8().await.unwrap(), b'a');
         let mut cx = Context::from_waker(std::task::Waker::noop());
         let read =
