@@ -112,7 +112,7 @@ mod tests {
     use crate::ReplyMemory;
 
     /// An outbox that has begun to send `body` to `n2` at tick 0, as the answer to its call 5.
-    fn sending(body: Vec<u8>, memory: &ReplyMemory) -> Outbox<()> {
+    fn sending(body: Vec<u8>, memory: &ReplyMemory) -> Outbox {
         let (mut outbox, reservation) = (Outbox::new(), memory.reserve(body.len()));
         let reply = EncodedResponse { revision: 9, body: vec![body.into()] };
         outbox.answer(Origin::Peer("n2".into(), 5), Ok(Reply::Encoded(reply, reservation)), 0);

@@ -399,7 +399,7 @@ impl Router {
     fn route_read(&mut self, replica: &mut Replica, call: Call) {
         match reads::choose_path(replica, &call) {
             ReadPath::Local => {
-                self.await_state(self.acknowledged.max(replica.committed().index), call)
+                self.await_state(self.acknowledged.max(replica.committed().index), call);
             }
             ReadPath::ConfirmLeadership => {
                 match replica.read_index().filter(|_| replica.has_complete_state()) {
@@ -580,11 +580,12 @@ impl Router {
         for overdue in overdue.into_iter().flatten() {
             match overdue {
                 Overdue::Serializable(call) if reads::may_show_state(replica) => {
-                    self.serve(replica, call)
+                    self.serve(replica, call);
                 }
-                Overdue::Serializable(call) => self.forward(replica, call),
                 Overdue::Expired(call) => self.route(replica, call),
-                Overdue::BetterOnLeader(call) => self.forward(replica, call),
+                Overdue::Serializable(call) | Overdue::BetterOnLeader(call) => {
+                    self.forward(replica, call);
+                }
             }
         }
     }

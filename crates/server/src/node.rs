@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use tidemark_core::watchdog::Watchdog;
+use tidemark_store::Store;
 use tidemark_task::BackgroundTask;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::Signal;
@@ -33,7 +34,7 @@ use crate::runtime_thread::RuntimeThread;
 use crate::storage::Storage;
 use crate::workers::readers::Readers;
 use crate::workers::space::SpaceMonitor;
-use crate::workers::throttle::LatencyFeedback;
+use crate::workers::throttle::{IoThrottle, LatencyFeedback};
 
 /// Receives the driver's outcome when it ends. It is closed without one if the driver panics.
 type DriverOutcome = oneshot::Receiver<Result<Exit, NodeError>>;
@@ -65,10 +66,7 @@ impl Node {
         let Storage { log, applier, barrier, .. } = &storage;
         let space = SpaceMonitor::start(config, log, &store, inbox.mailbox(Event::Space))?;
         let metrics = Arc::new(Metrics::new(Arc::downgrade(log)));
-        let transfer =
-            Arc::new(Transfer::new(store.clone(), throttle.clone(), TransferConfig::default()));
-        let expiring = transfer.clone();
-        background.spawn(async move { expiring.expire().await });
+        let transfer = start_transfers(&store, &throttle, background);
 
         let (applied, applied_watch) = watch::channel(replica.applied().0);
         let (watch_limit, watched_limit) = watch::channel(replica.watch_limit());
@@ -192,6 +190,18 @@ impl Node {
         let panicked = |_| Err(NodeError::Refused("the driver panicked".into()));
         self.storage.close(outcome.unwrap_or_else(panicked))
     }
+}
+
+fn start_transfers(
+    store: &Arc<Store>,
+    throttle: &Arc<IoThrottle>,
+    background: &Handle,
+) -> Arc<Transfer> {
+    let transfer =
+        Arc::new(Transfer::new(store.clone(), throttle.clone(), TransferConfig::default()));
+    let expiring = transfer.clone();
+    background.spawn(async move { expiring.expire().await });
+    transfer
 }
 
 fn listen_for_peers(config: &Config) -> Result<(std::net::TcpListener, PeerTls), NodeError> {

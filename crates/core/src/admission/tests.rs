@@ -9,7 +9,7 @@ const SHARE: usize = LIMITS.share_units;
 fn send(
     admission: &mut Admission<TestClient>,
     connection: u64,
-    operation: Operation,
+    operation: &Operation,
     count: usize,
 ) {
     for _ in 0..count {
@@ -41,11 +41,11 @@ fn success() -> Answer {
 #[test]
 fn a_connection_waits_for_its_own_share_and_holds_up_neither_its_reads_nor_other_connections() {
     let mut admission = Admission::new(LIMITS);
-    send(&mut admission, 1, write(0).operation, SHARE + 2);
+    send(&mut admission, 1, &write(0).operation, SHARE + 2);
     let first = attempts(&mut admission);
     assert_eq!(first.len(), SHARE);
-    send(&mut admission, 1, read(0).operation, 1);
-    send(&mut admission, 2, write(0).operation, 1);
+    send(&mut admission, 1, &read(0).operation, 1);
+    send(&mut admission, 2, &write(0).operation, 1);
     assert_eq!(attempts(&mut admission).len(), 2);
     admission.finish(first[0].handle, success());
     assert_eq!(attempts(&mut admission).len(), 1);
@@ -59,20 +59,20 @@ fn a_connection_waits_for_its_own_share_and_holds_up_neither_its_reads_nor_other
 #[test]
 fn a_busy_connection_is_refused_before_a_quiet_one_and_reads_still_pass() {
     let mut admission = Admission::new(Limits { open_writes_max: SHARE, ..LIMITS });
-    send(&mut admission, 1, write(0).operation, SHARE);
+    send(&mut admission, 1, &write(0).operation, SHARE);
     assert_eq!(
         (attempts(&mut admission).len(), failures(&mut admission).len()),
         (SHARE / 2, SHARE / 2)
     );
-    send(&mut admission, 2, write(0).operation, 1);
-    send(&mut admission, 1, read(0).operation, 1);
+    send(&mut admission, 2, &write(0).operation, 1);
+    send(&mut admission, 1, &read(0).operation, 1);
     assert_eq!(attempts(&mut admission).len(), 2);
 }
 
 #[test]
 fn a_connection_has_two_costly_calls_at_a_time_and_each_has_memory_for_its_reply() {
     let mut admission = Admission::new(LIMITS);
-    send(&mut admission, 1, write(0).operation, 3);
+    send(&mut admission, 1, &write(0).operation, 3);
     for attempt in attempts(&mut admission) {
         admission.finish(attempt.handle, Err(Failure::ReplyTooLarge(800 << 10)));
     }
@@ -97,7 +97,7 @@ fn a_connection_has_two_costly_calls_at_a_time_and_each_has_memory_for_its_reply
 #[test]
 fn a_call_keeps_its_room_until_the_router_has_answered_although_its_client_has_left() {
     let mut admission = Admission::new(LIMITS);
-    send(&mut admission, 1, write(0).operation, SHARE + 1);
+    send(&mut admission, 1, &write(0).operation, SHARE + 1);
     let routed = attempts(&mut admission);
     for (_, call) in &mut admission.calls {
         call.client = Some(TestClient { has_left: true });
@@ -106,14 +106,14 @@ fn a_call_keeps_its_room_until_the_router_has_answered_although_its_client_has_l
     admission.tick(false, None);
     assert_eq!(failures(&mut admission), [Refusal::Cancelled.into()]);
     assert!(routed.iter().all(|attempt| attempt.cancellation.is_cancelled()));
-    send(&mut admission, 1, write(0).operation, 1);
+    send(&mut admission, 1, &write(0).operation, 1);
     assert!(!admission.has_attempts());
 }
 
 #[test]
 fn a_call_that_hangs_on_the_disk_is_given_up_once() {
     let mut admission = Admission::new(LIMITS);
-    send(&mut admission, 1, write(0).operation, 1);
+    send(&mut admission, 1, &write(0).operation, 1);
     let handle = attempts(&mut admission)[0].handle;
     for _ in 0..2 * CALL_TICKS_MAX {
         admission.tick(false, Some("stalled"));

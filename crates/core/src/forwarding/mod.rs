@@ -423,7 +423,7 @@ mod tests {
         forwards
     }
 
-    fn clients_of(lost: Vec<LostForward>) -> Vec<u32> {
+    fn clients_of(lost: Vec<LostForward>) -> Vec<usize> {
         clients(lost.into_iter().map(|forward| forward.call))
     }
 
@@ -455,7 +455,7 @@ mod tests {
 
     /// Loses the leader, searches these entries, and takes the last of them as the cutoff.
     /// Returns how many writes were answered, and the clients of those that may be sent again.
-    fn inquire(forwards: &mut Forwards, entries: &[Entry]) -> (usize, Vec<u32>) {
+    fn inquire(forwards: &mut Forwards, entries: &[Entry]) -> (usize, Vec<usize>) {
         assert!(forwards.note_lost(&"n1".into()).is_empty());
         let last = entries.last().unwrap().index;
         forwards.set_cutoff(at(2, last.0));

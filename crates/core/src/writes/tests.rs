@@ -5,7 +5,7 @@ use super::*;
 use crate::testing::{LIMITS, call, costly_write, state_with_long_value, write};
 
 /// The leader of term 1, with an empty state and this many writes in its queue.
-fn leading(queued: u32) -> Writes {
+fn leading(queued: usize) -> Writes {
     let mut writes = Writes::new(LIMITS);
     writes.enter_term(Some(Term(1)));
     writes.note_applied(Index(0));
@@ -26,7 +26,7 @@ fn decide(writes: &mut Writes, write: Evaluation, index: Option<Index>) -> Decis
 
 #[test]
 fn a_full_queue_does_not_keep_costly_writes_out() {
-    let writes = leading(LIMITS.queue_max as u32);
+    let writes = leading(LIMITS.queue_max);
     assert!(!writes.has_room_for(&write(9)));
     assert!(writes.has_room_for(&costly_write(9)));
 }

@@ -154,7 +154,7 @@ async fn serve_other(service: &Arc<Service>, method: Other, call: Call) {
         Other::Backup => super::backup::start(service, call).await,
         Other::Status => unary(call, metrics, |own::Empty {}| async { Ok(service.status()) }).await,
         Other::OwnStatus => {
-            unary(call, metrics, |own::Empty {}| async { Ok(service.own_status()) }).await
+            unary(call, metrics, |own::Empty {}| async { Ok(service.own_status()) }).await;
         }
         Other::Init => unary(call, metrics, |request| service.init(request)).await,
         Other::Alarm => unary(call, metrics, |request| async move { service.alarm(request) }).await,
@@ -162,7 +162,7 @@ async fn serve_other(service: &Arc<Service>, method: Other, call: Call) {
         Other::MemberList => unary(call, metrics, |request| service.member_list(request)).await,
         Other::MemberAdd => unary(call, metrics, |request| service.member_add(request)).await,
         Other::MemberPromote => {
-            unary(call, metrics, |request| service.member_promote(request)).await
+            unary(call, metrics, |request| service.member_promote(request)).await;
         }
         Other::MemberRemove => unary(call, metrics, |request| service.member_remove(request)).await,
         Other::Refused(why) => call.fail(&why, metrics),

@@ -37,15 +37,7 @@ struct State {
     stream: Stream,
     /// The thread whose runtime watches the socket, once a turn has made sure of that.
     thread: Option<ThreadId>,
-    /// When the present turn ends. There is none during the handshake.
-    turn_ends: Option<Instant>,
-    /// Whether a read or a write has been put off until the next turn.
-    has_more: bool,
-    /// Whether this turn has read, and has written without the cork. Each may do so once, however late.
-    has_read: bool,
-    has_written: bool,
-    /// It is not read while calls that it has read before still wait.
-    may_read: bool,
+    turn: Turn,
     is_corked: bool,
     /// Whether a flush was put off by the cork, and has not been completed since.
     owes_flush: bool,
@@ -54,16 +46,47 @@ struct State {
     is_write_blocked: bool,
 }
 
+/// What a connection may still do before it has to let the others have the thread.
+#[derive(Default)]
+struct Turn {
+    /// There is no end during the handshake.
+    ends: Option<Instant>,
+    reads: Allowed,
+    /// These are the writes that are too large to be collected.
+    writes: Allowed,
+    /// Whether a read or a write has been put off until the next turn.
+    has_more: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Allowed {
+    /// The first one of a turn is made however late it is, so that each turn makes progress.
+    #[default]
+    Once,
+    UntilTheEnd,
+    Never,
+}
+
+impl Turn {
+    /// Uses up one of the reads or writes that `select` picks, and returns whether it may be made.
+    fn allows(&mut self, select: fn(&mut Self) -> &mut Allowed) -> bool {
+        let allows = match *select(self) {
+            Allowed::Once => true,
+            Allowed::UntilTheEnd => self.ends.is_none_or(|at| Instant::now() < at),
+            Allowed::Never => false,
+        };
+        *select(self) = if allows { Allowed::UntilTheEnd } else { Allowed::Never };
+        self.has_more |= !allows;
+        allows
+    }
+}
+
 impl Socket {
     pub(super) fn new(stream: Stream) -> Self {
         Self(Arc::new(Mutex::new(State {
             stream,
             thread: None,
-            turn_ends: None,
-            has_more: false,
-            has_read: false,
-            has_written: false,
-            may_read: true,
+            turn: Turn::default(),
             is_corked: false,
             owes_flush: false,
             unsent: Vec::new(),
@@ -74,7 +97,8 @@ impl Socket {
     /// Runs `work`, and then sends all that it wrote and flushed. What cannot be sent yet is kept,
     /// and the task is woken to call this again. `work` must poll all that waits for the socket.
     ///
-    /// Reads and large writes are put off once `turn_ends` has passed. See [`Self::has_more`].
+    /// Reads and large writes are put off once `turn_ends` has passed, and all reads are unless
+    /// `may_read` is set. See [`Self::has_more`].
     pub(super) fn corked<T>(
         &self,
         cx: &mut Context<'_>,
@@ -90,7 +114,7 @@ impl Socket {
 
     /// Whether the last turn ended with work left. Nothing wakes the task for that.
     pub(super) fn has_more(&self) -> bool {
-        self.0.lock().has_more
+        self.0.lock().turn.has_more
     }
 }
 
@@ -102,11 +126,8 @@ impl State {
             drop(self.register_with_current_runtime());
         }
         self.is_corked = true;
-        self.turn_ends = Some(turn_ends);
-        self.has_more = false;
-        self.has_read = false;
-        self.may_read = may_read;
-        self.has_written = false;
+        let reads = if may_read { Allowed::Once } else { Allowed::Never };
+        self.turn = Turn { ends: Some(turn_ends), reads, ..Turn::default() };
     }
 
     /// Tokio cannot move a socket from under TLS, so the socket is replaced by a duplicate.
@@ -117,11 +138,6 @@ impl State {
         };
         *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
         Ok(())
-    }
-
-    fn is_turn_over(&mut self) -> bool {
-        self.has_more = self.has_more || self.turn_ends.is_some_and(|at| at <= Instant::now());
-        self.has_more
     }
 
     fn uncork(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
@@ -170,11 +186,9 @@ impl AsyncRead for Socket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let mut state = self.0.lock();
-        state.has_more |= !state.may_read;
-        if state.is_write_blocked || !state.may_read || (state.has_read && state.is_turn_over()) {
+        if state.is_write_blocked || !state.turn.allows(|turn| &mut turn.reads) {
             return Poll::Pending;
         }
-        state.has_read = true;
         Pin::new(&mut (&mut state.stream).take(READ_BYTES_MAX as u64)).poll_read(cx, buffer)
     }
 }
@@ -202,10 +216,9 @@ impl AsyncWrite for Socket {
             }
             return Poll::Ready(Ok(bytes));
         }
-        if state.has_written && state.is_turn_over() {
+        if !state.turn.allows(|turn| &mut turn.writes) {
             return Poll::Pending;
         }
-        state.has_written = true;
         // If this has to wait, the writer will come back and flush again. A flush before then would
         // succeed, and let the socket be read although it cannot be written.
         state.owes_flush = false;

@@ -346,7 +346,8 @@ impl Connection {
             frame::put(&mut self.unsent, |out| message.encode(out));
         }
         let sent = self.poll_send_all(cx);
-        if sent.is_pending() {
+        // A new socket is not known to be writable until the runtime has looked, which is no backlog.
+        if sent.is_pending() && self.unsent.len() > INLINE_BYTES_MAX {
             self.full_at = Some(Instant::now());
         }
         sent

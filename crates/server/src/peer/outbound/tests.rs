@@ -1,11 +1,8 @@
-use std::pin::pin;
-use std::task::{Context, Waker};
-
 use tidemark_core::Operation;
 use tidemark_etcd::pb::PutRequest;
 use tidemark_kv::Request;
 use tidemark_replica::DiskId;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::{sleep, timeout};
 
@@ -15,10 +12,6 @@ use crate::net::tls::PeerTls;
 use crate::peer::frame::{Frames, MESSAGE_BYTES_MAX};
 use crate::peer::occupants::Occupants;
 
-/// No rate suits either thread, so a connection moves after every write.
-const RESTLESS: Placement = Placement { period: Duration::ZERO, light: 0.0..0.0, heavy: 0.0..0.0 };
-/// A connection moves after its first write, and stays.
-const ONE_WAY: Placement = Placement { heavy: 0.0..f64::INFINITY, ..RESTLESS };
 const LARGE_BYTES: usize = 256 << 10;
 /// So many large messages are more than the sockets hold, and so are written in parts.
 const FLOOD: usize = 64;
@@ -65,16 +58,14 @@ struct Peer {
 }
 
 impl Pair {
-    fn new(placement: &'static Placement, queue_bytes_max: usize) -> Self {
+    fn new(queue_bytes_max: usize) -> Self {
         let socket = TcpSocket::new_v4().unwrap();
         socket.set_recv_buffer_size(128 << 10).unwrap();
         socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
         let listener = socket.listen(8).unwrap();
         let (post, events) = unbounded_channel();
         let mailbox = Mailbox::new(move |event| drop(post.send(event)));
-        let sender = RuntimeThread::start("sender").unwrap();
-        let mut links = Links::new(handshake("us"), mailbox, queue_bytes_max, Some(sender));
-        links.placement = placement;
+        let mut links = Links::new(handshake("us"), mailbox, queue_bytes_max).unwrap();
         links.connect_to([("peer".into(), listener.local_addr().unwrap().to_string())].into());
         Self { links, events, listener, sent: Vec::new() }
     }
@@ -113,15 +104,12 @@ impl Pair {
             );
             self.sent.push(bytes);
         }
-    }
-
-    fn is_away(&self) -> bool {
-        self.links.sender.as_ref().unwrap().handle().metrics().num_alive_tasks() > 0
+        self.links.flush();
     }
 
     fn queued(&self) -> usize {
-        let queue = self.links.by_name["peer"].lanes.bulk.queue.lock();
-        queue.as_ref().map_or(0, |queue| queue.messages.len())
+        let queues = self.links.by_name["peer"].shared.queues.lock();
+        queues.as_ref().map_or(0, |queues| queues.bulk.messages.len())
     }
 
     async fn until(&self, holds: impl Fn(&Self) -> bool) {
@@ -133,10 +121,8 @@ impl Pair {
         .await;
     }
 
-    /// Leaves the writer on the sender's thread, in the middle of a write.
-    async fn flood_from_afar(&mut self) {
-        self.send(1, 1);
-        self.until(Self::is_away).await;
+    /// Leaves the writer in the middle of a write.
+    async fn flood(&mut self) {
         self.send(FLOOD, LARGE_BYTES);
         self.until(|it| it.queued() < FLOOD).await;
     }
@@ -172,39 +158,49 @@ impl Peer {
     }
 }
 
-#[tokio::test]
-async fn a_connection_moves_away_while_it_is_heavy_and_back_when_it_is_light() {
-    // Rates so low that large messages exceed them on any machine.
-    const LOW: Placement = Placement { light: 0.0..2e4, heavy: 1e4..f64::INFINITY, ..PLACEMENT };
-    let mut pair = Pair::new(&LOW, usize::MAX);
-    let mut peer = pair.accept().await;
-    for (bytes, away) in [(LARGE_BYTES, true), (1, false)].repeat(3) {
-        soon(async {
-            while pair.is_away() != away {
-                pair.send(1, bytes);
-                peer.read_all(&pair).await.unwrap();
-                sleep(LOW.period).await;
-            }
-        })
-        .await;
+/// Which of the peer's connections the next small message arrives on, when a round has sent it
+/// together with a request.
+async fn rides_along(pair: &mut Pair, peer: &mut Peer, message: PeerMessage) -> bool {
+    pair.links.send(&"peer".into(), message);
+    pair.send(1, 1);
+    let mut control = Frames::new(MESSAGE_BYTES_MAX);
+    soon(peer.frames.fill(&mut peer.bulk)).await.unwrap();
+    let first = PeerMessage::decode(peer.frames.take().unwrap().unwrap()).unwrap();
+    if first.is_bulk() {
+        peer.next += 1;
+        soon(control.fill(&mut peer.control)).await.unwrap();
     }
+    peer.read_all(pair).await.unwrap();
+    !first.is_bulk()
 }
 
 #[tokio::test]
-async fn messages_stay_whole_and_in_order_however_often_their_connection_moves() {
-    let (mut pair, mut rng) = (Pair::new(&RESTLESS, usize::MAX), fastrand::Rng::with_seed(1));
+async fn an_answer_shares_the_write_of_a_request_only_while_the_bulk_connection_keeps_up() {
+    let mut pair = Pair::new(usize::MAX);
     let mut peer = pair.accept().await;
-    for away in [true, false, true, false] {
-        pair.send(1, 1);
-        peer.read_all(&pair).await.unwrap();
-        pair.until(|it| it.is_away() == away).await;
+    let answer = || PeerMessage::ReadIndexResponse { id: 1, position: None };
+    assert!(!rides_along(&mut pair, &mut peer, PeerMessage::NotLeader { id: 1 }).await);
+    assert!(rides_along(&mut pair, &mut peer, answer()).await);
+    pair.flood().await;
+    peer.read_all(&pair).await.unwrap();
+    if let Some(connections) = pair.links.by_name["peer"].shared.connections.lock().as_mut() {
+        // However long reading has taken, the pause is not over.
+        let full_at = connections.bulk.full_at.as_mut().expect("it has been full");
+        *full_at += PATIENCE;
     }
+    assert!(!rides_along(&mut pair, &mut peer, answer()).await);
+}
+
+#[tokio::test]
+async fn messages_stay_whole_and_in_order_whichever_thread_writes_them() {
+    let (mut pair, mut rng) = (Pair::new(usize::MAX), fastrand::Rng::with_seed(1));
+    let mut peer = pair.accept().await;
     for round in 0..3000 {
         if round % 500 == 0 {
             pair.send(FLOOD, LARGE_BYTES);
         }
-        pair.send(rng.usize(1..4), rng.usize(..2000));
-        // The peer is often behind, so messages are queued during writes and during moves.
+        pair.send(rng.usize(1..4), rng.usize(..INLINE_BYTES_MAX));
+        // The peer is often behind, so messages are queued during writes.
         match rng.u8(..3) {
             0 => peer.read_all(&pair).await.unwrap(),
             1 => peer.read(&pair.sent, peer.next + 1).await.unwrap(),
@@ -217,10 +213,10 @@ async fn messages_stay_whole_and_in_order_however_often_their_connection_moves()
 
 #[tokio::test]
 async fn a_peer_that_closes_either_lane_is_dialled_again_and_sent_nothing_old() {
-    let mut pair = Pair::new(&ONE_WAY, usize::MAX);
+    let mut pair = Pair::new(usize::MAX);
     let mut peer = pair.accept().await;
     for closes_bulk in [true, false].repeat(2) {
-        pair.flood_from_afar().await;
+        pair.flood().await;
         pair.send(1, 1);
         let open = if closes_bulk {
             drop(peer.bulk);
@@ -230,7 +226,6 @@ async fn a_peer_that_closes_either_lane_is_dialled_again_and_sent_nothing_old() 
             peer.bulk
         };
         pair.hear_down().await;
-        pair.until(|it| !it.is_away()).await;
         drop(open);
 
         pair.send(1, 1);
@@ -242,12 +237,11 @@ async fn a_peer_that_closes_either_lane_is_dialled_again_and_sent_nothing_old() 
 
 #[tokio::test]
 async fn a_peer_that_lets_its_queue_fill_loses_the_connection_and_sees_no_gap() {
-    let mut pair = Pair::new(&ONE_WAY, 2 * FLOOD * LARGE_BYTES);
+    let mut pair = Pair::new(2 * FLOOD * LARGE_BYTES);
     let mut peer = pair.accept().await;
-    pair.flood_from_afar().await;
+    pair.flood().await;
+    peer.read(&pair.sent, 1).await.unwrap();
     pair.send(4 * FLOOD, LARGE_BYTES);
-    peer.read(&pair.sent, 2).await.unwrap();
-    pair.send(1, 1);
     peer.read_to_end(&pair).await;
     pair.hear_down().await;
 
@@ -258,28 +252,11 @@ async fn a_peer_that_lets_its_queue_fill_loses_the_connection_and_sees_no_gap() 
 
 #[tokio::test]
 async fn a_removed_member_leaves_nothing_on_the_senders_thread() {
-    let mut pair = Pair::new(&ONE_WAY, usize::MAX);
+    let mut pair = Pair::new(usize::MAX);
     let mut peer = pair.accept().await;
-    pair.flood_from_afar().await;
+    pair.flood().await;
     pair.links.connect_to(BTreeMap::new());
     pair.hear_down().await;
-    pair.until(|it| !it.is_away()).await;
+    pair.until(|it| it.links.sender.handle().metrics().num_alive_tasks() == 0).await;
     peer.read_to_end(&pair).await;
-}
-
-/// Only the first message in a queue wakes the writer, so a lost wake-up would silence the lane.
-#[tokio::test]
-async fn the_writer_of_an_old_connection_passes_on_a_call_for_the_new_one() {
-    let peer = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let stream = TcpStream::connect(peer.local_addr().unwrap()).await.unwrap();
-    let lane = Arc::<Lane>::default();
-    *lane.queue.lock() = Some(Queue::default());
-    let old = ConnectionWriter { lane: lane.clone(), connection: 0, stream: Stream::Left(stream) };
-    let (mut old, mut context) = (pin!(old.run(None)), Context::from_waker(Waker::noop()));
-    assert!(old.as_mut().poll(&mut context).is_pending());
-
-    *lane.queue.lock() = Some(Queue { connection: 1, ..Queue::default() });
-    lane.wake.notify_one();
-    assert!(old.poll(&mut context).is_ready());
-    assert!(pin!(lane.wake.notified()).poll(&mut context).is_ready());
 }
