@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use tidemark_core::status::Status;
 use tidemark_etcd::{CallError, Client, Code};
 use tidemark_replica::InitToken;
@@ -48,8 +48,9 @@ pub fn run(args: &Args) -> Result<()> {
                 }
                 Step::Waiting(why) => bail!(
                     "gave up after {} s: {why}. Every initial member must be running, on an \
-                     empty disk or the one seed. See `tidemark status`",
-                    args.timeout
+                     empty disk or the one seed. See `tidemark status`{}",
+                    args.timeout,
+                    init.warning()
                 ),
             }
         }
@@ -72,6 +73,7 @@ pub struct Init {
     token: InitToken,
     created: Created,
     is_created: bool,
+    may_exist: bool,
     /// Since when every request has been refused.
     refused_since: Option<Instant>,
 }
@@ -87,11 +89,27 @@ struct Created {
 impl Init {
     pub fn new(clients: Vec<Client>) -> Self {
         let (token, created) = (InitToken(fastrand::u32(1..)), Created::default());
-        Self { clients, token, created, is_created: false, refused_since: None }
+        Self { clients, token, created, is_created: false, may_exist: false, refused_since: None }
     }
 
     /// Looks at every endpoint, and asks for the cluster if it is still needed. An error is final.
     pub async fn step(&mut self) -> Result<Step> {
+        self.look_and_ask().await.map_err(|refusal| anyhow!("{refusal}{}", self.warning()))
+    }
+
+    /// What every failure must add once a request has gone out that was not plainly refused.
+    ///
+    /// The seed creates the cluster and restarts, and the old cluster then claims another member. An
+    /// operator who was told only of that refusal would take the seed for unused.
+    fn warning(&self) -> &'static str {
+        if !self.may_exist {
+            return "";
+        }
+        ". This command may have created the cluster all the same: `tidemark status` shows whether \
+         any member now has a new cluster id"
+    }
+
+    async fn look_and_ask(&mut self) -> Result<Step> {
         let (mut silent, mut outside, mut inside) = (Vec::new(), Vec::new(), Vec::new());
         let mut foreign = Vec::new();
         let mut serves = false;
@@ -148,7 +166,14 @@ impl Init {
     async fn request(&mut self, member: &Client) -> Result<Option<String>> {
         let request = own::InitRequest { token: self.token.0 };
         let refused_since = self.refused_since.take().unwrap_or_else(Instant::now);
-        match member.with_timeout(CALL_TIMEOUT).call::<own::InitReply>(own::INIT, &request).await {
+        let member = member.with_timeout(CALL_TIMEOUT);
+        let reply = member.call::<own::InitReply>(own::INIT, &request).await;
+        let is_refusal = |error: &CallError| {
+            error.certainly_not_applied()
+                || matches!(error, CallError::Status(it) if it.code == Code::FailedPrecondition)
+        };
+        self.may_exist |= !reply.as_ref().is_err_and(is_refusal);
+        match reply {
             Ok(own::InitReply { waiting }) => Ok(waiting),
             Err(CallError::Status(refusal)) if refusal.code == Code::FailedPrecondition => {
                 let why = format!("refused: {}", refusal.message.trim_start_matches("tidemark: "));

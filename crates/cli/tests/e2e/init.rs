@@ -157,6 +157,23 @@ async fn concurrent_inits_through_different_members_create_one_cluster() {
 }
 
 #[tokio::test]
+async fn an_init_that_is_refused_after_it_has_created_its_cluster_says_so() {
+    let mut clusters = [(); 2].map(|()| Cluster::plan(1, "127.0.0.1", ""));
+    let [ours, other] = clusters.each_mut().map(|cluster| &mut cluster.nodes[0]);
+    ours.start();
+    other.start();
+    let endpoints = format!("{},{}", ours.client, other.client);
+    let claim_the_other = async {
+        ours.await_status("its cluster", |it| it.cluster_id != 0).await;
+        init(&other.client, "").await.unwrap();
+    };
+    let (outcome, ()) = tokio::join!(init(&endpoints, ""), claim_the_other);
+    let refusal = outcome.unwrap_err();
+    assert_says(&refusal, "already belongs");
+    assert_says(&refusal, "may have created the cluster");
+}
+
+#[tokio::test]
 async fn an_init_that_gave_up_names_the_missing_member_and_never_fires_later() {
     let mut cluster = Cluster::plan(3, "127.0.0.1", "");
     cluster.nodes.iter_mut().for_each(Node::start);
