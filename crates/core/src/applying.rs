@@ -1,7 +1,8 @@
 //! Takes committed entries to the state: into memory at once, and into the store in large batches.
 //!
 //! Reads of single keys see an entry as soon as it is among the [recent rows](RecentRows). A batch
-//! goes to the store at the next tick or once it is large, and at once if anything waits for it.
+//! goes to the store once in each tick or once it is large, and at once if anything waits for it. So
+//! a quiet node applies each entry as soon as it commits.
 
 use tidemark_kv::{Patch, RecentRows, Request, kind};
 use tidemark_log::{Entry, Index};
@@ -22,6 +23,7 @@ pub(crate) struct Applying {
     batch: Vec<Entry>,
     batch_bytes: usize,
     is_due: bool,
+    is_batching: bool,
 }
 
 impl Applying {
@@ -33,7 +35,8 @@ impl Applying {
             requested: stored,
             batch: Vec::new(),
             batch_bytes: 0,
-            is_due: false,
+            is_due: true,
+            is_batching: true,
         }
     }
 
@@ -64,19 +67,25 @@ impl Applying {
         self.batch.append(&mut entries);
     }
 
-    /// Makes the next [`Self::take_due`] give the store everything that has been committed.
+    /// Makes the next batch go to the store as soon as it has an entry.
     pub fn hurry(&mut self) {
         self.is_due = true;
     }
 
+    pub fn stop_batching(&mut self) {
+        self.is_batching = false;
+    }
+
     pub fn take_due(&mut self) -> Option<Output> {
-        let is_due = std::mem::take(&mut self.is_due)
+        let is_due = self.is_due
+            || !self.is_batching
             || self.shown() < self.committed
             || self.batch.len() * BATCH_SHARE >= self.limits.unapplied_max as usize
             || self.batch_bytes * BATCH_SHARE >= self.limits.overlay_bytes_max;
         if !is_due || self.requested == self.committed {
             return None;
         }
+        self.is_due = false;
         self.requested = self.committed;
         self.batch_bytes = 0;
         Some(Output::Apply { through: self.committed, entries: std::mem::take(&mut self.batch) })

@@ -212,6 +212,11 @@ impl Router {
         self.applying.note_stored(replica.applied());
     }
 
+    /// The node is about to stop, and should leave a state that holds all that it has acknowledged.
+    pub fn stop_batching(&mut self) {
+        self.applying.stop_batching();
+    }
+
     /// Passes committed entries on to the store, if that is due.
     pub fn poll_applying(&mut self, replica: &mut Replica) {
         if !self.wide_reads.is_empty() || self.writes.awaits_store() {

@@ -217,9 +217,9 @@ impl<C: Client> Admission<C> {
     }
 
     /// Ends the calls whose time is up. `stall` says why the node's disk holds calls up, if it does.
-    pub fn tick(&mut self, misses_leader: bool, stall: Option<&str>) {
+    pub fn tick(&mut self, awaits_leader: bool, stall: Option<&str>) {
         self.now += 1;
-        self.write_limit.tick(self.clock, misses_leader);
+        self.write_limit.tick(self.clock, awaits_leader);
         let mut given_up = Vec::new();
         for (handle, call) in &mut self.calls {
             let (Some(client), waited) = (&mut call.client, self.now - call.since) else {

@@ -6,21 +6,28 @@
 //! *overloaded*. It then admits only what it has lately finished in the time that an undisturbed write
 //! takes, plus [`QUEUE_TIME`]. By Little's law, that is how long the admitted writes then take.
 //!
+//! A slow leader also causes a backlog, and is better [replaced](crate::slow_leader) than spared. So
+//! the limit falls only after the followers have had time to try out its work, and not while they do
+//! that work better.
+//!
 //! This is policy. If it is wrong, writes are refused or slow, and no answer is wrong.
 
 use std::time::Duration;
 
 use tidemark_replica::ELECTION_TICKS;
 
-/// How long a write should wait in queues under overload. Less would leave the cluster idle at times.
-const QUEUE_TIME: Duration = Duration::from_millis(8);
+/// How long a write should wait in queues under overload. Less would leave the cluster idle at times,
+/// and would hide a slow leader.
+const QUEUE_TIME: Duration = Duration::from_millis(10);
 /// If even the fastest write of a period has waited this long, there is a standing backlog.
 const BACKLOG_TIME: Duration = Duration::from_millis(25);
 /// A backlog of this length is overload even if it does not grow.
 const LONG_BACKLOG_TIME: Duration = Duration::from_millis(300);
 const PERIOD_TICKS: u64 = 4;
-/// For so many periods in a row a backlog must grow, or nothing be refused, before the state changes.
-const PERIODS_TO_CHANGE: u8 = 3;
+/// For so many periods in a row a backlog must grow before the node is overloaded.
+const PERIODS_TO_BEGIN: u8 = 12;
+/// For so many periods in a row nothing must be refused before it no longer is.
+const PERIODS_TO_END: u8 = 10;
 /// So many writes are always admitted. One with fewer beside it counts as undisturbed.
 const WRITES_MIN: usize = 8;
 /// For how long the limit stays doubled once there is a leader again, while that leader works off
@@ -86,10 +93,11 @@ impl WriteLimit {
         }
     }
 
-    pub fn tick(&mut self, clock: Duration, misses_leader: bool) {
+    /// `awaits_leader` says that there is no leader, or that a better one is in sight.
+    pub fn tick(&mut self, clock: Duration, awaits_leader: bool) {
         let left = self.failover_ticks.saturating_sub(1);
-        self.failover_ticks = if misses_leader { FAILOVER_DRAIN_TICKS } else { left };
-        if misses_leader {
+        self.failover_ticks = if awaits_leader { FAILOVER_DRAIN_TICKS } else { left };
+        if awaits_leader {
             self.overloaded = None;
             self.streak = 0;
         }
@@ -114,7 +122,8 @@ impl WriteLimit {
             !is_failover && backlog > if grows { BACKLOG_TIME } else { LONG_BACKLOG_TIME }
         };
         self.streak = if calls_for_change { self.streak + 1 } else { 0 };
-        let changes = self.streak == PERIODS_TO_CHANGE;
+        let needed = if self.overloaded.is_some() { PERIODS_TO_END } else { PERIODS_TO_BEGIN };
+        let changes = self.streak == needed;
         if changes {
             self.streak = 0;
         }
@@ -200,10 +209,10 @@ mod tests {
     fn at_twice_the_capacity_writes_stay_quick_and_the_throughput_holds() {
         for capacity in [1, 8, 40] {
             let mut node = Node::new(capacity as f64, 2.0);
-            node.offer(2 * capacity, 2000);
+            node.offer(2 * capacity, 4000);
             let outcome = node.offer(2 * capacity, 10_000);
             assert!(outcome.slowest < 25 && outcome.served > capacity * 9500, "{outcome:?}");
-            node.offer(capacity / 2, 1000);
+            node.offer(capacity / 2, 2000);
             assert_eq!(node.limit.overloaded, None);
         }
     }

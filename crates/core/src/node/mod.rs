@@ -102,11 +102,13 @@ impl<C: Client> Core<C> {
                     None => {}
                 }
                 let stall = replica.stall().map(|stall| Waiting::Stalled(stall).to_string());
-                admission.tick(replica.misses_leader(), stall.as_deref());
+                let awaits_leader = replica.misses_leader() || policy.outdoes_leader();
+                admission.tick(awaits_leader, stall.as_deref());
                 router.tick(replica);
             }
             Input::StepDown => {
                 self.is_stepping_down = replica.hand_over(None);
+                router.stop_batching();
                 if !self.is_stepping_down {
                     router.outbox().push(Output::SteppedDown);
                 }

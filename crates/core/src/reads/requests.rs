@@ -175,7 +175,8 @@ mod tests {
     #[test]
     fn a_late_response_to_an_abandoned_request_releases_nothing() {
         let mut requests = with_one_request();
-        assert!(!requests.is_overdue(ELECTION_TICKS - 1) && requests.is_overdue(ELECTION_TICKS));
+        assert!(!requests.is_overdue(REQUEST_TICKS_MAX - 1));
+        assert!(requests.is_overdue(REQUEST_TICKS_MAX));
         assert_eq!(clients(requests.take_sent()), [1, 2]);
         requests.note_response(&"n1".into(), 7, Some(at(1, 5)), 0);
         assert!(requests.pop_resolved(0, |_| Confirmed).is_none());

@@ -57,6 +57,8 @@ pub(crate) struct SlowLeaderPolicy {
     challenge: Option<Challenge>,
     /// This node's answer to the last challenge that it has received.
     contest: Option<Contest>,
+    /// When this node last won a trial.
+    last_win: Option<Duration>,
     back_off: Option<BackOff>,
 }
 
@@ -116,6 +118,11 @@ impl SlowLeaderPolicy {
 
     pub fn set_cpu_time(&mut self, cpu: CpuTime) {
         self.usage.cpu = cpu;
+    }
+
+    /// Whether this node has just won a trial, so that the leader is likely to give way soon.
+    pub fn outdoes_leader(&self) -> bool {
+        self.last_win.is_some_and(|at| self.usage.at <= at + SAMPLE_INTERVAL)
     }
 
     /// Counts a message towards the rate at which the leader sends.
@@ -251,6 +258,7 @@ impl SlowLeaderPolicy {
             Some(Step::Won) => {
                 *trial = None;
                 *wins |= 1;
+                self.last_win = Some(now);
                 let is_urgent =
                     pace.writes_time_out() && wins.trailing_ones() >= URGENT_WINS_NEEDED;
                 if is_urgent || wins.count_ones() >= WINS_NEEDED {

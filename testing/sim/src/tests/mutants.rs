@@ -42,6 +42,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
             senders::a_removed_member_can_neither_read_nor_write_nor_add_itself_again
         }
         Mutant::UnboundedQueue => overload::a_leader_whose_queue_is_full_refuses_writes_at_once,
+        Mutant::UnboundedShare => overload::a_connection_has_no_more_writes_under_way_than_its_share,
         Mutant::IgnoreCompactionPressure => {
             overload::writes_go_one_at_a_time_while_compaction_is_far_behind
         }

@@ -56,6 +56,25 @@ pub fn a_leader_whose_queue_is_full_refuses_writes_at_once() {
 }
 
 #[test]
+pub fn a_connection_has_no_more_writes_under_way_than_its_share() {
+    let scenario: Scenario = |world| {
+        let [leader, ..] = world.leader_first::<3>();
+        world.run_for(A_WHILE)?;
+        let calls = put_at_once(world, leader, 32);
+        let peak = peak_until_served(world, &calls, |world| {
+            let progress = world.node(leader).progress();
+            progress.last.0 - progress.committed.0
+        })?;
+        require!(peak <= 4, Bounds, "{peak} writes of one connection went at once");
+        Ok(())
+    };
+    let plan = Plan::plain(Strict, 3);
+    let plan = Plan { connections: 1, limits: Limits { share_units: 4, ..plan.limits }, ..plan };
+    heals(&plan, scenario);
+    breaks(Promise::Bounds, Mutant::UnboundedShare, &plan, scenario);
+}
+
+#[test]
 pub fn writes_go_one_at_a_time_while_compaction_is_far_behind() {
     let scenario: Scenario = |world| {
         let [leader, ..] = world.leader_first::<3>();
