@@ -119,7 +119,7 @@ impl Driver {
         let is_leader = self.core.replica().is_leader();
         let answers = self.core.drain_answers().inspect(|(caller, answer)| {
             if let Some(trace) = &mut self.write_trace {
-                trace.note_answer(caller, answer);
+                trace.note_answer(caller.write_began_at(), answer);
             }
         });
         self.answers.deliver(is_leader, answers);

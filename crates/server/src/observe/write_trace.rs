@@ -12,8 +12,6 @@ use tidemark_core::{Answer, Operation, Output, PeerMessage, Reply};
 use tidemark_log::{Index, Notice, Op, Ticket};
 use tidemark_replica::{Name, Pledge};
 
-use crate::api::caller::Caller;
-
 /// A node that catches up passes many sampled indexes at once. Only the last few are logged.
 const SAMPLES_PER_STEP_MAX: usize = 16;
 /// The most forwarded calls, and the most appends, whose start is remembered.
@@ -54,10 +52,9 @@ impl WriteTrace {
         }
     }
 
-    pub fn note_answer(&mut self, caller: &Caller, answer: &Answer) {
-        if let (Some(admitted), Some(index)) =
-            (caller.write_began_at(), self.sampled_revision(answer))
-        {
+    /// `admitted` is when the call arrived, if it is a client's write.
+    pub fn note_answer(&mut self, admitted: Option<Instant>, answer: &Answer) {
+        if let (Some(admitted), Some(index)) = (admitted, self.sampled_revision(answer)) {
             log_step(index, "admitted", None, admitted);
             log_step(index, "answered", None, Instant::now());
         }
