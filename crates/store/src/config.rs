@@ -40,6 +40,8 @@ pub struct StoreConfig {
     pub write_bytes_per_sec: u64,
     /// Replaced blobs may take this much disk space, plus a share that grows with the state.
     pub garbage_bytes_min: u64,
+    /// That share is as large as the live blobs, up to this size. Beyond it, it is a third of them.
+    pub lenient_garbage_bytes: u64,
     /// The newest blob files stay in the page cache up to this total size. Older ones are evicted.
     pub cached_value_bytes: u64,
 }
@@ -68,6 +70,7 @@ impl StoreConfig {
             compaction_threads: (memory_bytes / (256 * MIB)).clamp(1, 4),
             write_bytes_per_sec: 32 * MIB as u64,
             garbage_bytes_min: memory_bytes as u64 / 4,
+            lenient_garbage_bytes: 16 * GIB,
             cached_value_bytes: memory_bytes as u64 / 8,
         }
     }
@@ -90,7 +93,7 @@ impl StoreConfig {
     /// How much garbage may lie beside this many bytes of live blobs. More of it means less
     /// copying, so only a state that is large enough for its disk to matter is held to a third.
     pub(crate) fn garbage_bytes_max(&self, live_bytes: u64) -> u64 {
-        self.garbage_bytes_min + live_bytes.min(16 * GIB).max(live_bytes / 3)
+        self.garbage_bytes_min + live_bytes.min(self.lenient_garbage_bytes).max(live_bytes / 3)
     }
 
     pub(crate) fn table_file_bytes(&self) -> u64 {
