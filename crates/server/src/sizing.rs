@@ -105,7 +105,10 @@ impl Config {
         let config = StoreConfig::with_memory(self.memory_limit_bytes as usize / 2);
         // A node that retains little log probably has a small disk, so it collects garbage sooner.
         let garbage_bytes_min = config.garbage_bytes_min.min(self.log_retain_bytes);
-        StoreConfig { garbage_bytes_min, ..config }
+        // The debt grows by a segment at a time, and one such step must not slow the clients.
+        let collection_debt_bytes_max =
+            config.collection_debt_bytes_max.max(8 * self.segment_bytes);
+        StoreConfig { garbage_bytes_min, collection_debt_bytes_max, ..config }
     }
 
     pub(crate) fn for_replica(&self, seed: u64) -> tidemark_replica::Config {

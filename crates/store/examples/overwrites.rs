@@ -171,12 +171,13 @@ fn report(node: &Node, dir: &Path, second: u64, writes: usize, copied_bytes: u64
         |files: &[(PathBuf, u64)]| files.iter().map(|it| it.1 as f64 / 1e6).sum::<f64>();
     let live = node.rows.iter().map(|row| row.value_len as f64 / 1e6).sum::<f64>();
     println!(
-        "{second:6} {:9} {:12.2} {:6} {:9.0} {:15} {pressure:9.2}",
+        "{second:6} {:9} {:12.2} {:6} {:9.0} {:15} {:8} {pressure:9.2}",
         writes as u64 / REPORT_EVERY.as_secs(),
         megabytes(&files) / live - 1.0,
         files.len(),
         megabytes(&trash).abs(),
         copied_bytes / 1_000_000 / REPORT_EVERY.as_secs(),
+        node.store.stats().collection_debt_bytes / 1_000_000,
     );
 }
 
@@ -194,7 +195,7 @@ fn main() -> Result<()> {
         node.put(batch)?;
     }
 
-    println!("second  writes/s garbage/live  files  trash MB  rewritten MB/s  pressure");
+    println!("second  writes/s garbage/live  files  trash MB  rewritten MB/s  debt MB  pressure");
     let (began, mut offered, mut pressure) = (Instant::now(), 0, 0.0_f32);
     for second in (1..).map(|count| count * REPORT_EVERY.as_secs()).take_while(|it| *it <= seconds)
     {

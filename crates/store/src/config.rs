@@ -38,10 +38,12 @@ pub struct StoreConfig {
     /// The rate at which RocksDB writes while it keeps up. As long as RocksDB uses all of it, the rate
     /// rises by 5% every 100 ms. So it smooths bursts without capping the throughput.
     pub write_bytes_per_sec: u64,
-    /// Replaced blobs may take this much disk space, plus a share that grows with the state.
+    /// Garbage in blob files may take this much disk space, plus a share that grows with the state.
     pub garbage_bytes_min: u64,
     /// That share is as large as the live blobs, up to this size. Beyond it, it is a third of them.
     pub lenient_garbage_bytes: u64,
+    /// How far garbage collection may fall behind the writes. From half of this, clients are slowed.
+    pub collection_debt_bytes_max: u64,
     /// The newest blob files stay in the page cache up to this total size. Older ones are evicted.
     pub cached_value_bytes: u64,
 }
@@ -71,6 +73,7 @@ impl StoreConfig {
             write_bytes_per_sec: 32 * MIB as u64,
             garbage_bytes_min: memory_bytes as u64 / 4,
             lenient_garbage_bytes: 16 * GIB,
+            collection_debt_bytes_max: (2 * memory_bytes as u64).min(2 * GIB),
             cached_value_bytes: memory_bytes as u64 / 8,
         }
     }
@@ -108,9 +111,6 @@ impl StoreConfig {
     /// How far flushes and compaction have fallen behind, from 0 to 1.
     pub(crate) fn pressure(&self, backlog: Backlog) -> f32 {
         let Backlog { memtable_bytes, buffered_bytes, level_0_files, debt_bytes } = backlog;
-        let ramp = |value: u64, (start, full): (u64, u64)| {
-            (value.saturating_sub(start) as f32 / (full - start) as f32).min(1.0)
-        };
         let (memtable, buffer) =
             (self.memtable_bytes() as u64, self.blob_buffer_bytes_max() as u64);
         ramp(memtable_bytes, (memtable * 5 / 2, memtable * u64::from(MEMTABLES_MAX - 1)))
@@ -118,4 +118,9 @@ impl StoreConfig {
             .max(ramp(level_0_files, LEVEL_0_FILES))
             .max(ramp(debt_bytes, COMPACTION_DEBT_BYTES))
     }
+}
+
+/// Rises evenly from 0, where `value` is `start`, to 1, where it is `full`.
+pub(crate) fn ramp(value: u64, (start, full): (u64, u64)) -> f32 {
+    (value.saturating_sub(start) as f32 / (full - start) as f32).min(1.0)
 }

@@ -32,6 +32,11 @@ impl FreeSpace {
         bytes.saturating_add(SLACK_BYTES) <= self.free_bytes.load(Relaxed)
     }
 
+    /// The most that [fits](Self::fits), if space is short.
+    pub fn room_bytes(&self) -> Option<u64> {
+        self.is_short().then(|| self.free_bytes.load(Relaxed).saturating_sub(SLACK_BYTES))
+    }
+
     pub fn is_short(&self) -> bool {
         self.is_short.load(Relaxed)
     }

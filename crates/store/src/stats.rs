@@ -14,8 +14,9 @@ pub struct StoreStats {
     pub snapshot: Position,
     /// How long the last snapshot took, including its wait for the log.
     pub snapshot_time: Duration,
-    /// How much to slow the clients. It is 0 while RocksDB's flushes and compactions keep up, and
-    /// rises evenly to 1 shortly before RocksDB would stall the thread that applies.
+    /// How much to slow the clients. It is 0 while flushes, compactions and garbage collection keep
+    /// up. It rises evenly to 1 shortly before RocksDB would stall the thread that applies, or as
+    /// the collector's debt reaches its limit.
     pub pressure: f32,
     /// The size of the live files.
     pub disk_bytes: u64,
@@ -23,6 +24,8 @@ pub struct StoreStats {
     pub memory_bytes: u64,
     /// What compaction has yet to rewrite, by RocksDB's estimate.
     pub compaction_debt_bytes: u64,
+    /// How far garbage collection has fallen behind the writes.
+    pub collection_debt_bytes: u64,
     /// What compaction and garbage collection have written since this database was opened.
     pub compacted_bytes: u64,
     /// The blobs that a snapshot would have to copy now. It is lowest just after the log has sealed
@@ -58,9 +61,10 @@ impl StoreStats {
         let mut stats = Self {
             snapshot,
             snapshot_time: rocks.last_flush_time(),
-            pressure: config.pressure(backlog),
+            pressure: config.pressure(backlog).max(blobs.pressure()),
             memory_bytes: backlog.memtable_bytes + backlog.buffered_bytes + cache_bytes,
             compaction_debt_bytes: backlog.debt_bytes,
+            collection_debt_bytes: blobs.collection_debt_bytes(),
             compacted_bytes: rocks.compacted_bytes(),
             buffered_blob_bytes: backlog.buffered_bytes,
             replaced_bytes: blobs.replaced_bytes(),

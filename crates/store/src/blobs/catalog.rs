@@ -13,6 +13,7 @@ use tidemark_log::Index;
 
 use super::buffer::BlobBuffer;
 use super::context::BlobContext;
+use super::debt::CollectionDebt;
 use super::file::BlobFile;
 use super::list::{BlobList, BlobRecord};
 use crate::error::StoreError;
@@ -28,6 +29,7 @@ pub(super) struct BlobCatalog {
     /// needs it to stay the same, holds this lock.
     collected: Mutex<Index>,
     contents: RwLock<Contents>,
+    debt: CollectionDebt,
     next_number: AtomicU64,
     is_closed: AtomicBool,
 }
@@ -63,6 +65,7 @@ impl BlobCatalog {
         };
         Self {
             path: path.to_owned(),
+            debt: CollectionDebt::new(&context.config),
             context,
             collected: Mutex::new(list.collected),
             contents: RwLock::new(contents),
@@ -77,6 +80,10 @@ impl BlobCatalog {
 
     pub fn context(&self) -> &BlobContext {
         &self.context
+    }
+
+    pub fn debt(&self) -> &CollectionDebt {
+        &self.debt
     }
 
     /// Makes flushing and collection finish soon, without their pauses.
@@ -143,6 +150,7 @@ impl BlobCatalog {
     /// Records that the blobs up to `last` are now in `new` files. `done` are the oldest buffers,
     /// which hold nothing later than that.
     pub fn finish_flush(&self, new: Vec<Arc<BlobFile>>, last: Index, done: &[Arc<BlobBuffer>]) {
+        self.debt.charge(new.iter().map(|file| file.record().values.size).sum());
         let _files_stay_the_same = self.collected.lock();
         let files: Arc<[_]> = self.files().iter().cloned().chain(new).collect();
         for (index, len) in done.iter().flat_map(|buffer| &buffer.replaced) {

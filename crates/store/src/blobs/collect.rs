@@ -1,9 +1,10 @@
 //! Garbage collection: frees the space of replaced blobs, by rewriting blob files without them.
 //!
 //! No row is read or changed. Each effect that replaces a blob has written a tombstone for it, and
-//! the tombstones of one blob file are read with one scan.
+//! the tombstones of one blob file are read with one scan. The [`Policy`] chooses the files, and
+//! the [debt](super::debt) sets the pace.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,13 +15,13 @@ use super::catalog::BlobCatalog;
 use super::file::BlobFile;
 use super::horizon::Horizon;
 use super::list::BlobRecord;
-use super::policy::{Rewrite, choose};
+use super::policy::{FileSize, Policy, Rewrite};
 use super::slot::{GAP_BYTES_MAX, Slot, runs};
 use super::writer::BlobWriter;
 use crate::error::StoreError;
 
-/// The list is saved once for this many rewrites.
-const REWRITES_PER_SAVE_MAX: usize = 8;
+/// The list is saved once for this many rewrites, or for inputs of the size of this many full files.
+const REWRITES_PER_SAVE_MAX: u64 = 8;
 /// Tombstones are deleted in small batches, because applying has to wait for each batch.
 const DELETIONS_PER_WRITE: usize = 128;
 const DELETION_PAUSE: Duration = Duration::from_micros(200);
@@ -53,7 +54,51 @@ struct Liveness {
     estimated_dead_bytes: u64,
 }
 
-/// One run of garbage collection. Only one may run on a catalog at a time.
+impl Liveness {
+    fn kept_bytes(&self) -> u64 {
+        self.kept.iter().map(|slot| u64::from(slot.len)).sum()
+    }
+}
+
+/// How a rewrite ended.
+enum Outcome {
+    /// The inputs have been replaced in the catalog.
+    Done { kept_bytes: u64, obsolete_tombstones: Vec<ValueId> },
+    /// Nothing was written, because the inputs have these sizes to keep, and that is too much.
+    TooMuchIsLive(Vec<u64>),
+}
+
+/// What a run of garbage collection remembers from one rewrite to the next.
+#[derive(Default)]
+struct Run {
+    /// It stays the same throughout a batch.
+    horizon: Index,
+    /// What some files, by number, turned out to have to keep at that horizon. A file's own estimate
+    /// also counts as garbage what was replaced beyond the horizon.
+    kept_bytes: HashMap<u64, u64>,
+    was_last_a_merge: bool,
+}
+
+impl Run {
+    fn size_of(&self, file: &BlobFile) -> FileSize {
+        let record = file.record();
+        let kept_bytes = self.kept_bytes.get(&record.number).copied();
+        FileSize {
+            bytes: record.values.size,
+            kept_bytes: kept_bytes.unwrap_or(record.live_bytes()),
+        }
+    }
+
+    /// Merges and collections take turns. Under steady overwrites there is always a collection to
+    /// do, so merges that waited for those to end would wait for ever.
+    fn choose(&mut self, policy: &Policy<'_>) -> Option<Rewrite> {
+        let (merge, collection) = (policy.merge(), policy.collection());
+        self.was_last_a_merge = merge.is_some() && !(self.was_last_a_merge && collection.is_some());
+        if self.was_last_a_merge { merge } else { collection }
+    }
+}
+
+/// Collects the garbage of a catalog. Only one may run on it at a time.
 pub(super) struct Collector<'a, T> {
     pub catalog: &'a BlobCatalog,
     pub horizon: &'a Horizon,
@@ -63,44 +108,69 @@ pub(super) struct Collector<'a, T> {
 impl<T: BlobTombstones> Collector<'_, T> {
     /// Collects until no rewrite is worth its cost.
     pub fn run(&self) -> Result<(), StoreError> {
-        let mut postponed = HashSet::new();
-        while self.collect_batch(&mut postponed)? {}
-        Ok(())
+        let mut run = Run::default();
+        let mut result = Ok(true);
+        while let Ok(true) = result {
+            result = self.collect_batch(&mut run);
+        }
+        // Slowing the clients would not help a collector that has stopped.
+        self.catalog.debt().set_backlog(0);
+        result.map(drop)
     }
 
     /// Does a few rewrites, and deletes the files that they replace. Returns whether there were any.
-    fn collect_batch(&self, postponed: &mut HashSet<u64>) -> Result<bool, StoreError> {
-        let context = self.catalog.context();
+    fn collect_batch(&self, run: &mut Run) -> Result<bool, StoreError> {
+        let (context, debt) = (self.catalog.context(), self.catalog.debt());
         let horizon = self.horizon.index();
+        if run.horizon != horizon {
+            run.horizon = horizon;
+            run.kept_bytes.clear();
+        }
         // An old file's space is freed only after a save, and the next rewrite may need that space.
-        let is_short = context.free_space.is_short();
-        let mut rewrites_left = if is_short { 1 } else { REWRITES_PER_SAVE_MAX };
+        let rewrites_max = if context.free_space.is_short() { 1 } else { REWRITES_PER_SAVE_MAX };
+        let file_bytes = context.config.blob_file_bytes_max();
+        let mut batch_bytes = 0;
         let mut old_files = Vec::new();
-        let mut obsolete_tombstones = Vec::new();
-        let mut is_urgent = false;
-        while rewrites_left > 0 && !self.catalog.is_closed() && !self.tombstones.has_failed() {
+        let mut old_tombstones = Vec::new();
+        while batch_bytes < rewrites_max * file_bytes
+            && !self.catalog.is_closed()
+            && !self.tombstones.has_failed()
+        {
             let files = self.catalog.files();
             let eligible = &files[..files.partition_point(|file| file.last() <= horizon)];
-            let records: Vec<_> = eligible.iter().map(|file| file.record()).collect();
-            let Some(rewrite) = choose(&records, postponed, &context.config, is_short) else {
-                break;
-            };
+            let sizes: Vec<_> = eligible.iter().map(|file| run.size_of(file)).collect();
+            let room_bytes = context.free_space.room_bytes();
+            let policy = Policy { files: &sizes, config: &context.config, room_bytes };
+            debt.set_backlog(policy.backlog_bytes());
+            let Some(rewrite) = run.choose(&policy) else { break };
+
             let inputs = &files[rewrite.places.clone()];
-            if let Some(tombstones) = self.rewrite(inputs, &rewrite, horizon)? {
-                old_files.extend_from_slice(inputs);
-                obsolete_tombstones.extend(tombstones);
-                rewrites_left -= 1;
-                is_urgent = rewrite.is_urgent;
-            } else {
-                postponed.insert(records[rewrite.places.start].number);
+            match self.rewrite(inputs, &rewrite, horizon)? {
+                Outcome::Done { kept_bytes, obsolete_tombstones } => {
+                    let bytes: u64 = sizes[rewrite.places].iter().map(|size| size.bytes).sum();
+                    debt.pay(if run.was_last_a_merge { bytes } else { bytes - kept_bytes });
+                    batch_bytes += bytes.max(file_bytes);
+                    old_files.extend_from_slice(inputs);
+                    old_tombstones.extend(obsolete_tombstones);
+                }
+                Outcome::TooMuchIsLive(kept_bytes) => {
+                    let numbers = inputs.iter().map(|file| file.record().number);
+                    run.kept_bytes.extend(numbers.zip(kept_bytes));
+                }
             }
         }
         if old_files.is_empty() {
             return Ok(false);
         }
         self.save_list_then_delete(old_files)?;
-        self.delete_tombstones(&obsolete_tombstones, is_urgent)?;
+        self.delete_tombstones(&old_tombstones)?;
         Ok(true)
+    }
+
+    /// The share of its full pauses that the collector takes now.
+    fn pause_share(&self) -> f32 {
+        let is_urgent = self.catalog.is_closed() || self.catalog.context().free_space.is_short();
+        if is_urgent { 0.0 } else { self.catalog.debt().pause_share() }
     }
 
     /// A blob file is deleted only once the list on disk no longer names it.
@@ -119,30 +189,26 @@ impl<T: BlobTombstones> Collector<'_, T> {
         Ok(())
     }
 
-    /// Copies the live blobs of `inputs` to a new file, which replaces them in the catalog. Returns
-    /// the tombstones that are now obsolete, or `None` if the rewrite turns out not to be worthwhile.
+    /// Copies the live blobs of `inputs` to a new file, which replaces them in the catalog.
     fn rewrite(
         &self,
         inputs: &[Arc<BlobFile>],
         rewrite: &Rewrite,
         horizon: Index,
-    ) -> Result<Option<Vec<ValueId>>, StoreError> {
+    ) -> Result<Outcome, StoreError> {
         let liveness: Vec<_> =
             inputs.iter().map(|file| self.liveness(file, horizon)).collect::<Result<_, _>>()?;
-        let kept_bytes: u64 =
-            liveness.iter().flat_map(|file| &file.kept).map(|slot| u64::from(slot.len)).sum();
+        let kept_bytes: u64 = liveness.iter().map(Liveness::kept_bytes).sum();
         let kept_dead_bytes: u64 = liveness.iter().map(|file| file.kept_dead_bytes).sum();
         if kept_bytes > rewrite.kept_bytes_max {
-            inputs[0].set_dead_bytes(inputs[0].record().value_bytes - kept_bytes + kept_dead_bytes);
-            return Ok(None);
-        }
-        let free_space = &self.catalog.context().free_space;
-        if kept_bytes > 0 && free_space.is_short() && !free_space.fits(kept_bytes) {
-            return Ok(None);
+            for (input, found) in inputs.iter().zip(&liveness) {
+                let dropped_bytes = input.record().value_bytes - found.kept_bytes();
+                input.set_dead_bytes(dropped_bytes + found.kept_dead_bytes);
+            }
+            return Ok(Outcome::TooMuchIsLive(liveness.iter().map(Liveness::kept_bytes).collect()));
         }
 
-        let output =
-            (kept_bytes > 0).then(|| self.copy_kept(inputs, &liveness, rewrite)).transpose()?;
+        let output = (kept_bytes > 0).then(|| self.copy_kept(inputs, &liveness)).transpose()?;
         tracing::debug!(files = inputs.len(), kept_bytes, "collected garbage from blob files");
         self.tombstones.note_rewrite(kept_bytes);
 
@@ -152,7 +218,8 @@ impl<T: BlobTombstones> Collector<'_, T> {
             let dead_bytes = kept_dead_bytes + (dead_now - dead_before);
             output.map(|record| BlobRecord { dead_bytes, ..record })
         });
-        Ok(Some(liveness.into_iter().flat_map(|file| file.obsolete_tombstones).collect()))
+        let obsolete = liveness.into_iter().flat_map(|file| file.obsolete_tombstones);
+        Ok(Outcome::Done { kept_bytes, obsolete_tombstones: obsolete.collect() })
     }
 
     fn liveness(&self, file: &BlobFile, horizon: Index) -> Result<Liveness, StoreError> {
@@ -177,13 +244,12 @@ impl<T: BlobTombstones> Collector<'_, T> {
         &self,
         inputs: &[Arc<BlobFile>],
         liveness: &[Liveness],
-        rewrite: &Rewrite,
     ) -> Result<BlobRecord, StoreError> {
         let catalog = self.catalog;
-        let is_urgent = || rewrite.is_urgent || catalog.is_closed();
+        let pause_share = || self.pause_share();
         let disk = &**catalog.context().disk();
         let mut writer =
-            BlobWriter::create(disk, catalog.path(), catalog.take_number(), &is_urgent)?;
+            BlobWriter::create(disk, catalog.path(), catalog.take_number(), &pause_share)?;
         for (input, Liveness { kept, .. }) in inputs.iter().zip(liveness) {
             let values = input.open_values()?;
             for near in runs(kept) {
@@ -197,15 +263,13 @@ impl<T: BlobTombstones> Collector<'_, T> {
         writer.finish((inputs[0].first(), inputs[inputs.len() - 1].last()), None)
     }
 
-    fn delete_tombstones(&self, ids: &[ValueId], is_urgent: bool) -> Result<(), StoreError> {
+    fn delete_tombstones(&self, ids: &[ValueId]) -> Result<(), StoreError> {
         for batch in ids.chunks(DELETIONS_PER_WRITE) {
             if self.catalog.is_closed() {
                 break;
             }
             self.tombstones.delete(batch)?;
-            if !is_urgent {
-                std::thread::sleep(DELETION_PAUSE);
-            }
+            std::thread::sleep(DELETION_PAUSE.mul_f32(self.pause_share()));
         }
         Ok(())
     }

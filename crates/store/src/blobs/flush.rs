@@ -67,8 +67,8 @@ impl BlobFlusher {
         self.catalog.buffered_bytes() >= self.catalog.context().config.blob_buffer_bytes_max()
     }
 
-    fn is_urgent(&self) -> bool {
-        self.are_buffers_full() || self.catalog.is_closed()
+    fn pause_share(&self) -> f32 {
+        if self.are_buffers_full() || self.catalog.is_closed() { 0.0 } else { 1.0 }
     }
 
     fn flush_while(&self, next: impl Fn(Index) -> Option<Flush>) -> Result<(), StoreError> {
@@ -120,8 +120,8 @@ impl BlobFlusher {
             return Ok(None);
         };
 
-        let is_urgent = || self.is_urgent();
-        let mut writer = BlobWriter::create(disk, self.catalog.path(), number, &is_urgent)?;
+        let pause_share = || self.pause_share();
+        let mut writer = BlobWriter::create(disk, self.catalog.path(), number, &pause_share)?;
         shared.slots.into_iter().try_for_each(|slot| writer.add_slot(slot))?;
         writer.finish(entries, Some(shared.sum)).map(Some)
     }
@@ -130,13 +130,13 @@ impl BlobFlusher {
     /// node that is interrupted has to send its current file again.
     fn copy_blobs(&self, blobs: &[&Blob]) -> Result<Vec<BlobRecord>, StoreError> {
         let context = self.catalog.context();
-        let is_urgent = || self.is_urgent();
+        let pause_share = || self.pause_share();
         let mut records = Vec::new();
         let mut entries = blobs.chunk_by(|one, next| one.id.index == next.id.index).peekable();
         while let Some(first) = entries.peek().map(|entry| entry[0].id.index) {
             let number = self.catalog.take_number();
             let mut writer =
-                BlobWriter::create(&**context.disk(), self.catalog.path(), number, &is_urgent)?;
+                BlobWriter::create(&**context.disk(), self.catalog.path(), number, &pause_share)?;
             let mut last = first;
             while writer.value_bytes() < context.config.blob_file_bytes_max()
                 && let Some(entry) = entries.next()

@@ -8,7 +8,8 @@
 //!    `.slots` says where each blob is. The `.values` file is usually a hard link to a sealed
 //!    segment of the log, so that the blob is written to disk only once.
 //! 3. When a later effect replaces it, a *blob tombstone* is written along with the rows.
-//! 4. Garbage collection rewrites blob files without the blobs that have tombstones.
+//! 4. Garbage collection rewrites blob files without the blobs that have tombstones, and merges
+//!    small files.
 //!
 //! The [`BlobList`], in the file `VALUES`, says which blob files belong to the state.
 //!
@@ -26,6 +27,7 @@ mod buffer;
 mod catalog;
 mod collect;
 mod context;
+mod debt;
 mod file;
 mod flush;
 mod horizon;

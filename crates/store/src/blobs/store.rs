@@ -123,6 +123,15 @@ impl BlobStore {
         self.catalog.files().iter().any(|file| Some(file.record().number) == number)
     }
 
+    /// The file that holds a flushed blob, as a read finds it.
+    #[cfg(test)]
+    pub(super) fn file_of(&self, id: tidemark_kv::ValueId) -> Arc<super::file::BlobFile> {
+        let Some(Location::InFile(file)) = self.catalog.locate(id) else {
+            panic!("{id:?} is in no file")
+        };
+        file
+    }
+
     pub fn horizon(&self) -> &Horizon {
         &self.horizon
     }
@@ -139,6 +148,16 @@ impl BlobStore {
     /// The size of the blobs that have been replaced since the last snapshot began.
     pub fn replaced_bytes(&self) -> u64 {
         self.replaced_bytes.load(Relaxed)
+    }
+
+    /// How far garbage collection has fallen behind the writes.
+    pub fn collection_debt_bytes(&self) -> u64 {
+        self.catalog.debt().bytes()
+    }
+
+    /// How much to slow the clients so that garbage collection keeps up, from 0 to 1.
+    pub fn pressure(&self) -> f32 {
+        self.catalog.debt().pressure()
     }
 
     /// The size of all blob files.

@@ -16,11 +16,11 @@ use crate::checksum::digest;
 use crate::error::{At, StoreError};
 
 const PIECE_BYTES: usize = 128 << 10;
-/// The pause after each piece, which limits the rate to about 100 MB/s.
+/// The full pause after each piece, which limits the rate to about 100 MB/s.
 const PIECE_PAUSE: Duration = Duration::from_millis(1);
 
-/// Says whether the work has fallen so far behind that it must not pause.
-pub(super) type IsUrgent<'a> = &'a dyn Fn() -> bool;
+/// Gives the share of its full pauses that the work may take now, from 1 to 0.
+pub(super) type PauseShare<'a> = &'a dyn Fn() -> f32;
 
 /// A blob file that is being written. Blobs must be added in the order of their ids.
 pub(super) struct BlobWriter<'a> {
@@ -39,9 +39,9 @@ impl<'a> BlobWriter<'a> {
         disk: &'a dyn Disk,
         directory: &Path,
         number: u64,
-        is_urgent: IsUrgent<'a>,
+        pause_share: PauseShare<'a>,
     ) -> Result<Self, StoreError> {
-        let slots = Output::create(disk, directory.join(file_name(number, SLOTS)), is_urgent)?;
+        let slots = Output::create(disk, directory.join(file_name(number, SLOTS)), pause_share)?;
         Ok(Self { disk, number, values: None, slots, value_bytes: 0, read_bytes: 0 })
     }
 
@@ -54,7 +54,7 @@ impl<'a> BlobWriter<'a> {
         self.read_bytes += bytes;
         if self.read_bytes >= PIECE_BYTES {
             self.read_bytes = 0;
-            pause(self.slots.is_urgent);
+            pause(self.slots.pause_share);
         }
     }
 
@@ -71,7 +71,7 @@ impl<'a> BlobWriter<'a> {
             values
         } else {
             let path = self.slots.path.with_extension(VALUES);
-            self.values.insert(Output::create(self.disk, path, self.slots.is_urgent)?)
+            self.values.insert(Output::create(self.disk, path, self.slots.pause_share)?)
         };
         let offset = values.written + values.buffer.len() as u64;
         let slot = Slot::new(id, offset.try_into().expect("a blob file is far below 4 GiB"), value);
@@ -93,10 +93,8 @@ impl<'a> BlobWriter<'a> {
     }
 }
 
-fn pause(is_urgent: IsUrgent<'_>) {
-    if !is_urgent() {
-        std::thread::sleep(PIECE_PAUSE);
-    }
+fn pause(pause_share: PauseShare<'_>) {
+    std::thread::sleep(PIECE_PAUSE.mul_f32(pause_share()));
 }
 
 /// One file that is being written.
@@ -106,11 +104,15 @@ struct Output<'a> {
     buffer: Vec<u8>,
     written: u64,
     digest: Digest,
-    is_urgent: IsUrgent<'a>,
+    pause_share: PauseShare<'a>,
 }
 
 impl<'a> Output<'a> {
-    fn create(disk: &dyn Disk, path: PathBuf, is_urgent: IsUrgent<'a>) -> Result<Self, StoreError> {
+    fn create(
+        disk: &dyn Disk,
+        path: PathBuf,
+        pause_share: PauseShare<'a>,
+    ) -> Result<Self, StoreError> {
         // A file that is there already could be a link to a segment of the log, which must not change.
         // The database's lock keeps other processes from creating one after this check.
         match disk.stat(&path) {
@@ -119,7 +121,7 @@ impl<'a> Output<'a> {
             Ok(_) => return Err(StoreError::io(&path, &io::ErrorKind::AlreadyExists.into())),
         }
         let file = disk.open(&path, OpenMode::Create).at(&path)?;
-        Ok(Self { path, file, buffer: Vec::new(), written: 0, digest: digest(), is_urgent })
+        Ok(Self { path, file, buffer: Vec::new(), written: 0, digest: digest(), pause_share })
     }
 
     fn write_pieces(&mut self) -> Result<(), StoreError> {
@@ -128,7 +130,7 @@ impl<'a> Output<'a> {
             self.write(PIECE_BYTES)?;
             // These pages are dirty, so this only starts their writeback. They stay in the cache.
             let _ = self.file.evict_from(offset);
-            pause(self.is_urgent);
+            pause(self.pause_share);
         }
         Ok(())
     }

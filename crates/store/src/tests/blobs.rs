@@ -131,6 +131,26 @@ fn space_and_files_level_off_and_all_is_given_back() {
 }
 
 #[test]
+fn the_collectors_debt_is_back_pressure() {
+    let dir = tempfile::tempdir().unwrap();
+    let config = StoreConfig {
+        garbage_bytes_min: 0,
+        lenient_garbage_bytes: 0,
+        collection_debt_bytes_max: 2,
+        ..StoreConfig::small()
+    };
+    let store = Store::open(dir.path(), config, Arc::new(|_| true)).unwrap();
+    let (mut model, mut rng) = (Serial::default(), Rng::with_seed(10));
+    eventually("a flush during a rewrite", || {
+        store.apply(&model.fill(&mut rng, 100)).unwrap();
+        store.snapshot_and_wait().unwrap();
+        store.stats().collection_debt_bytes >= 2 && store.stats().pressure >= 1.0
+    });
+    eventually("relief", || store.poll().unwrap().pressure == 0.0);
+    model.assert_prefix(&store);
+}
+
+#[test]
 fn a_value_stays_while_a_view_or_the_last_snapshot_refers_to_it() {
     let dir = tempfile::tempdir().unwrap();
     let (mut model, mut rng, store) = (Serial::default(), Rng::with_seed(5), open(dir.path()));

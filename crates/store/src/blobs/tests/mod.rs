@@ -3,6 +3,8 @@
 //! RocksDB cannot run on that disk, so a model stands in for the rows. Like RocksDB, it makes them
 //! durable only after [`BlobStore::prepare_snapshot`] has returned.
 
+mod collector;
+
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -13,7 +15,7 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 use tidemark_disk::{Disk, FaultDisk};
 use tidemark_kv::testing::{Serial, put};
-use tidemark_kv::{Effects, Keys, MemoryState, Span, ValueId, View};
+use tidemark_kv::{Effects, Keys, MemoryState, Meta, Span, ValueId, View};
 use tidemark_log::{Config, Entry, Index, Log, Op, SteppedLog};
 
 use super::{BlobBuffer, BlobContext, BlobList, BlobRead, BlobStore, BlobTombstones, is_blob};
@@ -75,14 +77,23 @@ fn history(seed: u64) -> Vec<Entry> {
 }
 
 fn open_blobs(disk: &FaultDisk, rows: &MemoryState) -> Result<BlobStore, StoreError> {
+    open_blobs_in(disk, Path::new(DATABASE), rows, StoreConfig::small())
+}
+
+fn open_blobs_in(
+    disk: &FaultDisk,
+    path: &Path,
+    rows: &MemoryState,
+    config: StoreConfig,
+) -> Result<BlobStore, StoreError> {
     let context = BlobContext {
-        config: StoreConfig::small(),
+        config,
         directory: StateDirectory::on(Arc::new(disk.clone()), Path::new("/state")),
         free_space: Arc::default(),
         deleter: Weak::new(),
         log: OnceLock::new(),
     };
-    BlobStore::open(Path::new(DATABASE), rows.applied().index, Arc::new(context))
+    BlobStore::open(path, rows.applied().index, Arc::new(context))
 }
 
 fn create_database(disk: &FaultDisk) {
@@ -95,9 +106,9 @@ fn create_database(disk: &FaultDisk) {
     BlobList::default().save(disk, Path::new(DATABASE)).unwrap();
 }
 
-fn write_log(disk: &FaultDisk, entries: &[Entry]) -> SteppedLog {
+fn write_log(disk: &FaultDisk, entries: &[Entry], segment_size: u64) -> SteppedLog {
     let mut config = Config::new("/log", "/run");
-    config.segment_size = 64 << 10;
+    config.segment_size = segment_size;
     let found = Log::examine(Arc::new(disk.clone()), config).unwrap();
     let meta = found.meta.clone();
     let mut log = found.accept_stepped(meta).unwrap();
@@ -108,16 +119,20 @@ fn write_log(disk: &FaultDisk, entries: &[Entry]) -> SteppedLog {
     log
 }
 
-/// Opens the blobs for `rows`. Each blob of those rows must be right, and each file must pass a scrub.
-fn recover(disk: &FaultDisk, rows: &MemoryState) -> Result<(), StoreError> {
-    let blobs = open_blobs(disk, rows)?;
+fn blobs_of(rows: &MemoryState) -> Vec<(Meta, Bytes)> {
     let mut expected = Vec::new();
     let scanned = rows.scan(Span::From(b""), &mut |row| {
         expected.push((row.meta, rows.value(row.key, row.meta)?));
         Ok(())
     });
     scanned.unwrap();
-    for (meta, expected) in expected.into_iter().filter(|(meta, _)| is_blob(meta.value_len)) {
+    expected.retain(|(meta, _)| is_blob(meta.value_len));
+    expected
+}
+
+/// Reads each blob of `rows`, which must be right.
+fn verify_blobs(blobs: &BlobStore, rows: &MemoryState) -> Result<(), StoreError> {
+    for (meta, expected) in blobs_of(rows) {
         let mut value = Bytes::new();
         blobs.read(&mut [BlobRead {
             id: meta.value_id(),
@@ -126,6 +141,13 @@ fn recover(disk: &FaultDisk, rows: &MemoryState) -> Result<(), StoreError> {
         }])?;
         assert!(value == expected, "a wrong blob passed its checksum: {meta:?}");
     }
+    Ok(())
+}
+
+/// Opens the blobs for `rows`. Each blob of those rows must be right, and each file must pass a scrub.
+fn recover(disk: &FaultDisk, rows: &MemoryState) -> Result<(), StoreError> {
+    let blobs = open_blobs(disk, rows)?;
+    verify_blobs(&blobs, rows)?;
     for info in blobs.with_list(|list| list.files().collect::<Vec<_>>()) {
         let mut file = CheckedFile::open(Arc::new(disk.clone()), Path::new(DATABASE), &info)?;
         while file.next_piece()?.is_some() {}
@@ -164,7 +186,7 @@ fn run(
     create_database(&disk);
     let mut rows = MemoryState::default();
     let blobs = open_blobs(&disk, &rows).unwrap();
-    let log = (source == Source::SharedWithLog).then(|| write_log(&disk, &entries));
+    let log = (source == Source::SharedWithLog).then(|| write_log(&disk, &entries, 64 << 10));
     if let Some(log) = &log {
         blobs.context().log.get_or_init(|| log.reader());
     }
