@@ -1,8 +1,15 @@
 # Benchmarks of a whole cluster: see docs/benchmarks.md. They want 32 quiet cores and about 60 GB
 # of disk. ARGS is passed on, as in `make scenario-main ARGS='--rate 4000'`.
-.PHONY: floor sweep scenarios scenarios-large scenarios-network link-accuracy
+.PHONY: compare floor sweep scenarios scenarios-large scenarios-network link-accuracy
 
 SCENARIO := target/release/tidemark-perf scenario
+
+# Compares this tree with the commit BASE, and fails if a figure got worse beyond the noise.
+compare:
+	@test -n "$(BASE)" || { echo "Name a commit, as in: make compare BASE=main"; exit 1; }
+	scripts/setup build
+	base=$$(scripts/build-commit $(BASE)) && cargo build --release && \
+	  target/release/tidemark-perf compare $$base target/release/tidemark $(ARGS)
 
 floor: build
 	target/release/tidemark floor $(ARGS)

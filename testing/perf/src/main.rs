@@ -1,11 +1,13 @@
 //! The `tidemark-perf` program, which holds the benchmarks that do not ship.
 //!
 //! - [`scenario`] measures a five-node cluster while nodes fail, slow down or fill up.
+//! - [`compare`] runs those scenarios on two builds in turn, and says which figures got worse.
 //! - [`logbench`] measures the log alone, beside a bare file and other logs.
 //!
 //! The load generator, the floor and the charts are in `tidemark-bench`, because the `tidemark`
 //! program offers them too.
 
+mod compare;
 mod logbench;
 mod scenario;
 
@@ -16,12 +18,14 @@ use clap::Parser;
 #[command(version)]
 enum Command {
     Scenario(Box<scenario::Args>),
+    Compare(compare::Args),
     Logbench(logbench::Args),
 }
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Scenario(args) => scenario::run(&args),
+        Command::Compare(args) => compare::run(&args),
         Command::Logbench(args) => logbench::run(&args),
     }
 }

@@ -34,3 +34,22 @@ fn members_talk_over_the_emulated_links_and_so_does_the_floor() {
     assert!(results["floors"][0]["quorum"]["p50_ms"].as_f64() > Some(19.0), "{results}");
     assert!(results["measurements"][0]["writes"]["p50_ms"].as_f64() > Some(19.0), "{results}");
 }
+
+#[test]
+fn comparison_measures_the_base_and_fails_on_a_candidate_that_does_not_run() {
+    let dir = tempfile::TempDir::new().unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_tidemark-perf"))
+        .arg("compare")
+        .arg(tidemark_cluster::System::Tidemark.binary())
+        .args(["/bin/false", "quiet", "--seconds", "1", "--terse"])
+        .current_dir(&dir)
+        .output()
+        .unwrap();
+    assert!(!output.status.success(), "{output:?}");
+    let table = String::from_utf8(output.stdout).unwrap();
+    for figure in ["write p50|", "write p99|", "idle CPU %|"] {
+        let row = table.lines().find(|line| line.starts_with(figure)).expect(&table);
+        let cells: Vec<_> = row.split('|').collect();
+        assert!(cells[1].contains('(') && cells[2] == "no data", "{table}");
+    }
+}

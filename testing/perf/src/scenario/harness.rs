@@ -18,7 +18,6 @@ use super::{Args, Clients};
 
 /// A load runs until its script is done. This only bounds the checker's tables.
 const LOAD_SECONDS_MAX: u64 = 4 * 3600;
-const FLOOR_LENGTH_MAX: Duration = Duration::from_secs(5);
 /// The bounded key set holds as many keys as there are writes in this many seconds.
 const KEY_SET_SECONDS: u64 = 25;
 
@@ -59,6 +58,11 @@ impl Harness {
         Duration::from_secs(self.args.seconds)
     }
 
+    /// Whether `--cases` selects the case with this label.
+    pub(super) fn selects(&self, label: &str) -> bool {
+        self.args.cases.is_empty() || self.args.cases.iter().any(|word| label.contains(word))
+    }
+
     /// The flags for a node that retains about this many seconds of the load's log.
     pub(super) fn retaining(&self, seconds: f64) -> String {
         let bytes = (self.rate as f64 * self.workload.mean_bytes() * seconds) as u64;
@@ -74,7 +78,7 @@ impl Harness {
 
     /// Measures the floor for the present load. Do this while no cluster runs.
     pub(super) fn floor(&mut self) -> Result<Floor> {
-        let length = self.length().min(FLOOR_LENGTH_MAX);
+        let length = self.length().min(Duration::from_secs(self.args.floor_seconds));
         let floor = Floor::measure_locally(
             &self.binary,
             self.dir.path(),

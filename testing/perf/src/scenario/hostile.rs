@@ -65,6 +65,10 @@ const ATTACKS: [Attack; 9] = [
 pub(super) fn hostile(harness: &mut Harness) -> Result<()> {
     harness.floor()?;
     for attack in &ATTACKS {
+        // The run without an attack is the yardstick of the others, so it is never left out.
+        if attack.callers > 0 && !harness.selects(attack.label) {
+            continue;
+        }
         let mut nodes = harness.running_cluster(&harness.retaining(RETAIN_S))?;
         let [_, follower, ..] = nodes.leader_first()?;
         let client = Client::new(&nodes.cluster.endpoints()[follower]).with_timeout(LONG_TIMEOUT);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
-use tidemark_bench::{Load, Report};
+use tidemark_bench::{Load, Plan, Report};
 use tidemark_cluster::node_name;
 use tidemark_harness::cgroup::Cgroup;
 
@@ -114,6 +114,51 @@ pub(super) fn leader_silent(harness: &mut Harness) -> Result<()> {
         nodes.sleep(EVENT_SPACING)
     })?;
     harness.results.at_most("longest pause in writes, ms", report.longest_gap_ms, 350.0);
+    Ok(())
+}
+
+/// Loses the leader in the middle of a measurement, by a kill and then, in a fresh cluster, by
+/// silence.
+///
+/// The measured load goes to the four other nodes, at the whole rate, as it would once the
+/// leader's clients had moved there. A second load adds a fifth of that rate at the leader, and
+/// ends with it. Its failures are the writes that were on the leader when it was lost.
+pub(super) fn leader_loss(harness: &mut Harness) -> Result<()> {
+    harness.floor()?;
+    let half = harness.length() / 2;
+    for (label, signal, pause_ms) in
+        [("kill", Signal::KILL, 30.0), ("silence", Signal::STOP, 350.0)]
+    {
+        let mut nodes = harness.running_cluster(&harness.retaining(RETAIN_S))?;
+        let [leader, ..] = nodes.leader_first()?;
+        let own_plan = Plan::from_flags(&format!(
+            "--endpoints {} --rate {} --connections 20 --seconds 3600 --read-back 0",
+            nodes.cluster.endpoints()[leader],
+            harness.rate.div_ceil(NODES as u64)
+        ))?;
+        let own_load = Load::start(&own_plan)?;
+        let flags = format!("{} {}", harness.bounded_keys(), avoiding(&nodes, leader));
+        let others = harness.measure(&mut nodes, label, &flags, |nodes, load| {
+            nodes.sleep(half)?;
+            ensure!(nodes.leader_first()?[0] == leader, "the leader changed without a fault");
+            load.annotate(format!("{label} of {}", node_name(leader)));
+            nodes.cluster.signal(leader, signal);
+            own_load.stop();
+            if signal == Signal::KILL {
+                // This reaps the process, so that its end is not taken for a crash.
+                nodes.cluster.kill(leader);
+            }
+            nodes.sleep(half)
+        })?;
+        let own = own_load.finish()?;
+        own.ensure_correct()?;
+
+        let failed = |report: &Report| (report.writes.offered - report.writes.answered) as f64;
+        let results = &mut harness.results;
+        results.at_most("longest pause at the other nodes, ms", others.longest_gap_ms, pause_ms);
+        results.at_most("failed writes at the other nodes", failed(&others), 0.0);
+        results.note("failed writes at the leader", failed(&own));
+    }
     Ok(())
 }
 

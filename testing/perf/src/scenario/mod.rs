@@ -39,13 +39,15 @@ const SCENARIOS: &[Scenario] = &[
     Scenario("main", loss::main_job, "harbor with constant trimming and a follower's catch-up"),
     Scenario("harbor", steady::harbor, "harbor with constant trimming and no fault"),
     Scenario("small", steady::small, "small at 150,000 writes/s"),
-    Scenario("quiet", steady::quiet, "100 writes/s, against the floor"),
+    Scenario("small-rate", steady::small_rate, "finds the highest rate of small that keeps the budget"),
+    Scenario("quiet", steady::quiet, "100 writes/s, against the floor; then no load at all"),
     Scenario("untuned", steady::untuned, "bursts, reads, contention, big entries, 4 and 2,000 connections"),
     Scenario("overload", steady::overload, "finds the capacity, then offers twice as much"),
     Scenario("hostile", hostile::hostile, "harbor beside each of eight kinds of expensive or greedy client"),
     Scenario("tls", steady::tls, "harbor in plain text and under TLS, alternately"),
     Scenario("leader-kill", loss::leader_kill, "the leader is killed, three times"),
     Scenario("leader-silent", loss::leader_silent, "the leader is frozen, three times"),
+    Scenario("leader-loss", loss::leader_loss, "one kill and one freeze, with the leader's own clients counted apart"),
     Scenario("follower-loss", loss::follower_loss, "one follower is killed and another frozen"),
     Scenario("slow-leader", slow::slow_leader, "the leader's link gets slow, narrow or drops large packets, or it lacks CPU"),
     Scenario("slow-follower", slow::slow_follower, "one follower gets slow, narrow, lossy, short of CPU or frozen"),
@@ -74,6 +76,7 @@ impl clap::ValueEnum for Scenario {
 ///
 /// Fails if an answer was wrong or a script could not finish, but not if a figure was missed.
 #[derive(Clone, Debug, clap::Args)]
+#[command(args_override_self = true)]
 pub struct Args {
     /// What to run, in order.
     #[arg(required = true, value_name = "SCENARIO")]
@@ -85,6 +88,15 @@ pub struct Args {
     /// How long a measurement lasts, unless its events take longer.
     #[arg(long, default_value_t = 30, value_name = "N")]
     seconds: u64,
+    /// How long each of the floor's two parts lasts, at most.
+    #[arg(long, default_value_t = 5, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    floor_seconds: u64,
+    /// How many times `tls` measures plain text and then TLS.
+    #[arg(long, default_value_t = 3, value_name = "N")]
+    rounds: u32,
+    /// In `untuned` and `hostile`, run only the cases whose labels contain one of these words.
+    #[arg(long, value_delimiter = ',', value_name = "A,B,...")]
+    cases: Vec<String>,
     /// The size of the log or state, where a scenario names one.
     #[arg(long)]
     size: Option<ByteSize>,

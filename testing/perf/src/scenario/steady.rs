@@ -2,18 +2,24 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tidemark_bench::{Report, Workload};
 use tidemark_harness::certificates;
 
 use super::harness::Harness;
-use super::nodes::NODES;
+use super::nodes::{NODES, Nodes};
+use super::usage::Totals;
 
 /// The seconds of log to retain. This is short enough that trimming goes on through most of a
 /// measurement.
 const RETAIN_S: f64 = 5.0;
 const CAPACITY_STEP: f64 = 1.25;
 const CAPACITY_STEP_LENGTH: Duration = Duration::from_secs(4);
+/// The search for the highest rate inside the budget covers rates up to this many times its
+/// first, and down to that fraction of it.
+const SEARCH_FACTOR: f64 = 4.0;
+/// Five halvings leave bounds that are 9% apart.
+const SEARCH_STEPS: usize = 5;
 
 const UNTUNED: [(&str, &str); 6] = [
     ("bursts", "--burst 3"),
@@ -55,23 +61,65 @@ pub(super) fn small(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
+/// Finds the highest rate of small writes that keeps the budget, by bisection on a logarithmic
+/// scale. A late sender only adds to the latencies, so it can make the result too low, but never
+/// too high. The result is zero if no rate that was tried kept the budget.
+pub(super) fn small_rate(harness: &mut Harness) -> Result<()> {
+    harness.workload = Workload::Small;
+    harness.rate = harness.args.rate.unwrap_or(100_000);
+    harness.floor()?;
+    let first = harness.rate as f64;
+    let (mut low, mut high) = (first / SEARCH_FACTOR, first * SEARCH_FACTOR);
+    let mut highest_kept = 0;
+    for _ in 0..SEARCH_STEPS {
+        let rate = (low * high).sqrt();
+        harness.rate = rate as u64;
+        let report = fresh(harness, &format!("{} offered", harness.rate), "")?;
+        if report.budget().iter().all(|check| check.value <= check.limit) {
+            low = rate;
+            highest_kept = harness.rate;
+        } else {
+            high = rate;
+        }
+    }
+    harness.results.note("highest rate inside the budget, writes/s", highest_kept as f64);
+    Ok(())
+}
+
 pub(super) fn quiet(harness: &mut Harness) -> Result<()> {
     harness.rate = 100;
     let floor = harness.floor()?;
-    let report = fresh(harness, "steady", "")?;
+    let mut nodes = harness.running_cluster(&harness.retaining(RETAIN_S))?;
+    let report = harness.measure_without_faults(&mut nodes, "steady", &harness.bounded_keys())?;
     harness.results.at_most(
         "p50 over the floor's",
         report.writes.latency.p50_ms / floor.p50_ms,
         1.5,
     );
+    let idle_cores = busiest_node_cores(&mut nodes, harness.length())?;
+    harness.results.at_most("busiest idle node, % of a core", 100.0 * idle_cores, 1.0);
     Ok(())
+}
+
+/// Waits for `length`, and returns the cores that the busiest node used meanwhile.
+fn busiest_node_cores(nodes: &mut Nodes, length: Duration) -> Result<f64> {
+    let cpu_seconds = |nodes: &Nodes| -> Result<Vec<f64>> {
+        let of = |node| Ok(Totals::of(nodes.pid(node)?).context("a node has ended")?.cpu_s);
+        (0..NODES).map(of).collect()
+    };
+    let before = cpu_seconds(nodes)?;
+    nodes.sleep(length)?;
+    let used = cpu_seconds(nodes)?.into_iter().zip(before).map(|(after, before)| after - before);
+    Ok(used.fold(0.0, f64::max) / length.as_secs_f64())
 }
 
 pub(super) fn untuned(harness: &mut Harness) -> Result<()> {
     harness.floor()?;
     for (label, flags) in UNTUNED {
-        let report = fresh(harness, label, flags)?;
-        harness.results.budget(&report);
+        if harness.selects(label) {
+            let report = fresh(harness, label, flags)?;
+            harness.results.budget(&report);
+        }
     }
     Ok(())
 }
@@ -111,7 +159,7 @@ pub(super) fn overload(harness: &mut Harness) -> Result<()> {
 
 pub(super) fn tls(harness: &mut Harness) -> Result<()> {
     harness.floor()?;
-    for round in 1..=3 {
+    for round in 1..=harness.args.rounds {
         let plain = fresh(harness, &format!("plain {round}"), "")?;
         let mut nodes = harness.cluster("")?;
         let (serve, load) = certificates::issue(&nodes.cluster.spec().dir, nodes.cluster.nodes())?;
