@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use etcd_client::GetOptions;
 use tempfile::TempDir;
 use tidemark_cluster::PortRange;
+use tidemark_cluster::network::{Network, NetworkSettings};
 use tidemark_core::status::{Role, Status};
 
 use crate::node::Node;
@@ -32,6 +33,27 @@ impl Cluster {
         let mut cluster = Self::plan(size, "127.0.0.1", flags);
         cluster.start_new("").await;
         cluster
+    }
+
+    /// Starts three nodes that reach each other through emulated links.
+    pub async fn start_on_links(flags: &str) -> (Self, Network) {
+        let mut cluster = Self::plan(3, "127.0.0.1", "");
+        let mut network = Network::new(3, &NetworkSettings::default());
+        for from in 0..3 {
+            let member = |to: usize| {
+                let node = &cluster.nodes[to];
+                let mut address = node.peer.parse().unwrap();
+                if to != from {
+                    let any_port = "127.0.0.1:0".parse().unwrap();
+                    address = network.add_proxy(any_port, from, to, address).unwrap();
+                }
+                format!("{}={address}", node.name)
+            };
+            let members: Vec<_> = (0..3).map(member).collect();
+            cluster.nodes[from].flags = format!("--initial-cluster {} {flags}", members.join(","));
+        }
+        cluster.start_new("").await;
+        (cluster, network)
     }
 
     /// Starts every node, and creates the cluster with `tidemark init` and these flags.

@@ -32,6 +32,7 @@ mod rollback;
 mod runbook;
 mod serving;
 mod slow_leader;
+mod slow_links;
 mod stale_recovery;
 mod tls;
 mod tools;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tidemark_cluster::network::{BitRate, LinkConditions, Network, NetworkSettings};
+use tidemark_cluster::network::{BitRate, LinkConditions};
 use tidemark_core::status::Role;
 
 use crate::cluster::Cluster;
@@ -11,28 +11,6 @@ use crate::program::eventually;
 const DELAY: Duration = Duration::from_millis(150);
 /// It leaves room for heartbeats, but a large write takes four seconds to reach both followers.
 const CAP: BitRate = BitRate::megabits(4.0);
-
-/// Starts three nodes that reach each other through emulated links.
-async fn start_on_links() -> (Cluster, Network) {
-    let mut cluster = Cluster::plan(3, "127.0.0.1", "");
-    let mut network = Network::new(3, &NetworkSettings::default());
-    for from in 0..3 {
-        let member = |to: usize| {
-            let node = &cluster.nodes[to];
-            let mut address = node.peer.parse().unwrap();
-            if to != from {
-                let any_port = "127.0.0.1:0".parse().unwrap();
-                address = network.add_proxy(any_port, from, to, address).unwrap();
-            }
-            format!("{}={address}", node.name)
-        };
-        let members: Vec<_> = (0..3).map(member).collect();
-        cluster.nodes[from].flags =
-            format!("--initial-cluster {} --election-timeout 1s", members.join(","));
-    }
-    cluster.start_new("").await;
-    (cluster, network)
-}
 
 async fn await_successor(cluster: &Cluster, slow: usize) {
     let has_changed = async || {
@@ -58,7 +36,7 @@ async fn write_large_values_until(cluster: &Cluster, through: usize, done: impl 
 
 #[tokio::test]
 async fn a_leader_whose_messages_are_delayed_gives_way() {
-    let (mut cluster, network) = start_on_links().await;
+    let (mut cluster, network) = Cluster::start_on_links("").await;
     let slow = cluster.leader().await;
     let delay = |link: &mut LinkConditions| link.delay = Duration::from_millis(150);
     network.change_links_from(slow, delay);
@@ -71,7 +49,7 @@ async fn a_leader_whose_messages_are_delayed_gives_way() {
 /// Among equal logs, an abdication prefers the highest id. That follower's link is capped here.
 #[tokio::test]
 async fn a_leader_whose_entries_reach_nobody_is_replaced_by_the_follower_without_a_cap() {
-    let (mut cluster, network) = start_on_links().await;
+    let (mut cluster, network) = Cluster::start_on_links("").await;
     let slow = cluster.leader().await;
     let mut followers = Vec::new();
     for node in (0..3).filter(|node| *node != slow) {
@@ -94,7 +72,7 @@ async fn a_leader_whose_entries_reach_nobody_is_replaced_by_the_follower_without
 /// The cap comes just after the change of leader, which has therefore not helped.
 #[tokio::test]
 async fn a_successor_whose_link_is_capped_is_replaced_in_its_turn() {
-    let (mut cluster, network) = start_on_links().await;
+    let (mut cluster, network) = Cluster::start_on_links("").await;
     let slow = cluster.leader().await;
     network.change_links_from(slow, |link| link.delay = DELAY);
     await_successor(&cluster, slow).await;
@@ -110,7 +88,7 @@ async fn a_successor_whose_link_is_capped_is_replaced_in_its_turn() {
 /// give way within a few seconds.
 #[tokio::test]
 async fn a_successor_that_is_just_as_distant_stays() {
-    let (mut cluster, network) = start_on_links().await;
+    let (mut cluster, network) = Cluster::start_on_links("").await;
     let slow = cluster.leader().await;
     network.change_links_from(slow, |link| link.delay = DELAY);
     await_successor(&cluster, slow).await;
