@@ -10,7 +10,9 @@ FAULTS := target/release/tidemark-faults
 faults: build
 	$(FAULTS) run --seed $(SEED) --runs 8 --jobs 4
 
-# Every scenario in both modes at 40,000 writes/s. It runs on 8 cores and 32 GB of memory.
+# Every scenario in both modes at 40,000 writes/s. It runs on 8 cores. The runner holds the five
+# disks in memory, garbage included, and a record of every request. A run has taken from 15 GB to
+# over 32 GB, so give it 64 GB.
 faults-peak: build
 	$(FAULTS) run --seed $(SEED) --runs 2 --jobs 1 --rate 40000 --out out/faults-peak
 

@@ -80,6 +80,9 @@ Two strict clusters and a relaxed one shared five machines, and the client had a
    `refused: n2 already belongs to cluster …`. The runbook says that the seed serves nothing after a refusal, but this seed had
    become a successor, at which the old nodes halt. The script stopped there, so that run's record was not checked.
 2. **`make faults-peak` did not fit in 32 GB.** The runner was killed at 31.6 GB, in the 44th of 47 scenarios.
+   Two later runs of that seed on 8 cores peaked at 23 GB and, with the single loop and the paced collector, at 15 GB. Before the
+   last scenario, the files on the five disks in memory took 14.1 and 7.7 GB, the record of requests had reserved 2.6 GB, and the
+   allocator held 4.0 and 3.0 GB free. Under 3 GB was anything else. The 31.6 GB were not reproduced.
 3. **A backup that follows a killed one at once can be refused,** because the node is still sending the first. The message says
    to try again, and the script now does.
 4. **A revision within `possible_loss` can name two writes.** In the partition, the old majority acknowledged one slot at revision
