@@ -85,6 +85,8 @@ pub(super) struct Content {
     last_write: Range<u64>,
     /// The end of the furthest write since the file was last truncated below it.
     written_end: u64,
+    /// The sectors that cannot be read until they are written again.
+    spoilt: BTreeSet<u64>,
 }
 
 impl Content {
@@ -94,6 +96,16 @@ impl Content {
 
     pub fn written_len(&self) -> u64 {
         self.written_end.min(self.len)
+    }
+
+    pub fn spoil_sector(&mut self, offset: u64) {
+        self.spoilt.insert(offset / SECTOR as u64);
+    }
+
+    pub fn is_readable(&self, offset: u64, len: usize) -> bool {
+        let end = self.len.min(offset.saturating_add(len as u64));
+        let sectors = offset / SECTOR as u64..end.div_ceil(SECTOR as u64);
+        offset >= end || self.spoilt.range(sectors).next().is_none()
     }
 
     pub fn read(&self, offset: u64, buf: &mut [u8], direct: bool) -> usize {
@@ -117,6 +129,8 @@ impl Content {
             self.abandoned.remove(&number);
         }
         self.last_write = offset..offset + bytes.len() as u64;
+        let written = offset / SECTOR as u64..self.last_write.end.div_ceil(SECTOR as u64);
+        self.spoilt.retain(|sector| !written.contains(sector));
         self.len = self.len.max(self.last_write.end);
         self.written_end = self.written_end.max(self.last_write.end);
     }
@@ -131,6 +145,7 @@ impl Content {
                 self.dirty.entry(number).or_default();
             }
             self.cached.truncate(len);
+            self.spoilt.split_off(&len.div_ceil(SECTOR as u64));
             self.last_write = 0..0;
         }
         self.len = len;
@@ -181,7 +196,8 @@ impl Content {
         self.durable.truncate(self.durable_len);
         let (durable, len) = (self.durable.clone(), self.durable_len);
         let (cached, written_end) = (durable.clone(), self.written_end);
-        *self = Self { cached, len, durable, durable_len: len, written_end, ..Self::default() };
+        let spoilt = std::mem::take(&mut self.spoilt);
+        *self = Self { cached, len, durable, durable_len: len, written_end, spoilt, ..Self::default() };
     }
 
     pub fn lose_power(&mut self, rng: &mut Rng, garble: bool) {

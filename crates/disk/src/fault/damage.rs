@@ -39,6 +39,13 @@ impl FaultDisk {
         Ok(())
     }
 
+    /// Makes every read of the sector at `offset` fail with `EIO`, until that sector is written again.
+    pub fn spoil_sector(&self, path: &Path, offset: u64) -> io::Result<()> {
+        let tree = &mut self.0.lock().tree;
+        tree.content(tree.find(path)?)?.spoil_sector(offset);
+        Ok(())
+    }
+
     /// Replaces the bytes at `offset`, as far as the file reaches.
     pub fn overwrite(&self, path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let tree = &mut self.0.lock().tree;

@@ -157,7 +157,11 @@ impl File for Handle {
         self.check_alignment(offset, buf)?;
         let mut state = self.looking()?;
         state.inject(Fault::Read)?;
-        Ok(state.tree.content(self.inode)?.read(offset, buf, self.is_direct()))
+        let content = state.tree.content(self.inode)?;
+        if !content.is_readable(offset, buf.len()) {
+            return Err(broken());
+        }
+        Ok(content.read(offset, buf, self.is_direct()))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

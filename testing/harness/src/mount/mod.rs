@@ -63,6 +63,12 @@ impl Mount {
         &self.disk
     }
 
+    /// Makes the sector at `offset` unreadable, in the `file` that has this path under the mount.
+    pub fn spoil_sector(&self, file: &Path, offset: u64) -> io::Result<()> {
+        let inside = file.strip_prefix(&self.path).map_err(io::Error::other)?;
+        self.disk.spoil_sector(&Path::new("/").join(inside), offset)
+    }
+
     /// Returns how often an event has happened on this disk, across power cuts.
     pub fn count(&self, event: BlobEvent) -> u64 {
         self.blob_events.count(event)
