@@ -18,6 +18,7 @@ pub struct Args {
 pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
     if dir.join(Checkpoint::LISTING).exists() {
         println!("The backup is whole, as of revision {}", crate::backup::check(dir)?);
+        crate::backup::warn_of_lost_values(dir)?;
         return Ok(());
     }
     ensure!(dir.join("log").is_dir(), "{} is neither a data directory nor a backup", dir.display());
@@ -39,6 +40,11 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
         (Ok(state), Some(log)) => faults.extend(check_log_continues_state(state, log)),
         (Ok(_), None) => {}
         (Err(why), _) => faults.push(why.to_string()),
+    }
+    let damage = tidemark_store::damage_in_state(&dir.join("state"));
+    if let Some(warning) = damage.warning().filter(|_| damage.lost_values > 0 && faults.is_empty())
+    {
+        bail!("this node is intact, except that {warning}");
     }
     if faults.is_empty() {
         println!("Every entry and every file of the state matches its checksum");

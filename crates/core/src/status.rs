@@ -50,6 +50,12 @@ pub struct Status {
     pub state_bytes: u64,
     /// Identifies the files of its state, which backups share. It changes when those are replaced.
     pub state_id: u64,
+    /// The blob files of its state that are damaged, and have yet to be repaired.
+    pub damaged_files: u64,
+    /// The damaged values that no member has supplied yet. `warnings` names their revisions.
+    pub missing_values: u64,
+    /// Those among them that are damaged on every member.
+    pub lost_values: u64,
     /// The members of the latest membership that it knows to be committed.
     pub members: Vec<MemberStatus>,
     /// Its log may have lost acknowledged entries, and it has not caught up since.

@@ -58,11 +58,17 @@ pub enum Refusal {
          Try again, or split it into smaller writes"
     )]
     Contended,
+    /// Every member has answered that its copy of a value is damaged.
+    #[error(
+        "tidemark: a value that this request reads is damaged on every member; not applied. \
+         Overwrite or delete its key: `tidemark status` names its revision"
+    )]
+    ValueLost,
 }
 
 impl Refusal {
     /// Every refusal, in the order of its wire byte. New ones go at the end.
-    const ALL: [Self; 19] = [
+    const ALL: [Self; 20] = [
         Self::EmptyKey,
         Self::KeyNotFound,
         Self::ValueProvided,
@@ -82,6 +88,7 @@ impl Refusal {
         Self::TooCostly,
         Self::Cancelled,
         Self::Contended,
+        Self::ValueLost,
     ];
 
     /// The number of the gRPC status code.
@@ -91,6 +98,7 @@ impl Refusal {
         const RESOURCE_EXHAUSTED: u8 = 8;
         const OUT_OF_RANGE: u8 = 11;
         const UNAVAILABLE: u8 = 14;
+        const DATA_LOSS: u8 = 15;
         match self {
             Self::EmptyKey
             | Self::KeyNotFound
@@ -105,6 +113,7 @@ impl Refusal {
             Self::RangeTooLarge | Self::NoSpace | Self::TooCostly => RESOURCE_EXHAUSTED,
             Self::PastRevision | Self::FutureRevision => OUT_OF_RANGE,
             Self::StateUnreadable | Self::Stale | Self::Cancelled | Self::Contended => UNAVAILABLE,
+            Self::ValueLost => DATA_LOSS,
         }
     }
 

@@ -29,6 +29,7 @@ use crate::observe::stage_timer::StageTimer;
 use crate::observe::write_trace::WriteTrace;
 use crate::peer::catch_up::CatchUp;
 use crate::peer::transfer::{Transfer, TransferConfig};
+use crate::peer::values::ValueServer;
 use crate::peer::{Handshake, Links, PeerListener, RosterPublisher};
 use crate::runtime_thread::RuntimeThread;
 use crate::storage::Storage;
@@ -88,6 +89,7 @@ impl Node {
             handshake: handshake.clone(),
             log: log.reader(),
             throttle: throttle.clone(),
+            values: ValueServer::connect(config, &handshake, &store, &throttle, background),
             transfer: transfer.clone(),
         };
         let sources = StatusSources {
@@ -149,7 +151,6 @@ impl Node {
             Arc::new(backend),
             metrics,
         )?;
-        let election_timeout = config.election_timeout;
         Ok(Self {
             api_server,
             peer_listener,
@@ -157,7 +158,7 @@ impl Node {
             inbox,
             driver_outcome,
             storage,
-            election_timeout,
+            election_timeout: config.election_timeout,
         })
     }
 

@@ -117,7 +117,7 @@ impl Database {
     /// Runs `task` on the files of the last snapshot. None of them is deleted before it returns.
     pub fn with_snapshot_files<T>(
         &self,
-        task: impl FnOnce(SnapshotFiles) -> Result<T, StoreError>,
+        task: impl FnOnce(SnapshotFiles, &BlobList) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         let result = self.rocks.without_deletions(|| {
             // The blobs are listed after the tables, so their list reaches at least as far. The pin
@@ -126,7 +126,7 @@ impl Database {
             let pinned = horizon.index();
             horizon.pin(pinned);
             let result = TableFiles::read(self.rocks.db(), self.path()).and_then(|tables| {
-                self.blobs.with_list(|list| task(SnapshotFiles::new(tables, list)))
+                self.blobs.with_list(|list| task(SnapshotFiles::new(tables, list), list))
             });
             horizon.unpin(pinned);
             result
@@ -217,6 +217,11 @@ impl BlobTombstones for Rocks {
     fn note_rewrite(&self, copied_bytes: u64) {
         self.note_compacted(copied_bytes);
     }
+
+    fn request_snapshot(&self) {
+        // A failure is recorded, and comes out of the next poll.
+        let _ = self.start_flush();
+    }
 }
 
 /// The files that make up a database's last snapshot.
@@ -253,6 +258,9 @@ impl<'a> ReadOnlyDatabase<'a> {
         check_tables(&db, path)?;
         let progress = snapshot_progress(&db, path)?;
         let blob_list = BlobList::load(&RealDisk, path, progress.position.index)?;
+        if let Some((_, error)) = blob_list.incomplete_files(&RealDisk, path)?.pop() {
+            return Err(error);
+        }
         Ok(Self { db, path, blob_list, progress })
     }
 

@@ -5,6 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use rust_rocksdb::ErrorKind;
+use rustix::io::Errno;
 use tidemark_formats::UnknownFormat;
 use tidemark_kv::UnreadableEffects;
 
@@ -17,6 +18,12 @@ pub enum StoreError {
         "the state in {path} is damaged ({detail}); it has to be rebuilt from the log or a peer"
     )]
     Damaged { path: PathBuf, detail: String },
+    /// A blob file is damaged, and what it lacks has not been fetched yet. The rest of the state is sound.
+    #[error("{path} is damaged, and has not been repaired yet")]
+    Unrepaired { path: PathBuf },
+    /// Every member lacks an intact copy of one value. The rest of the state is sound.
+    #[error("no member has an intact copy of a value of revision {revision}")]
+    ValueLost { revision: u64 },
     /// The disk is full. The last snapshot is intact.
     #[error("there is no space for the state in {path} ({detail}); free some space")]
     Full { path: PathBuf, detail: String },
@@ -81,6 +88,16 @@ impl StoreError {
             _ => Self::Io { path, detail },
         }
     }
+}
+
+/// Whether a read failed because of that file: it is missing or short, or the disk or the file system
+/// cannot give its bytes.
+pub(crate) fn is_bad_data(error: &io::Error) -> bool {
+    // File systems report a failed checksum of their own as `EBADMSG` or `EUCLEAN`.
+    const EUCLEAN: i32 = 117;
+    let codes = [Errno::IO.raw_os_error(), Errno::BADMSG.raw_os_error(), EUCLEAN];
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
+        || error.raw_os_error().is_some_and(|code| codes.contains(&code))
 }
 
 /// Turns an error of the system or of RocksDB into a [`StoreError`] that names a path.

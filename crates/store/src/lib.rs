@@ -9,6 +9,7 @@
 //! - A snapshot becomes durable only after the [`SnapshotGuard`] has passed an index at least that
 //!   high, and after the blobs that it refers to are durable.
 //! - A state that is unreadable or incomplete is reported. It is never taken for a smaller one.
+//! - A bad value is no failure. It is fetched from one of the [`Peers`], and fails alone if none has it.
 //! - After its first failure, a database takes no more writes. [`Store::install`] or
 //!   [`Store::discard`] replaces it.
 //!
@@ -21,7 +22,7 @@
 //! | `view`, `stats`, `job`, `format` | Reads; measurements; background work; the version check |
 //! | `database` | One RocksDB together with its blobs |
 //! | `rocks` | The rows: their encoding, RocksDB's options and the repair of its MANIFEST |
-//! | `blobs` | Blob buffers, blob files and their garbage collection |
+//! | `blobs` | Blob buffers, blob files, their garbage collection and their repair |
 //! | `deleter`, `directory`, `space` | Slow deletion; the directory's layout; free disk space |
 //! | `checksum`, `durable`, `varint`, `config`, `error` | Building blocks |
 
@@ -46,12 +47,15 @@ mod tests;
 mod varint;
 mod view;
 
+pub use blobs::{
+    Answered, DamageReport, Holding, Peers, SlotList, ValueReply, ValueRequest, Waiter,
+};
 pub use checksum::{CheckedFile, FileInfo, PIECE_BYTES};
 pub use config::StoreConfig;
 pub use database::SnapshotGuard;
 pub use error::StoreError;
 pub use format::{FormatFileStatus, check_state_format};
-pub use scrub::{Scrub, verify_state};
+pub use scrub::{Scrub, damage_in_state, verify_state};
 pub use snapshot::{Checkpoint, Incoming, IncomingFile, Listing, StagedCheckpoint};
 pub use stats::StoreStats;
 pub use store::Store;

@@ -7,6 +7,7 @@ use tempfile::TempDir;
 use tidemark_disk::RealDisk;
 use tidemark_kv::Progress;
 
+use crate::blobs::{DamageReport, recorded_damage};
 use crate::checksum::{CheckedFile, FileInfo};
 use crate::config::StoreConfig;
 use crate::database::{Database, ReadOnlyDatabase};
@@ -25,7 +26,7 @@ pub struct Scrub {
 impl Scrub {
     /// Checks the MANIFEST, and begins a pass over the other files.
     pub(crate) fn of_all_files(database: &Arc<Database>) -> Result<Self, StoreError> {
-        let mut files = database.with_snapshot_files(|files| Ok(files.data))?;
+        let mut files = database.with_snapshot_files(|files, _| Ok(files.data))?;
         // A restart begins a new pass. In a fixed order, the last files might never have their turn.
         fastrand::shuffle(&mut files);
         Ok(Self::of_files(database, files))
@@ -35,22 +36,22 @@ impl Scrub {
         Self { database: Arc::downgrade(database), files, current: None }
     }
 
-    /// Reads one piece and returns its length, or `None` at the end of the pass. If it finds
-    /// corruption, [`Store::poll`](crate::Store::poll) reports that as well.
+    /// Reads one piece and returns its length, or `None` at the end of the pass. A bad blob file
+    /// is left to be repaired. A bad table is an error, which [`Store::poll`](crate::Store::poll) reports too.
     pub fn step(&mut self) -> Result<Option<usize>, StoreError> {
         let Some(database) = self.database.upgrade() else { return Ok(None) };
         if let Some(file) = &mut self.current {
             match file.next_piece() {
                 Ok(Some(piece)) => return Ok(Some(piece.len())),
                 Ok(None) => {}
-                Err(error) => fail_if_live(&database, file.info(), error)?,
+                Err(error) => report_if_live(&database, file.info(), error)?,
             }
             self.current = None;
         }
         let Some(file) = self.files.pop() else { return Ok(None) };
         match CheckedFile::open(database.blobs.context().disk().clone(), database.path(), &file) {
             Ok(opened) => self.current = Some(opened),
-            Err(error) => fail_if_live(&database, &file, error)?,
+            Err(error) => report_if_live(&database, &file, error)?,
         }
         Ok(Some(0))
     }
@@ -58,8 +59,23 @@ impl Scrub {
 
 /// A read error counts only if the file is still part of the state. Compaction may have replaced it
 /// since the pass began, and it is then deleted or truncated on purpose.
-fn fail_if_live(database: &Database, file: &FileInfo, error: StoreError) -> Result<(), StoreError> {
-    if database.has_file(&file.name)? { Err(database.rocks.fail_read(error)) } else { Ok(()) }
+fn report_if_live(
+    database: &Database,
+    file: &FileInfo,
+    error: StoreError,
+) -> Result<(), StoreError> {
+    if !database.has_file(&file.name)?
+        || (!error.is_shortage() && database.blobs.note_damaged(&file.name))
+    {
+        return Ok(());
+    }
+    Err(database.rocks.fail_read(error))
+}
+
+/// The damage to its values that a stopped node had on record in its state in `path`.
+pub fn damage_in_state(path: &Path) -> DamageReport {
+    let live = StateDirectory::new(path).generations().unwrap_or_default().pop();
+    live.map(|live| recorded_damage(&live.path)).unwrap_or_default()
 }
 
 /// Verifies every byte of a stopped node's state in `path`, at full speed, and changes nothing.

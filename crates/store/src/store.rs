@@ -2,14 +2,14 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidemark_kv::{Effects, Membership, Progress, View, kind};
 use tidemark_log::{Entry, Position, Reader};
 
-use crate::blobs::{BlobBuffer, BlobContext};
+use crate::blobs::{BlobBuffer, BlobContext, DamageReport, Peers, ValueReply, ValueRequest};
 use crate::checksum::FileInfo;
 use crate::config::StoreConfig;
 use crate::database::{Database, DatabaseFactory, SnapshotGuard, create_empty};
@@ -31,6 +31,9 @@ use crate::view::StoreView;
 
 /// A running transfer uses its checkpoint, or asks for it again, more often than this.
 const CHECKPOINT_IDLE_MAX: Duration = Duration::from_secs(10);
+/// How long a checkpoint waits for the first try to repair a damaged file, and how often it looks.
+const REPAIR_WAIT_MAX: Duration = Duration::from_secs(30);
+const REPAIR_POLL: Duration = Duration::from_millis(10);
 /// While space is short, checkpoints may hold old files up to the free space divided by this.
 const PINNED_SHARE: u64 = 4;
 
@@ -89,6 +92,7 @@ impl Store {
             free_space,
             deleter: Arc::downgrade(&deleter),
             log: OnceLock::new(),
+            peers: OnceLock::new(),
         });
         let factory = DatabaseFactory { context, cache, guard };
         let view = open_view(&factory, &live)?;
@@ -222,7 +226,7 @@ impl Store {
         Ok(self.poll()?.snapshot)
     }
 
-    /// Refreshes the measurements and starts any garbage collection that is due. If any thread has
+    /// Refreshes the measurements and starts any collection or repair that is due. If any thread has
     /// met a failure, returns the first one instead.
     pub fn poll(&self) -> Result<StoreStats, StoreError> {
         let _not_replaced_meanwhile = self.writer.lock();
@@ -237,7 +241,7 @@ impl Store {
                 self.deleter.delete(&self.directory.damaged())?;
             }
         }
-        if database.blobs.horizon().has_moved() {
+        if database.blobs.horizon().has_moved() || database.blobs.is_repair_due() {
             self.collector.request(&database);
         }
         let stats = before.refreshed(&database, snapshot, self.factory.cache.get_usage() as u64);
@@ -302,8 +306,16 @@ impl Store {
 /// Sending checkpoints.
 impl Store {
     /// Takes a snapshot and links its files. This blocks for as long as the snapshot takes.
+    ///
+    /// A damaged blob file is repaired first. If that cannot be done yet, it fails as `Unrepaired`.
     pub fn checkpoint(&self) -> Result<Checkpoint, StoreError> {
-        self.checkpoints.create(&self.database(), &self.factory)
+        let (database, began) = (self.database(), Instant::now());
+        while database.blobs.has_untried_damage() && began.elapsed() < REPAIR_WAIT_MAX {
+            database.rocks.check()?;
+            self.collector.request(&database);
+            std::thread::sleep(REPAIR_POLL);
+        }
+        self.checkpoints.create(&database, &self.factory)
     }
 
     /// The [`Listing::source`] of this state's checkpoints. It changes when the state is replaced.
@@ -413,6 +425,26 @@ impl Store {
     }
 }
 
+/// Repairing values, and giving them to peers.
+impl Store {
+    /// Lets the state fetch the values that it cannot read from `peers`.
+    pub fn repair_from(&self, peers: Arc<dyn Peers>) {
+        self.factory.context.peers.get_or_init(|| peers);
+    }
+
+    /// Answers another member's request. Values are given even if the rows have failed.
+    pub fn answer(&self, request: &ValueRequest) -> Result<ValueReply, StoreError> {
+        let view = self.view();
+        let database = view.database();
+        database.blobs.answer(request, view.applied().index, &database.rocks)
+    }
+
+    /// The known damage to the values. This never waits for the disk.
+    pub fn damage(&self) -> DamageReport {
+        self.view.read().database().blobs.damage_report()
+    }
+}
+
 /// Scrubbing, and free disk space.
 impl Store {
     /// Checks the MANIFEST, and begins a pass over the other files.
@@ -421,7 +453,7 @@ impl Store {
     }
 
     /// Verifies the state's own link to a `file` that a checkpoint could not read, if it still has
-    /// one. If the file is corrupt, [`Self::poll`] reports that.
+    /// one. A bad blob file is then repaired, and [`Self::poll`] reports a bad table.
     pub fn check_file(&self, file: &FileInfo) {
         let mut scrub = Scrub::of_files(&self.database(), vec![file.clone()]);
         while let Ok(Some(_)) = scrub.step() {}

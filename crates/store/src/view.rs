@@ -32,7 +32,8 @@ self_cell::self_cell!(
 /// replaced, and keeps old versions alive meanwhile, so hold it for a request and no longer.
 ///
 /// A read that fails is refused as [`Refusal::StateUnreadable`], and the cause comes out of
-/// [`Store::poll`](crate::Store::poll).
+/// [`Store::poll`](crate::Store::poll). A read that meets a bad value waits for a peer's copy, and
+/// is refused only if there is none.
 #[derive(Clone)]
 pub struct StoreView(Arc<Inner>);
 
@@ -94,8 +95,11 @@ impl StoreView {
 }
 
 impl From<StoreError> for Refusal {
-    fn from(_: StoreError) -> Self {
-        Self::StateUnreadable
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::ValueLost { .. } => Self::ValueLost,
+            _ => Self::StateUnreadable,
+        }
     }
 }
 

@@ -24,6 +24,8 @@ use crate::progress::Progress;
 /// How long the node may be silent. The longest wait is the first, while it catches up and takes a
 /// snapshot.
 const SILENCE_MAX: Duration = Duration::from_mins(2);
+/// How many damaged files one backup waits for the node to repair.
+const REPAIRS_MAX: usize = 100;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -63,16 +65,18 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
 /// Takes a backup in `dir`, checks it, and renames it to `backup`.
 fn take(args: &Args, dir: &Path, backup: &Path) -> anyhow::Result<()> {
-    let mut partial = Partial::open(dir, args.base.as_deref())?;
-    let clients = args.endpoints.clients()?;
-    let sent_bytes = crate::block_on(async {
-        let client = choose(&clients, args.local, partial.source()).await?;
-        let client = client.with_timeout(SILENCE_MAX);
-        let failed = || format!("the backup from {} failed", client.address());
-        let request = BackupRequest { local: args.local, held: partial.fingerprints() };
-        let pieces = client.stream(own::BACKUP, &request).await;
-        receive(pieces.with_context(failed)?, &mut partial).await.with_context(failed)
-    })?;
+    let mut repairs = 0..REPAIRS_MAX;
+    let sent_bytes = loop {
+        match copy(args, dir) {
+            Err(why)
+                if format!("{why:#}").contains(Checkpoint::MET_DAMAGE)
+                    && repairs.next().is_some() =>
+            {
+                eprintln!("{why:#}\nGoing on with the files that are still to come");
+            }
+            copied => break copied?,
+        }
+    };
     // A file that fails is removed, so that the next try does not keep it.
     let revision = check_files(dir, |name| drop(fs::remove_file(dir.join(name))));
     let revision = match &args.base {
@@ -85,6 +89,28 @@ fn take(args: &Args, dir: &Path, backup: &Path) -> anyhow::Result<()> {
         println!("The node sent {sent_bytes} bytes");
     }
     println!("{} holds the ledger as of revision {revision}, verified", backup.display());
+    warn_of_lost_values(backup)
+}
+
+/// Copies the files that `dir` lacks from a node, and returns their size.
+fn copy(args: &Args, dir: &Path) -> anyhow::Result<u64> {
+    let mut partial = Partial::open(dir, args.base.as_deref())?;
+    let clients = args.endpoints.clients()?;
+    crate::block_on(async {
+        let client = choose(&clients, args.local, partial.source()).await?;
+        let client = client.with_timeout(SILENCE_MAX);
+        let failed = || format!("the backup from {} failed", client.address());
+        let request = BackupRequest { local: args.local, held: partial.fingerprints() };
+        let pieces = client.stream(own::BACKUP, &request).await;
+        receive(pieces.with_context(failed)?, &mut partial).await.with_context(failed)
+    })
+}
+
+/// Says so if the backup in `dir` lacks values that were damaged on every member when it was taken.
+pub fn warn_of_lost_values(dir: &Path) -> anyhow::Result<()> {
+    if let Some(warning) = Checkpoint::load(dir)?.damage().warning() {
+        println!("WARNING: when it was taken, {warning}");
+    }
     Ok(())
 }
 

@@ -15,6 +15,7 @@ use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{assert_says, etcdctl, eventually, note_not_run, tidemark, within_limit};
+use crate::repair::state_files;
 use crate::tools::flip_a_bit;
 
 const NO_SPACE: &str = "etcdserver: mvcc: database space exceeded";
@@ -419,18 +420,25 @@ async fn await_three_refusals_or_a_restart(node: &Node) {
     .await;
 }
 
+/// Corrupts the same value on every node that it is called for, so that none can repair another.
+fn flip_the_oldest_value(node: &Node) {
+    // A slot begins with an index of 8 bytes, an ordinal of 4, and the value's offset.
+    let first_slot = |path: PathBuf| {
+        let slots = fs::read(&path).ok().filter(|slots| slots.len() >= 16)?;
+        let index = u64::from_le_bytes(*slots.first_chunk().unwrap());
+        Some((index, u32::from_le_bytes(*slots[12..].first_chunk().unwrap()), path))
+    };
+    let (_, offset, slots) =
+        state_files(node, "slots").into_iter().filter_map(first_slot).min().unwrap();
+    flip_a_bit(&slots.with_extension("values"), offset.into());
+}
+
 #[tokio::test]
 async fn a_full_node_keeps_the_only_sound_state() {
     let Some(rig) = &mut Rig::start_with(3, 384, "--scrub-rate 0").await else { return };
     let (behind, applied) = leave_behind_with_room_for_one_state(rig, Node::stop).await;
     for donor in rig.cluster.nodes.iter().filter(|node| node.is_started()) {
-        let list = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten();
-        let databases = list(donor.data_dir.join("state"))
-            .filter(|it| it.file_name().to_string_lossy().starts_with("db-"));
-        let files = databases.flat_map(|it| list(it.path())).map(|it| it.path());
-        let values = files.filter(|it| it.extension().is_some_and(|it| it == "values"));
-        let oldest = values.filter(|it| fs::metadata(it).is_ok_and(|it| it.len() > 1 << 20)).min();
-        flip_a_bit(&oldest.unwrap(), 1 << 19);
+        flip_the_oldest_value(donor);
     }
 
     let backup = rig.cluster.dir.path().join("backup");
@@ -444,7 +452,9 @@ async fn a_full_node_keeps_the_only_sound_state() {
 
     // The runbook's check stops an operator who would remove that state.
     let check = format!("backup --endpoints {donor} {}", backup.display());
-    assert_says(&tidemark(&check).await.unwrap_err(), "checksum");
+    let refusal = tidemark(&check).await.unwrap_err();
+    assert_says(&refusal, "checksum");
+    assert_says(&refusal, "has not been repaired yet");
 }
 
 #[tokio::test]

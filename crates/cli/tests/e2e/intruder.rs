@@ -8,8 +8,9 @@ use tidemark_cluster::PortRange;
 use tidemark_core::{Allowance, Operation, PeerMessage};
 use tidemark_etcd::Tls;
 use tidemark_etcd::pb::PutRequest;
-use tidemark_kv::Request;
+use tidemark_kv::{Request, ValueId};
 use tidemark_replica::DiskId;
+use tidemark_store::ValueRequest;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -19,6 +20,7 @@ use crate::program::within_limit;
 /// The magic number and the purpose, which precede TLS.
 const PREFACE_BYTES: usize = 9;
 const TRANSFER_PURPOSE: u8 = 2;
+const VALUES_PURPOSE: u8 = 3;
 const FRAME_HEADER_BYTES: usize = 12;
 
 /// The bytes with which a node opens a connection to a peer.
@@ -54,6 +56,12 @@ impl Opening {
     /// The same opening, for a connection that asks for a copy of the state.
     pub fn for_transfer(mut self) -> Self {
         self.preface[PREFACE_BYTES - 1] = TRANSFER_PURPOSE;
+        self
+    }
+
+    /// The same opening, for a connection that asks for single values.
+    pub fn for_values(mut self) -> Self {
+        self.preface[PREFACE_BYTES - 1] = VALUES_PURPOSE;
         self
     }
 }
@@ -115,6 +123,13 @@ impl Intruder {
         let body = postcard::to_stdvec(&(header, unused_fields)).unwrap();
         PeerMessage::decode(body.clone().into()).expect("this is how a heartbeat is encoded");
         self.send(&body).await;
+    }
+
+    /// Asks for the value of this length that was put at `revision`, and returns the encoded reply.
+    pub async fn fetch_value(&mut self, revision: i64, len: usize) -> io::Result<Vec<u8>> {
+        let id = ValueId { index: tidemark_log::Index(revision.cast_unsigned()), ordinal: 0 };
+        self.send(&ValueRequest::Values(vec![(id, len as u32)]).encode()).await;
+        within_limit("a value", read_frame(&mut self.0)).await
     }
 
     /// Ends the connection. When this returns, the node has read all that it was going to.

@@ -28,6 +28,7 @@ mod last_write;
 mod members;
 mod observability;
 mod recover;
+mod repair;
 mod rollback;
 mod runbook;
 mod serving;

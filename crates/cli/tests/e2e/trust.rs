@@ -143,6 +143,35 @@ async fn a_removal_ends_a_state_transfer_and_allows_no_other() {
 }
 
 #[tokio::test]
+async fn only_a_member_is_given_values_by_their_ids() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(1, 1000).await;
+    let leader = cluster.leader().await;
+    let (donor, removed) = (&cluster.nodes[leader], &cluster.nodes[(leader + 1) % 3]);
+    let (revision, value) = &cluster.acknowledged["key/000000"];
+    donor.await_status("the put", |it| it.applied_index >= revision.cast_unsigned()).await;
+    let opening = Opening::steal(removed, None).await.for_values();
+    let mut intruder = Intruder::connect(donor, &opening, None).await.unwrap();
+    let fetch = async || {
+        intruder
+            .fetch_value(*revision, value.len())
+            .await
+            .unwrap()
+            .ends_with(value)
+            .then_some(())
+            .ok_or(())
+    };
+    eventually("the value", fetch).await;
+
+    remove(&cluster, leader, removed.status().await.member_id).await;
+    intruder.fetch_value(*revision, value.len()).await.unwrap_err();
+    for opening in [opening, Opening::record("nobody").await.for_values()] {
+        let mut intruder = Intruder::connect(donor, &opening, None).await.unwrap();
+        intruder.fetch_value(*revision, value.len()).await.unwrap_err();
+    }
+}
+
+#[tokio::test]
 async fn a_node_that_knows_none_of_the_present_members_believes_one_that_the_operator_lists() {
     let mut cluster = Cluster::start(3, "").await;
     cluster.write(3, 10).await;

@@ -78,16 +78,13 @@ async fn send_files(
     on_disk(backend, move |store| store.release_checkpoint_files(&linked, &omitted)).await?;
     for number in wanted {
         let opened = Arc::clone(checkpoint);
-        let open = move |_: &Store| {
-            let file = opened.touch().and_then(|()| opened.open(&opened.listing().files[number]));
-            if file.is_err() && opened.is_released() { Ok(None) } else { file.map(Some) }
-        };
-        let given_up = || Failure::Unavailable(Checkpoint::GIVEN_UP.to_owned());
-        let mut file = on_disk(backend, open).await?.ok_or_else(given_up)?;
+        let open =
+            move || opened.touch().and_then(|()| opened.open(&opened.listing().files[number]));
+        let mut file = read_file(backend, checkpoint, number, open).await?;
         loop {
             let piece;
-            let read = move |_: &Store| Ok((file.next_piece()?.map(Bytes::copy_from_slice), file));
-            (piece, file) = on_disk(backend, read).await?;
+            let read = move || Ok((file.next_piece()?.map(Bytes::copy_from_slice), file));
+            (piece, file) = read_file(backend, checkpoint, number, read).await?;
             let Some(piece) = piece else { break };
             backend.throttle.take_async(piece.len()).await;
             send_piece(piece, replies).await?;
@@ -96,6 +93,27 @@ async fn send_files(
         on_disk(backend, move |store| store.release_checkpoint_files(&sent, &[number])).await?;
     }
     Ok(())
+}
+
+/// Runs `read` on the file at this place in the listing. If that fails, the state checks its own link
+/// to the file, so that the damage is repaired before the client tries again.
+async fn read_file<T: Send + 'static>(
+    backend: &Backend,
+    checkpoint: &Arc<Checkpoint>,
+    number: usize,
+    read: impl FnOnce() -> Result<T, StoreError> + Send + 'static,
+) -> Result<T, Failure> {
+    let checkpoint = Arc::clone(checkpoint);
+    let read = move |store: &Store| match read() {
+        Ok(read) => Ok(Ok(read)),
+        Err(_) if checkpoint.is_released() => Ok(Err(Checkpoint::GIVEN_UP.to_owned())),
+        Err(error) if error.is_shortage() => Err(error),
+        Err(error) => {
+            store.check_file(&checkpoint.listing().files[number]);
+            Ok(Err(format!("{} ({error})", Checkpoint::MET_DAMAGE)))
+        }
+    };
+    on_disk(backend, read).await?.map_err(Failure::Unavailable)
 }
 
 async fn send_piece(bytes: Bytes, replies: &mut Replies) -> Result<(), Failure> {

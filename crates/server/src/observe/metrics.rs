@@ -66,6 +66,8 @@ label! {
         Unavailable = "unavailable",
         /// A put for which no majority had room.
         NoSpace = "no_space",
+        /// It reads a value that is damaged on every member.
+        ValueLost = "value_lost",
         /// A write that may or may not have happened.
         OutcomeUnknown = "outcome_unknown",
         /// The client gave up before its request had been read.
@@ -129,6 +131,7 @@ impl Cause {
             Failure::Unavailable(_) | Failure::NoLeader => Self::Unavailable,
             Failure::Refused(refusal) if refusal.is_transient() => Self::Unavailable,
             Failure::Refused(Refusal::NoSpace) => Self::NoSpace,
+            Failure::Refused(Refusal::ValueLost) => Self::ValueLost,
             Failure::OutcomeUnknown(_) => Self::OutcomeUnknown,
             Failure::Abandoned => Self::Abandoned,
             _ => Self::Invalid,
@@ -272,6 +275,9 @@ impl Collector for StatusGauges {
             ),
             ("puts_refused", "1 while no majority has room for puts.", status.puts_refused.into()),
             ("state_stalled", "1 while work on the state hangs.", status.state_stalled.into()),
+            ("damaged_files", "Blob files that have yet to be repaired.", status.damaged_files),
+            ("missing_values", "Damaged values that no peer has supplied.", status.missing_values),
+            ("lost_values", "Values that are damaged on every member.", status.lost_values),
             ("term", "The highest durable term.", status.term),
             ("first_index", "The oldest entry in the log.", status.first_index),
             ("written_index", "The last entry in the page cache.", status.written_index),

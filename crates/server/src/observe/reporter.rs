@@ -32,6 +32,8 @@ pub(crate) struct StatusReporter {
     /// What the node is waiting for, and for how many ticks it has been waiting for that.
     waiting: Option<Waiting>,
     waiting_ticks: u64,
+    /// The state's id, and how many of its damaged files have been counted as corruptions.
+    counted_damage: (u64, u64),
 }
 
 /// The parts of a node, apart from the replica, that its status describes.
@@ -59,6 +61,7 @@ impl StatusReporter {
             campaign_term: 0,
             waiting: None,
             waiting_ticks: 0,
+            counted_damage: (0, 0),
         }
     }
 
@@ -82,6 +85,7 @@ impl StatusReporter {
 
     /// Publishes the status, and logs a wait that has gone on for long.
     pub fn tick(&mut self, replica: &Replica) {
+        self.count_damage();
         let (explanation, waiting) = (self.publish(replica), replica.waiting());
         if waiting != self.waiting {
             self.waiting = waiting;
@@ -93,6 +97,13 @@ impl StatusReporter {
         {
             tracing::warn!("waiting: {why}");
         }
+    }
+
+    fn count_damage(&mut self) {
+        let (state, found) = (self.sources.store.source(), self.sources.store.damage().found_files);
+        let (counted_state, counted) = std::mem::replace(&mut self.counted_damage, (state, found));
+        let counted = if state == counted_state { counted } else { 0 };
+        self.metrics.corruptions.inc_by(found.saturating_sub(counted));
     }
 
     /// Publishes the status, and returns what the node is waiting for, if anything.
@@ -115,6 +126,12 @@ impl StatusReporter {
                 seconds_left: fetching.time_left().map(|left| left.as_secs()),
             }
         });
+
+        let damage = self.sources.store.damage();
+        status.damaged_files = damage.damaged_files;
+        status.missing_values = damage.missing_values;
+        status.lost_values = damage.lost_values;
+        status.warnings.extend(damage.warning());
 
         let set_aside = self.sources.set_aside.latest();
         status.set_aside_bytes = set_aside.bytes();

@@ -13,6 +13,7 @@ use tokio::runtime::Handle;
 use crate::mailbox::Mailbox;
 use crate::net::tls::Stream;
 use crate::peer::transfer::{Transfer, TransferError};
+use crate::peer::values::ValueServer;
 use crate::peer::{Handshake, Peer, Purpose};
 use crate::workers::throttle::IoThrottle;
 
@@ -43,6 +44,7 @@ pub(crate) struct CatchUp {
     pub log: Reader,
     pub throttle: Arc<IoThrottle>,
     pub transfer: Arc<Transfer>,
+    pub values: ValueServer,
 }
 
 impl CatchUp {

@@ -37,6 +37,8 @@ pub(crate) enum Purpose {
     Bulk,
     /// One state transfer.
     Transfer,
+    /// Requests for values by id, and their replies.
+    Values,
 }
 
 /// The first message each way. It is a JSON object, so that any two builds can read each other's:
@@ -124,7 +126,7 @@ impl Handshake {
                  run the same release of Tidemark on every member",
             ));
         }
-        let purposes = [Purpose::Control, Purpose::Bulk, Purpose::Transfer];
+        let purposes = [Purpose::Control, Purpose::Bulk, Purpose::Transfer, Purpose::Values];
         let purpose = purposes.into_iter().find(|it| *it as u8 == preface[MAGIC.len()]);
         let purpose = purpose.filter(|_| preface.starts_with(&MAGIC)).ok_or_else(|| {
             invalid("it does not speak Tidemark's peer protocol; is it a client?")

@@ -46,7 +46,7 @@ pub(crate) struct PeerListener {
 }
 
 impl PeerListener {
-    /// Messages are read on the `driver`'s runtime, and state transfers are served by `catch_up`.
+    /// Messages are read on the `driver`'s runtime, and `catch_up` serves transfers and values.
     pub fn new(driver: Handle, events: Mailbox<PeerEvent>, catch_up: CatchUp) -> Self {
         Self {
             handshake: catch_up.handshake.clone(),
@@ -81,7 +81,7 @@ impl PeerListener {
             hold(&self.silent, from.ip(), self.handshake.read_purpose(&mut socket)).await?;
         let runtime = match purpose {
             Purpose::Control | Purpose::Bulk => &self.driver,
-            Purpose::Transfer => &self.catch_up.runtime,
+            Purpose::Transfer | Purpose::Values => &self.catch_up.runtime,
         };
         // A socket belongs to the runtime that registered it, and cannot be moved from under TLS.
         let socket = {
@@ -109,6 +109,9 @@ impl PeerListener {
     ) -> io::Result<()> {
         if purpose == Purpose::Transfer {
             return self.while_trusted(&peer, self.catch_up.donate(stream, &peer)).await;
+        }
+        if purpose == Purpose::Values {
+            return self.while_trusted(&peer, self.catch_up.values.serve(stream, &peer)).await;
         }
         self.events.post(PeerEvent::InboundOpened(peer.name.clone()));
         let ended = tokio::select! {

@@ -3,7 +3,7 @@
 //! Each node dials every other node twice, and sends only on the connections that it dialled. The
 //! *bulk* connection carries entries and forwarded calls. The *control* connection carries
 //! everything small, so that a heartbeat never queues behind bulk data. A state transfer has a
-//! third connection for as long as it lasts.
+//! third connection for as long as it lasts, and so has the call that fetches single [`values`].
 //!
 //! No message is ever resent here. When messages may have been lost, the core is told.
 //!
@@ -19,6 +19,7 @@ mod occupants;
 mod outbound;
 mod roster;
 pub mod transfer;
+pub(crate) mod values;
 
 use std::sync::Arc;
 

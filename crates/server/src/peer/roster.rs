@@ -54,6 +54,7 @@ pub(crate) struct Roster {
     members: BTreeMap<DiskId, Name>,
     /// The lineage of this node's cluster, if that was made from a seed.
     pub seeded: Option<Lineage>,
+    is_halted: bool,
 }
 
 impl Roster {
@@ -65,6 +66,7 @@ impl Roster {
             known_names: replica.known_names(),
             members: members.map(|member| (member.disk, member.name.clone())).collect(),
             seeded: replica.identity().membership.seeded,
+            is_halted: replica.identity().halt.is_some(),
         }
     }
 
@@ -76,6 +78,18 @@ impl Roster {
     /// Whether this disk is a member under this name.
     pub fn has_member(&self, name: &Name, disk: DiskId) -> bool {
         self.members.get(&disk) == Some(name)
+    }
+
+    /// The members with which this node, whose disk is `own`, exchanges values: their disks, names and
+    /// addresses. It exchanges none if it has halted, or is no member.
+    ///
+    /// A majority was rolled back, and has put another value at index 10 than the one which C holds.
+    /// C halts when it learns of that. If it gave its value, a peer with a damaged slot would take it.
+    pub fn value_partners(&self, own: DiskId) -> Option<Vec<(DiskId, Name, String)>> {
+        let others = self.members.iter().filter(|(disk, _)| **disk != own);
+        let address = |name| self.addresses.get(name).cloned().unwrap_or_default();
+        let partners = others.map(|(disk, name)| (*disk, name.clone(), address(name)));
+        (self.members.contains_key(&own) && !self.is_halted).then(|| partners.collect())
     }
 
     /// A peer may use a name only if its certificate is valid for the host of that name's address.
@@ -135,8 +149,8 @@ pub(crate) type SharedRoster = watch::Receiver<Arc<Roster>>;
 /// The driver's side of the roster.
 pub(crate) struct RosterPublisher {
     current: Arc<Roster>,
-    /// Identifies the membership that `current` was made from.
-    made_from: (Option<ClusterConfig>, Position),
+    /// Identifies the membership that `current` was made from, and whether the node had halted.
+    made_from: (Option<ClusterConfig>, Position, bool),
     shared: watch::Sender<Arc<Roster>>,
 }
 
@@ -162,9 +176,9 @@ impl RosterPublisher {
     }
 }
 
-fn membership_id(replica: &Replica) -> (Option<ClusterConfig>, Position) {
+fn membership_id(replica: &Replica) -> (Option<ClusterConfig>, Position, bool) {
     let membership = &replica.identity().membership;
-    (membership.cluster, membership.position)
+    (membership.cluster, membership.position, replica.identity().halt.is_some())
 }
 
 #[cfg(test)]
@@ -191,6 +205,7 @@ mod tests {
             known_names: ["n1", "n2", "n3", "n4"].map(Name::from).into(),
             members: (1..).map(DiskId).zip(seats.map(|(name, _)| name.into())).collect(),
             seeded: None,
+            is_halted: false,
         }
     }
 
@@ -222,6 +237,13 @@ mod tests {
         roster.addresses.insert("n5".into(), "c.example:1".to_owned());
         roster.version += 1;
         roster.check_name(&squatter).unwrap_err();
+    }
+
+    #[test]
+    fn only_a_member_that_has_not_halted_exchanges_values() {
+        assert_eq!(roster().value_partners(DiskId(1)).unwrap().len(), 2);
+        assert_eq!(roster().value_partners(DiskId(4)), None);
+        assert_eq!(Roster { is_halted: true, ..roster() }.value_partners(DiskId(1)), None);
     }
 
     #[test]

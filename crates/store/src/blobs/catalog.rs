@@ -13,6 +13,7 @@ use tidemark_log::Index;
 
 use super::buffer::BlobBuffer;
 use super::context::BlobContext;
+use super::damage::{Damage, KnownDamage};
 use super::debt::CollectionDebt;
 use super::file::BlobFile;
 use super::list::{BlobList, BlobRecord};
@@ -29,6 +30,7 @@ pub(super) struct BlobCatalog {
     /// needs it to stay the same, holds this lock.
     collected: Mutex<Index>,
     contents: RwLock<Contents>,
+    damage: Damage,
     debt: CollectionDebt,
     next_number: AtomicU64,
     is_closed: AtomicBool,
@@ -54,7 +56,12 @@ pub(super) enum Location {
 
 impl BlobCatalog {
     /// Starts with the files of `list`, which are in the directory `path`, and with no buffers.
-    pub fn new(path: &Path, list: BlobList, context: Arc<BlobContext>) -> Self {
+    pub fn new(
+        path: &Path,
+        list: BlobList,
+        damage: KnownDamage,
+        context: Arc<BlobContext>,
+    ) -> Self {
         let file = |record| BlobFile::new(context.disk().clone(), path, record);
         let contents = Contents {
             files: list.records.into_iter().map(file).collect(),
@@ -65,6 +72,7 @@ impl BlobCatalog {
         };
         Self {
             path: path.to_owned(),
+            damage: Damage::new(damage),
             debt: CollectionDebt::new(&context.config),
             context,
             collected: Mutex::new(list.collected),
@@ -80,6 +88,20 @@ impl BlobCatalog {
 
     pub fn context(&self) -> &BlobContext {
         &self.context
+    }
+
+    pub fn damage(&self) -> &Damage {
+        &self.damage
+    }
+
+    /// Makes what is known of the damage durable. Only the collector may call this.
+    pub fn save_damage(&self) -> Result<(), StoreError> {
+        self.damage.save(&**self.context.disk(), &self.path)
+    }
+
+    /// Blobs that were replaced up to this index may be gone from the files as they were until now.
+    pub fn collected(&self) -> Index {
+        *self.collected.lock()
     }
 
     pub fn debt(&self) -> &CollectionDebt {

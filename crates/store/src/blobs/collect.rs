@@ -2,7 +2,8 @@
 //!
 //! No row is read or changed. Each effect that replaces a blob has written a tombstone for it, and
 //! the tombstones of one blob file are read with one scan. The [`Policy`] chooses the files, and
-//! the [debt](super::debt) sets the pace.
+//! the [debt](super::debt) sets the pace. A damaged file is rewritten whatever its garbage, with the
+//! values that [`Repair`] supplies.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -14,9 +15,11 @@ use tidemark_log::Index;
 use super::catalog::BlobCatalog;
 use super::file::BlobFile;
 use super::horizon::Horizon;
-use super::list::BlobRecord;
+use super::list::{BlobRecord, SLOTS, VALUES, file_name};
 use super::policy::{FileSize, Policy, Rewrite};
+use super::repair::Repair;
 use super::slot::{GAP_BYTES_MAX, Slot, runs};
+use super::tombstones::BlobTombstones;
 use super::writer::BlobWriter;
 use crate::error::StoreError;
 
@@ -25,22 +28,6 @@ const REWRITES_PER_SAVE_MAX: u64 = 8;
 /// Tombstones are deleted in small batches, because applying has to wait for each batch.
 const DELETIONS_PER_WRITE: usize = 128;
 const DELETION_PAUSE: Duration = Duration::from_micros(200);
-
-/// The place where blob tombstones are kept. In a server that is RocksDB.
-pub(crate) trait BlobTombstones {
-    /// The replaced blobs of the entries from `first` to `last`, sorted, each with the entry that
-    /// replaced it.
-    fn scan(&self, first: Index, last: Index) -> Result<Vec<(ValueId, Index)>, StoreError>;
-
-    /// Deletes tombstones. This need not be durable: a tombstone without its blob does no harm.
-    fn delete(&self, ids: &[ValueId]) -> Result<(), StoreError>;
-
-    /// Whether the database has failed, so that collection should stop.
-    fn has_failed(&self) -> bool;
-
-    /// Is told of each rewrite, and of how many bytes it copied.
-    fn note_rewrite(&self, copied_bytes: u64);
-}
 
 /// What the tombstones say about one blob file.
 struct Liveness {
@@ -111,11 +98,59 @@ impl<T: BlobTombstones> Collector<'_, T> {
         let mut run = Run::default();
         let mut result = Ok(true);
         while let Ok(true) = result {
-            result = self.collect_batch(&mut run);
+            result = self.repair().and_then(|()| self.collect_batch(&mut run));
         }
         // Slowing the clients would not help a collector that has stopped.
         self.catalog.debt().set_backlog(0);
         result.map(drop)
+    }
+
+    /// Rewrites the damaged files, if that is due. One that cannot be repaired yet stays as it is.
+    fn repair(&self) -> Result<(), StoreError> {
+        let damage = self.catalog.damage();
+        if !damage.is_repair_due() {
+            return Ok(());
+        }
+        let attempt = damage.begin_repair();
+        // A full disk must not keep a repair from being tried, or fail the database.
+        let save = || match self.catalog.save_damage() {
+            Err(error) if error.is_shortage() => Ok(()),
+            saved => saved,
+        };
+        save()?;
+        let repair = Repair { catalog: self.catalog };
+        let stuck = repair.retry_missing(self.horizon.index(), self.tombstones)?;
+        for number in damage.known().files {
+            if self.catalog.is_closed() || self.tombstones.has_failed() {
+                break;
+            }
+            if !stuck.contains(&number) && self.repair_file(number)? {
+                damage.forget_file(number);
+            }
+        }
+        save()?;
+        damage.end_repair(attempt);
+        Ok(())
+    }
+
+    /// Returns whether the list on disk no longer names the file with this number.
+    fn repair_file(&self, number: u64) -> Result<bool, StoreError> {
+        let files = self.catalog.files();
+        let Some(at) = files.iter().position(|file| file.record().number == number) else {
+            return Ok(true);
+        };
+        let kept_bytes_max = self.catalog.context().free_space.room_bytes().unwrap_or(u64::MAX);
+        let rewrite = Rewrite { places: at..at + 1, kept_bytes_max };
+        let inputs = &files[at..=at];
+        let obsolete_tombstones = match self.rewrite(inputs, &rewrite, self.horizon.index()) {
+            Ok(Outcome::Done { obsolete_tombstones, .. }) => obsolete_tombstones,
+            Ok(Outcome::TooMuchIsLive(_)) | Err(StoreError::Unrepaired { .. }) => return Ok(false),
+            Err(error) => return Err(error),
+        };
+        self.save_list_then_delete(inputs.to_vec())?;
+        tracing::info!("{} has been rewritten", inputs[0].values_path().display());
+        self.delete_tombstones(&obsolete_tombstones)?;
+        Ok(true)
     }
 
     /// Does a few rewrites, and deletes the files that they replace. Returns whether there were any.
@@ -138,25 +173,36 @@ impl<T: BlobTombstones> Collector<'_, T> {
         {
             let files = self.catalog.files();
             let eligible = &files[..files.partition_point(|file| file.last() <= horizon)];
-            let sizes: Vec<_> = eligible.iter().map(|file| run.size_of(file)).collect();
+            let damaged = self.catalog.damage().known().files;
+            let size_of = |file: &Arc<BlobFile>| {
+                if damaged.contains(&file.record().number) {
+                    FileSize::never_chosen(&context.config)
+                } else {
+                    run.size_of(file)
+                }
+            };
+            let sizes: Vec<_> = eligible.iter().map(size_of).collect();
             let room_bytes = context.free_space.room_bytes();
             let policy = Policy { files: &sizes, config: &context.config, room_bytes };
             debt.set_backlog(policy.backlog_bytes());
             let Some(rewrite) = run.choose(&policy) else { break };
 
             let inputs = &files[rewrite.places.clone()];
-            match self.rewrite(inputs, &rewrite, horizon)? {
-                Outcome::Done { kept_bytes, obsolete_tombstones } => {
+            match self.rewrite(inputs, &rewrite, horizon) {
+                Ok(Outcome::Done { kept_bytes, obsolete_tombstones }) => {
                     let bytes: u64 = sizes[rewrite.places].iter().map(|size| size.bytes).sum();
                     debt.pay(if run.was_last_a_merge { bytes } else { bytes - kept_bytes });
                     batch_bytes += bytes.max(file_bytes);
                     old_files.extend_from_slice(inputs);
                     old_tombstones.extend(obsolete_tombstones);
                 }
-                Outcome::TooMuchIsLive(kept_bytes) => {
+                Ok(Outcome::TooMuchIsLive(kept_bytes)) => {
                     let numbers = inputs.iter().map(|file| file.record().number);
                     run.kept_bytes.extend(numbers.zip(kept_bytes));
                 }
+                // That input is now known to be damaged, so it is not chosen again.
+                Err(StoreError::Unrepaired { .. }) => {}
+                Err(error) => return Err(error),
             }
         }
         if old_files.is_empty() {
@@ -181,7 +227,8 @@ impl<T: BlobTombstones> Collector<'_, T> {
         let context = self.catalog.context();
         self.catalog.save_list()?;
         for file in old_files {
-            file.retire(context.directory.trash());
+            let is_damaged = self.catalog.damage().is_damaged(file.record().number);
+            file.retire(context.directory.trash(), is_damaged);
         }
         if let Some(deleter) = context.deleter.upgrade() {
             deleter.empty_trash();
@@ -202,7 +249,7 @@ impl<T: BlobTombstones> Collector<'_, T> {
         let kept_dead_bytes: u64 = liveness.iter().map(|file| file.kept_dead_bytes).sum();
         if kept_bytes > rewrite.kept_bytes_max {
             for (input, found) in inputs.iter().zip(&liveness) {
-                let dropped_bytes = input.record().value_bytes - found.kept_bytes();
+                let dropped_bytes = input.record().value_bytes.saturating_sub(found.kept_bytes());
                 input.set_dead_bytes(dropped_bytes + found.kept_dead_bytes);
             }
             return Ok(Outcome::TooMuchIsLive(liveness.iter().map(Liveness::kept_bytes).collect()));
@@ -225,7 +272,8 @@ impl<T: BlobTombstones> Collector<'_, T> {
     fn liveness(&self, file: &BlobFile, horizon: Index) -> Result<Liveness, StoreError> {
         let estimated_dead_bytes = file.record().dead_bytes;
         let tombstones = self.tombstones.scan(file.first(), file.last())?;
-        let mut kept = file.slots()?;
+        let repair = Repair { catalog: self.catalog };
+        let mut kept = file.slots().or_else(|_| repair.slots(file, horizon, self.tombstones))?;
         let mut kept_dead_bytes = 0;
         kept.retain(|slot| match tombstones.binary_search_by_key(&slot.id, |(id, _)| *id) {
             Ok(at) if tombstones[at].1 <= horizon => false,
@@ -240,23 +288,45 @@ impl<T: BlobTombstones> Collector<'_, T> {
         Ok(Liveness { kept, kept_dead_bytes, obsolete_tombstones, estimated_dead_bytes })
     }
 
+    /// Writes the new file. If a value is missing, it leaves nothing of that behind.
     fn copy_kept(
         &self,
+        inputs: &[Arc<BlobFile>],
+        liveness: &[Liveness],
+    ) -> Result<BlobRecord, StoreError> {
+        let number = self.catalog.take_number();
+        let copied = self.copy_kept_to(number, inputs, liveness);
+        if let Err(StoreError::Unrepaired { .. }) = copied
+            && let Some(deleter) = self.catalog.context().deleter.upgrade()
+        {
+            for extension in [VALUES, SLOTS] {
+                deleter.delete(&self.catalog.path().join(file_name(number, extension)))?;
+            }
+        }
+        copied
+    }
+
+    fn copy_kept_to(
+        &self,
+        number: u64,
         inputs: &[Arc<BlobFile>],
         liveness: &[Liveness],
     ) -> Result<BlobRecord, StoreError> {
         let catalog = self.catalog;
         let pause_share = || self.pause_share();
         let disk = &**catalog.context().disk();
-        let mut writer =
-            BlobWriter::create(disk, catalog.path(), catalog.take_number(), &pause_share)?;
+        let mut writer = BlobWriter::create(disk, catalog.path(), number, &pause_share)?;
         for (input, Liveness { kept, .. }) in inputs.iter().zip(liveness) {
-            let values = input.open_values()?;
+            let values = input.open_values();
             for near in runs(kept) {
                 let span = near[near.len() - 1].end() - u64::from(near[0].offset);
                 writer.note_read((span + GAP_BYTES_MAX) as usize);
-                for (slot, blob) in near.iter().zip(input.read_run(&*values, near)?) {
-                    writer.copy(slot.id, &blob)?;
+                let blobs = match values.as_deref().map(|values| input.read_run(values, near)) {
+                    Ok(Ok(blobs)) => blobs.collect(),
+                    _ => Repair { catalog }.bytes_to_copy(input, near)?,
+                };
+                for (slot, blob) in near.iter().zip(blobs) {
+                    writer.copy_as(*slot, &blob)?;
                 }
             }
         }

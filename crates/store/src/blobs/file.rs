@@ -1,6 +1,7 @@
 //! Reads blobs from one blob file. Nothing about a single blob is kept in memory.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -39,8 +40,8 @@ pub(super) struct BlobFile {
     values_path: PathBuf,
     slots_path: PathBuf,
     files: Mutex<Option<Arc<Files>>>,
-    /// Where its files go once its last reader is done.
-    trash: OnceLock<PathBuf>,
+    /// Where its files go once its last reader is done, and the extension that `.values` gets there.
+    trash: OnceLock<(PathBuf, &'static str)>,
 }
 
 struct Files {
@@ -73,6 +74,23 @@ impl BlobFile {
     /// The last entry whose blobs belong in this file.
     pub fn last(&self) -> Index {
         self.record.last
+    }
+
+    /// The ids of all blobs that belong in this file.
+    pub fn ids(&self) -> RangeInclusive<ValueId> {
+        ValueId { index: self.first(), ordinal: 0 }..=ValueId {
+            index: self.last(),
+            ordinal: u32::MAX,
+        }
+    }
+
+    /// Whether the blob of `slot` lies within the file. A shared segment goes on beyond that.
+    pub fn reaches(&self, slot: &Slot) -> bool {
+        slot.end() <= self.record.values.size
+    }
+
+    pub fn slots_path(&self) -> &Path {
+        &self.slots_path
     }
 
     pub fn values_path(&self) -> &Path {
@@ -141,6 +159,9 @@ impl BlobFile {
         file: &dyn File,
         near: &[Slot],
     ) -> Result<impl Iterator<Item = Bytes>, StoreError> {
+        if !self.reaches(&near[near.len() - 1]) {
+            return Err(StoreError::damaged(&self.slots_path, "a slot lies beyond the values"));
+        }
         let start = u64::from(near[0].offset);
         let mut piece = vec![0; (near[near.len() - 1].end() - start) as usize];
         read_exact(file, start, &mut piece).at(&self.values_path)?;
@@ -212,16 +233,17 @@ impl BlobFile {
     }
 
     /// Has its files moved to `trash` once its last reader is done. No list on disk may name it.
-    pub fn retire(&self, trash: PathBuf) {
-        self.trash.get_or_init(|| trash);
+    /// A damaged file may have a bad sector, so it loses the extension that gets it recycled.
+    pub fn retire(&self, trash: PathBuf, is_damaged: bool) {
+        self.trash.get_or_init(|| (trash, if is_damaged { "damaged" } else { VALUES }));
     }
 }
 
 impl Drop for BlobFile {
     fn drop(&mut self) {
-        let Some(trash) = self.trash.get() else { return };
+        let Some((trash, values)) = self.trash.get() else { return };
         // If this fails, the next open finds the file and throws it away.
-        for (path, extension) in [(&self.values_path, VALUES), (&self.slots_path, SLOTS)] {
+        for (path, extension) in [(&self.values_path, *values), (&self.slots_path, SLOTS)] {
             let _ = self.disk.rename(path, &trash.join(file_name(fastrand::u64(..), extension)));
         }
     }

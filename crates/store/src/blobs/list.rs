@@ -14,7 +14,7 @@ use tidemark_disk::Disk;
 use tidemark_log::Index;
 
 use crate::checksum::crc32c;
-use crate::error::At;
+use crate::error::{At, is_bad_data};
 use crate::varint::numbers;
 use crate::{FileInfo, StoreError, durable};
 
@@ -83,8 +83,7 @@ impl BlobRecord {
 }
 
 impl BlobList {
-    /// Loads the list in `directory`, cuts it back to the rows of `snapshot`, and checks that all of
-    /// its files are there.
+    /// Loads the list in `directory`, and cuts it back to the rows of `snapshot`.
     pub fn load(disk: &dyn Disk, directory: &Path, snapshot: Index) -> Result<Self, StoreError> {
         let path = directory.join(LIST_FILE);
         let list = Self::decode(&disk.read(&path).at(&path)?);
@@ -101,14 +100,29 @@ impl BlobList {
             record.dead_bytes += (record.value_bytes as f64 * share) as u64;
             record.last = snapshot;
         }
-        for FileInfo { name, size, .. } in list.files() {
-            let path = directory.join(name);
-            let found = disk.stat(&path).at(&path)?.len;
-            if found < size {
-                return Err(StoreError::damaged(&path, format!("{found} of {size} bytes")));
+        Ok(list)
+    }
+
+    /// The numbers of the blob files of which a part is missing or short, each with what is wrong.
+    pub fn incomplete_files(
+        &self,
+        disk: &dyn Disk,
+        directory: &Path,
+    ) -> Result<Vec<(u64, StoreError)>, StoreError> {
+        let mut incomplete = Vec::new();
+        for record in &self.records {
+            for FileInfo { name, size, .. } in record.files() {
+                let path = directory.join(name);
+                let detail = match disk.stat(&path) {
+                    Ok(found) if found.len >= size => continue,
+                    Ok(found) => format!("{} of {size} bytes", found.len),
+                    Err(error) if is_bad_data(&error) => error.to_string(),
+                    Err(error) => return Err(error).at(&path),
+                };
+                incomplete.push((record.number, StoreError::damaged(&path, detail)));
             }
         }
-        Ok(list)
+        Ok(incomplete)
     }
 
     /// Replaces the list on disk. The contents of its blob files must be durable already.

@@ -11,6 +11,9 @@
 //! 4. Garbage collection rewrites blob files without the blobs that have tombstones, and merges
 //!    small files.
 //!
+//! A blob that is corrupt or unreadable is fetched from a peer, and its file is rewritten. `repair`
+//! has the rules, `peers` and `donor` have the call, and `damage` keeps what is known.
+//!
 //! The [`BlobList`], in the file `VALUES`, says which blob files belong to the state.
 //!
 //! Invariants:
@@ -19,6 +22,7 @@
 //! - A blob is dropped only once it has been replaced in the last snapshot and in every open view.
 //!   The list records how far that has gone, so rows that are older than that count as corrupt.
 //! - A blob file is deleted only when the list on disk no longer names it.
+//! - A blob's check never changes, and a rewrite drops no byte of a live blob without a verified copy.
 //!
 //! This module knows nothing of RocksDB, and its I/O goes through the
 //! [`Disk`](tidemark_disk::Disk) seam. So its tests can cut the power at every step.
@@ -27,22 +31,31 @@ mod buffer;
 mod catalog;
 mod collect;
 mod context;
+mod damage;
 mod debt;
+mod donor;
 mod file;
 mod flush;
 mod horizon;
 mod list;
+mod peers;
 mod policy;
+mod repair;
+mod salvage;
 mod segment;
 mod slot;
 mod store;
 #[cfg(test)]
 mod tests;
+mod tombstones;
 mod writer;
 
 pub(crate) use self::buffer::{BlobBuffer, is_blob};
-pub(crate) use self::collect::BlobTombstones;
 pub(crate) use self::context::BlobContext;
+pub(crate) use self::damage::DAMAGE_FILE;
+pub use self::damage::DamageReport;
 pub(crate) use self::file::BlobRead;
 pub(crate) use self::list::{BlobList, LIST_FILE};
-pub(crate) use self::store::BlobStore;
+pub use self::peers::{Answered, Holding, Peers, SlotList, ValueReply, ValueRequest, Waiter};
+pub(crate) use self::store::{BlobStore, recorded_damage};
+pub(crate) use self::tombstones::BlobTombstones;

@@ -38,6 +38,12 @@ pub(super) struct FileSize {
 }
 
 impl FileSize {
+    /// Stands for a file that no rewrite may include: it has no garbage, and is too large to merge.
+    pub fn never_chosen(config: &StoreConfig) -> Self {
+        let bytes = config.blob_file_bytes_max() + 1;
+        Self { bytes, kept_bytes: bytes }
+    }
+
     fn kept_share(self) -> f64 {
         self.kept_bytes as f64 / self.bytes as f64
     }

@@ -29,6 +29,17 @@ pub(super) struct Slot {
 }
 
 impl Slot {
+    /// Stands for the neighbour of a first or a last slot.
+    pub const NONE: Self = Self::with_check(ValueId { index: Index(0), ordinal: 0 }, 0, 0, 0);
+
+    pub const fn with_check(id: ValueId, offset: u32, len: u32, check: u32) -> Self {
+        Self { id, offset, len, check }
+    }
+
+    pub fn check(&self) -> u32 {
+        self.check
+    }
+
     pub fn new(id: ValueId, offset: u32, value: &[u8]) -> Self {
         Self { id, offset, len: value.len() as u32, check: check(id, value) }
     }
@@ -76,7 +87,24 @@ pub(super) fn runs(mut slots: &[Slot]) -> impl Iterator<Item = &[Slot]> {
     })
 }
 
+/// The next id after `id`, unless there is none.
+pub(super) fn id_after(id: ValueId) -> ValueId {
+    id_of(number_of(id).saturating_add(1).min(u128::MAX >> 32))
+}
+
+/// The last id before `id`, unless there is none.
+pub(super) fn id_before(id: ValueId) -> ValueId {
+    id_of(number_of(id).saturating_sub(1))
+}
+
+fn number_of(id: ValueId) -> u128 {
+    u128::from(id.index.0) << 32 | u128::from(id.ordinal)
+}
+
+fn id_of(number: u128) -> ValueId {
+    ValueId { index: Index((number >> 32) as u64), ordinal: number as u32 }
+}
+
 fn check(id: ValueId, value: &[u8]) -> u32 {
-    let id = u128::from(id.index.0) << 32 | u128::from(id.ordinal);
-    crc32c(value) ^ crc32c(&id.to_le_bytes())
+    crc32c(value) ^ crc32c(&number_of(id).to_le_bytes())
 }

@@ -5,16 +5,22 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use tidemark_disk::RealDisk;
 use tidemark_log::Index;
 
 use super::buffer::BlobBuffer;
 use super::catalog::{BlobCatalog, Location};
-use super::collect::{BlobTombstones, Collector};
+use super::collect::Collector;
 use super::context::BlobContext;
+use super::damage::{DamageReport, Fate, KnownDamage};
+use super::donor::Donor;
 use super::file::{BlobRead, OpenFiles};
 use super::flush::BlobFlusher;
 use super::horizon::Horizon;
 use super::list::{self, BlobList};
+use super::peers::{ValueReply, ValueRequest};
+use super::repair::Repair;
+use super::tombstones::BlobTombstones;
 use crate::durable;
 use crate::error::StoreError;
 
@@ -30,7 +36,7 @@ pub(crate) struct BlobStore {
 
 impl BlobStore {
     /// Opens the blobs in `path` for the rows of `snapshot`. Files that those rows do not need, such
-    /// as one that a crash left half written, go to the trash.
+    /// as one that a crash left half written, go to the trash. One that is missing or short is damaged.
     pub fn open(
         path: &Path,
         snapshot: Index,
@@ -45,9 +51,15 @@ impl BlobStore {
                 context.directory.throw_away(&file)?;
             }
         }
+        let mut damage = KnownDamage::load(disk, path);
+        damage.files.retain(|number| listed.contains(number));
+        for (number, error) in list.incomplete_files(disk, path)? {
+            tracing::error!("{error}");
+            damage.files.insert(number);
+        }
         // RocksDB gets half of the descriptors, and each blob file takes two.
         let open_files = OpenFiles::new(context.config.open_files_max / 4);
-        let catalog = Arc::new(BlobCatalog::new(path, list, context));
+        let catalog = Arc::new(BlobCatalog::new(path, list, damage, context));
         Ok(Self {
             flusher: BlobFlusher::new(catalog.clone()),
             catalog,
@@ -72,7 +84,7 @@ impl BlobStore {
     }
 
     /// Reads blobs that the rows of an open view refer to. Blobs that were written together are read
-    /// together.
+    /// together. One that is bad is fetched from a peer, which blocks.
     pub fn read(&self, mut wanted: &mut [BlobRead<'_>]) -> Result<(), StoreError> {
         wanted.sort_unstable_by_key(|wanted| wanted.id);
         while let Some(id) = wanted.first().map(|wanted| wanted.id) {
@@ -83,9 +95,11 @@ impl BlobStore {
                     1
                 }
                 Location::InFile(file) => {
-                    self.open_files.keep_open(&file)?;
                     let count = wanted.partition_point(|wanted| wanted.id.index <= file.last());
-                    file.read(&mut wanted[..count])?;
+                    let wanted = &mut wanted[..count];
+                    if self.open_files.keep_open(&file).and_then(|()| file.read(wanted)).is_err() {
+                        Repair { catalog: &self.catalog }.read(&file, wanted)?;
+                    }
                     count
                 }
             };
@@ -107,7 +121,7 @@ impl BlobStore {
         self.catalog.save_list()
     }
 
-    /// Collects garbage until no rewrite is worth its cost. Only one thread may call this.
+    /// Repairs damaged files, and collects garbage until no rewrite is worth its cost. Only one thread may call this.
     pub fn collect_garbage(&self, tombstones: &impl BlobTombstones) -> Result<(), StoreError> {
         Collector { catalog: &self.catalog, horizon: &self.horizon, tombstones }.run()
     }
@@ -115,6 +129,55 @@ impl BlobStore {
     /// Runs `task` on the present list. None of its files is deleted before `task` returns.
     pub fn with_list<T>(&self, task: impl FnOnce(&BlobList) -> T) -> T {
         self.catalog.with_list(task)
+    }
+
+    /// Answers another member. The rows must have been written up to `applied`.
+    pub fn answer(
+        &self,
+        request: &ValueRequest,
+        applied: Index,
+        tombstones: &impl BlobTombstones,
+    ) -> Result<ValueReply, StoreError> {
+        Donor { catalog: &self.catalog, tombstones, applied }.answer(request)
+    }
+
+    /// If `name` is a part of a blob file, notes that it could not be read, and returns true.
+    pub fn note_damaged(&self, name: &str) -> bool {
+        let number = list::number_of(Path::new(name));
+        let path = self.catalog.path().join(name);
+        number.inspect(|number| self.catalog.damage().note_damaged(*number, &path)).is_some()
+    }
+
+    /// Whether [`Self::collect_garbage`] has a repair to try.
+    pub fn is_repair_due(&self) -> bool {
+        self.catalog.damage().is_repair_due()
+    }
+
+    #[cfg(test)]
+    pub(super) fn make_repair_due(&self) {
+        self.catalog.damage().retry_now();
+    }
+
+    /// Whether some damage has been found that no finished repair has tried to mend.
+    pub fn has_untried_damage(&self) -> bool {
+        self.catalog.damage().has_untried_files()
+    }
+
+    pub fn damage_report(&self) -> DamageReport {
+        self.catalog.damage().report()
+    }
+
+    /// The file `DAMAGE` for a copy of the files of `list`, if they hold any lost value. It is an
+    /// error if one of them is damaged, because its copy would fail its checksum.
+    pub fn damage_of_copy(&self, list: &BlobList) -> Result<Option<Vec<u8>>, StoreError> {
+        let mut known = self.catalog.damage().known();
+        if let Some(record) = list.records.iter().find(|it| known.files.contains(&it.number)) {
+            let path = self.catalog.path().join(list::file_name(record.number, list::VALUES));
+            return Err(StoreError::Unrepaired { path });
+        }
+        known.files.clear();
+        known.missing.retain(|_, (_, fate)| *fate == Fate::Lost);
+        Ok((!known.is_empty()).then(|| known.encode()))
     }
 
     /// Whether `name` is one of the two files of a blob file that has not been collected.
@@ -169,4 +232,9 @@ impl BlobStore {
     pub fn close(&self) {
         self.catalog.close();
     }
+}
+
+/// The damage that is on record in the database or checkpoint in `path`, which nobody has open.
+pub(crate) fn recorded_damage(path: &Path) -> DamageReport {
+    KnownDamage::load(&RealDisk, path).report(0)
 }

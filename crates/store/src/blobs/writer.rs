@@ -67,6 +67,15 @@ impl<'a> BlobWriter<'a> {
 
     /// Appends a blob to the `.values` file, and adds its slot.
     pub fn copy(&mut self, id: ValueId, value: &[u8]) -> Result<(), StoreError> {
+        self.copy_as(Slot::new(id, 0, value), value)
+    }
+
+    /// Like [`Self::copy`], for the blob of a slot in another file. It keeps that slot's check.
+    ///
+    /// A rewrite may carry over the corrupt bytes of a lost value. If their check were computed
+    /// afresh, they would pass for the value.
+    pub fn copy_as(&mut self, mut slot: Slot, value: &[u8]) -> Result<(), StoreError> {
+        assert_eq!(value.len(), slot.len as usize, "a slot has the length of its blob");
         let values = if let Some(values) = &mut self.values {
             values
         } else {
@@ -74,7 +83,7 @@ impl<'a> BlobWriter<'a> {
             self.values.insert(Output::create(self.disk, path, self.slots.pause_share)?)
         };
         let offset = values.written + values.buffer.len() as u64;
-        let slot = Slot::new(id, offset.try_into().expect("a blob file is far below 4 GiB"), value);
+        slot.offset = offset.try_into().expect("a blob file is far below 4 GiB");
         values.buffer.extend_from_slice(value);
         values.write_pieces()?;
         self.add_slot(slot)

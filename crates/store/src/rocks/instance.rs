@@ -175,10 +175,11 @@ impl Rocks {
     }
 
     /// Like [`Self::fail`], except that a read which found no free descriptor may be tried again.
-    /// Otherwise a flood of connections could stop the node.
+    /// Otherwise a flood of connections could stop the node. A bad value is no failure either.
     pub fn fail_read(&self, error: StoreError) -> StoreError {
         match &error {
             StoreError::Io { detail, .. } if detail.contains("Too many open files") => error,
+            StoreError::Unrepaired { .. } | StoreError::ValueLost { .. } => error,
             _ => self.fail(error),
         }
     }

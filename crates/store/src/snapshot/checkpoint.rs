@@ -18,14 +18,14 @@ use parking_lot::Mutex;
 use tidemark_disk::RealDisk;
 
 use super::listing::{Listing, is_linked_from_state};
-use crate::blobs::LIST_FILE;
+use crate::blobs::{DAMAGE_FILE, DamageReport, LIST_FILE, recorded_damage};
 use crate::checksum::{CheckedFile, FileInfo, crc32c};
 use crate::config::StoreConfig;
 use crate::database::{Database, DatabaseFactory};
 use crate::deleter::FileDeleter;
 use crate::directory::StateDirectory;
 use crate::durable;
-use crate::error::{At, StoreError};
+use crate::error::{At, StoreError, is_bad_data};
 use crate::rocks::options::block_cache;
 
 pub(super) const LISTING: &str = Checkpoint::LISTING;
@@ -44,6 +44,9 @@ impl Checkpoint {
 
     /// What to tell the reader of a checkpoint that [was released](Self::is_released) under it.
     pub const GIVEN_UP: &str = "its disk is short of space, so it gave up the snapshot being sent";
+
+    /// What to tell the reader of a checkpoint in which a file has turned out to be damaged.
+    pub const MET_DAMAGE: &str = "it has met a damaged file, which it repairs before the next try";
 
     /// Opens a checkpoint's directory, or a copy of one. Its files are checked as they are read.
     pub fn load(path: &Path) -> Result<Self, StoreError> {
@@ -67,6 +70,12 @@ impl Checkpoint {
     pub fn check_opens(&self) -> Result<(), StoreError> {
         let config = StoreConfig::small();
         self.listing.check_database(&self.path, &config, &block_cache(&config))
+    }
+
+    /// The values in it that were lost when it was made.
+    pub fn damage(&self) -> DamageReport {
+        let is_listed = self.listing.files.iter().any(|file| file.name == DAMAGE_FILE);
+        if is_listed { recorded_damage(&self.path) } else { DamageReport::default() }
     }
 
     /// Whether its directory is gone.
@@ -109,23 +118,27 @@ impl Checkpoints {
         self.directory.ensure()?;
         fs::create_dir(&path).at(&path)?;
 
-        let files = database.with_snapshot_files(|live| {
+        let files = database.with_snapshot_files(|live, blob_list| {
+            let damage = database.blobs.damage_of_copy(blob_list)?;
             let mut files = live.data;
             for file in &files {
-                let original = database.path().join(&file.name);
-                fs::hard_link(&original, path.join(&file.name)).at(&original)?;
+                link(database, file, &path)?;
             }
             let current = format!("{}\n", live.manifest_name).into_bytes();
             for (name, bytes) in [
                 (live.manifest_name, live.manifest),
                 ("CURRENT".into(), current),
                 (LIST_FILE.into(), live.blob_list),
-            ] {
+            ]
+            .into_iter()
+            .chain(damage.map(|bytes| (DAMAGE_FILE.into(), bytes)))
+            {
                 durable::write(&RealDisk, &path.join(&name), &bytes)?;
                 files.push(FileInfo { name, size: bytes.len() as u64, crc: crc32c(&bytes) });
             }
             Ok(files)
-        })?;
+        });
+        let files = files.inspect_err(|_| drop(self.deleter.delete(&path)))?;
         // Applying went on meanwhile, so only the files themselves know their position.
         let progress =
             factory.progress_of(&path).map_err(|error| database.fail_if_damage(error))?;
@@ -218,6 +231,18 @@ impl Checkpoints {
     fn checkpoint_path(&self, id: u64) -> PathBuf {
         self.directory.outgoing().join(format!("{id:016x}"))
     }
+}
+
+/// Links a file of `database` into `checkpoint`. A blob file that is missing or short is noted as
+/// damaged, and does not fail the database.
+fn link(database: &Database, file: &FileInfo, checkpoint: &Path) -> Result<(), StoreError> {
+    let original = database.path().join(&file.name);
+    let is_incomplete =
+        fs::metadata(&original).map_or_else(|error| is_bad_data(&error), |it| it.len() < file.size);
+    if is_incomplete && database.blobs.note_damaged(&file.name) {
+        return Err(StoreError::Unrepaired { path: original });
+    }
+    fs::hard_link(&original, checkpoint.join(&file.name)).at(&original)
 }
 
 /// The space that removing this link would free.

@@ -18,7 +18,7 @@ use tidemark_formats::{BACKUP, STATE};
 use tidemark_kv::Progress;
 use tidemark_log::{Index, Position, Term};
 
-use crate::blobs::LIST_FILE;
+use crate::blobs::{DAMAGE_FILE, LIST_FILE};
 use crate::checksum::{FileInfo, crc32c};
 use crate::config::StoreConfig;
 use crate::database::ReadOnlyDatabase;
@@ -174,5 +174,5 @@ fn is_valid_name(name: &str) -> bool {
     let is_number = |digits: &str| {
         (1..=20).contains(&digits.len()) && digits.bytes().all(|byte| byte.is_ascii_digit())
     };
-    name == "CURRENT" || name == LIST_FILE || number.is_some_and(is_number)
+    ["CURRENT", LIST_FILE, DAMAGE_FILE].contains(&name) || number.is_some_and(is_number)
 }

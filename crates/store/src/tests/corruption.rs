@@ -31,6 +31,18 @@ fn scrub(store: &Store) -> Result<u64, StoreError> {
     Ok(total)
 }
 
+/// Whether the store has reported a damaged blob file. It must have gone on working beside that.
+fn has_found_bad_values(store: &Store) -> bool {
+    // A checkpoint waits for the first try to repair what has been found.
+    let checkpoint = store.checkpoint();
+    let has_found = store.damage().found_files > 0;
+    if has_found {
+        assert!(matches!(checkpoint, Ok(_) | Err(StoreError::Unrepaired { .. })), "{checkpoint:?}");
+        store.poll().unwrap();
+    }
+    has_found
+}
+
 /// The index at which a damaged copy of the state is intact, or `None` if the damage is reported.
 fn after(model: &Serial, state: &Path, file: &Path, damage: impl FnOnce(&Path)) -> Option<u64> {
     let dir = tempfile::tempdir().unwrap();
@@ -43,15 +55,26 @@ fn after(model: &Serial, state: &Path, file: &Path, damage: impl FnOnce(&Path)) 
         assert!(!files(&dir.path().join("damaged")).is_empty(), "the damaged files are kept");
         return None;
     }
+    let is_blob_file = file.extension().is_some_and(|it| it == "values" || it == "slots");
     let index = match contents(&store.view()) {
         Ok(_) => Some(model.assert_prefix(&store)),
         Err(refusal) => {
             assert_eq!(refusal, Refusal::StateUnreadable);
-            assert!(store.poll().unwrap_err().is_damage(), "{:?}", store.poll());
+            assert!(
+                if is_blob_file {
+                    has_found_bad_values(&store)
+                } else {
+                    store.poll().unwrap_err().is_damage()
+                },
+                "{:?}",
+                store.poll()
+            );
             None
         }
     };
-    scrub(&store).inspect_err(|error| assert!(error.is_damage(), "{error}")).ok().and(index)
+    let scrubbed =
+        scrub(&store).inspect_err(|error| assert!(error.is_damage() && !is_blob_file, "{error}"));
+    scrubbed.ok().and(index).filter(|_| !has_found_bad_values(&store))
 }
 
 /// Such values all have the same CRC, and these lie 256 bytes apart. There are more of them than a
@@ -209,7 +232,10 @@ fn passes_that_are_always_cut_short_still_come_to_every_file() {
         let store = open(dir.path());
         let finds_rot = |_| {
             let mut pass = store.scrub().unwrap();
-            (0..3).any(|_| pass.step().is_err())
+            for _ in 0..3 {
+                pass.step().unwrap();
+            }
+            has_found_bad_values(&store)
         };
         assert!((0..500).any(finds_rot), "{file:?}");
     }

@@ -10,7 +10,7 @@
 //!   even across a restart, as long as the donor stays the same. So the receiver should turn to
 //!   another peer only if that one declines or stays away.
 //! - On the donor, [`Transfer::serve`] takes the connection. If one of the donor's own files is
-//!   corrupted, its applier reports that.
+//!   corrupted, it declines. It repairs a blob file before the next try, and reports a table.
 //! - Every node runs [`Transfer::expire`].
 //!
 //! Both ends are throttled, hold two pieces in memory, and do their disk work on blocking threads.

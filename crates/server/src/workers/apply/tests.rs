@@ -173,7 +173,7 @@ fn a_damaged_state_is_reported_and_replaced_by_a_checkpoint() {
 
     node.store.snapshot_and_wait().unwrap();
     eventually("one database", || node.home.files(&["db-", "CURRENT"]).len() == 1);
-    flip(&node.home.files(&["db-", ".values"])[0], 100);
+    flip(&node.home.files(&["db-", ".sst"])[0], 100);
     let mut scrub = node.store.scrub().unwrap();
     while let Ok(Some(_)) = scrub.step() {}
     node.until(|report| matches!(report, Report::Damaged(_)));

@@ -3,7 +3,7 @@
 //!
 //! The log and the state each have a rate of their own, so that a long pass over one never delays
 //! the other. Corruption in the log is reported to a callback. Corruption in the state is recorded
-//! by the store, and the applier reports it just as if a client's read had found it.
+//! by the store, just as if a client's read had found it.
 
 #[cfg(test)]
 mod tests;

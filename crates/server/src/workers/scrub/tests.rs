@@ -30,6 +30,8 @@ fn corruption_that_no_read_would_touch_is_found_in_the_log_and_the_state() {
     assert!((entries[5].index..entries[200].index).contains(&first));
 
     flip(&home.files(&["db-", ".values"])[0], 100);
+    eventually("the bad value", || store.poll().is_ok() && store.damage().found_files == 1);
+    flip(&home.files(&["db-", ".sst"])[0], 100);
     eventually("the state's corruption", || store.poll().is_err_and(|error| error.is_damage()));
 }
 

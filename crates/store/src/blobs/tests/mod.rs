@@ -4,6 +4,7 @@
 //! durable only after [`BlobStore::prepare_snapshot`] has returned.
 
 mod collector;
+mod repair;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,10 +38,11 @@ enum Source {
     SharedWithLog,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct MemoryTombstones {
     replaced_by: RefCell<BTreeMap<ValueId, Index>>,
     copied_bytes: Cell<u64>,
+    is_snapshot_requested: Cell<bool>,
 }
 
 impl BlobTombstones for MemoryTombstones {
@@ -61,6 +63,10 @@ impl BlobTombstones for MemoryTombstones {
     fn note_rewrite(&self, copied_bytes: u64) {
         self.copied_bytes.update(|total| total + copied_bytes);
     }
+
+    fn request_snapshot(&self) {
+        self.is_snapshot_requested.set(true);
+    }
 }
 
 /// Mostly overwrites of a few keys. Some keys are put only once, so that collection has to copy.
@@ -76,8 +82,11 @@ fn history(seed: u64) -> Vec<Entry> {
     model.log
 }
 
+/// No crash may leave a file that would have to be repaired.
 fn open_blobs(disk: &FaultDisk, rows: &MemoryState) -> Result<BlobStore, StoreError> {
-    open_blobs_in(disk, Path::new(DATABASE), rows, StoreConfig::small())
+    let blobs = open_blobs_in(disk, Path::new(DATABASE), rows, StoreConfig::small())?;
+    blobs.with_list(|list| blobs.damage_of_copy(list))?;
+    Ok(blobs)
 }
 
 fn open_blobs_in(
@@ -92,6 +101,7 @@ fn open_blobs_in(
         free_space: Arc::default(),
         deleter: Weak::new(),
         log: OnceLock::new(),
+        peers: OnceLock::new(),
     };
     BlobStore::open(path, rows.applied().index, Arc::new(context))
 }

@@ -141,7 +141,14 @@ async fn a_corrupted_file_is_not_installed_and_its_donor_learns_of_it() {
         flip(&donor.home.files(&["db-", kind])[0], 60);
         let refused = receiver.pull(&donor, 1, u64::MAX).await;
         assert!(matches!(refused, Err(TransferError::Declined(_))), "{kind}: {refused:?}");
-        assert!(donor.store.poll().unwrap_err().is_damage(), "{kind}");
+        if matches!(kind, ".values" | ".slots") {
+            // The donor has no peer to repair the file from, so it offers no checkpoint with it.
+            let refused = receiver.pull(&donor, 1, u64::MAX).await.unwrap_err().to_string();
+            assert!(refused.contains("has not been repaired yet"), "{kind}: {refused}");
+            assert_eq!((donor.store.damage().damaged_files, donor.store.poll().err()), (1, None));
+        } else {
+            assert!(donor.store.poll().unwrap_err().is_damage(), "{kind}");
+        }
         assert_eq!(donor.checkpoints(), 0);
     }
 }

@@ -1,0 +1,248 @@
+//! Damage to a few values costs those values at most, and nothing if any member has a good copy.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use tidemark_harness::mount::{Mount, can_mount};
+
+use crate::catch_up::{SHORT_LOG, trim_past};
+use crate::cluster::Cluster;
+use crate::node::Node;
+use crate::program::{assert_says, etcdctl, eventually, tidemark};
+use crate::tools::flip_a_bit;
+
+/// The files of a node's live database that have this extension.
+pub fn state_files(node: &Node, extension: &str) -> Vec<PathBuf> {
+    let list = |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
+    let is_database = |path: &PathBuf| path.to_string_lossy().contains("/db-");
+    let databases = list(&node.data_dir.join("state")).filter(is_database);
+    let files = databases.flat_map(|database| list(&database).collect::<Vec<_>>());
+    files.filter(|file| file.extension().is_some_and(|it| it == extension)).collect()
+}
+
+/// The blob file of a node that holds `value`, and its offset there, if exactly one file does.
+fn locate(node: &Node, value: &[u8]) -> Option<(PathBuf, u64)> {
+    let mut places = state_files(node, "values").into_iter().filter_map(|file| {
+        let offset = fs::read(&file).ok()?.windows(value.len()).position(|it| it == value)?;
+        Some((file, offset as u64))
+    });
+    places.next().filter(|_| places.next().is_none())
+}
+
+fn key(number: usize) -> String {
+    format!("key/{number:06}")
+}
+
+impl Cluster {
+    /// Writes ten small values, which no log holds by the end, and stops every node.
+    async fn fill_and_stop(&mut self) {
+        self.write(10, 1000).await;
+        trim_past(self, self.acknowledged[&key(9)].0.cast_unsigned()).await;
+        self.assert_nothing_is_lost().await;
+        self.stop_all().await;
+    }
+
+    async fn stop_all(&mut self) {
+        for node in &mut self.nodes {
+            node.stop().await;
+        }
+    }
+
+    fn corrupt(&self, node: usize, key: &str) {
+        let (file, offset) = locate(&self.nodes[node], &self.acknowledged[key].1).unwrap();
+        flip_a_bit(&file, offset + 500);
+    }
+
+    /// Waits until the node has the value in a blob file again, and knows of no damage.
+    async fn await_repair(&self, node: usize, key: &str) {
+        let (node, value) = (&self.nodes[node], &self.acknowledged[key].1);
+        // Until the damaged file is gone, two files hold the beginning of the value.
+        let is_repaired = async || locate(node, value).and(locate(node, &value[..400])).ok_or("no");
+        eventually("the repair", is_repaired).await;
+        node.await_status("no damage", |it| it.warnings.is_empty()).await;
+    }
+
+    /// Stops every node, and checks that none has fetched a state, and that each is intact.
+    async fn assert_repaired_in_place(&mut self) {
+        self.stop_all().await;
+        for node in &self.nodes {
+            assert!(!node.messages().contains("installed a checkpoint"), "{}", node.messages());
+            tidemark(&format!("verify {}", node.data_dir.display())).await.unwrap();
+        }
+    }
+
+    /// Reads a key from a node's own state, with one try.
+    async fn get_once(&self, node: usize, key: &str) -> Result<Vec<u8>, String> {
+        let options = etcd_client::GetOptions::new().with_serializable();
+        let got = self.nodes[node].connect().await.get(key, Some(options)).await;
+        Ok(got.map_err(|error| error.to_string())?.kvs()[0].value().to_vec())
+    }
+
+    async fn assert_reads(&self, node: usize, key: &str) {
+        assert_eq!(self.get_once(node, key).await.as_ref(), Ok(&self.acknowledged[key].1));
+    }
+}
+
+async fn five_nodes_with_a_flipped_bit_each(flags: &str) -> Cluster {
+    let mut cluster = Cluster::start(5, &format!("{SHORT_LOG} {flags}")).await;
+    cluster.fill_and_stop().await;
+    (0..5).for_each(|node| cluster.corrupt(node, &key(node)));
+    cluster.start_all().await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_flipped_bit_on_every_node_is_repaired_and_the_reads_that_meet_it_are_answered() {
+    let mut cluster = five_nodes_with_a_flipped_bit_each("--scrub-rate 0").await;
+    for node in 0..5 {
+        cluster.assert_reads(node, &key(node)).await;
+    }
+    for node in 0..5 {
+        cluster.await_repair(node, &key(node)).await;
+        let is_counted = async || {
+            let (_, metrics) = cluster.nodes[node].get("/metrics").await.unwrap();
+            metrics.contains("tidemark_corruptions_total 1\n").then_some(()).ok_or(metrics)
+        };
+        eventually("the count of corruptions", is_counted).await;
+    }
+    cluster.write(5, 1000).await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.assert_repaired_in_place().await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_on_every_node_is_repaired_when_only_the_scrub_meets_it() {
+    let mut cluster = five_nodes_with_a_flipped_bit_each("--scrub-rate 1GiB").await;
+    for node in 0..5 {
+        cluster.await_repair(node, &key(node)).await;
+    }
+    cluster.write(5, 1000).await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.assert_repaired_in_place().await;
+}
+
+#[tokio::test]
+async fn a_sector_of_values_that_cannot_be_read_is_repaired_and_the_node_stays_up() {
+    if !can_mount("an unreadable sector") {
+        return;
+    }
+    let mut cluster = Cluster::plan(3, "127.0.0.1", &format!("{SHORT_LOG} --scrub-rate 0"));
+    let dir = cluster.nodes[0].data_dir.clone();
+    fs::create_dir(&dir).unwrap();
+    let mount = Mount::new(&dir, 1).unwrap();
+    cluster.start_new("").await;
+    cluster.fill_and_stop().await;
+    let (file, offset) = locate(&cluster.nodes[0], &cluster.acknowledged[&key(3)].1).unwrap();
+    mount.spoil_sector(&file, offset + 500).unwrap();
+
+    cluster.start_all().await;
+    cluster.assert_reads(0, &key(3)).await;
+    cluster.await_repair(0, &key(3)).await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.assert_repaired_in_place().await;
+}
+
+#[tokio::test]
+async fn a_read_is_answered_although_the_slots_are_gone_and_one_peer_hangs() {
+    let mut cluster = Cluster::start(3, &format!("{SHORT_LOG} --scrub-rate 0")).await;
+    cluster.fill_and_stop().await;
+    let (file, _) = locate(&cluster.nodes[0], &cluster.acknowledged[&key(3)].1).unwrap();
+    fs::remove_file(file.with_extension("slots")).unwrap();
+    cluster.nodes[0].start();
+    cluster.nodes[0].await_status("the damage", |it| it.damaged_files == 1).await;
+    cluster.nodes[0].kill();
+    cluster.corrupt(1, &key(4));
+    fs::rename(&file, file.with_extension("gone")).unwrap();
+
+    cluster.start_all().await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.await_repair(0, &key(4)).await;
+    cluster.await_repair(1, &key(4)).await;
+    let hung = cluster.follower().await;
+    let reader = (hung + 1) % 3;
+    cluster.nodes[hung].freeze();
+    for number in 5..10 {
+        cluster.corrupt(reader, &key(number));
+        cluster.assert_reads(reader, &key(number)).await;
+        cluster.await_repair(reader, &key(number)).await;
+    }
+    cluster.nodes[hung].thaw();
+    cluster.assert_repaired_in_place().await;
+}
+
+#[tokio::test]
+async fn known_damage_outlives_a_restart_and_is_repaired_when_the_good_copy_returns() {
+    let mut cluster = Cluster::start(3, &format!("{SHORT_LOG} --scrub-rate 0")).await;
+    cluster.fill_and_stop().await;
+    for node in [0, 1] {
+        cluster.corrupt(node, &key(3));
+        cluster.nodes[node].start();
+    }
+    cluster.leader().await;
+    assert_says(&cluster.get_once(0, &key(3)).await.unwrap_err(), "Try again");
+    cluster.nodes[0].await_status("the damage", |it| it.missing_values == 1).await;
+
+    cluster.nodes[0].kill();
+    cluster.nodes[0].start();
+    let status = cluster.nodes[0].status().await;
+    assert_eq!((status.damaged_files, status.missing_values, status.lost_values), (1, 1, 0));
+    let revision = cluster.acknowledged[&key(3)].0;
+    assert_says(&status.warnings.concat(), &format!("revisions are {revision}."));
+    let (_, metrics) = cluster.nodes[0].get("/metrics").await.unwrap();
+    assert_says(&metrics, "tidemark_missing_values 1\n");
+
+    cluster.start_all().await;
+    cluster.await_repair(0, &key(3)).await;
+    cluster.await_repair(1, &key(3)).await;
+    cluster.assert_repaired_in_place().await;
+}
+
+#[tokio::test]
+async fn a_key_without_a_good_copy_fails_alone_and_holds_up_no_backup_or_rebuild() {
+    let mut cluster = Cluster::start(3, &format!("{SHORT_LOG} --scrub-rate 0")).await;
+    cluster.fill_and_stop().await;
+    for node in 0..3 {
+        cluster.corrupt(node, &key(3));
+        cluster.corrupt(node, &key(4));
+        cluster.corrupt(node, &key(5 + node));
+    }
+    cluster.start_all().await;
+
+    // The backup is the first to meet the damage.
+    let backup = cluster.dir.path().join("backup").display().to_string();
+    let said = tidemark(&format!("backup {backup} --endpoints {}", cluster.nodes[0].client)).await;
+    assert_says(&said.unwrap(), "2 of its values are damaged on every member");
+    assert_says(&tidemark(&format!("verify {backup}")).await.unwrap(), "WARNING");
+
+    // So is the transfer, if it comes from node 1.
+    cluster.nodes[2].kill();
+    fs::remove_dir_all(cluster.nodes[2].data_dir.join("state")).unwrap();
+    cluster.start_all().await;
+    cluster.nodes[2].await_status("the loss", |it| it.lost_values == 2).await;
+    for node in 0..3 {
+        assert_says(&cluster.get_once(node, &key(3)).await.unwrap_err(), "damaged on every member");
+    }
+    let endpoints = cluster.endpoints();
+    let refusal = etcdctl(&endpoints, &format!("put {} new --prev-kv", key(3))).await.unwrap_err();
+    assert_says(&refusal, "DataLoss");
+    let revision = cluster.acknowledged.remove(&key(3)).unwrap().0;
+    cluster.acknowledged.remove(&key(4));
+    cluster.assert_nothing_is_lost().await;
+
+    // The runbook's way from a revision to its key.
+    let options = etcd_client::GetOptions::new().with_all_keys().with_keys_only();
+    let options = options.with_min_mod_revision(revision).with_max_mod_revision(revision);
+    let found = cluster.nodes[0].connect().await.get("", Some(options)).await.unwrap();
+    assert_eq!(found.kvs()[0].key(), key(3).as_bytes());
+
+    etcdctl(&endpoints, &format!("put {} new", key(3))).await.unwrap();
+    etcdctl(&endpoints, &format!("del {}", key(4))).await.unwrap();
+    for node in 0..3 {
+        cluster.nodes[node].await_status("no damage", |it| it.warnings.is_empty()).await;
+        assert_eq!(cluster.get_once(node, &key(3)).await.unwrap(), b"new");
+    }
+    cluster.stop_all().await;
+    for node in &cluster.nodes {
+        tidemark(&format!("verify {}", node.data_dir.display())).await.unwrap();
+    }
+}

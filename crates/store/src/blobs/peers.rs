@@ -1,0 +1,284 @@
+//! The call with which a node fetches values from another member, and its encoding.
+//!
+//! A value has the same id, length and checksum on every member, so any of them can answer.
+//!
+//! ```text
+//! request = 0 (id length)*                      | 1 first_id last_id horizon
+//! reply   = 0 (0 | 1 | 2 length bytes)*         | 1 (0 | 1 | 2 through_id (id length check)*)
+//! id      = index ordinal
+//! ```
+//!
+//! Numbers are LEB128. The transport adds a checksum.
+
+use std::ops::{ControlFlow, RangeInclusive};
+
+use bytes::Bytes;
+use prost::encoding::encode_varint;
+use tidemark_kv::ValueId;
+use tidemark_log::Index;
+
+use crate::varint::numbers;
+
+/// One request may ask for this many values.
+pub(super) const VALUES_MAX: usize = 1024;
+/// The values of one request, apart from its last, may add up to this size.
+pub(super) const VALUE_BYTES_MAX: usize = 1 << 20;
+/// One reply lists at most this many slots.
+pub(super) const SLOTS_MAX: usize = 32 << 10;
+
+/// The other members of the cluster, as the store sees them.
+pub trait Peers: Send + Sync {
+    /// Puts `request` to the other members, and passes each reply to `take` until that breaks. It
+    /// blocks, for no longer than suits `waiter`.
+    fn ask(
+        &self,
+        request: &ValueRequest,
+        waiter: Waiter,
+        take: &mut dyn FnMut(ValueReply) -> ControlFlow<()>,
+    ) -> Answered;
+}
+
+/// Who waits for a reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Waiter {
+    /// A client's read, which holds up others.
+    Client,
+    /// The collector, which can wait for a slow disk.
+    Background,
+}
+
+/// Which members have replied to a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answered {
+    /// Every other member has.
+    ByAll,
+    /// Some member was not asked, or has not replied.
+    NotByAll,
+}
+
+/// What one member asks of another.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ValueRequest {
+    /// The values with these ids and lengths.
+    Values(Vec<(ValueId, u32)>),
+    /// A list of the values among `ids` that no entry up to `horizon` has replaced.
+    Slots {
+        /// The span to list.
+        ids: RangeInclusive<ValueId>,
+        /// The index of the oldest rows that the asking node can still read.
+        horizon: Index,
+    },
+}
+
+/// The reply to a [`ValueRequest`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ValueReply {
+    /// Each value that was asked for, in the same order.
+    Values(Vec<Holding<Bytes>>),
+    /// The beginning of the list, or all of it.
+    Slots(Holding<SlotList>),
+}
+
+/// What a member holds of something that it is asked for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Holding<T> {
+    /// It has this, and has verified it.
+    Intact(T),
+    /// It may have collected it as garbage, because of an entry that the asking node will apply too.
+    Collected,
+    /// Its copy is damaged, or it has not applied that far.
+    Lacking,
+}
+
+/// The values of a span of ids.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SlotList {
+    /// The list is complete up to this id.
+    pub through: ValueId,
+    /// The id, the length and the checksum of each value, in ascending order.
+    pub slots: Vec<(ValueId, u32, u32)>,
+}
+
+/// How many of the first values with these lengths fit in one request. That is at least one.
+pub(super) fn fitting(lengths: impl Iterator<Item = u32>) -> usize {
+    let mut bytes = 0;
+    let has_room = |len: &u32| {
+        let before = bytes;
+        bytes += *len as usize;
+        before <= VALUE_BYTES_MAX
+    };
+    lengths.take(VALUES_MAX).take_while(has_room).count()
+}
+
+impl ValueRequest {
+    /// No request is longer than this when it is encoded.
+    pub const BYTES_MAX: usize = 1 + 20 * VALUES_MAX;
+
+    /// The request as it is sent.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        match self {
+            Self::Values(values) => {
+                put(&mut out, &[0]);
+                for (id, len) in values {
+                    put_id(&mut out, *id, &[(*len).into()]);
+                }
+            }
+            Self::Slots { ids, horizon } => {
+                put(&mut out, &[1]);
+                put_id(&mut out, *ids.start(), &[]);
+                put_id(&mut out, *ids.end(), &[horizon.0]);
+            }
+        }
+        out
+    }
+
+    /// Decodes a request from an untrusted source. Returns `None` if it is malformed, or asks for
+    /// more than one request may.
+    pub fn decode(mut bytes: &[u8]) -> Option<Self> {
+        let bytes = &mut bytes;
+        match numbers(bytes)? {
+            [0] => {
+                let values = until_end(bytes, |bytes| Some((take_id(bytes)?, take_u32(bytes)?)))?;
+                let fits = fitting(values.iter().map(|(_, len)| *len)) == values.len();
+                fits.then_some(Self::Values(values))
+            }
+            [1] => {
+                let ids = take_id(bytes)?..=take_id(bytes)?;
+                let [horizon] = numbers(bytes)?;
+                (bytes.is_empty() && !ids.is_empty())
+                    .then_some(Self::Slots { ids, horizon: Index(horizon) })
+            }
+            _ => None,
+        }
+    }
+}
+
+impl ValueReply {
+    /// The reply as it is sent.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        match self {
+            Self::Values(values) => {
+                put(&mut out, &[0]);
+                for value in values {
+                    value.encode(&mut out, |out, value| {
+                        put(out, &[value.len() as u64]);
+                        out.extend_from_slice(value);
+                    });
+                }
+            }
+            Self::Slots(list) => {
+                put(&mut out, &[1]);
+                list.encode(&mut out, |out, list| {
+                    put_id(out, list.through, &[]);
+                    for &(id, len, check) in &list.slots {
+                        put_id(out, id, &[len.into(), check.into()]);
+                    }
+                });
+            }
+        }
+        out
+    }
+
+    /// Decodes a reply from an untrusted source.
+    pub fn decode(mut bytes: &[u8]) -> Option<Self> {
+        let value = |bytes: &mut &[u8]| {
+            let len = take_u32(bytes)? as usize;
+            bytes.split_off(..len).map(Bytes::copy_from_slice)
+        };
+        let slot = |bytes: &mut &[u8]| Some((take_id(bytes)?, take_u32(bytes)?, take_u32(bytes)?));
+        let list = |bytes: &mut &[u8]| {
+            Some(SlotList { through: take_id(bytes)?, slots: until_end(bytes, slot)? })
+        };
+        match numbers(&mut bytes)? {
+            [0] => until_end(&mut bytes, |bytes| Holding::decode(bytes, value)).map(Self::Values),
+            [1] => Holding::decode(&mut bytes, list).map(Self::Slots),
+            _ => None,
+        }
+    }
+}
+
+impl<T> Holding<T> {
+    fn encode(&self, out: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>, &T)) {
+        match self {
+            Self::Lacking => put(out, &[0]),
+            Self::Collected => put(out, &[1]),
+            Self::Intact(held) => {
+                put(out, &[2]);
+                encode(out, held);
+            }
+        }
+    }
+
+    fn decode(bytes: &mut &[u8], decode: impl FnOnce(&mut &[u8]) -> Option<T>) -> Option<Self> {
+        match numbers(bytes)? {
+            [0] => Some(Self::Lacking),
+            [1] => Some(Self::Collected),
+            [2] => decode(bytes).map(Self::Intact),
+            _ => None,
+        }
+    }
+}
+
+pub(super) fn put(out: &mut Vec<u8>, numbers: &[u64]) {
+    for number in numbers {
+        encode_varint(*number, out);
+    }
+}
+
+/// Appends an id, and then the `following` numbers.
+pub(super) fn put_id(out: &mut Vec<u8>, id: ValueId, following: &[u64]) {
+    put(out, &[id.index.0, id.ordinal.into()]);
+    put(out, following);
+}
+
+pub(super) fn take_id(bytes: &mut &[u8]) -> Option<ValueId> {
+    let [index] = numbers(bytes)?;
+    Some(ValueId { index: Index(index), ordinal: take_u32(bytes)? })
+}
+
+pub(super) fn take_u32(bytes: &mut &[u8]) -> Option<u32> {
+    let [number] = numbers(bytes)?;
+    number.try_into().ok()
+}
+
+pub(super) fn until_end<T>(
+    bytes: &mut &[u8],
+    take: impl Fn(&mut &[u8]) -> Option<T>,
+) -> Option<Vec<T>> {
+    std::iter::from_fn(|| (!bytes.is_empty()).then(|| take(bytes))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LAST: ValueId = ValueId { index: Index(u64::MAX), ordinal: u32::MAX };
+
+    #[test]
+    fn a_request_for_too_many_values_or_bytes_is_refused() {
+        let survives = |count, len| {
+            let request = ValueRequest::Values(vec![(LAST, len); count]);
+            let bytes = request.encode();
+            ValueRequest::decode(&bytes) == Some(request) && bytes.len() <= ValueRequest::BYTES_MAX
+        };
+        assert!(survives(VALUES_MAX, 200) && !survives(VALUES_MAX + 1, 200));
+        assert!(survives(1, 2 << 20) && !survives(2, 2 << 20));
+    }
+
+    #[test]
+    fn no_bytes_make_a_decoder_panic() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..100_000 {
+            let byte = |rng: &mut fastrand::Rng| if rng.bool() { rng.u8(..3) } else { rng.u8(..) };
+            let bytes: Vec<_> = (0..rng.usize(..24)).map(|_| byte(&mut rng)).collect();
+            if let Some(request) = ValueRequest::decode(&bytes) {
+                assert_eq!(ValueRequest::decode(&request.encode()), Some(request));
+            }
+            if let Some(reply) = ValueReply::decode(&bytes) {
+                assert_eq!(ValueReply::decode(&reply.encode()), Some(reply));
+            }
+        }
+    }
+}

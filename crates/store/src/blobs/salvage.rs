@@ -1,0 +1,186 @@
+//! Reads what can be read of a blob file that may be damaged. It takes no bad byte for an error.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_disk::{BLOCK, File, OpenMode};
+use tidemark_kv::{Effects, ValueId};
+
+use super::buffer::is_blob;
+use super::catalog::BlobCatalog;
+use super::damage::Fate;
+use super::file::BlobFile;
+use super::slot::{SLOT_BYTES, Slot, id_after, id_before};
+use crate::checksum::crc32c;
+use crate::durable::read_exact;
+use crate::error::{StoreError, is_bad_data};
+
+/// What this node has of one value.
+pub(super) enum OwnCopy {
+    Intact(Bytes),
+    /// These bytes are in its place, and fail its checksum.
+    Corrupt(Bytes),
+    /// The disk does not give its bytes, or its slot.
+    Unreadable,
+}
+
+/// The slots of a file, as far as they can be relied on.
+pub(super) struct SalvagedSlots {
+    pub slots: Vec<Slot>,
+    /// The file may also hold blobs with any of these ids.
+    pub gaps: Vec<RangeInclusive<ValueId>>,
+}
+
+/// One blob file, opened for salvage. Whatever is wrong with it is noted as damage.
+pub(super) struct Salvage<'a> {
+    catalog: &'a BlobCatalog,
+    file: &'a BlobFile,
+    values: Option<Arc<dyn File>>,
+}
+
+/// The contents of a `.slots` file, with zeroes for what is unreadable.
+pub(super) struct SlotTable {
+    slots: Vec<Slot>,
+    /// Whether it matches its checksum. If not, any slot may be wrong.
+    pub is_sound: bool,
+}
+
+impl SlotTable {
+    pub fn find(&self, id: ValueId) -> Option<Slot> {
+        if self.is_sound {
+            let at = self.slots.binary_search_by_key(&id, |slot| slot.id).ok()?;
+            return Some(self.slots[at]);
+        }
+        let is_it = |at: &usize| self.slots[*at].id == id && self.is_in_place(*at);
+        (0..self.slots.len()).find(is_it).map(|at| self.slots[at])
+    }
+
+    fn is_in_place(&self, at: usize) -> bool {
+        let neighbour = |at: usize| self.slots.get(at).copied().unwrap_or(Slot::NONE);
+        let slot = self.slots[at];
+        is_blob(slot.len as usize)
+            && slot.lies_between(neighbour(at.wrapping_sub(1)), neighbour(at + 1))
+    }
+}
+
+impl<'a> Salvage<'a> {
+    pub fn open(catalog: &'a BlobCatalog, file: &'a BlobFile) -> Result<Self, StoreError> {
+        let path = file.values_path();
+        let values = unless_bad(catalog.context().disk().open(path, OpenMode::Read), path)?;
+        Ok(Self { catalog, file, values })
+    }
+
+    pub fn note_damaged(&self) {
+        self.catalog.damage().note_damaged(self.file.record().number, self.file.values_path());
+    }
+
+    pub fn slot_table(&self) -> Result<SlotTable, StoreError> {
+        let (path, sum) = (self.file.slots_path(), self.file.record().slots);
+        let mut bytes = vec![0; sum.size as usize];
+        let opened = unless_bad(self.catalog.context().disk().open(path, OpenMode::Read), path)?;
+        if let Some(slots) = opened
+            && unless_bad(slots.read_at(0, &mut bytes), path)?.is_none()
+        {
+            for (offset, block) in (0..).step_by(BLOCK).zip(bytes.chunks_mut(BLOCK)) {
+                if unless_bad(slots.read_at(offset, block), path)?.is_none() {
+                    block.fill(0);
+                }
+            }
+        }
+        let is_sound = crc32c(&bytes) == sum.crc;
+        if !is_sound {
+            self.note_damaged();
+        }
+        let slots = bytes.as_chunks::<SLOT_BYTES>().0.iter().map(Slot::decode).collect();
+        Ok(SlotTable { slots, is_sound })
+    }
+
+    /// A slot of an unsound table is relied on only if its value matches it. Its check covers its id,
+    /// so the blobs of the other slots have ids between those of their nearest reliable neighbours.
+    pub fn slots(&self) -> Result<SalvagedSlots, StoreError> {
+        let table = self.slot_table()?;
+        let all_ids = self.file.ids();
+        let (mut slots, mut gaps) = (Vec::<Slot>::new(), Vec::new());
+        let mut unlisted = *all_ids.start();
+        let mut is_in_gap = false;
+        for (at, slot) in table.slots.iter().enumerate() {
+            if !table.is_sound && !self.is_reliable(&table, at)? {
+                is_in_gap = true;
+                continue;
+            }
+            if std::mem::take(&mut is_in_gap) {
+                gaps.push(unlisted..=id_before(slot.id));
+            }
+            unlisted = id_after(slot.id);
+            slots.push(*slot);
+        }
+        if is_in_gap {
+            gaps.push(unlisted..=*all_ids.end());
+        }
+        // Slots that match their values can still have been written over others.
+        if !table.is_sound && (gaps.is_empty() || !slots.is_sorted_by(|a, b| a.id < b.id)) {
+            return Ok(SalvagedSlots { slots: Vec::new(), gaps: vec![all_ids] });
+        }
+        // After a crash, a file may go on beyond its last entry.
+        slots.retain(|slot| all_ids.contains(&slot.id));
+        let clip = |gap: RangeInclusive<ValueId>| *gap.start()..=*gap.end().min(all_ids.end());
+        let gaps = gaps.into_iter().map(clip).filter(|gap| !gap.is_empty()).collect();
+        Ok(SalvagedSlots { slots, gaps })
+    }
+
+    fn is_reliable(&self, table: &SlotTable, at: usize) -> Result<bool, StoreError> {
+        Ok(table.is_in_place(at) && matches!(self.read(table.slots[at])?, OwnCopy::Intact(_)))
+    }
+
+    /// Reads a value from this file, or else from the log.
+    pub fn own_copy(&self, slot: Slot) -> Result<OwnCopy, StoreError> {
+        let mut copy = self.read(slot)?;
+        // The bytes on the disk may be better than those in the page cache.
+        if let (OwnCopy::Corrupt(_), Some(values)) = (&copy, &self.values) {
+            let _ = values.evict();
+            copy = self.read(slot)?;
+        }
+        match copy {
+            OwnCopy::Intact(_) => return Ok(copy),
+            // A sound file may hold a lost value.
+            OwnCopy::Corrupt(_) if self.catalog.damage().fate(slot.id) == Some(Fate::Lost) => {}
+            OwnCopy::Corrupt(_) | OwnCopy::Unreadable => self.note_damaged(),
+        }
+        let logged = self.read_from_log(slot).inspect(|_| self.note_damaged());
+        Ok(logged.map_or(copy, OwnCopy::Intact))
+    }
+
+    fn read(&self, slot: Slot) -> Result<OwnCopy, StoreError> {
+        let Some(values) = self.values.as_ref().filter(|_| self.file.reaches(&slot)) else {
+            return Ok(OwnCopy::Unreadable);
+        };
+        let mut bytes = vec![0; slot.len as usize];
+        let read = read_exact(&**values, slot.offset.into(), &mut bytes);
+        Ok(match unless_bad(read, self.file.values_path())? {
+            Some(()) if slot.matches(&bytes) => OwnCopy::Intact(bytes.into()),
+            Some(()) => OwnCopy::Corrupt(bytes.into()),
+            None => OwnCopy::Unreadable,
+        })
+    }
+
+    /// The log has a copy of its own if it still holds the entry, and does not share that segment.
+    fn read_from_log(&self, slot: Slot) -> Option<Bytes> {
+        let ValueId { index, ordinal } = slot.id;
+        let entry = self.catalog.context().log.get()?.entries(index, index, 0).ok()?.pop()?;
+        let (_, value) = Effects::of(&entry).nth(ordinal as usize)?.ok()?.content?;
+        slot.matches(&value).then_some(value)
+    }
+}
+
+/// Gives `None` if the file is missing, short or unreadable. Any other failure, such as a lack of
+/// descriptors, says nothing about the file.
+fn unless_bad<T>(outcome: io::Result<T>, path: &Path) -> Result<Option<T>, StoreError> {
+    match outcome {
+        Ok(value) => Ok(Some(value)),
+        Err(error) if is_bad_data(&error) => Ok(None),
+        Err(error) => Err(StoreError::io(path, &error)),
+    }
+}

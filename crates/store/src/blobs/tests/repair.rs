@@ -1,0 +1,601 @@
+//! Tests of repair, on three nodes' real blob files and [`FaultDisk`]s. A model stands in for the rows,
+//! and a function call for the network. There is a story for each rule, and a seeded simulation.
+
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use parking_lot::Mutex;
+use tidemark_disk::{Fault, FaultDisk};
+use tidemark_kv::testing::{Serial, put};
+use tidemark_kv::{MemoryState, Meta, ValueId, View};
+use tidemark_log::{Entry, Index};
+
+use super::{
+    DATABASE, MemoryTombstones, apply, blobs_of, create_database, open_blobs_in, write_log,
+};
+use crate::blobs::slot::SLOT_BYTES;
+use crate::blobs::{
+    Answered, BlobRead, BlobStore, DamageReport, Holding, Peers, ValueReply, ValueRequest, Waiter,
+};
+use crate::checksum::CheckedFile;
+use crate::config::StoreConfig;
+use crate::error::StoreError;
+
+const NODES: usize = 3;
+
+struct Node {
+    disk: FaultDisk,
+    blobs: BlobStore,
+    tombstones: MemoryTombstones,
+    rows: MemoryState,
+    /// The rows and the tombstones that a crash would bring back.
+    snapshot: (MemoryState, MemoryTombstones),
+    is_reachable: bool,
+    /// It flips a bit in each value that it sends.
+    is_lying: bool,
+}
+
+type Nodes = [Mutex<Node>];
+
+/// The other nodes, as one of them sees them. Requests and replies pass through their encodings.
+struct Others {
+    own: usize,
+    nodes: std::sync::Weak<Nodes>,
+}
+
+impl Peers for Others {
+    fn ask(
+        &self,
+        request: &ValueRequest,
+        _: Waiter,
+        take: &mut dyn FnMut(ValueReply) -> ControlFlow<()>,
+    ) -> Answered {
+        let (nodes, mut answered) = (self.nodes.upgrade().unwrap(), Answered::ByAll);
+        let request = ValueRequest::decode(&request.encode()).unwrap();
+        for node in (0..NODES).filter(|node| *node != self.own).map(|node| nodes[node].lock()) {
+            let answer =
+                || node.blobs.answer(&request, node.rows.applied().index, &node.tombstones);
+            let Some(Ok(mut reply)) = node.is_reachable.then(answer) else {
+                answered = Answered::NotByAll;
+                continue;
+            };
+            if let (true, ValueReply::Values(values)) = (node.is_lying, &mut reply) {
+                for value in values {
+                    if let Holding::Intact(bytes) = value {
+                        *bytes = [&[bytes[0] ^ 1], &bytes[1..]].concat().into();
+                    }
+                }
+            }
+            if take(ValueReply::decode(&reply.encode()).unwrap()).is_break() {
+                return Answered::NotByAll;
+            }
+        }
+        answered
+    }
+}
+
+fn open(disk: &FaultDisk, rows: &MemoryState) -> BlobStore {
+    // With this little garbage allowed, ordinary rewrites meet the damage too.
+    let config =
+        StoreConfig { garbage_bytes_min: 0, lenient_garbage_bytes: 0, ..StoreConfig::small() };
+    open_blobs_in(disk, Path::new(DATABASE), rows, config).unwrap()
+}
+
+impl Node {
+    fn new(seed: u64) -> Self {
+        let (disk, rows) = (FaultDisk::new(seed), MemoryState::default());
+        create_database(&disk);
+        let (tombstones, snapshot) = Default::default();
+        let blobs = open(&disk, &rows);
+        Self { disk, blobs, tombstones, rows, snapshot, is_reachable: true, is_lying: false }
+    }
+
+    fn apply_up_to(&mut self, log: &[Entry], last: usize) {
+        let entries = &log[self.rows.applied().index.0 as usize..last.min(log.len())];
+        apply(&self.blobs, &self.tombstones, entries);
+        self.rows.apply(entries).unwrap();
+    }
+
+    fn take_snapshot(&mut self) {
+        self.blobs.prepare_snapshot().unwrap();
+        self.snapshot = (self.rows.clone(), self.tombstones.clone());
+        self.blobs.horizon().note_snapshot(self.rows.applied().index);
+    }
+
+    /// Runs the collector, and takes any snapshot that it asks for.
+    fn collect(&mut self) -> DamageReport {
+        self.blobs.make_repair_due();
+        self.blobs.collect_garbage(&self.tombstones).unwrap();
+        if self.tombstones.is_snapshot_requested.take() {
+            self.take_snapshot();
+        }
+        self.blobs.damage_report()
+    }
+
+    fn read(&self, meta: Meta) -> Result<Bytes, StoreError> {
+        let mut value = Bytes::new();
+        let (id, len) = (meta.value_id(), meta.value_len);
+        self.blobs.read(&mut [BlobRead { id, len, value: &mut value }])?;
+        Ok(value)
+    }
+
+    /// Reads every value of its rows, and returns the ids of those that are refused.
+    fn refused(&self) -> Vec<ValueId> {
+        let is_refused = |(meta, expected): &(Meta, Bytes)| match self.read(*meta) {
+            Ok(value) => {
+                assert!(value == expected, "a wrong value: {meta:?}");
+                false
+            }
+            Err(StoreError::Unrepaired { .. } | StoreError::ValueLost { .. }) => true,
+            Err(error) => panic!("{meta:?}: {error}"),
+        };
+        blobs_of(&self.rows).into_iter().filter(is_refused).map(|it| it.0.value_id()).collect()
+    }
+
+    fn files(&self) -> Vec<crate::FileInfo> {
+        self.blobs.with_list(|list| list.files().collect())
+    }
+
+    /// Returns whether every file matches its checksum, and notes those that do not.
+    fn scrub(&self) -> bool {
+        let check = |info: &_| {
+            let mut file =
+                CheckedFile::open(Arc::new(self.disk.clone()), Path::new(DATABASE), info)?;
+            while file.next_piece()?.is_some() {}
+            Ok::<_, StoreError>(())
+        };
+        let bad = self.files().into_iter().filter(|info| check(info).is_err());
+        bad.filter(|info| self.blobs.note_damaged(&info.name)).count() == 0
+    }
+
+    /// The `.values` file that holds a blob, with the offsets of the blob and of its slot.
+    fn place(&self, id: ValueId) -> (PathBuf, u64, u64) {
+        let file = self.blobs.file_of(id);
+        let slots = file.slots().unwrap();
+        let at = slots.iter().position(|slot| slot.id == id).unwrap();
+        (file.values_path().to_owned(), slots[at].offset.into(), (at * SLOT_BYTES) as u64)
+    }
+
+    fn corrupt(&self, id: ValueId) {
+        let (path, offset, _) = self.place(id);
+        self.disk.overwrite(&path, offset + 100, b"corrupt").unwrap();
+    }
+
+    fn corrupt_slot(&self, id: ValueId, byte: u64) {
+        let (path, _, offset) = self.place(id);
+        self.disk.flip_bit(&path.with_extension("slots"), offset + byte).unwrap();
+    }
+
+    fn can_be_copied(&self) -> bool {
+        self.blobs.with_list(|list| self.blobs.damage_of_copy(list)).is_ok()
+    }
+}
+
+struct Cluster {
+    nodes: Arc<Nodes>,
+    model: Serial,
+    rng: Rng,
+}
+
+impl Cluster {
+    fn new(seed: u64) -> Self {
+        let nodes = (0..NODES).map(|node| Mutex::new(Node::new(seed * 3 + node as u64))).collect();
+        let cluster = Self { nodes, model: Serial::default(), rng: Rng::with_seed(seed) };
+        (0..NODES).for_each(|node| cluster.connect(node));
+        cluster
+    }
+
+    /// Every node has keys 0 to 19 in one blob file. [`value`] gives their ids.
+    fn filled() -> Self {
+        let mut cluster = Self::new(1);
+        (0..20).for_each(|key| cluster.put(key));
+        cluster.catch_up();
+        cluster
+    }
+
+    fn node(&self, node: usize) -> parking_lot::MutexGuard<'_, Node> {
+        self.nodes[node].lock()
+    }
+
+    fn connect(&self, own: usize) {
+        let others = Others { own, nodes: Arc::downgrade(&self.nodes) };
+        self.node(own).blobs.context().peers.get_or_init(|| Arc::new(others));
+    }
+
+    /// Commits a put, which no node has applied yet.
+    fn put(&mut self, key: usize) {
+        let mut value = vec![0; self.rng.usize(200..1500)];
+        self.rng.fill(&mut value);
+        self.model.run(&put(key.to_string(), value)).unwrap();
+    }
+
+    fn catch_up(&self) {
+        for mut node in self.nodes.iter().map(Mutex::lock) {
+            node.apply_up_to(&self.model.log, usize::MAX);
+            node.take_snapshot();
+        }
+    }
+
+    /// Cuts the power of a node, and starts it again on `disk`.
+    fn restart_on(&self, number: usize, disk: FaultDisk) {
+        let mut node = self.node(number);
+        disk.power_loss();
+        (node.rows, node.tombstones) = node.snapshot.clone();
+        node.blobs = open(&disk, &node.rows);
+        node.disk = disk;
+        drop(node);
+        self.connect(number);
+    }
+
+    fn restart(&self, node: usize) {
+        let disk = self.node(node).disk.fork();
+        self.restart_on(node, disk);
+    }
+
+    fn set_reachable(&self, nodes: &[usize], is_reachable: bool) {
+        for node in nodes {
+            self.node(*node).is_reachable = is_reachable;
+        }
+    }
+
+    /// The values that a node cannot read without its peers.
+    fn refused_alone(&self, node: usize) -> Vec<ValueId> {
+        self.set_reachable(&[0, 1, 2], false);
+        let refused = self.node(node).refused();
+        self.set_reachable(&[0, 1, 2], true);
+        refused
+    }
+
+    /// Runs a node's collector, after which it must need no peer, and know of no damage.
+    #[track_caller]
+    fn assert_repairs(&self, node: usize) {
+        assert_eq!(self.node(node).collect().warning(), None);
+        assert!(self.node(node).scrub());
+        assert_eq!(self.refused_alone(node), []);
+    }
+}
+
+/// The id of the first value of this key in [`Cluster::filled`].
+fn value(key: u64) -> ValueId {
+    ValueId { index: Index(key + 1), ordinal: 0 }
+}
+
+#[test]
+fn any_damage_to_a_blob_file_is_read_around_and_then_repaired() {
+    type Kind = fn(&FaultDisk, &Path, u64) -> std::io::Result<()>;
+    let kinds: [Kind; 4] =
+        [FaultDisk::flip_bit, FaultDisk::spoil_sector, FaultDisk::truncate, |disk, path, _| {
+            disk.delete(path)
+        }];
+    for (damage, is_in_slots) in kinds.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        for byte in 0..SLOT_BYTES as u64 {
+            let cluster = Cluster::filled();
+            let (path, value_offset, slot_offset) = cluster.node(0).place(value(byte % 20));
+            let (path, offset) = if is_in_slots {
+                (path.with_extension("slots"), slot_offset)
+            } else {
+                (path, value_offset)
+            };
+            damage(&cluster.node(0).disk, &path, offset + byte).unwrap();
+            cluster.restart(0);
+            assert_eq!(cluster.node(0).refused(), []);
+            assert!(!cluster.node(0).can_be_copied(), "{path:?} at {byte}");
+            cluster.assert_repairs(0);
+        }
+    }
+}
+
+#[test]
+fn every_node_has_another_bad_value_and_another_bad_slot_in_the_same_file() {
+    let cluster = Cluster::filled();
+    for node in 0..NODES {
+        cluster.node(node).corrupt(value(node as u64));
+        cluster.node(node).corrupt_slot(value(5 + 5 * node as u64), 0);
+    }
+    (0..NODES).for_each(|node| assert_eq!(cluster.node(node).refused(), []));
+    (0..NODES).for_each(|node| cluster.assert_repairs(node));
+}
+
+#[test]
+fn a_value_that_does_not_match_our_slot_is_not_believed() {
+    let cluster = Cluster::filled();
+    cluster.node(0).corrupt(value(3));
+    cluster.node(1).is_lying = true;
+    cluster.set_reachable(&[2], false);
+    assert_eq!(cluster.node(0).refused(), [value(3)]);
+    cluster.set_reachable(&[2], true);
+    assert_eq!(cluster.node(0).refused(), []);
+    cluster.assert_repairs(0);
+}
+
+#[test]
+fn the_nodes_own_log_is_a_copy_too() {
+    let cluster = Cluster::filled();
+    let log = write_log(&cluster.node(0).disk, &cluster.model.log, 64 << 10);
+    cluster.node(0).blobs.context().log.get_or_init(|| log.reader());
+    cluster.node(0).corrupt(value(3));
+    cluster.set_reachable(&[1, 2], false);
+    assert_eq!(cluster.node(0).refused(), []);
+    cluster.assert_repairs(0);
+}
+
+#[test]
+fn a_lost_value_fails_alone_stays_on_record_and_ends_with_its_key() {
+    let mut cluster = Cluster::filled();
+    (0..NODES).for_each(|node| cluster.node(node).corrupt(value(3)));
+    cluster.node(0).corrupt(value(4));
+    assert!(!cluster.node(0).scrub());
+    cluster.node(0).collect();
+    assert!(cluster.node(0).scrub() && cluster.node(0).can_be_copied());
+
+    // Later rewrites carry it along, although no peer answers.
+    cluster.restart(0);
+    cluster.set_reachable(&[1, 2], false);
+    let before = cluster.node(0).place(value(3)).0;
+    (5..20).for_each(|key| cluster.put(key));
+    cluster.catch_up();
+    let report = cluster.node(0).collect();
+    assert_ne!(cluster.node(0).place(value(3)).0, before);
+    assert_eq!((report.damaged_files, report.lost_values), (0, 1));
+    assert_eq!(report.revisions, [value(3).index]);
+    assert_eq!(cluster.refused_alone(0), [value(3)]);
+
+    // The repair itself asks for the snapshot after which the value is garbage.
+    cluster.put(3);
+    cluster.node(0).apply_up_to(&cluster.model.log, usize::MAX);
+    cluster.node(0).collect();
+    cluster.assert_repairs(0);
+}
+
+#[test]
+fn no_value_is_given_up_while_a_member_is_silent_and_the_damage_outlives_a_restart() {
+    let cluster = Cluster::filled();
+    cluster.node(0).corrupt(value(3));
+    cluster.node(1).corrupt(value(3));
+    cluster.set_reachable(&[2], false);
+    assert_eq!(cluster.node(0).refused(), [value(3)]);
+    cluster.node(0).collect();
+    cluster.restart(0);
+    let report = cluster.node(0).blobs.damage_report();
+    assert_eq!((report.damaged_files, report.missing_values, report.lost_values), (1, 1, 0));
+    assert!(!cluster.node(0).can_be_copied());
+
+    cluster.set_reachable(&[2], true);
+    cluster.assert_repairs(0);
+}
+
+#[test]
+fn disks_that_all_fail_their_reads_for_a_while_lose_nothing() {
+    let cluster = Cluster::filled();
+    let image = |node: usize| {
+        let node = cluster.node(node);
+        let (path, offset, _) = node.place(value(3));
+        let bytes = tidemark_disk::Disk::read(&node.disk, &path).unwrap();
+        node.disk.spoil_sector(&path, offset + 100).unwrap();
+        (path, bytes)
+    };
+    let images: Vec<_> = (0..NODES).map(image).collect();
+    for node in 0..NODES {
+        assert!(cluster.node(node).refused().contains(&value(3)));
+        assert_eq!(cluster.node(node).collect().damaged_files, 1);
+    }
+    // Writing its own bytes over a sector makes it readable again.
+    let (path, bytes) = &images[2];
+    let file =
+        tidemark_disk::Disk::open(&cluster.node(2).disk, path, tidemark_disk::OpenMode::Write);
+    file.unwrap().write_at(0, bytes).unwrap();
+    (0..NODES).for_each(|node| cluster.assert_repairs(node));
+}
+
+/// Nodes 1 and 2 have collected the first values of keys 0 to 17. Node 0 has not heard of that.
+fn node_0_lags() -> Cluster {
+    let mut cluster = Cluster::filled();
+    (0..18).for_each(|key| cluster.put(key));
+    for node in [1, 2] {
+        cluster.node(node).apply_up_to(&cluster.model.log, usize::MAX);
+        cluster.node(node).take_snapshot();
+        cluster.node(node).collect();
+    }
+    cluster
+}
+
+#[test]
+fn a_value_that_the_peers_have_collected_is_not_lost_but_waits_for_its_tombstone() {
+    let cluster = node_0_lags();
+    cluster.node(0).corrupt(value(3));
+    assert_eq!(cluster.node(0).refused(), [value(3)]);
+    let report = cluster.node(0).collect();
+    assert_eq!((report.damaged_files, report.lost_values), (1, 0));
+
+    cluster.node(0).apply_up_to(&cluster.model.log, usize::MAX);
+    cluster.node(0).collect();
+    cluster.assert_repairs(0);
+}
+
+#[test]
+fn slots_are_not_rebuilt_from_a_peer_that_has_collected_what_our_snapshot_needs() {
+    let cluster = node_0_lags();
+    cluster.node(0).corrupt_slot(value(3), 0);
+    cluster.node(0).scrub();
+    assert_eq!(cluster.node(0).collect().damaged_files, 1);
+    cluster.restart(0);
+    assert_eq!(cluster.node(0).refused(), [value(3)]);
+
+    cluster.node(0).apply_up_to(&cluster.model.log, usize::MAX);
+    cluster.node(0).collect();
+    cluster.assert_repairs(0);
+}
+
+#[test]
+fn slots_are_not_rebuilt_from_a_peer_that_has_not_applied_them() {
+    let mut cluster = Cluster::filled();
+    cluster.put(20);
+    cluster.node(0).apply_up_to(&cluster.model.log, usize::MAX);
+    cluster.node(0).take_snapshot();
+    cluster.node(0).corrupt_slot(value(20), 0);
+    cluster.node(0).scrub();
+    assert_eq!(cluster.node(0).collect().damaged_files, 1);
+
+    // The peer's copy is only in its memory.
+    cluster.node(2).apply_up_to(&cluster.model.log, usize::MAX);
+    cluster.assert_repairs(0);
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_a_repair_loses_neither_a_value_nor_the_record_of_a_lost_one() {
+    let cluster = Cluster::filled();
+    (0..NODES).for_each(|node| cluster.node(node).corrupt(value(3)));
+    cluster.node(0).corrupt(value(4));
+    cluster.node(0).scrub();
+    let disk = cluster.node(0).disk.clone();
+    disk.record_forks(true);
+    cluster.node(0).collect();
+
+    let mut was_known = false;
+    for step in disk.take_forks().into_iter().chain([disk.fork()]) {
+        let mut is_known = true;
+        for _ in 0..16 {
+            cluster.restart_on(0, step.fork());
+            let report = cluster.node(0).blobs.damage_report();
+            is_known &= report.warning().is_some();
+            assert!(is_known || !was_known, "the damage was forgotten");
+            assert!(report.lost_values == 1 || !cluster.node(0).scrub(), "a loss is not on record");
+            assert_eq!(cluster.node(0).refused(), [value(3)]);
+        }
+        was_known = is_known;
+    }
+    assert!(was_known && cluster.node(0).scrub());
+}
+
+/// What a seed of the simulation may damage for good.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Harm {
+    /// Any byte of any file, on every node but the last.
+    Files,
+    /// Values on every node. Each has one node that is spared, unless it [`is_doomed`].
+    Values,
+}
+
+fn is_doomed(id: ValueId) -> bool {
+    id.index.0.is_multiple_of(5)
+}
+
+impl Cluster {
+    fn harm(&mut self, number: usize, harm: Harm) {
+        let (node, rng) = (self.nodes[number].lock(), &mut self.rng);
+        if harm == Harm::Values {
+            let ids = blobs_of(&node.snapshot.0).into_iter().map(|(meta, _)| meta.value_id());
+            let exposed = ids.filter(|id| is_doomed(*id) || id.index.0 as usize % NODES != number);
+            exposed.filter(|_| rng.u8(..4) == 0).for_each(|id| node.corrupt(id));
+        } else if let Some(file) = rng.choice(node.files()).filter(|_| number != NODES - 1) {
+            let (path, offset) = (Path::new(DATABASE).join(file.name), rng.u64(..file.size));
+            // The file may have been deleted already.
+            let _ = match rng.u8(..8) {
+                0 => node.disk.delete(&path),
+                1 => node.disk.truncate(&path, offset),
+                2 | 3 => node.disk.spoil_sector(&path, offset),
+                _ => node.disk.flip_bit(&path, offset),
+            };
+        }
+    }
+
+    /// Runs a node's collector, and cuts the power at one of its steps.
+    fn cut_power_while_collecting(&mut self, number: usize) {
+        let node = self.nodes[number].lock();
+        node.disk.record_forks(true);
+        node.blobs.make_repair_due();
+        node.blobs.collect_garbage(&node.tombstones).unwrap();
+        let steps = node.disk.take_forks();
+        node.disk.record_forks(false);
+        let step = self.rng.choice(steps).unwrap_or_else(|| node.disk.fork());
+        drop(node);
+        self.restart_on(number, step);
+        self.node(number).refused();
+    }
+
+    /// Every read on some disks fails, while all nodes read and repair.
+    fn fail_reads_for_a_while(&mut self) {
+        let failing: Vec<_> = (0..NODES).filter(|_| self.rng.u8(..4) > 0).collect();
+        let set =
+            |on| failing.iter().for_each(|it| self.node(*it).disk.set_failing(Fault::Read, on));
+        // A node that cannot read its slots has no checksum with which to notice a lie.
+        let was_lying = std::mem::take(&mut self.node(1).is_lying);
+        set(true);
+        for node in 0..NODES {
+            self.node(node).refused();
+            self.node(node).collect();
+        }
+        set(false);
+        self.node(1).is_lying = was_lying;
+    }
+
+    fn take_random_step(&mut self, harm: Harm) {
+        let number = self.rng.usize(..NODES);
+        match self.rng.u8(..20) {
+            0..3 => {
+                let keys: Vec<_> =
+                    (0..self.rng.usize(..12)).map(|_| self.rng.usize(..30)).collect();
+                for key in keys {
+                    self.put(key);
+                }
+            }
+            3..7 => {
+                let applied = self.node(number).rows.applied().index.0 as usize;
+                let last = applied + self.rng.usize(..40);
+                self.node(number).apply_up_to(&self.model.log, last);
+            }
+            7..10 => self.node(number).take_snapshot(),
+            10..12 => drop(self.node(number).collect()),
+            12..14 => self.harm(number, harm),
+            14 => drop(self.node(number).refused()),
+            15 => drop(self.node(number).scrub()),
+            16 | 17 => self.nodes[number].lock().is_reachable = self.rng.u8(..3) > 0,
+            18 => self.cut_power_while_collecting(number),
+            _ => self.fail_reads_for_a_while(),
+        }
+    }
+}
+
+/// Returns how many damaged files the nodes found in the end, and how many values were lost.
+fn simulate(seed: u64) -> (u64, usize) {
+    let mut cluster = Cluster::new(seed);
+    let harm = if seed.is_multiple_of(2) { Harm::Files } else { Harm::Values };
+    cluster.node(1).is_lying = harm == Harm::Values && seed % 4 == 1;
+    (0..300).for_each(|_| cluster.take_random_step(harm));
+
+    cluster.node(1).is_lying = false;
+    cluster.set_reachable(&[0, 1, 2], true);
+    cluster.catch_up();
+    let lost = cluster.node(0).refused();
+    assert!(lost.iter().all(|id| harm == Harm::Values && is_doomed(*id)), "{lost:?} had a copy");
+    for node in [2, 1, 0, 2, 1, 0] {
+        cluster.node(node).scrub();
+        cluster.node(node).collect();
+    }
+    let mut found_files = 0;
+    for number in 0..NODES {
+        found_files += cluster.node(number).blobs.damage_report().found_files;
+        cluster.restart(number);
+        let report = cluster.node(number).blobs.damage_report();
+        assert_eq!((report.damaged_files, report.lost_values), (0, lost.len() as u64));
+        assert!(cluster.node(number).scrub());
+        assert_eq!(cluster.refused_alone(number), lost);
+    }
+    (found_files, lost.len())
+}
+
+/// Nodes apply, snapshot and collect at their own pace, beside damage, partitions, failing disks and
+/// power cuts. No read is ever wrong, and in the end every node has every value that had a good copy.
+/// `REPAIR_SEEDS` sets the number of runs.
+#[test]
+fn no_interleaving_of_repairs_and_faults_loses_a_value_that_had_a_good_copy() {
+    let seeds = std::env::var("REPAIR_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
+    let run = |seed| {
+        std::panic::catch_unwind(|| simulate(seed)).unwrap_or_else(|_| panic!("seed {seed}"))
+    };
+    let (found_files, lost): (Vec<_>, Vec<_>) = (0..seeds).map(run).unzip();
+    assert!(found_files.iter().sum::<u64>() > seeds && lost.iter().any(|lost| *lost > 0));
+}
