@@ -102,6 +102,10 @@ impl Content {
         self.spoilt.insert(offset / SECTOR as u64);
     }
 
+    pub fn mend_sectors(&mut self) {
+        self.spoilt.clear();
+    }
+
     pub fn is_readable(&self, offset: u64, len: usize) -> bool {
         let end = self.len.min(offset.saturating_add(len as u64));
         let sectors = offset / SECTOR as u64..end.div_ceil(SECTOR as u64);
@@ -197,7 +201,8 @@ impl Content {
         let (durable, len) = (self.durable.clone(), self.durable_len);
         let (cached, written_end) = (durable.clone(), self.written_end);
         let spoilt = std::mem::take(&mut self.spoilt);
-        *self = Self { cached, len, durable, durable_len: len, written_end, spoilt, ..Self::default() };
+        *self =
+            Self { cached, len, durable, durable_len: len, written_end, spoilt, ..Self::default() };
     }
 
     pub fn lose_power(&mut self, rng: &mut Rng, garble: bool) {

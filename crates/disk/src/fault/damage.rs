@@ -46,6 +46,15 @@ impl FaultDisk {
         Ok(())
     }
 
+    /// Makes every sector readable again, with the bytes that it had.
+    pub fn mend_sectors(&self) {
+        for inode in self.0.lock().tree.inodes.values_mut() {
+            if let Body::File(content) = &mut inode.body {
+                content.mend_sectors();
+            }
+        }
+    }
+
     /// Replaces the bytes at `offset`, as far as the file reaches.
     pub fn overwrite(&self, path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let tree = &mut self.0.lock().tree;

@@ -46,6 +46,9 @@ pub struct Detail {
     pub halted: bool,
     /// The oldest entry in its log.
     pub first_index: u64,
+    /// The blob files that it knows to be damaged.
+    #[serde(default)]
+    pub damaged_files: u64,
     /// The members that it knows of.
     pub members: Vec<Member>,
     /// A state transfer that it is receiving.

@@ -11,9 +11,9 @@ use std::{fmt, io};
 
 use anyhow::Result;
 use prost::encoding::decode_varint;
-use tidemark_cluster::{node_name, remove_dir_if_present};
+use tidemark_cluster::remove_dir_if_present;
 
-use super::harness::Harness;
+use super::harness::{Harness, names};
 use crate::check::Promise;
 use crate::history::DiskChange;
 use crate::run::{RECOVERY_LIMIT, RunSettings};
@@ -48,6 +48,10 @@ pub(super) enum Damage {
     CorruptSegment,
     MissingSegment,
     CorruptState,
+    /// A flipped bit in a blob file.
+    CorruptValues,
+    /// A sector of a blob file that gives `EIO`. It needs a mounted disk.
+    UnreadableValues,
     CorruptMeta,
 }
 
@@ -85,6 +89,8 @@ impl Damage {
             Self::Moved => "directory moved",
             Self::CorruptSegment => "corruption in a segment",
             Self::CorruptState => "corruption in the state",
+            Self::CorruptValues => "corruption in a blob file",
+            Self::UnreadableValues => "unreadable sector in a blob file",
             Self::CorruptMeta => "corruption in one copy of the log's metadata",
         }
     }
@@ -173,22 +179,19 @@ impl Harness {
                 corruption.map(|corruption| corruption.to_string())
             }
             Damage::CorruptState => {
-                let databases = files(&dir.join("state"), |name| name.starts_with("db-"))?;
                 let matters = |name: &str| {
                     [".sst", ".values", ".slots", "VALUES", "MANIFEST", "CURRENT"]
                         .iter()
                         .any(|part| name.contains(part))
                 };
-                let newest =
-                    databases.last().map(|database| files(database, matters)).transpose()?;
-                let corruption = self.corrupt_one_of(&newest.unwrap_or_default())?;
-                if let Some(corruption) = &corruption {
-                    self.log_is_corrupt[node] |=
-                        !names_in(&dir.join("log"), &corruption.path)?.is_empty();
-                }
-                self.state_corruption[node].extend(corruption.clone());
-                corruption.map(|corruption| corruption.to_string())
+                self.corrupt_state(node, &self.state_files(node, matters)?)?
             }
+            Damage::CorruptValues => {
+                let values = self.listed_values(node)?;
+                let slots = values.iter().map(|path| path.with_extension("slots")).collect();
+                self.corrupt_state(node, &[values, slots].concat())?
+            }
+            Damage::UnreadableValues => self.spoil_values(node)?,
             Damage::CorruptMeta => {
                 let is_copy = |name: &str| name.starts_with("meta.") || name.starts_with("list.");
                 self.corrupt_one_of(&files(&dir.join("log"), is_copy)?)?
@@ -208,6 +211,38 @@ impl Harness {
             self.record(damage.name(), &[node], &detail);
         }
         Ok(())
+    }
+
+    /// The files of a node's newest database whose names are `wanted`.
+    fn state_files(&self, node: usize, wanted: impl Fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
+        let databases = files(&self.data_dir(node).join("state"), |name| name.starts_with("db-"))?;
+        databases.last().map_or(Ok(Vec::new()), |database| files(database, wanted))
+    }
+
+    /// The `.values` files that a restart would keep.
+    fn listed_values(&self, node: usize) -> io::Result<Vec<PathBuf>> {
+        let mut paths = self.state_files(node, |_| true)?;
+        paths.retain(|path| listed_size(path).is_some());
+        Ok(paths)
+    }
+
+    fn corrupt_state(&mut self, node: usize, paths: &[PathBuf]) -> io::Result<Option<String>> {
+        let Some(corruption) = self.corrupt_one_of(paths)? else { return Ok(None) };
+        let log = self.data_dir(node).join("log");
+        self.log_is_corrupt[node] |= !names_in(&log, &corruption.path)?.is_empty();
+        self.state_corruption[node].push(corruption.clone());
+        Ok(Some(corruption.to_string()))
+    }
+
+    /// A running node may delete the file first.
+    fn spoil_values(&mut self, node: usize) -> io::Result<Option<String>> {
+        let mut rng = self.rng.fork();
+        let Some(path) = rng.choice(self.listed_values(node)?) else { return Ok(None) };
+        let Some(size) = listed_size(&path) else { return Ok(None) };
+        let offset = rng.u64(..size);
+        self.log_is_corrupt[node] |= !names_in(&self.data_dir(node).join("log"), &path)?.is_empty();
+        let spoilt = self.machines.mounts[node].spoil_sector(&path, offset);
+        Ok(spoilt.ok().map(|()| format!("at {offset} in {}", path.display())))
     }
 
     /// Corruption in a segment that the state has hard-linked is corruption in the state too.
@@ -245,20 +280,37 @@ impl Harness {
     /// state becomes the only copy. A start finds corruption in RocksDB's own records, and the
     /// scrub has to find the rest.
     pub fn await_scrub(&mut self, node: usize) -> Result<()> {
-        let is_sound =
-            |harness: &Self| !harness.state_corruption[node].iter().any(Corruption::is_still_there);
-        if is_sound(self) {
+        self.await_scrubs(&[node])
+    }
+
+    /// Does the same for several nodes at once. They are restarted one at a time.
+    pub fn await_scrubs(&mut self, nodes: &[usize]) -> Result<()> {
+        let corrupt = |harness: &Self| {
+            let is_corrupt = |node: &usize| {
+                harness.state_corruption[*node].iter().any(Corruption::is_still_there)
+            };
+            nodes.iter().copied().filter(is_corrupt).collect::<Vec<_>>()
+        };
+        let found = corrupt(self);
+        if found.is_empty() {
             return Ok(());
         }
-        self.kill(&[node])?;
-        let faster = self.scrub_rate_needed(node)?.map(|rate| format!("--scrub-rate={rate}"));
-        self.start_with(&[node], faster.as_slice())?;
-        if !self.until(RECOVERY_LIMIT, is_sound)? {
-            let description =
-                format!("{}'s state is still corrupt after {RECOVERY_LIMIT:?}", node_name(node));
+        for &node in &found {
+            if node != found[0] {
+                self.heal()?;
+            }
+            self.kill(&[node])?;
+            let faster = self.scrub_rate_needed(node)?.map(|rate| format!("--scrub-rate={rate}"));
+            self.start_with(&[node], faster.as_slice())?;
+        }
+        if !self.until(RECOVERY_LIMIT, |harness| corrupt(harness).is_empty())? {
+            let description = format!(
+                "the state of {} is still corrupt after {RECOVERY_LIMIT:?}",
+                names(&corrupt(self))
+            );
             return Err(self.report_violation(Promise::Heals, &description));
         }
-        self.record("unread corruption was found and repaired", &[node], "");
+        self.record("unread corruption was found and repaired", &found, "");
         self.heal().map(drop)
     }
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use tidemark_cluster::node_name;
 
 use crate::check::Promise;
-use crate::run::RECOVERY_LIMIT;
+use crate::run::{RECOVERY_LIMIT, SERVICE_LIMIT};
 use crate::runner::damage::{Backup, Damage};
 use crate::runner::harness::{ALL, Harness, MAJORITY};
 
@@ -193,6 +193,47 @@ pub(super) fn corruption(harness: &mut Harness) -> Result<()> {
             return Err(harness.report_violation(Promise::Heals, &description));
         }
     }
+    Ok(())
+}
+
+/// Every node has bad values at once, from flipped bits and from unreadable sectors. Each must still
+/// give every key, stay up, and end with sound files.
+pub(super) fn corruption_everywhere(harness: &mut Harness) -> Result<()> {
+    harness.wait(1000..2000)?;
+    // A clean stop takes a snapshot, so that even a young cluster has blob files.
+    for node in ALL {
+        harness.terminate(node)?;
+        harness.heal()?;
+    }
+    for node in ALL {
+        for _ in 0..harness.rng.usize(1..=4) {
+            harness.damage(node, Damage::CorruptValues, &Backup::default())?;
+        }
+        if harness.is_mounted() {
+            harness.damage(node, Damage::UnreadableValues, &Backup::default())?;
+        }
+    }
+    harness.expect_service()?;
+    for node in harness.shuffled_nodes() {
+        if let Err(error) = harness.run.load.scan(node, true, SERVICE_LIMIT) {
+            let description = format!("{} cannot read a key: {error}", node_name(node));
+            return Err(harness.report_violation(Promise::Heals, &description));
+        }
+    }
+    // A crash may come in the middle of a repair.
+    let [node, ..] = harness.shuffled_nodes();
+    harness.crash(&[node])?;
+    harness.heal()?;
+    harness.await_scrubs(&ALL)?;
+    let is_repaired = |harness: &Harness| {
+        let reports = harness.run.monitor.reports();
+        reports.views.iter().all(|it| it.detail.as_ref().is_some_and(|it| it.damaged_files == 0))
+    };
+    if !harness.until(RECOVERY_LIMIT, is_repaired)? {
+        return Err(harness.report_violation(Promise::Heals, "a damaged file is never repaired"));
+    }
+    // What is left of the bad sectors holds no value, but the runner copies whole directories.
+    harness.machines.mounts.iter().for_each(|mount| mount.disk().mend_sectors());
     Ok(())
 }
 

@@ -46,7 +46,7 @@ const fn scenario(
     Scenario { name, needs, play }
 }
 
-pub(super) static SCENARIOS: [Scenario; 47] = [
+pub(super) static SCENARIOS: [Scenario; 48] = [
     scenario("kill", Needs::Nothing, processes::kill),
     scenario("kill-all", Needs::Nothing, processes::kill_all),
     scenario("pause", Needs::Nothing, processes::pause),
@@ -98,6 +98,7 @@ pub(super) static SCENARIOS: [Scenario; 47] = [
     scenario("damaged-last-writes", Needs::Tidemark, disks::damaged_last_writes),
     scenario("leader-loss", Needs::Tidemark, processes::leader_loss),
     scenario("old-majority-returns", Needs::Tidemark, operator::old_majority_returns),
+    scenario("rot-everywhere", Needs::Tidemark, disks::corruption_everywhere),
 ];
 
 impl Harness {
