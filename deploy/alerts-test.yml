@@ -205,3 +205,16 @@ tests:
           - { labels: '{alertname="TidemarkDiskIsFull"}', value: 1 }
           - { labels: '{alertname="TidemarkRefusesPuts"}', value: 1 }
           - { labels: '{alertname="TidemarkStateHasStalled"}', value: 1 }
+
+  - name: a value is repaired within minutes, and later another is not
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_missing_values{job="tidemark",instance="a"}', values: "0x4 1x3 0x20 1x20" }
+    promql_expr_test:
+      - eval_time: 20m
+        expr: &repair_alerts count by (alertname) (ALERTS{alertstate="firing",alertname=~".*Repair.*"})
+        exp_samples: []
+      - eval_time: 45m
+        expr: *repair_alerts
+        exp_samples:
+          - { labels: '{alertname="TidemarkCannotRepairValues"}', value: 1 }

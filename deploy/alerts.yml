@@ -93,6 +93,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} found damaged files. Check its disk."
+      - alert: TidemarkCannotRepairValues
+        expr: tidemark_missing_values > 0 or tidemark_damaged_files > 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has damaged values that it cannot repair. Run tidemark status."
       - alert: TidemarkFollowerFallsBehind
         expr: tidemark_follower_lag_entries > 1e6 and delta(tidemark_follower_lag_entries[10m]) > 0
         for: 10m

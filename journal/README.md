@@ -68,6 +68,7 @@ the next number.
 | 54 | [A full node keeps its state](decisions/054-a-full-node-keeps-its-state.md) | A node asks for room instead of deleting its state, and a leader does not fill its disk for a follower. |
 | 55 | [A slow leader gives way only to a follower that has won trials](decisions/055-slow-leader-trials.md) | The policy only advises, and no back-off holds while writes time out. |
 | 56 | [The simulator must reach what ships](decisions/056-the-simulator-reaches-what-ships.md) | The suite fails on any input, output or message that no random run exercises. |
+| 64 | [A bad value is fetched from a peer](decisions/064-repair-by-value.md) | The store repairs single values by id, and a key without a good copy fails alone. |
 
 ## Run logs
 

@@ -256,3 +256,16 @@ processes, with the same faults, load and limits.
 
 **Verdict of the outside check.** As strict. No existing scenario lost a fault, a limit or a check, and each still requires exactly
 one election. The old tests were not wrong, and only the unit tests of deleted code went.
+
+## Tests that expected one bad value to fail the whole state
+
+[A bad value is now fetched from a peer](../decisions/064-repair-by-value.md), and fails nothing else. Nobody but their author has checked these changes yet.
+
+| The test | It required | It requires now |
+|---|---|---|
+| The helper `after`, and `passes_that_are_always_cut_short_still_come_to_every_file`, in `store/src/tests/corruption.rs` | Damage to any file fails the open, a read or the scrub | The same for every other file. Damage to a blob file is counted in the store's report, and the store goes on working. No read may be wrong, as before |
+| `a_corrupted_file_is_not_installed_and_its_donor_learns_of_it` | The donor declines, and its state fails | The same for a table and the MANIFEST. For a blob file the donor declines, reports the file, and gives no further checkpoint with it |
+| `a_damaged_state_is_reported_and_replaced_by_a_checkpoint` | A bit is flipped in a value | It is flipped in a table |
+| `corruption_that_no_read_would_touch_is_found_in_the_log_and_the_state` | A flipped value fails the state | A flipped value is reported, and then a flipped table fails the state |
+| `a_full_node_keeps_the_only_sound_state` | Both donors have a flipped bit at one offset, and a backup fails | Both have it in the same value, since they would otherwise repair each other. The backup must also say that the file is unrepaired |
+| The crash tests in `store/src/blobs/tests/mod.rs` | Opening fails if a listed file is missing or short | Opening now tolerates that, so the tests themselves fail if it finds such a file |
