@@ -48,6 +48,8 @@ pub struct Status {
     pub state_flush_ms: u64,
     /// The size of its state on disk.
     pub state_bytes: u64,
+    /// How far the collection of its state's garbage has fallen behind the writes.
+    pub collection_debt_bytes: u64,
     /// Identifies the files of its state, which backups share. It changes when those are replaced.
     pub state_id: u64,
     /// The blob files of its state that are damaged, and have yet to be repaired.

@@ -287,6 +287,11 @@ impl Collector for StatusGauges {
             ("tidemark_index", "The last entry durable on a majority.", status.tidemark_index),
             ("state_flushed_index", "The last entry in the snapshot.", status.state_flushed_index),
             ("state_bytes", "The size of the state on disk.", status.state_bytes),
+            (
+                "collection_debt_bytes",
+                "How far garbage collection is behind the writes.",
+                status.collection_debt_bytes,
+            ),
             ("transfer_done_bytes", "Received of the current state transfer.", transfer.bytes_done),
             (
                 "transfer_size_bytes",
