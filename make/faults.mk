@@ -4,7 +4,7 @@
 SEED ?= 0
 FAULTS := target/release/tidemark-faults
 
-.PHONY: faults faults-peak faults-churn faults-soak fleet
+.PHONY: faults faults-peak faults-churn faults-soak fleet many-files
 
 # Every scenario in both modes, four times each.
 faults: build
@@ -26,3 +26,7 @@ faults-soak: build
 # A thousand nodes, for two and a half minutes. It ran on 32 cores, in 22 GB and 22,000 threads.
 fleet: build
 	$(FAULTS) fleet --seed $(SEED) --clusters 200 --seconds 120 --rate 5
+
+# A state of 400,000 files goes through a backup and a transfer. It takes 8 GB of memory.
+many-files:
+	TMPDIR=/dev/shm cargo test --release --workspace --test e2e many_files -- --ignored --nocapture

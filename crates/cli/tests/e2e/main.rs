@@ -25,6 +25,7 @@ mod hung_state;
 mod identity;
 mod init;
 mod last_write;
+mod many_files;
 mod members;
 mod observability;
 mod recover;
