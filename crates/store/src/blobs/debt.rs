@@ -6,7 +6,8 @@
 //!
 //! | Debt, as a share of [`StoreConfig::collection_debt_bytes_max`] | The collector | The clients |
 //! |---|---|---|
-//! | From 0 to 1/2 | Its pauses shrink evenly to nothing. | They are not slowed. |
+//! | From 0 to 1/4 | Its pauses shrink evenly to nothing. | They are not slowed. |
+//! | From 1/4 to 1/2 | It does not pause. | They are not slowed, so a short stall costs them nothing. |
 //! | From 1/2 to 1 | It does not pause. | The pressure rises evenly to 1. |
 //!
 //! The backlog itself would not do for this. One range delete can turn a terabyte into garbage, and
@@ -55,7 +56,7 @@ impl CollectionDebt {
 
     /// The share of its full pauses that the collector takes, from 1 to 0.
     pub fn pause_share(&self) -> f32 {
-        1.0 - ramp(self.bytes(), (0, self.bytes_max / 2))
+        1.0 - ramp(self.bytes(), (0, self.bytes_max / 4))
     }
 
     /// How much to slow the clients, from 0 to 1.
@@ -78,9 +79,11 @@ mod tests {
     #[test]
     fn the_collector_stops_pausing_before_the_clients_are_slowed() {
         let debt = debt_with_backlog(10_000);
-        for expected in [(1.0, 0.0), (0.5, 0.0), (0.0, 0.0), (0.0, 0.5), (0.0, 1.0), (0.0, 1.0)] {
+        let pause_shares = [1.0, 0.5, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0];
+        let pressures = [0.0, 0.0, 0.0, 0.0, 0.0, 0.25, 0.5, 0.75, 1.0, 1.0];
+        for expected in pause_shares.into_iter().zip(pressures) {
             assert_eq!((debt.pause_share(), debt.pressure()), expected);
-            debt.charge(200);
+            debt.charge(100);
         }
     }
 
