@@ -210,6 +210,7 @@ fn a_merge_loses_nothing_beside_snapshots_views_reads_and_checkpoints_or_at_any_
             });
             read();
             drop(read);
+            assert_no_blob_is_kept_twice(&node, &view);
             assert_eq!(verify_blobs(&node.blobs, &view), Ok(()));
             node.blobs.horizon().unpin(view.applied().index);
             node.put_random(15, 0..40, 300);
@@ -240,6 +241,14 @@ fn begin_read(node: &Node, rows: &MemoryState) -> impl Fn() + use<> {
         let wanted = BlobRead { id: meta.value_id(), len: meta.value_len, value: &mut value };
         file.read(&mut [wanted]).unwrap();
         assert!(value == expected);
+    }
+}
+
+/// A restart leaves blobs in a file that are then applied again. A merge must take only the new ones.
+fn assert_no_blob_is_kept_twice(node: &Node, rows: &MemoryState) {
+    for (meta, _) in super::blobs_of(rows) {
+        let slots = node.blobs.file_of(meta.value_id()).slots().unwrap();
+        assert!(slots.is_sorted_by(|one, next| one.id < next.id), "{slots:?}");
     }
 }
 
@@ -296,18 +305,17 @@ fn small_files_are_merged_while_there_is_always_garbage_to_collect() {
 }
 
 #[test]
-fn garbage_is_collected_while_there_are_always_small_files_to_merge() {
+fn garbage_is_collected_while_there_are_many_small_files_to_merge() {
     let (node, mut rewrites) = (half_empty(config()), 0);
+    for key in 2000..2300 {
+        node.put([key], 200);
+        node.snapshot();
+    }
     node.collect(|step| {
-        if step == Step::Copied && node.bytes() > 6 << 20 {
-            rewrites += 1;
-            assert!(rewrites < 10, "{:?}", node.sizes());
-            for key in 0..4 {
-                node.put([2000 + 4 * rewrites + key], 200);
-                node.snapshot();
-            }
-        }
+        rewrites += usize::from(step == Step::Copied);
+        assert!(rewrites < 3 || node.bytes() < 8 << 20, "{:?}", node.sizes());
     });
+    assert!(rewrites >= 3);
 }
 
 #[test]
