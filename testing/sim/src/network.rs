@@ -31,6 +31,15 @@ pub enum Connection {
     Control,
 }
 
+impl Connection {
+    /// The server puts some small messages on the bulk connection if it is about to write to that
+    /// anyway. Here that is left to chance.
+    fn draw(message: &PeerMessage, rng: &mut Rng) -> Self {
+        let rides_along = message.may_ride_along() && rng.u8(..4) == 0;
+        if message.is_bulk() || rides_along { Self::Bulk } else { Self::Control }
+    }
+}
+
 /// One of the two connections from every peer to some machines is cut.
 struct ConnectionCut {
     to: MachineSet,
@@ -115,9 +124,9 @@ impl Network {
     }
 
     /// Queues a packet on its sender's uplink, and returns how long that holds it up.
-    fn pass_uplink(&mut self, packet: &Packet) -> Time {
+    fn pass_uplink(&mut self, packet: &Packet, connection: Connection) -> Time {
         let (uplink, busy_until) = &mut self.uplinks[packet.from];
-        let Some(rate) = uplink.bytes_per_tick.filter(|_| packet.message.is_bulk()) else {
+        let Some(rate) = uplink.bytes_per_tick.filter(|_| connection == Connection::Bulk) else {
             return uplink.delay;
         };
         let duration = packet.message.weight() as u64 * TICK / rate;
@@ -153,7 +162,8 @@ impl Network {
         rng: &mut Rng,
         mut deliver: impl FnMut(Time, Packet),
     ) -> Checked {
-        if self.loses(&packet, profile, rng) {
+        let connection = Connection::draw(&packet.message, rng);
+        if self.loses(&packet, connection, profile, rng) {
             return Ok(());
         }
         // To keep runs quick, only a sample of the messages goes through the codec.
@@ -168,13 +178,18 @@ impl Network {
         if may_repeat && rng.u32(..1000) < profile.repeated_per_mille {
             deliver(rng.u64(..=profile.network.stall_max), packet.clone());
         }
-        deliver(self.pass_uplink(&packet) + profile.network.draw(rng), packet);
+        deliver(self.pass_uplink(&packet, connection) + profile.network.draw(rng), packet);
         Ok(())
     }
 
-    fn loses(&self, packet: &Packet, profile: &LatencyProfile, rng: &mut Rng) -> bool {
+    fn loses(
+        &self,
+        packet: &Packet,
+        connection: Connection,
+        profile: &LatencyProfile,
+        rng: &mut Rng,
+    ) -> bool {
         let Packet { from, to, sent_at: now, ref message } = *packet;
-        let connection = if message.is_bulk() { Connection::Bulk } else { Connection::Control };
         let is_on_cut_connection =
             |cut: &ConnectionCut| now < cut.until && cut.to.has(to) && cut.connection == connection;
         self.is_cut(from, to, now)
@@ -252,6 +267,14 @@ mod tests {
         assert!(arrives(network, 0, 1, 0));
         network.cut_connection(MachineSet::ALL, Connection::Control, 10);
         assert!(!arrives(network, 0, 1, 0));
+    }
+
+    #[test]
+    fn a_message_that_may_ride_along_takes_either_connection() {
+        let message = PeerMessage::ReadIndexResponse { id: 1, position: None };
+        let rng = &mut Rng::with_seed(0);
+        let taken = [(); 100].map(|()| Connection::draw(&message, rng));
+        assert!(taken.contains(&Connection::Bulk) && taken.contains(&Connection::Control));
     }
 
     #[test]
