@@ -269,3 +269,10 @@ one election. The old tests were not wrong, and only the unit tests of deleted c
 | `corruption_that_no_read_would_touch_is_found_in_the_log_and_the_state` | A flipped value fails the state | A flipped value is reported, and then a flipped table fails the state |
 | `a_full_node_keeps_the_only_sound_state` | Both donors have a flipped bit at one offset, and a backup fails | Both have it in the same value, since they would otherwise repair each other. The backup must also say that the file is unrepaired |
 | The crash tests in `store/src/blobs/tests/mod.rs` | Opening fails if a listed file is missing or short | Opening now tolerates that, so the tests themselves fail if it finds such a file |
+
+## A mutant that gained a second defence
+
+With [three hops](../decisions/060-three-hops.md), the scenario `a_learner_and_a_deposed_leader_are_no_majority_of_three` no longer
+caught the mutant `LearnerConfirms` in strict mode. A strict learner that has no voter's answer has no ceiling either, so it serves no
+read even with the mutant. The scenario still runs unchanged in strict mode, and must keep every promise there. It now runs in relaxed
+mode as well, where there is no ceiling to wait for, and must catch the mutant there. Nobody but its author has checked this change yet.

@@ -316,7 +316,7 @@ impl Router {
         let (confirmed, committed) = (replica.confirmed(), replica.committed().index);
         while let Some(waiter) = self.confirmations.pop_ready(confirmed, committed) {
             match waiter {
-                Waiter::Read(call, index) => self.await_state(index, call),
+                Waiter::Read(call) => self.await_state(committed, call),
                 Waiter::NoOpWrite { call, answer, .. } => self.answer(call.origin, answer),
             }
         }
@@ -407,10 +407,8 @@ impl Router {
                 self.await_state(self.acknowledged.max(replica.committed().index), call);
             }
             ReadPath::ConfirmLeadership => {
-                match replica.read_index().filter(|_| replica.has_complete_state()) {
-                    Some((position, round)) => {
-                        self.confirmations.push(round, Waiter::Read(call, position.index));
-                    }
+                match replica.round_for_read().filter(|_| replica.has_complete_state()) {
+                    Some(round) => self.confirmations.push(round, Waiter::Read(call)),
                     None => self.park(call),
                 }
             }
@@ -547,23 +545,23 @@ impl Router {
         resolution: Resolution,
         calls: Vec<Call>,
     ) {
-        let position = match resolution {
-            Resolution::ReadIndex(it)
-                if reads::is_worth_waiting_for(it.index, self.applying.shown()) =>
+        let (index, committed) = match resolution {
+            Resolution::ReadIndex { index, committed }
+                if reads::is_worth_waiting_for(index, self.applying.shown()) =>
             {
-                it
+                (index, committed)
             }
             _ => return calls.into_iter().for_each(|call| self.forward(replica, call)),
         };
-        self.learn_commit(replica, position);
+        self.learn_commit(replica, committed);
         for call in calls {
-            self.await_state(position.index, call);
+            self.await_state(index, call);
         }
     }
 
     fn abandon_confirmation(&mut self, replica: &mut Replica, waiter: Waiter) {
         match waiter {
-            Waiter::Read(call, _) | Waiter::NoOpWrite { call, .. } => self.route(replica, call),
+            Waiter::Read(call) | Waiter::NoOpWrite { call, .. } => self.route(replica, call),
         }
     }
 

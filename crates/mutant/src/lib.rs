@@ -132,6 +132,18 @@ declare_mutants! {
     EarlyCommitByMajority,
     /// Entries commit early from a membership on, before that is adopted.
     EarlyCommitPastMembership,
+    /// A follower counts an announcement of an earlier term for the entry that has that index now.
+    CountEarlierTerms,
+    /// A follower counts announcements with the voters of a membership that its log has not committed.
+    CountWithLaterVoters,
+    /// A follower counts entries from a membership on, although it has not adopted that membership.
+    CountPastMembership,
+    /// A voter announces entries while the membership that it has adopted is not yet on its disk.
+    AnnounceBeforeSave,
+    /// A read goes by the leader's commit index, although a follower may have counted a later commit.
+    ReadAtLeadersCommit,
+    /// A restarted voter tells a reader only of what its present process has announced.
+    ForgetAnnouncements,
     /// A restart drops an intent.
     ForgetIntent,
     /// A log whose mark block is unreadable is taken to have had no later fsync.

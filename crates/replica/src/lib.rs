@@ -22,6 +22,7 @@
 //! | `doubt` | What a node does when its log may have lost acknowledged entries |
 //! | `election` | When to campaign, and whose votes count |
 //! | `early_commit` | When an entry commits after one fsync, and how elections allow for that |
+//! | `tally` | When a follower counts such a commit itself, and how reads allow for that |
 //! | `consensus`, `log_view` | raft-rs, and the log as it sees it |
 //! | `log_writer` | In which order changes go to the log, and when it syncs |
 //! | `durability` | How far the log has got, and so what may be acknowledged |
@@ -77,6 +78,7 @@ mod seats;
 mod seed;
 mod status;
 mod status_exchange;
+mod tally;
 mod term_check;
 #[cfg(test)]
 mod testing;

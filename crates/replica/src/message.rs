@@ -35,12 +35,13 @@ pub(crate) enum Body {
 pub(crate) enum Content {
     /// A vote comes with the sender's ack mark or intent, if it has one, whichever is further.
     Raft(RaftMessage, Option<Position>),
-    /// A follower in `term` has synced its leader's log as far as `last`, which is not yet durable.
+    /// A member in `term` has synced the leader's log as far as `last`, which need not be durable yet.
     Synced { term: Term, last: Position },
     /// The leader, or one of its followers, asks whether it still leads.
     Confirm { term: Term, round: u64 },
-    /// A voter answers that it has seen no later term.
-    Confirmed { term: Term, round: u64 },
+    /// A voter answers that it has seen no later term, and how much it has
+    /// [announced](crate::tally) in this one.
+    Confirmed { term: Term, round: u64, announced: Option<Index> },
 }
 
 /// What a message commits its sender to, for a simulator that holds the sender to it.

@@ -4,7 +4,8 @@
 //! can confirm only the round that it was given for. No clock is involved.
 //!
 //! There are two ways to confirm a round. For a read, the leader [asks the voters](crate::term_check)
-//! at once, which takes one round trip. A write that changed nothing has to wait for the commit of
+//! at once, which takes one round trip, and commits whatever their answers show that a follower
+//! [may have counted](crate::tally). A write that changed nothing has to wait for the commit of
 //! the entries before it anyway, so it uses a way that costs no message: an entry that is first sent
 //! after the round began can commit only if a majority was still in this term afterwards.
 
@@ -14,7 +15,8 @@ use tidemark_log::Index;
 
 use crate::context::Context;
 use crate::ids::DiskId;
-use crate::term_check::{Recipients, Round, Survey, is_worth_a_round};
+use crate::tally::Tally;
+use crate::term_check::{Answer, Recipients, Round, Survey, is_worth_a_round};
 
 /// The rounds of one leader's term.
 #[derive(Default)]
@@ -24,9 +26,11 @@ pub(crate) struct ReadIndex {
     /// The last round that has begun. A new call cannot use it, since it began before that call.
     begun: Round,
     confirmed: Round,
-    /// Rounds that the commit of an index will confirm.
+    /// Rounds that the commit of an index will confirm. A later round has a higher index.
     awaiting_commit: VecDeque<(Index, Round)>,
     survey: Survey,
+    /// Whether a question has been asked or answered since the answers were last counted.
+    has_news: bool,
     /// How many reads have arrived since the voters were last asked.
     unasked_reads: usize,
     /// The unconfirmed rounds that the voters were asked about, and how many reads each is for.
@@ -50,17 +54,16 @@ impl ReadIndex {
         self.confirmed
     }
 
-    pub fn handle_answer(&mut self, cx: &Context, from: DiskId, round: u64) {
-        self.survey.note_answer(from, Round(round).min(self.survey.asked()));
-        self.count_answers(cx);
+    pub fn handle_answer(&mut self, from: DiskId, answer: Answer) {
+        let round = answer.round.min(self.survey.asked());
+        self.survey.note_answer(from, Answer { round, ..answer });
+        self.has_news = true;
     }
 
     /// `has_new_entries` says that the end of the log is about to be sent for the first time.
-    pub fn poll(&mut self, cx: &mut Context, has_new_entries: bool) {
+    pub fn poll(&mut self, cx: &mut Context, has_new_entries: bool, tally: &Tally) {
         let (committed, last) = (cx.raft.commit_index(), cx.last().index);
-        while let Some((_, round)) = self.awaiting_commit.pop_front_if(|it| it.0 <= committed) {
-            self.confirmed = self.confirmed.max(round);
-        }
+        self.count_answers(cx, tally);
         assert!(self.confirmed <= self.begun, "a round is confirmed before it has begun");
         while self.in_flight.pop_front_if(|(round, _)| *round <= self.confirmed).is_some() {}
         if self.confirmed == self.wanted {
@@ -70,12 +73,13 @@ impl ReadIndex {
         let has_unbegun_round = self.begun < self.wanted;
         if has_unbegun_round && has_new_entries {
             self.begun = self.wanted;
-            self.awaiting_commit.push_back((last, self.begun));
+            self.await_commit(last, self.begun);
         }
         let reads_in_flight = self.in_flight.iter().map(|(_, reads)| reads).sum();
         let is_idle = committed == last && self.in_flight.is_empty();
         if is_worth_a_round(self.unasked_reads, reads_in_flight) || (has_unbegun_round && is_idle) {
             self.ask_voters(cx, Recipients::Enough);
+            self.count_answers(cx, tally);
         }
     }
 
@@ -92,11 +96,28 @@ impl ReadIndex {
         self.begun = self.wanted;
         self.in_flight.push_back((self.begun, std::mem::take(&mut self.unasked_reads)));
         self.survey.ask(cx, cx.disk(), self.begun, whom);
-        self.count_answers(cx);
+        self.has_news = true;
     }
 
-    fn count_answers(&mut self, cx: &Context) {
-        self.confirmed = self.confirmed.max(self.survey.confirmed(cx, cx.disk()));
+    fn count_answers(&mut self, cx: &Context, tally: &Tally) {
+        if std::mem::take(&mut self.has_news) {
+            let round = self.survey.confirmed(cx, cx.disk());
+            let ceiling = self.survey.ceiling(cx, round, tally.announced_in(cx.raft.term()));
+            self.await_commit(ceiling.unwrap_or(cx.last().index), round);
+        }
+        let committed = cx.raft.commit_index();
+        while let Some((_, round)) = self.awaiting_commit.pop_front_if(|it| it.0 <= committed) {
+            self.confirmed = self.confirmed.max(round);
+        }
+    }
+
+    /// Keeps only the pairs that confirm something sooner than any other does.
+    fn await_commit(&mut self, index: Index, round: Round) {
+        let waits = &mut self.awaiting_commit;
+        if round > self.confirmed && !waits.iter().any(|it| it.0 <= index && it.1 >= round) {
+            waits.retain(|it| it.0 < index || it.1 > round);
+            waits.insert(waits.partition_point(|it| it.0 < index), (index, round));
+        }
     }
 }
 
@@ -114,10 +135,21 @@ pub(crate) fn send_committed_entries(cx: &mut Context, follower: &str) {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_log::Mode;
+    use tidemark_log::{Mode, Term};
 
     use super::*;
     use crate::testing::{at, context, disk};
+
+    /// Polls a node that has announced nothing itself.
+    fn poll(rounds: &mut ReadIndex, cx: &mut Context, has_new_entries: bool) {
+        rounds.poll(cx, has_new_entries, &Tally::new(Term(0)));
+    }
+
+    /// A voter answers that it has announced the entries up to `announced`.
+    fn answer(rounds: &mut ReadIndex, cx: &mut Context, node: u64, round: Round, announced: u64) {
+        rounds.handle_answer(disk(node), Answer { round, announced: Some(Index(announced)) });
+        poll(rounds, cx, false);
+    }
 
     #[test]
     fn an_answer_confirms_only_a_round_that_had_been_asked_about() {
@@ -125,11 +157,11 @@ mod tests {
         let mut rounds = ReadIndex::default();
         let first = rounds.request();
         rounds.tick(&mut cx);
-        let second = rounds.request();
-        rounds.handle_answer(&cx, disk(1), second.0);
-        rounds.handle_answer(&cx, disk(1), second.0);
+        let second = rounds.request_with_next_commit();
+        answer(&mut rounds, &mut cx, 1, second, 0);
+        answer(&mut rounds, &mut cx, 1, second, 0);
         assert!(rounds.confirmed() < first);
-        rounds.handle_answer(&cx, disk(2), second.0);
+        answer(&mut rounds, &mut cx, 2, second, 0);
         assert_eq!(rounds.confirmed(), first);
     }
 
@@ -138,11 +170,57 @@ mod tests {
         let mut cx = context(Mode::Strict, 5);
         let mut rounds = ReadIndex::default();
         let round = rounds.request();
-        rounds.poll(&mut cx, true);
+        poll(&mut rounds, &mut cx, true);
         assert_eq!(cx.actions.len(), 3, "two voters are needed, and one is spare");
-        rounds.handle_answer(&cx, disk(1), round.0);
-        rounds.handle_answer(&cx, disk(3), round.0);
+        answer(&mut rounds, &mut cx, 1, round, 0);
+        answer(&mut rounds, &mut cx, 3, round, 0);
         assert_eq!(rounds.confirmed(), round);
+    }
+
+    #[test]
+    fn a_read_waits_for_the_commit_of_what_a_follower_may_have_counted() {
+        let mut cx = context(Mode::Strict, 5);
+        let mut rounds = ReadIndex::default();
+        let round = rounds.request();
+        poll(&mut rounds, &mut cx, false);
+        answer(&mut rounds, &mut cx, 1, round, 9);
+        answer(&mut rounds, &mut cx, 2, round, 8);
+        cx.raft.commit_if_held(at(1, 7));
+        poll(&mut rounds, &mut cx, false);
+        assert!(rounds.confirmed() < round, "those two and the silent two may have synced entry 8");
+        answer(&mut rounds, &mut cx, 3, round, 7);
+        assert_eq!(rounds.confirmed(), round, "a third answer has lowered the ceiling");
+    }
+
+    #[test]
+    fn without_a_ceiling_a_read_waits_for_the_whole_log() {
+        let mut cx = context(Mode::Strict, 5);
+        let mut rounds = ReadIndex::default();
+        let round = rounds.request();
+        poll(&mut rounds, &mut cx, false);
+        (1..=2)
+            .for_each(|node| rounds.handle_answer(disk(node), Answer { round, announced: None }));
+        for (committed, is_confirmed) in [(9, false), (10, true)] {
+            cx.raft.commit_if_held(at(1, committed));
+            poll(&mut rounds, &mut cx, false);
+            assert_eq!(rounds.confirmed() == round, is_confirmed);
+        }
+    }
+
+    #[test]
+    fn a_wait_is_kept_only_if_no_other_confirms_as_much_as_soon() {
+        let kept = |waits: &[(u64, u64)]| {
+            let mut rounds = ReadIndex { confirmed: Round(1), ..ReadIndex::default() };
+            for &(index, round) in waits {
+                rounds.await_commit(Index(index), Round(round));
+            }
+            let kept = rounds.awaiting_commit.iter();
+            kept.map(|(index, round)| (index.0, round.0)).collect::<Vec<_>>()
+        };
+        assert_eq!(kept(&[(5, 1)]), []);
+        assert_eq!(kept(&[(9, 4), (5, 2), (7, 3)]), [(5, 2), (7, 3), (9, 4)]);
+        assert_eq!(kept(&[(5, 3), (5, 3), (6, 3), (5, 2)]), [(5, 3)]);
+        assert_eq!(kept(&[(4, 2), (5, 3), (7, 4), (9, 5), (5, 4)]), [(4, 2), (5, 4), (9, 5)]);
     }
 
     #[test]
@@ -150,13 +228,12 @@ mod tests {
         let mut cx = context(Mode::Strict, 3);
         let mut rounds = ReadIndex::default();
         let [first, ..] = [(); 100].map(|()| rounds.request());
-        rounds.poll(&mut cx, false);
+        poll(&mut rounds, &mut cx, false);
         cx.actions.clear();
         rounds.request();
-        rounds.poll(&mut cx, true);
+        poll(&mut rounds, &mut cx, true);
         assert_eq!(cx.actions.len(), 0);
-        rounds.handle_answer(&cx, disk(1), first.0);
-        rounds.poll(&mut cx, false);
+        answer(&mut rounds, &mut cx, 1, first, 0);
         assert_eq!((rounds.confirmed(), cx.actions.len()), (first, 2));
     }
 
@@ -165,12 +242,12 @@ mod tests {
         let mut cx = context(Mode::Strict, 3);
         let mut rounds = ReadIndex::default();
         let round = rounds.request_with_next_commit();
-        rounds.poll(&mut cx, true);
+        poll(&mut rounds, &mut cx, true);
         cx.raft.commit_if_held(at(1, 9));
-        rounds.poll(&mut cx, false);
+        poll(&mut rounds, &mut cx, false);
         assert!(rounds.confirmed() < round);
         cx.raft.commit_if_held(at(1, 10));
-        rounds.poll(&mut cx, false);
+        poll(&mut rounds, &mut cx, false);
         assert_eq!((rounds.confirmed(), cx.actions.len()), (round, 0));
     }
 }

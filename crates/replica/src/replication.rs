@@ -20,6 +20,7 @@ use crate::ids::DiskId;
 use crate::membership::Member;
 use crate::read_index::ReadIndex;
 use crate::status::LeaderDirective;
+use crate::tally::Tally;
 
 /// How many appends of old entries one follower may have yet to acknowledge. They are large.
 const OLD_APPENDS_IN_FLIGHT_MAX: usize = 4;
@@ -132,7 +133,7 @@ impl Leadership {
     }
 
     /// Sends whatever is new. `floor` is the index after which the log can be read.
-    pub fn poll(&mut self, cx: &mut Context, floor: Index) {
+    pub fn poll(&mut self, cx: &mut Context, floor: Index, tally: &Tally) {
         let (last, committed) = (cx.last().index, cx.raft.commit_index());
         assert!(self.announced <= last, "a leader's log only grows");
         while let Some((_, bytes)) = self.uncommitted.pop_front_if(|it| it.0 <= committed) {
@@ -143,7 +144,7 @@ impl Leadership {
         if has_new_entries {
             self.send_new_entries(cx);
         }
-        self.read_index.poll(cx, has_new_entries);
+        self.read_index.poll(cx, has_new_entries, tally);
         self.read_old_entries(cx, floor);
     }
 

@@ -59,7 +59,7 @@ enum Header {
 enum ContentHeader {
     Raft(RaftHeader),
     Confirm { term: Term, round: u64 },
-    Confirmed { term: Term, round: u64 },
+    Confirmed { term: Term, round: u64, announced: Option<Index> },
     Synced { term: Term, last: Position },
 }
 
@@ -91,7 +91,9 @@ impl Message {
             }
             Content::Synced { term, last } => ContentHeader::Synced { term, last },
             Content::Confirm { term, round } => ContentHeader::Confirm { term, round },
-            Content::Confirmed { term, round } => ContentHeader::Confirmed { term, round },
+            Content::Confirmed { term, round, announced } => {
+                ContentHeader::Confirmed { term, round, announced }
+            }
         };
         MessageHeader(Header::Addressed { cluster_id, from, opens, to, content })
     }
@@ -122,7 +124,9 @@ impl Message {
             }
             ContentHeader::Synced { term, last } => Content::Synced { term, last },
             ContentHeader::Confirm { term, round } => Content::Confirm { term, round },
-            ContentHeader::Confirmed { term, round } => Content::Confirmed { term, round },
+            ContentHeader::Confirmed { term, round, announced } => {
+                Content::Confirmed { term, round, announced }
+            }
         };
         Ok(Self(Body::Addressed { cluster_id, from, opens, to, content }))
     }

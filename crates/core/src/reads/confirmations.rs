@@ -10,8 +10,8 @@ use crate::call::{Answer, Call};
 
 /// Something that waits for a round of confirmation.
 pub(crate) enum Waiter {
-    /// A read, with its read index.
-    Read(Call, Index),
+    /// A read. Its read index is the commit index at the end of the wait.
+    Read(Call),
     /// A write that changed nothing, such as a claim on a slot that is taken. Its answer reflects
     /// the entries up to `saw`.
     NoOpWrite { call: Call, saw: Index, answer: Answer },
@@ -20,7 +20,7 @@ pub(crate) enum Waiter {
 /// The waiters in the order of their rounds. `R` is a parameter only so that tests can make rounds.
 pub(crate) struct Confirmations<R = Round> {
     reads: VecDeque<(R, Waiter)>,
-    /// These also wait for a commit, and so for an fsync. No read may be queued behind them.
+    /// These always wait for a commit, and so for an fsync. No read may be queued behind them.
     no_op_writes: VecDeque<(R, Waiter)>,
 }
 
@@ -45,11 +45,15 @@ impl<R: Copy + Ord> Confirmations<R> {
         ready.or_else(|| self.no_op_writes.pop_front_if(is_ready)).map(|(_, waiter)| waiter)
     }
 
-    /// Removes the oldest waiter if its time is up. Only a write that waits for a commit can be held
-    /// up for long, because a round that fails ends the term.
+    /// Removes a waiter whose time is up. A round that fails ends the term, but one that waits for a
+    /// commit can take as long as a disk hangs.
     pub fn pop_expired(&mut self, now: u64) -> Option<Waiter> {
-        let is_expired = |(_, waiter): &mut (R, Waiter)| matches!(waiter, Waiter::NoOpWrite { call, .. } if call.is_expired(now));
-        self.no_op_writes.pop_front_if(is_expired).map(|(_, waiter)| waiter)
+        let is_expired = |(_, waiter): &mut (R, Waiter)| {
+            let (Waiter::Read(call) | Waiter::NoOpWrite { call, .. }) = waiter;
+            call.is_expired(now)
+        };
+        let expired = self.reads.pop_front_if(is_expired);
+        expired.or_else(|| self.no_op_writes.pop_front_if(is_expired)).map(|(_, waiter)| waiter)
     }
 
     /// Removes every waiter, because the term is over and its rounds with it.
@@ -94,9 +98,9 @@ mod tests {
     #[test]
     fn a_read_waits_for_its_own_round() {
         let mut confirmations = Confirmations::new();
-        confirmations.push(2, Waiter::Read(read(1), Index(5)));
+        confirmations.push(2, Waiter::Read(read(1)));
         assert!(confirmations.pop_ready(1, Index(9)).is_none());
-        assert!(matches!(confirmations.pop_ready(2, Index(5)), Some(Waiter::Read(_, Index(5)))));
+        assert!(matches!(confirmations.pop_ready(2, Index(5)), Some(Waiter::Read(_))));
     }
 
     #[test]
@@ -112,15 +116,17 @@ mod tests {
     fn a_read_overtakes_a_write_that_waits_for_a_commit() {
         let mut confirmations = Confirmations::new();
         confirmations.push(1, no_op_write(7));
-        confirmations.push(2, Waiter::Read(read(1), Index(5)));
+        confirmations.push(2, Waiter::Read(read(1)));
         assert!(matches!(confirmations.pop_ready(2, Index(5)), Some(Waiter::Read(..))));
     }
 
     #[test]
-    fn a_write_whose_entries_never_commit_expires() {
-        let mut confirmations = Confirmations::new();
-        confirmations.push(2, no_op_write(7));
-        assert!(confirmations.pop_expired(DEADLINE - 1).is_none());
-        assert!(confirmations.pop_expired(DEADLINE).is_some());
+    fn a_read_or_a_write_whose_entries_never_commit_expires() {
+        for waiter in [Waiter::Read(read(1)), no_op_write(7)] {
+            let mut confirmations = Confirmations::new();
+            confirmations.push(2, waiter);
+            assert!(confirmations.pop_expired(DEADLINE - 1).is_none());
+            assert!(confirmations.pop_expired(DEADLINE).is_some());
+        }
     }
 }

@@ -1,8 +1,9 @@
 //! Linearizable reads, by Raft's ReadIndex protocol.
 //!
-//! A read is given a *read index*: the leader's commit index at some moment after the read arrived.
-//! The index counts once a majority has confirmed that the leader still leads, and the read is
-//! served once this node's state has applied it. There is one component for each of these waits.
+//! A read is given a *read index*: the leader's commit index at some moment after the read arrived,
+//! or the most that a follower may have counted as committed by then, if that is higher. The index
+//! counts once a majority has confirmed that the leader still leads, and the read is served once this
+//! node's state has applied it. There is one component for each of these waits.
 //!
 //! | Component | Where | What it waits for |
 //! |---|---|---|

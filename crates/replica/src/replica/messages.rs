@@ -12,7 +12,7 @@ use crate::context::{Context, Urgency};
 use crate::doubt::CatchUpTarget;
 use crate::message::{Body, Content, RaftMessage, position};
 use crate::status::{LeaderDirective, PeerStatus, Stamp};
-use crate::term_check::{Round, may_confirm};
+use crate::term_check::{Answer, Round, may_confirm};
 use crate::{
     Action, DiskId, Halt, InitRequest, Lineage, Membership, Message, Name, Rejoin, adoption,
     bootstrap, rollback, trust,
@@ -97,19 +97,23 @@ impl Replica {
         match content {
             Content::Raft(message, furthest_lost) => self.handle_raft(message, furthest_lost),
             Content::Confirm { term, round } if may_confirm(&self.cx, term) => {
-                self.cx.send(from, Content::Confirmed { term, round });
+                let announced = self.tally.announced_in(term);
+                self.cx.send(from, Content::Confirmed { term, round, announced });
             }
-            Content::Confirmed { term, round } if term == self.term() => {
+            Content::Confirmed { term, round, announced } if term == self.term() => {
+                let answer = Answer { round: Round(round), announced };
                 if let Some(leadership) = &mut self.leadership {
-                    leadership.read_index_mut().handle_answer(&self.cx, from, round);
+                    leadership.read_index_mut().handle_answer(from, answer);
                 } else {
-                    self.term_checks.handle_answer(from, term, Round(round));
+                    self.term_checks.handle_answer(from, term, answer);
                 }
             }
             Content::Synced { term, last } if term == self.term() => {
                 self.reconcile();
                 if let Some(leadership) = &mut self.leadership {
                     leadership.handle_synced(&mut self.cx, from, last);
+                } else {
+                    self.tally.note_announcement(from, last);
                 }
             }
             Content::Confirm { .. } | Content::Confirmed { .. } | Content::Synced { .. } => {}
@@ -339,6 +343,7 @@ impl Replica {
             return self.handle_contradiction(how);
         }
         self.target = Some(CatchUpTarget::new(self.term(), directive.target));
+        self.tally.note_target(directive.target);
         self.end_doubt_if_caught_up();
         match directive.behind {
             Some(floor) => self.handle_behind(floor, directive.skip_to),

@@ -33,6 +33,7 @@ use crate::rollback::RollbackDetector;
 use crate::seats::ChangePlanner;
 use crate::status::InitRequest;
 use crate::status_exchange::StatusExchange;
+use crate::tally::Tally;
 use crate::term_check::{Electorate, FollowerChecks, TermCheck, TermCheckStatus};
 use crate::{
     Action, Change, ChangeError, CommitStatus, Config, DiskId, Halt, Identity, Member, Membership,
@@ -51,6 +52,7 @@ pub struct Replica {
     leadership: Option<Leadership>,
     /// The last target that a leader has named for this process.
     target: Option<CatchUpTarget>,
+    tally: Tally,
     term_checks: FollowerChecks,
     exchange: StatusExchange,
     rollback: RollbackDetector,
@@ -78,6 +80,7 @@ impl Replica {
             election,
             leadership: None,
             target: None,
+            tally: Tally::new(term),
             term_checks: FollowerChecks::new(process),
             exchange: StatusExchange::default(),
             rollback: RollbackDetector::new(&cx, process),
@@ -128,9 +131,12 @@ impl Replica {
                 self.send_status(name, None);
             }
         }
+        if self.takes_part() {
+            self.tally.poll(&mut self.cx);
+        }
         if let Some(leadership) = &mut self.leadership {
             let floor = self.state.readable_floor(&self.cx).index;
-            leadership.poll(&mut self.cx, floor);
+            leadership.poll(&mut self.cx, floor, &self.tally);
         }
         self.outbox.poll(&mut self.cx);
         self.state.poll(&mut self.cx, self.target);
@@ -290,20 +296,20 @@ impl Replica {
         self.cx.raft.commit_status(position)
     }
 
-    /// The index that a read must see, and the round that must be confirmed before it may. `None`
-    /// unless this node leads and knows of every commit.
-    pub fn read_index(&mut self) -> Option<(Position, Round)> {
-        let committed = self.latest_commit()?;
-        Some((committed, self.leadership.as_mut()?.read_index_mut().request()))
+    /// The round that a read must wait for. It must then see the commit index of that moment. `None`
+    /// unless this node leads and has committed in its term.
+    pub fn round_for_read(&mut self) -> Option<Round> {
+        self.latest_commit()?;
+        Some(self.leadership.as_mut()?.read_index_mut().request())
     }
 
-    /// Like [`Self::read_index`], for a write that changed nothing. The round may wait for a commit.
+    /// Like [`Self::round_for_read`], for a write that changed nothing. The round may wait for a commit.
     pub fn round_for_no_op(&mut self) -> Option<Round> {
         self.latest_commit()?;
         Some(self.leadership.as_mut()?.read_index_mut().request_with_next_commit())
     }
 
-    /// The index that a follower's reads must see, once its [`TermCheck`] is confirmed.
+    /// An index that a follower's reads must see. Its [`TermCheck`] may yield a higher one.
     pub fn read_index_for(&mut self, follower: &Name, electorate: Electorate) -> Option<Position> {
         self.reconcile();
         let committed = self.latest_commit().filter(|_| electorate.is_current(&self.cx))?;
@@ -323,7 +329,7 @@ impl Replica {
     /// part yet, or too few voters are in its reach.
     pub fn begin_term_check(&mut self) -> Option<TermCheck> {
         let is_follower = self.takes_part() && !self.is_leader();
-        is_follower.then(|| self.term_checks.begin(&mut self.cx))?
+        is_follower.then(|| self.term_checks.begin(&mut self.cx, &self.tally))?
     }
 
     /// What has become of a check.

@@ -21,17 +21,17 @@ fn five() -> Plan {
 
 impl World {
     /// Cuts the power of these machines until the cluster is healed.
-    fn switch_off(&mut self, machines: &[usize]) -> Checked {
+    pub fn switch_off(&mut self, machines: &[usize]) -> Checked {
         let stop = |&machine| Fault::Stop { machine, how: Stop::PowerLoss, down: LONG };
         machines.iter().map(stop).try_for_each(|fault| self.inject(fault))
     }
 
-    fn damage_last_writes(&mut self, machines: &[usize]) -> Checked {
+    pub fn damage_last_writes(&mut self, machines: &[usize]) -> Checked {
         self.restart(machines, Stop::PowerLoss, &[DiskFault::Tail(Damage::Flipped, 1)])
     }
 
     /// Returns once there is a leader that has nothing left to do.
-    fn come_to_rest(&mut self) -> Checked<[usize; 5]> {
+    pub fn come_to_rest<const N: usize>(&mut self) -> Checked<[usize; N]> {
         self.write(0, 3)?;
         self.catch_up()?;
         self.run_for(10 * TICK)?;
@@ -41,7 +41,7 @@ impl World {
 
 /// Three nodes acknowledge a write. One of them loses it, and meets the two that never had it.
 fn one_damaged_node_meets_two_behind(world: &mut World, damage: Damage, depth: u64) -> Checked {
-    let [leader, holder, damaged, behind @ ..] = world.come_to_rest()?;
+    let [leader, holder, damaged, behind @ ..] = world.come_to_rest::<5>()?;
     world.isolate(&behind);
     world.write(leader, 1)?;
     world.switch_off(&[leader, holder])?;
@@ -66,7 +66,7 @@ pub fn a_write_that_only_a_bare_majority_holds_is_marked_before_it_is_acknowledg
 
 /// Four nodes commit a write early. Two of them lose it, and meet the one that never had it.
 fn two_damaged_nodes_meet_one_behind(world: &mut World, restart_again: bool) -> Checked {
-    let [leader, holder, damaged @ .., behind] = world.come_to_rest()?;
+    let [leader, holder, damaged @ .., behind] = world.come_to_rest::<5>()?;
     world.isolate(&[behind]);
     world.write(leader, 1)?;
     world.switch_off(&[leader, holder])?;
@@ -93,7 +93,7 @@ pub fn an_intent_outlives_the_repair_of_the_log() {
 #[test]
 pub fn an_intent_outlives_damage_to_the_block_that_recorded_it() {
     catches(Mutant::IgnoreUnreadableMark, Promise::Durability, &five(), |world| {
-        let [leader, holder, with_mark, damaged, behind] = world.come_to_rest()?;
+        let [leader, holder, with_mark, damaged, behind] = world.come_to_rest::<5>()?;
         world.isolate(&[behind]);
         world.write(leader, 1)?;
         world.switch_off(&[leader, holder])?;
@@ -108,7 +108,7 @@ pub fn an_intent_outlives_damage_to_the_block_that_recorded_it() {
 #[test]
 fn disks_that_are_not_mounted_may_still_hold_an_early_commit() {
     heals(&five(), |world| {
-        let [leader, holder, damaged @ .., behind] = world.come_to_rest()?;
+        let [leader, holder, damaged @ .., behind] = world.come_to_rest::<5>()?;
         world.isolate(&[behind]);
         world.write(leader, 1)?;
         world.switch_off(&[leader, holder])?;
@@ -145,7 +145,7 @@ fn sync_without_committing(world: &mut World, leader: usize, machines: &[usize])
 #[test]
 fn one_intent_does_not_hold_up_a_bare_majority() {
     heals(&five(), |world| {
-        let [leader, absent, torn, ..] = world.come_to_rest()?;
+        let [leader, absent, torn, ..] = world.come_to_rest::<5>()?;
         sync_without_committing(world, leader, &[torn])?;
         world.switch_off(&[leader, absent])?;
         world.damage_last_writes(&[torn])?;
@@ -157,7 +157,7 @@ fn one_intent_does_not_hold_up_a_bare_majority() {
 #[test]
 pub fn a_write_that_was_torn_on_every_node_needs_no_operator() {
     catches(Mutant::AwaitTornWrite, Promise::Liveness, &five(), |world| {
-        let all = world.come_to_rest()?;
+        let all = world.come_to_rest::<5>()?;
         sync_without_committing(world, all[0], &all)?;
         world.damage_last_writes(&all)?;
         world.until("they elect a leader", |it| it.leader().is_some())
@@ -170,7 +170,7 @@ fn an_early_commit_is_lost_if_every_copy_is_damaged_before_it_is_marked() {
     let mut world = World::new(five());
     world.clients.stop();
     world.until("the cluster is created", |it| it.cluster().has_caught_up(Index(2))).unwrap();
-    let [four @ .., behind] = world.come_to_rest().unwrap();
+    let [four @ .., behind] = world.come_to_rest::<5>().unwrap();
     world.isolate(&[behind]);
     world.write(four[0], 1).unwrap();
     world.damage_last_writes(&four).unwrap();
@@ -185,7 +185,7 @@ fn an_early_commit_is_lost_if_every_copy_is_damaged_before_it_is_marked() {
 #[test]
 fn three_damaged_last_writes_need_no_operator_while_a_fourth_node_has_the_write() {
     heals(&five(), |world| {
-        let [first, second, damaged @ ..] = world.come_to_rest()?;
+        let [first, second, damaged @ ..] = world.come_to_rest::<5>()?;
         world.restart(&[first, second], Stop::PowerLoss, &[])?;
         world.damage_last_writes(&damaged)?;
         world.until("they elect a leader", |it| it.leader().is_some())
@@ -197,7 +197,7 @@ fn three_damaged_last_writes_need_no_operator_while_a_fourth_node_has_the_write(
 #[test]
 pub fn a_membership_commits_only_once_it_is_marked() {
     catches(Mutant::EarlyCommitPastMembership, Promise::Durability, &five(), |world| {
-        let [leader, removed, damaged @ .., behind] = world.come_to_rest()?;
+        let [leader, removed, damaged @ .., behind] = world.come_to_rest::<5>()?;
         // `behind` hears of the new membership without its entry, and the others the reverse.
         world.network.drop_if(move |from, to, message| {
             if to == behind {

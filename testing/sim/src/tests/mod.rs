@@ -18,4 +18,5 @@ mod scenario;
 mod seeds;
 mod senders;
 mod slow_leader;
+mod three_hops;
 mod watchers;

@@ -9,7 +9,7 @@ use super::scenario::CAUGHT;
 use super::seeds::threads;
 use super::{
     doubt, health, last_write, membership, outcomes, overload, reads, recovery, senders,
-    slow_leader,
+    slow_leader, three_hops,
 };
 use crate::soak::Soak;
 
@@ -110,6 +110,20 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::EarlyCommitPastMembership => {
             last_write::a_membership_commits_only_once_it_is_marked
         }
+        Mutant::ReadAtLeadersCommit => {
+            three_hops::a_read_shows_a_write_that_only_a_follower_knows_to_be_committed
+        }
+        Mutant::ForgetAnnouncements => {
+            three_hops::a_voter_that_has_lost_an_entry_still_answers_for_having_announced_it
+        }
+        Mutant::CountEarlierTerms => three_hops::announcements_do_not_count_for_the_next_leaders_entries,
+        Mutant::CountWithLaterVoters => {
+            three_hops::announcements_are_not_counted_with_the_voters_of_a_later_term
+        }
+        Mutant::CountPastMembership => {
+            three_hops::a_learner_that_has_missed_its_promotion_counts_nothing_after_it
+        }
+        Mutant::AnnounceBeforeSave => three_hops::a_voter_announces_nothing_under_an_unsaved_membership,
         Mutant::IgnoreSupersededMembership => {
             membership::a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both
         }

@@ -1,11 +1,11 @@
-//! A linearizable read takes one round trip at any node and waits for no fsync, and yet a node that
-//! follows a deposed leader never serves one.
+//! A linearizable read takes one round trip at any node and waits for no entry's first fsync, and yet
+//! a node that follows a deposed leader never serves one.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
 use tidemark_core::{Operation, PeerMessage, Reply};
-use tidemark_log::Mode::Strict;
+use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Pledge, Replica};
 
@@ -113,7 +113,9 @@ pub fn a_learner_and_a_deposed_leader_are_no_majority_of_three() {
         depose(world, old, successor)?;
         read_for_a_while(world, learner)
     };
-    let plan = Plan::plain(Strict, 3);
+    heals(&Plan::plain(Strict, 3), scenario);
+    // A strict learner has a second defence: without a voter's answer, its read has no ceiling.
+    let plan = Plan::plain(Relaxed, 3);
     heals(&plan, scenario);
     breaks(Promise::Linearizability, Mutant::LearnerConfirms, &plan, scenario);
 }
