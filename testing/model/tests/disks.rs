@@ -44,6 +44,63 @@ fn relaxed_mode_loses_only_what_it_may() {
 }
 
 #[test]
+fn commits_that_followers_count_are_kept_and_read() {
+    assert_safe(Scenario::COUNTED_TAILS, "a node with a bad last write leads");
+    assert_safe(Scenario::COUNTED_READS, "a follower commits before its leader");
+    assert_safe(Scenario::COUNTED_CHANGE, "a follower commits before its leader");
+}
+
+#[test]
+fn a_wrong_count_loses_a_write_and_a_wrong_ceiling_hides_one() {
+    assert_caught(Scenario::COUNTED_TAILS, Mutant::CountMajority, Violation::LostWrite);
+    for mutant in
+        [Mutant::ReadAtLeadersCommit, Mutant::SilenceIsNoAnnouncement, Mutant::AnswerWithWhatIsHeld]
+    {
+        assert_caught(Scenario::COUNTED_READS, mutant, Violation::StaleRead);
+    }
+}
+
+/// Figure 8 of the Raft paper: four of five voters hold an old entry, and the fifth can still overwrite it.
+#[test]
+fn an_entry_of_an_earlier_term_must_not_be_counted() {
+    let budget = Budget { elections: 4, power_cuts: 1, ..Budget::default() };
+    let scenario = Scenario { seats: 5, founders: 5, budget, ..Scenario::COUNTED_TAILS };
+    let mark = |leader| move |to| Step::Replicate { leader, to, through: 1, reach: Reach::Marked };
+    let mut history = vec![Step::Bootstrap, Step::Elect { candidate: 0, heard: 0b11111 }];
+    history.extend([0, 1].map(mark(0)));
+    history.extend([Step::Elect { candidate: 4, heard: 0b11100 }, mark(4)(4)]);
+    history.extend([Step::PowerCut { seat: 4 }, Step::Elect { candidate: 1, heard: 0b01111 }]);
+    history.push(Step::Replicate { leader: 1, to: 1, through: 2, reach: Reach::Marked });
+    history.extend([0, 2, 3].map(mark(1)));
+    history.push(Step::Elect { candidate: 4, heard: 0b11100 });
+    assert_eq!(replay(scenario, None, &history), Ok(None));
+    let mutant = Some(Mutant::CountEarlierTerms);
+    assert_eq!(replay(scenario, mutant, &history), Ok(Some(Violation::LostWrite)));
+}
+
+/// Three of five voters announce an entry, which is overwritten. The other two are then removed.
+#[test]
+fn old_announcements_must_not_be_counted_with_later_voters() {
+    let budget = Budget { elections: 2, changes: 2, damaged_tails: 1, ..Budget::default() };
+    let scenario = Scenario { seats: 5, founders: 5, budget, ..Scenario::COUNTED_TAILS };
+    let sync = |to| Step::Replicate { leader: 0, to, through: 1, reach: Reach::Synced };
+    let mark = |through| move |to| Step::Replicate { leader: 2, to, through, reach: Reach::Marked };
+    let mut history = vec![Step::Bootstrap, Step::Elect { candidate: 0, heard: 0b11111 }];
+    history.extend([0, 1, 2].map(sync));
+    history.push(Step::DamageTail { seat: 2, kept: 0, evidence: Evidence::DiskMark });
+    history.push(Step::Elect { candidate: 2, heard: 0b11100 });
+    history.extend([2, 3, 4].map(mark(1)));
+    history.push(Step::ChangeMembership { leader: 2, seat: 3 });
+    history.extend([2, 3, 4].map(mark(2)));
+    history.push(Step::ChangeMembership { leader: 2, seat: 4 });
+    history.extend([2, 4, 0].map(mark(3)));
+    history.push(Step::LearnMembership { leader: 2, to: 1 });
+    assert_eq!(replay(scenario, None, &history), Ok(None));
+    let mutant = Some(Mutant::CountWithLaterVoters);
+    assert_eq!(replay(scenario, mutant, &history), Ok(Some(Violation::LostWrite)));
+}
+
+#[test]
 fn the_old_bootstrap_creates_a_second_cluster_on_a_replaced_disk() {
     let steps = assert_caught(Scenario::GROWTH, Mutant::BootstrapWithoutInit, Violation::LostWrite);
     assert_eq!(steps.iter().filter(|step| **step == Step::Bootstrap).count(), 2);

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `rules` | The rules under test, and their mutants |
 //! | `steps` | Raft, the faults and the operator |
+//! | `tally` | Commits that followers count, and reads |
 //! | `promises` | What clients have been told |
 //! | `scenario` | The bounds of each search |
 //! | `state` | The nodes, and the symmetry between them |
@@ -13,6 +14,7 @@ mod rules;
 mod scenario;
 mod state;
 mod steps;
+mod tally;
 
 use stateright::{Model, Property};
 
@@ -61,7 +63,8 @@ struct Cluster {
 
 impl Cluster {
     fn new(scenario: Scenario, mutant: Option<Mutant>) -> Self {
-        Self { scenario, rules: Rules { mode: scenario.mode, mutant } }
+        let Scenario { mode, followers_count, .. } = scenario;
+        Self { scenario, rules: Rules { mode, followers_count, mutant } }
     }
 
     /// The latest membership of each history that some node belongs to.
@@ -96,7 +99,10 @@ impl Searchable for Cluster {
             let reign = |node: &Node| (node.history(), node.term);
             leaders().any(|one| leaders().filter(|other| reign(one) == reign(other)).count() > 1)
         };
+        let has_stale_read =
+            || self.rules.followers_count && tally::has_stale_read(self.rules, state);
         (state.promises.broken())
+            .or_else(|| has_stale_read().then_some(Violation::StaleRead))
             .or_else(|| has_two_leaders().then_some(Violation::TwoLeaders))
             .or_else(|| self.has_two_clusters(state).then_some(Violation::TwoClusters))
             .or_else(|| self.needs_operator(state).then_some(Violation::NeedsOperator))
@@ -113,6 +119,7 @@ impl Model for Cluster {
         vec![State {
             nodes: (0..seats).map(node).collect(),
             histories: 0,
+            announcements: Default::default(),
             copy: None,
             budget,
             promises: promises::Promises::default(),
@@ -151,6 +158,13 @@ impl Model for Cluster {
                         .any(|it| it.leadership.is_some() && it.intent.is_some_and(is_unbounded))
                 },
             ),
+            Property::sometimes("a follower commits before its leader", |_, state: &State| {
+                let acknowledged = state.promises.acknowledged();
+                state.nodes.iter().any(|node| {
+                    node.leadership.is_some_and(|it| usize::from(it.committed) < acknowledged.len())
+                        && acknowledged.last().is_some_and(|entry| entry.term == node.term)
+                })
+            }),
             Property::sometimes("a relaxed cluster loses a write", |_, state: &State| {
                 state.promises.has_lost_writes()
             }),

@@ -11,6 +11,8 @@ pub enum Violation {
     LostWrite,
     /// In relaxed mode, the index of a lost write was given to another write.
     ReusedIndex,
+    /// A read may be given an index that is below an acknowledged write.
+    StaleRead,
     /// Two nodes lead in one term.
     TwoLeaders,
     /// Two histories can both take writes.
@@ -21,7 +23,7 @@ pub enum Violation {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Promises {
-    /// The longest log that a leader has committed.
+    /// The longest log that a node has committed.
     acknowledged: Log,
     /// How much of it a majority has synced. Relaxed mode may lose only the rest.
     synced: u8,
@@ -79,7 +81,7 @@ impl Promises {
         self.synced = self.synced.max(synced);
     }
 
-    /// A leader has committed `log`, and has told its clients so.
+    /// A node has committed `log`, and has told its clients so.
     pub fn note_commit(&mut self, log: &[Entry]) {
         if self.acknowledged.starts_with(log) {
             return;

@@ -49,6 +49,18 @@ pub enum Mutant {
     RelaxedNoVoids,
     /// In relaxed mode, a node acknowledges any number of entries beyond its last fsync.
     RelaxedNoWindow,
+    /// A follower acknowledges what a bare majority has announced.
+    CountMajority,
+    /// Entries of earlier terms are announced and counted too.
+    CountEarlierTerms,
+    /// A follower counts with the voters of a membership that its own log lacks.
+    CountWithLaterVoters,
+    /// A read goes by the leader's commit index alone.
+    ReadAtLeadersCommit,
+    /// A read takes a voter that has not answered to have announced nothing.
+    SilenceIsNoAnnouncement,
+    /// A voter tells a reader what it holds now, which a damaged tail may have lowered.
+    AnswerWithWhatIsHeld,
 }
 
 /// How an election ends.
@@ -64,6 +76,7 @@ pub(super) enum Outcome {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Rules {
     pub mode: Mode,
+    pub followers_count: bool,
     pub mutant: Option<Mutant>,
 }
 
@@ -86,15 +99,18 @@ impl Rules {
             held += 1;
         }
         let marked = node.marked.min(matching);
-        if self.mode == Mode::Strict && !self.has(Mutant::CommitMembershipUnmarked) {
-            held = held.min(Self::end_of_membership(node).max(marked));
+        if self.mode == Mode::Strict {
+            held = held.min(self.limit(node).max(marked));
         }
         Ack { held, marked }
     }
 
     /// The last entry before a membership that the node has not adopted. A node acknowledges nothing
     /// later without an ack mark, since a candidate could count its intent among the wrong voters.
-    fn end_of_membership(node: &Node) -> u8 {
+    pub fn limit(self, node: &Node) -> u8 {
+        if self.has(Mutant::CommitMembershipUnmarked) {
+            return node.len();
+        }
         let adopted = node.membership.map_or(0, |membership| membership.index);
         let is_change = |at: &u8| matches!(node.log[usize::from(*at)].kind, Kind::Membership(_));
         (adopted..node.len()).find(is_change).unwrap_or(node.len())

@@ -4,10 +4,12 @@ use stateright::Representative;
 use tinyvec::ArrayVec;
 
 use super::promises::Promises;
+use super::rules::Rules;
 use super::scenario::Budget;
 
 pub(super) const SEATS_MAX: usize = 5;
 const ENTRIES_MAX: usize = 8;
+const TERMS_MAX: usize = 4;
 
 /// A place in the cluster, with a fixed address. Disks come and go in it.
 pub(super) type Seat = usize;
@@ -117,6 +119,9 @@ pub(super) struct Node {
     /// How much of the current leader's log the node must hold to be sure of itself again.
     pub target: Option<u8>,
     pub leadership: Option<Leadership>,
+    /// The most that this disk can have announced. After a restart that is unknown, until a leader
+    /// names the end of its log or a later term begins.
+    pub announced_at_most: Option<Position>,
 }
 
 impl Node {
@@ -144,16 +149,18 @@ impl Node {
     }
 
     /// Moves to `term`. A target dies with the term of the leader that named it.
-    pub fn enter_term(&mut self, term: u8) {
+    pub fn enter_term(&mut self, rules: Rules, term: u8) {
         if term > self.term {
             self.term = term;
             self.forget_memory();
+            self.announced_at_most = rules.followers_count.then(Position::default);
         }
     }
 
     pub fn forget_memory(&mut self) {
         self.leadership = None;
         self.target = None;
+        self.announced_at_most = None;
     }
 
     /// An empty disk in the same machine.
@@ -168,6 +175,9 @@ pub(super) struct State {
     pub nodes: ArrayVec<[Node; SEATS_MAX]>,
     /// How many histories have been started.
     pub histories: History,
+    /// By term and then by seat, the highest index that has ever been announced to the followers. An
+    /// announcement may arrive at any later time, whatever has become of its sender.
+    pub announcements: [[u8; SEATS_MAX]; TERMS_MAX + 1],
     /// An earlier copy of one disk, which an operator may put back.
     pub copy: Option<(Seat, Node)>,
     /// What may still happen.
@@ -201,13 +211,17 @@ impl Representative for State {
             let acked: u8 = acks.map(|ack| 8 * ack.held + ack.marked).sum();
             let who = (node.is_founder, node.disk, node.history(), node.leadership.is_some());
             let log = (node.term, node.last(), node.durable, node.marked, acked);
-            (who, log, node.doubt, node.intent, node.target)
+            let announced = (self.announcements.map(|it| it[*seat]), node.announced_at_most);
+            (who, log, node.doubt, node.intent, node.target, announced)
         });
         let new_seat = |old: Seat| order.iter().position(|it| *it == old).expect("a permutation");
 
         let mut state = self.clone();
         state.nodes = order.iter().map(|old| renumbered(self.nodes[*old], &order)).collect();
         state.copy = self.copy.map(|(seat, node)| (new_seat(seat), renumbered(node, &order)));
+        for announced in &mut state.announcements {
+            reorder(announced, &order);
+        }
         renumber_log(state.promises.acknowledged_mut(), &order);
         state
     }

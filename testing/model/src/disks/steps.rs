@@ -8,6 +8,7 @@ use super::rules::{Mode, Mutant, Outcome, Rules, WINDOW};
 use super::state::{
     Ack, Entry, Kind, Leadership, Membership, Node, Position, SEATS_MAX, Seat, State, common_prefix,
 };
+use super::tally;
 
 /// How far a write gets on its way to the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -16,6 +17,8 @@ pub enum Reach {
     Written,
     /// The disk.
     Synced,
+    /// The disk. The followers hear of that, and the leader does not.
+    Announced,
     /// The disk, and a further fsync has made the ack mark cover it.
     Marked,
     /// The power fails during the fsync. The intent reaches the disk, and the entries do not.
@@ -52,6 +55,8 @@ pub enum Step {
     ChangeMembership { leader: Seat, seat: Seat },
     /// A node, which may be the leader itself, takes the leader's log up to the index `through`.
     Replicate { leader: Seat, to: Seat, through: u8, reach: Reach },
+    /// A node learns the leader's membership from a status, which brings neither entries nor a term.
+    LearnMembership { leader: Seat, to: Seat },
     /// A node loses what it has not synced.
     PowerCut { seat: Seat },
     /// A stopped node loses all but `kept` entries of its log.
@@ -119,12 +124,14 @@ fn possible_for_leader(rules: Rules, state: &State, leader: Seat, steps: &mut Ve
     for to in state.present_voters(membership).filter(|it| state.nodes[*it].term <= node.term) {
         let matching = common_prefix(&node.log, &state.nodes[to].log);
         for through in matching.max(1)..=node.len() {
-            steps.extend(reaches.iter().map(|&reach| Step::Replicate {
-                leader,
-                to,
-                through,
-                reach,
-            }));
+            let announced = (rules.followers_count && to != leader).then_some(&Reach::Announced);
+            let replicate = |&reach| Step::Replicate { leader, to, through, reach };
+            steps.extend(reaches.iter().chain(announced).map(replicate));
+        }
+        if rules.followers_count
+            && state.nodes[to].membership.map(|it| it.index) < Some(membership.index)
+        {
+            steps.push(Step::LearnMembership { leader, to });
         }
     }
 }
@@ -173,6 +180,10 @@ pub(super) fn take(rules: Rules, before: &State, step: Step) -> Option<State> {
         Step::Replicate { leader, to, through, reach } => {
             replicate(rules, &mut state, (leader, to), through, reach)?;
         }
+        Step::LearnMembership { leader, to } => {
+            state.nodes[to].membership = state.nodes[leader].membership;
+            tally::announce(rules, &mut state, to);
+        }
         Step::PowerCut { seat } => {
             state.budget.power_cuts -= 1;
             cut_power(rules, &mut state.nodes[seat]);
@@ -191,6 +202,9 @@ pub(super) fn take(rules: Rules, before: &State, step: Step) -> Option<State> {
     }
     if rules.mode == Mode::Relaxed {
         note_what_is_synced(&mut state);
+    }
+    if rules.followers_count {
+        tally::count(rules, &mut state);
     }
     (state != *before).then_some(state)
 }
@@ -226,7 +240,7 @@ fn elect(rules: Rules, state: &mut State, candidate: Seat, heard: u8) -> Option<
     check_winner(rules, state, candidate, outcome);
 
     state.budget.elections -= 1;
-    seats().for_each(|seat| state.nodes[seat].enter_term(term));
+    seats().for_each(|seat| state.nodes[seat].enter_term(rules, term));
     let leader = &mut state.nodes[candidate];
     leader.leadership = Some(Leadership::default());
     if outcome == Outcome::WonInDoubt && !rules.has(Mutant::RelaxedNoVoids) {
@@ -281,12 +295,15 @@ fn replicate(
 ) -> Option<()> {
     let source = state.nodes[leader];
     let node = &mut state.nodes[to];
-    node.enter_term(source.term);
+    node.enter_term(rules, source.term);
     if node.membership?.index < source.membership?.index {
         node.membership = source.membership;
     }
     if node.doubt.is_some() || node.intent.is_some() {
         node.target.get_or_insert(source.len());
+    }
+    if rules.followers_count {
+        node.announced_at_most.get_or_insert(source.last());
     }
     let matching = common_prefix(&node.log, &source.log);
     if matching < through {
@@ -302,8 +319,10 @@ fn replicate(
     let is_synced = node.durable == node.len();
     match reach {
         Reach::Written => {}
-        Reach::Synced if is_synced => {}
-        Reach::Synced => (node.marked, node.durable) = (node.durable, node.len()),
+        Reach::Synced | Reach::Announced if is_synced => {}
+        Reach::Synced | Reach::Announced => {
+            (node.marked, node.durable) = (node.durable, node.len());
+        }
         Reach::Marked => (node.marked, node.durable) = (node.len(), node.len()),
         Reach::Torn if is_synced => return None,
         Reach::TornMarkBlock if node.marked == node.len() => return None,
@@ -323,7 +342,12 @@ fn replicate(
         (node.doubt, node.intent, node.target) = (None, None, None);
     }
     let ack = rules.ack(node, through);
-    acknowledge(rules, state, leader, to, ack);
+    if reach != Reach::Announced {
+        acknowledge(rules, state, leader, to, ack);
+    }
+    if rules.followers_count {
+        tally::announce(rules, state, to);
+    }
     Some(())
 }
 
