@@ -68,6 +68,7 @@ the next number.
 | 54 | [A full node keeps its state](decisions/054-a-full-node-keeps-its-state.md) | A node asks for room instead of deleting its state, and a leader does not fill its disk for a follower. |
 | 55 | [A slow leader gives way only to a follower that has won trials](decisions/055-slow-leader-trials.md) | The policy only advises, and no back-off holds while writes time out. |
 | 56 | [The simulator must reach what ships](decisions/056-the-simulator-reaches-what-ships.md) | The suite fails on any input, output or message that no random run exercises. |
+| 60 | [A write takes three hops](decisions/060-three-hops.md) | Followers count early commits themselves, and a read waits for the most that any can have counted. |
 | 62 | [The collector is paced by its debt](decisions/062-collection-debt.md) | It keeps up with 40,000 overwrites/s, and slows the clients only if they outrun it. |
 | 63 | [Small blob files are merged as garbage is collected](decisions/063-merging-blob-files.md) | A state has at most one blob file for each 16 MiB, and padding counts as garbage. |
 | 64 | [A bad value is fetched from a peer](decisions/064-repair-by-value.md) | The store repairs single values by id, and a key without a good copy fails alone. |

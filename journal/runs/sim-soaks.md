@@ -63,3 +63,25 @@ durable only with every entry before it, so the end of a doubt cannot outlast it
 leaves before that save.
 
 `CommitBeforeChange` is a second defense behind `AdoptPredecessor`, so it is checked directly, at each proposal.
+
+## With three hops
+
+These runs checked [the rule that lets followers count commits](../decisions/060-three-hops.md). Small messages take the bulk connection
+at random from here on, so every seed has shifted.
+
+| The build | Seeds | Steps | Acknowledged writes | Reads | Power losses | Elections | Broken promises |
+|---|---|---|---|---|---|---|---|
+| A restarted voter needs a target in every term | 0 to 39,999 | 380 million | 3,037,720 | 3,579,076 | 364,977 | 217,474 | 0 |
+| The final rule | 0 to 39,999 | 379 million | 3,036,925 | 3,580,662 | 364,331 | 217,443 | 0 |
+
+In the second soak 37,413 runs healed, 2,436 rightly waited for an operator, and 151 were cut short because a majority's states had gone
+wrong alike. On the first build, seeds 0 to 4,999 caught the new mutants this often.
+
+| Mutant | Seeds of 5,000 | Its scenario breaks |
+|---|---|---|
+| `ReadAtLeadersCommit` | 53 | Linearizability |
+| `CountEarlierTerms` | 5 | Majority |
+| `ForgetAnnouncements` | 0 | Linearizability |
+| `CountPastMembership` | 0 | Durability |
+| `CountWithLaterVoters` | 0 | Durability |
+| `AnnounceBeforeSave` | 0 | Durability |
