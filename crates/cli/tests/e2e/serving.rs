@@ -274,3 +274,24 @@ async fn a_stopping_node_destroys_nothing_that_its_threads_may_still_use() {
     assert_says(&said, "calling init");
     assert!(output.status.success() && !said.contains("calling fini"), "{said}");
 }
+
+/// These connections begin on the leader's thread for clients, and move to the driver's when it hands
+/// over. They ignore the request to leave, so they are still there when both threads end.
+#[tokio::test]
+async fn a_leader_stops_without_a_panic_although_its_clients_do_not_leave() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let mut cluster = Cluster::start(3, "").await;
+    let leader = cluster.leader().await;
+    let mut sockets = Vec::new();
+    for _ in 0..20 {
+        let mut socket =
+            tokio::net::TcpStream::connect(&cluster.nodes[leader].client).await.unwrap();
+        socket.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
+        socket.read_u8().await.unwrap();
+        sockets.push(socket);
+    }
+    cluster.nodes[leader].stop().await;
+    let messages = cluster.nodes[leader].messages();
+    assert!(!messages.contains("panicked"), "{messages}");
+}
