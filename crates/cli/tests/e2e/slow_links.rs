@@ -1,10 +1,15 @@
-//! A link that is long, or is suddenly offered a backlog, does not stop a cluster from serving.
+//! Links that are narrow, long or suddenly offered a backlog make a cluster slower, but do not stop
+//! it from serving.
+//!
+//! `tidemark-perf scenario overload --link-rate` measures how much slower.
 
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tidemark_cluster::network::LinkConditions;
+use tidemark_cluster::network::{BitRate, LinkConditions};
 use tidemark_etcd::{CallError, Client, pb};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use crate::cluster::Cluster;
 use crate::program::{TIME_LIMIT, eventually};
@@ -31,6 +36,66 @@ fn random_put(key: String, value_bytes: usize) -> pb::PutRequest {
     let mut value = vec![0; value_bytes];
     fastrand::fill(&mut value);
     pb::PutRequest { key: key.into(), value: value.into(), ..Default::default() }
+}
+
+/// The clients offer three times what the links can carry, whatever became of their earlier puts.
+/// A node that queued all that fits in its memory would answer each put after its deadline.
+///
+/// The cluster may take its time to notice. The test waits for three seconds in which some puts
+/// succeed, some are refused, and none runs into its deadline.
+async fn overload_the_links(value_bytes: usize) {
+    const OFFERED_BYTES_PER_SECOND: usize = 1600 << 10;
+    const DEADLINE: Duration = Duration::from_secs(2);
+    /// Until then, puts can succeed merely because the queues have not filled yet.
+    const FILLING_TIME: Duration = Duration::from_secs(8);
+
+    let puts_per_second = OFFERED_BYTES_PER_SECOND / value_bytes;
+    let (mut cluster, network) = Cluster::start_on_links("").await;
+    (0..3).for_each(|node| network.set_outgoing_rate(node, Some(BitRate::megabits(8.0))));
+    let connect = |at: usize| Client::new(&cluster.nodes[at % 3].client).with_timeout(DEADLINE);
+    let clients: Vec<_> = (0..12).map(connect).collect();
+
+    let (started, mut puts) = mpsc::unbounded_channel();
+    let load = async {
+        let began = Instant::now();
+        let mut schedule = tokio::time::interval(Duration::from_secs(1) / puts_per_second as u32);
+        for (number, client) in clients.iter().cloned().cycle().enumerate() {
+            let due = schedule.tick().await;
+            let put = random_put(format!("load/{number}"), value_bytes);
+            let put = tokio::spawn(async move { client.put(&put).await });
+            if due > began + FILLING_TIME {
+                started.send(put).unwrap();
+            }
+        }
+    };
+    let sheds_load = async || {
+        let mut outcomes = Outcomes::default();
+        for _ in 0..3 * puts_per_second {
+            outcomes.count(&puts.recv().await.unwrap().await.unwrap());
+        }
+        let Outcomes { acknowledged, refused, unknown } = outcomes;
+        if acknowledged > 0 && refused > 0 && unknown == 0 { Ok(()) } else { Err(outcomes) }
+    };
+    tokio::select! {
+        () = load => unreachable!("the load has no end"),
+        () = eventually("a cluster that refuses the excess and serves the rest", sheds_load) => {}
+    }
+
+    (0..3).for_each(|node| network.set_outgoing_rate(node, None));
+    cluster.write(3, 100).await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn small_puts_go_on_succeeding_on_links_that_are_too_slow_for_the_load() {
+    overload_the_links(4 << 10).await;
+}
+
+/// So few puts finish in a second that a node learns little from those, and a handful of open ones
+/// already outlasts the deadline.
+#[tokio::test]
+async fn large_puts_go_on_succeeding_on_links_that_are_too_slow_for_the_load() {
+    overload_the_links(64 << 10).await;
 }
 
 /// While the leader is frozen, each follower is offered eight times as many bytes as the queue of a
