@@ -4,7 +4,7 @@
 //!
 //! - The state's caches and memtables get 1/2.
 //! - The requests and replies in the API server get 1/8.
-//! - Admitted calls get 1/16.
+//! - Admitted calls get 1/16, of which their requests may take 3/8.
 //! - The leader's queue, and the queue of each peer connection, get 1/32 each.
 //! - The log's recent entries, its backlog, the overlay and the applier's queue get 1/64 each.
 

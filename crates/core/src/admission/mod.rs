@@ -80,7 +80,7 @@ struct Open<C> {
     deadline: u64,
     request_bytes: usize,
     units: usize,
-    /// The share that its units count against.
+    /// The share that the units of its first attempt count against.
     kind: Kind,
     attempts: u8,
     stage: Stage,
@@ -92,7 +92,7 @@ struct Open<C> {
 enum Stage {
     /// It waits for this share of its connection.
     Waiting(Kind),
-    /// The router has it. It was admitted at this time, beside so many other writes.
+    /// The router has it. It was admitted at this time, beside so many units of other writes.
     Routed { at: Duration, beside: usize },
 }
 
@@ -121,6 +121,8 @@ pub(crate) struct Admission<C> {
     routed: usize,
     routed_writes: usize,
     routed_bytes: usize,
+    /// The units of those writes.
+    routed_write_units: usize,
     write_limit: WriteLimit,
     admitted: VecDeque<CallHandle>,
     answered: Vec<(C, Answer)>,
@@ -137,6 +139,7 @@ impl<C: Client> Admission<C> {
             routed: 0,
             routed_writes: 0,
             routed_bytes: 0,
+            routed_write_units: 0,
             write_limit: WriteLimit::new(limits.open_writes_max),
             admitted: VecDeque::new(),
             answered: Vec::new(),
@@ -193,8 +196,9 @@ impl<C: Client> Admission<C> {
         self.routed_bytes -= call.request_bytes;
         if call.kind == Kind::Write {
             self.routed_writes -= 1;
+            self.routed_write_units -= call.units;
             if answer.is_ok() && call.attempts == 1 {
-                self.write_limit.note_success(self.clock.saturating_sub(at), beside);
+                self.write_limit.note_success(self.clock.saturating_sub(at), call.units, beside);
             }
         }
         let may_repeat = call.attempts < ATTEMPTS_MAX && call.client.is_some();
@@ -203,6 +207,9 @@ impl<C: Client> Admission<C> {
         if let Some(allowance) = raised.filter(|_| may_repeat) {
             call.allowance = allowance;
             if !is_costly {
+                // It may wait long, and must not hold up the connection's cheap calls meanwhile.
+                let shares = self.connections.get_mut(&connection).expect("it has an open call");
+                shares[kind as usize].used -= call.units;
                 return self.wait_for(Kind::Costly, handle);
             }
             self.attempt(handle);
@@ -219,12 +226,16 @@ impl<C: Client> Admission<C> {
     /// Ends the calls whose time is up. `stall` says why the node's disk holds calls up, if it does.
     pub fn tick(&mut self, awaits_leader: bool, stall: Option<&str>) {
         self.now += 1;
-        self.write_limit.tick(self.clock, awaits_leader);
-        let mut given_up = Vec::new();
+        let (mut given_up, mut oldest_write) = (Vec::new(), self.clock);
         for (handle, call) in &mut self.calls {
             let (Some(client), waited) = (&mut call.client, self.now - call.since) else {
                 continue;
             };
+            if let (Stage::Routed { at, .. }, Kind::Write, 1) =
+                (call.stage, call.kind, call.attempts)
+            {
+                oldest_write = oldest_write.min(at);
+            }
             if self.now > call.deadline || (waited > 1 && client.has_left()) {
                 call.cancellation.cancel();
             }
@@ -247,6 +258,7 @@ impl<C: Client> Admission<C> {
                 _ => {}
             }
         }
+        self.write_limit.tick(self.clock, self.clock.saturating_sub(oldest_write), awaits_leader);
         self.stop_waiting(given_up);
     }
 
@@ -315,40 +327,47 @@ impl<C: Client> Admission<C> {
         let has_room = self.has_room_for(handle);
         let call = &mut self.calls[handle];
         call.attempts += 1;
-        call.stage = Stage::Routed { at: self.clock, beside: self.routed_writes };
+        call.stage = Stage::Routed { at: self.clock, beside: self.routed_write_units };
         call.since = self.now;
         let reserves = |client: &mut C| client.reserve_reply(call.allowance.reply_bytes);
         if !has_room || (call.attempts > 1 && !call.client.as_mut().is_some_and(reserves)) {
             return self.close(handle, Err(Failure::Overloaded));
         }
         self.routed += 1;
-        self.routed_writes += usize::from(call.kind == Kind::Write);
+        if call.kind == Kind::Write {
+            self.routed_writes += 1;
+            self.routed_write_units += call.units;
+        }
         self.routed_bytes += call.request_bytes;
         self.admitted.push_back(handle);
     }
 
     /// The other calls of the same connection are counted twice. A connection with many open calls is
-    /// therefore refused first, and the last room goes to those with few.
+    /// therefore refused first, and the last room goes to those with few. Likewise the last eighth of the
+    /// room for requests goes to small ones.
     fn has_room_for(&mut self, handle: CallHandle) -> bool {
         let call = &self.calls[handle];
-        let others = self.connections[&call.connection][call.kind as usize].used - call.units;
+        let used = self.connections[&call.connection][call.kind as usize].used;
+        let others = if call.attempts == 0 { used - call.units } else { used };
         let memory_bytes = self.routed_bytes + (self.routed + others) * CALL_OVERHEAD_BYTES;
+        let eighths = if call.request_bytes < UNIT_BYTES { 8 } else { 7 };
+        let (writes, units) = (self.routed_writes, self.routed_write_units);
         // An operator can act however busy the node is.
         !matches!(call.operation, Operation::Kv(_))
             || (memory_bytes <= self.limits.open_bytes_max
-                && self.routed_bytes <= self.limits.open_request_bytes_max
-                && (call.kind == Kind::Read || self.write_limit.admits(self.routed_writes, others)))
+                && self.routed_bytes + call.request_bytes
+                    <= self.limits.open_request_bytes_max / 8 * eighths
+                && (call.kind == Kind::Read || self.write_limit.admits(writes, units, others)))
     }
 
     /// Answers a call that the router does not have, and gives back what it held of its shares.
     fn close(&mut self, handle: CallHandle, answer: Answer) {
         let call = self.calls.remove(handle);
         let shares = self.connections.get_mut(&call.connection).expect("it had an open call");
-        if call.attempts > 0 {
-            shares[call.kind as usize].used -= call.units;
-        }
-        if call.attempts > 1 {
-            shares[Kind::Costly as usize].used -= 1;
+        match (call.stage, call.attempts) {
+            (Stage::Waiting(_), _) => {}
+            (Stage::Routed { .. }, 1) => shares[call.kind as usize].used -= call.units,
+            (Stage::Routed { .. }, _) => shares[Kind::Costly as usize].used -= 1,
         }
         self.answered.extend(call.client.map(|client| (client, answer)));
     }

@@ -3,12 +3,12 @@
 //! The limit is normally high, so that a burst, a slow fsync or a change of leader refuses nothing. A
 //! fixed limit cannot also bound the latency, because the rate that the cluster can serve depends on
 //! its links, its disks and the size of the writes. So once a backlog has kept growing, the node is
-//! *overloaded*. It then admits only what it has lately finished in the time that an undisturbed write
-//! takes, plus [`QUEUE_TIME`]. By Little's law, that is how long the admitted writes then take.
+//! *overloaded*. It then admits only what it has lately finished in about the time that an undisturbed
+//! write takes, plus [`QUEUE_TIME`]. By Little's law, that is how long the admitted writes then take.
 //!
 //! A slow leader also causes a backlog, and is better [replaced](crate::slow_leader) than spared. So
-//! the limit falls only after the followers have had time to try out its work, and not while they do
-//! that work better.
+//! the limit falls only after the followers have had time to try out its work, and later still if they
+//! do that work better.
 //!
 //! This is policy. If it is wrong, writes are refused or slow, and no answer is wrong.
 
@@ -26,10 +26,15 @@ const LONG_BACKLOG_TIME: Duration = Duration::from_millis(300);
 const PERIOD_TICKS: u64 = 4;
 /// For so many periods in a row a backlog must grow before the node is overloaded.
 const PERIODS_TO_BEGIN: u8 = 12;
+/// It takes so many while a new leader is awaited.
+const PERIODS_TO_BEGIN_IN_FAILOVER: u8 = 36;
 /// For so many periods in a row nothing must be refused before it no longer is.
 const PERIODS_TO_END: u8 = 10;
-/// So many writes are always admitted. One with fewer beside it counts as undisturbed.
-const WRITES_MIN: usize = 8;
+/// A write with fewer units than this beside it is always admitted, and counts as undisturbed.
+const UNITS_MIN: usize = 8;
+/// By how much a period with an undisturbed write can raise the estimate of such a write's latency. It
+/// may have waited behind other nodes' writes. If that wait were believed, the limit would sustain it.
+const BASE_GROWTH_MAX: f64 = 1.25;
 /// For how long the limit stays doubled once there is a leader again, while that leader works off
 /// the writes that have gathered.
 const FAILOVER_DRAIN_TICKS: u64 = 4 * ELECTION_TICKS;
@@ -38,20 +43,23 @@ const FAILOVER_DRAIN_TICKS: u64 = 4 * ELECTION_TICKS;
 struct Period {
     began: Duration,
     ticks: u64,
-    successes: usize,
+    /// The units of the writes that have succeeded.
+    served: usize,
     fastest: Option<Duration>,
-    fastest_undisturbed: Option<Duration>,
+    has_undisturbed: bool,
     has_refused: bool,
 }
 
 pub(super) struct WriteLimit {
     writes_max: usize,
-    /// The lower limit that holds while the node is overloaded.
+    /// The limit in units that also holds while the node is overloaded.
     overloaded: Option<usize>,
     /// How long a write takes when it waits behind no others of this node.
     base: Option<Duration>,
     /// How long the fastest write of the last period had waited beyond that.
     backlog: Duration,
+    /// How many units have lately succeeded in a second.
+    rate: f64,
     /// How many periods in a row have called for the other state.
     streak: u8,
     failover_ticks: u64,
@@ -65,80 +73,78 @@ impl WriteLimit {
             overloaded: None,
             base: None,
             backlog: Duration::ZERO,
+            rate: 0.0,
             streak: 0,
             failover_ticks: 0,
             period: Period::default(),
         }
     }
 
-    /// Whether to admit a write beside `open` others, of which its own connection has `own` units.
-    pub fn admits(&mut self, open: usize, own: usize) -> bool {
+    /// Whether to admit a write beside `open` others, which take so many `units`, of which its own
+    /// connection has `own`.
+    pub fn admits(&mut self, open: usize, units: usize, own: usize) -> bool {
         let writes_max =
             if self.failover_ticks > 0 { 2 * self.writes_max } else { self.writes_max };
         // A connection with nothing open gets a little more room, so that busy ones cannot starve it.
-        let is_below = |limit: usize| open < if own == 0 { limit + limit / 4 } else { limit };
+        let is_below = |limit: usize| units < if own == 0 { limit + limit / 4 } else { limit };
         let admits = open + own < writes_max && self.overloaded.is_none_or(is_below);
         self.period.has_refused |= !admits;
         admits
     }
 
-    /// A write has succeeded that was admitted beside so many others.
-    pub fn note_success(&mut self, latency: Duration, beside: usize) {
-        let lower =
-            |known: &mut Option<Duration>| *known = Some(latency.min(known.unwrap_or(latency)));
-        self.period.successes += 1;
-        lower(&mut self.period.fastest);
-        if beside < WRITES_MIN {
-            lower(&mut self.period.fastest_undisturbed);
-        }
+    /// A write of so many units has succeeded, which was admitted beside so many more.
+    pub fn note_success(&mut self, latency: Duration, units: usize, beside: usize) {
+        self.period.served += units;
+        self.period.fastest = Some(self.period.fastest.map_or(latency, |it| it.min(latency)));
+        self.period.has_undisturbed |= beside < UNITS_MIN;
     }
 
-    /// `awaits_leader` says that there is no leader, or that a better one is in sight.
-    pub fn tick(&mut self, clock: Duration, awaits_leader: bool) {
+    /// `oldest` is the age of the oldest open write. `awaits_leader` says that there is no leader, or
+    /// that a better one is in sight.
+    pub fn tick(&mut self, clock: Duration, oldest: Duration, awaits_leader: bool) {
         let left = self.failover_ticks.saturating_sub(1);
         self.failover_ticks = if awaits_leader { FAILOVER_DRAIN_TICKS } else { left };
-        if awaits_leader {
-            self.overloaded = None;
-            self.streak = 0;
-        }
         self.period.ticks += 1;
         if self.period.ticks == PERIOD_TICKS {
             let ended =
                 std::mem::replace(&mut self.period, Period { began: clock, ..Period::default() });
-            self.end_period(&ended, clock.saturating_sub(ended.began));
+            let length = clock.saturating_sub(ended.began).max(Duration::from_micros(1));
+            self.end_period(&ended, length, oldest);
         }
     }
 
-    fn end_period(&mut self, period: &Period, length: Duration) {
+    fn end_period(&mut self, period: &Period, length: Duration, oldest: Duration) {
+        if let Some(fastest) = period.fastest {
+            let growth = if period.has_undisturbed { BASE_GROWTH_MAX } else { 1.0 };
+            self.base = Some(self.base.map_or(fastest, |it| it.mul_f64(growth).min(fastest)));
+        }
+        // Once a backlog has outgrown the deadline, no write succeeds that could tell of it.
+        let backlog =
+            period.fastest.unwrap_or(oldest).saturating_sub(self.base.unwrap_or_default());
+        let earlier = std::mem::replace(&mut self.backlog, backlog);
         let calls_for_change = if self.overloaded.is_some() {
-            self.note_latency(period);
             !period.has_refused
         } else {
-            // A period in which nothing finished says nothing about the backlog.
-            let earlier = self.backlog;
-            let Some(backlog) = self.note_latency(period) else { return };
             let grows = backlog > earlier.mul_f64(1.1) || period.has_refused;
-            let is_failover = self.failover_ticks > 0;
-            !is_failover && backlog > if grows { BACKLOG_TIME } else { LONG_BACKLOG_TIME }
+            backlog > if grows { BACKLOG_TIME } else { LONG_BACKLOG_TIME }
         };
         self.streak = if calls_for_change { self.streak + 1 } else { 0 };
-        let needed = if self.overloaded.is_some() { PERIODS_TO_END } else { PERIODS_TO_BEGIN };
-        let changes = self.streak == needed;
+        let needed = match self.overloaded {
+            Some(_) => PERIODS_TO_END,
+            None if self.failover_ticks > 0 => PERIODS_TO_BEGIN_IN_FAILOVER,
+            None => PERIODS_TO_BEGIN,
+        };
+        let changes = self.streak >= needed;
         if changes {
             self.streak = 0;
         }
-        let share = (self.base.unwrap_or_default() + QUEUE_TIME).div_duration_f64(length);
-        let limit = ((period.successes as f64 * share) as usize).clamp(WRITES_MIN, usize::MAX / 2);
+        // The average reaches back over one write's time, and the extra half lets the limit grow again.
+        let (base, rate) =
+            (self.base.unwrap_or_default(), period.served as f64 / length.as_secs_f64());
+        self.rate += (rate - self.rate) * length.div_duration_f64(length + base);
+        let limit = self.rate * (base.mul_f64(1.5) + QUEUE_TIME).as_secs_f64();
+        let limit = (limit as usize).clamp(UNITS_MIN, usize::MAX / 2);
         self.overloaded = (self.overloaded.is_some() != changes).then_some(limit);
-    }
-
-    /// Updates the base, and returns the backlog if any write has finished.
-    fn note_latency(&mut self, period: &Period) -> Option<Duration> {
-        let fastest = period.fastest?;
-        let base = period.fastest_undisturbed.or(self.base).unwrap_or(fastest).min(fastest);
-        self.base = Some(base);
-        self.backlog = fastest.saturating_sub(base);
-        Some(self.backlog)
     }
 }
 
@@ -184,12 +190,12 @@ mod tests {
                 self.now += 1;
                 let now = self.now;
                 while let Some((at, beside, _)) = self.open.pop_front_if(|it| it.2 <= now as f64) {
-                    self.limit.note_success(Duration::from_millis(now - at), beside);
+                    self.limit.note_success(Duration::from_millis(now - at), 1, beside);
                     outcome.served += 1;
                     outcome.slowest = outcome.slowest.max(now - at);
                 }
                 for _ in 0..per_millisecond {
-                    if self.limit.admits(self.open.len(), 1) {
+                    if self.limit.admits(self.open.len(), self.open.len(), 1) {
                         self.busy_until =
                             self.busy_until.max(now as f64) + 1.0 / self.per_millisecond;
                         self.open.push_back((now, self.open.len(), self.busy_until + self.travel));
@@ -198,7 +204,9 @@ mod tests {
                     }
                 }
                 if now.is_multiple_of(25) {
-                    self.limit.tick(Duration::from_millis(now), false);
+                    let oldest =
+                        Duration::from_millis(self.open.front().map_or(0, |it| now - it.0));
+                    self.limit.tick(Duration::from_millis(now), oldest, false);
                 }
             }
             outcome
@@ -240,11 +248,11 @@ mod tests {
     #[test]
     fn twice_as_many_writes_are_admitted_during_a_change_of_leader_and_for_a_while_after_it() {
         let mut limit = WriteLimit::new(WRITES_MAX);
-        limit.tick(Duration::ZERO, true);
+        limit.tick(Duration::ZERO, Duration::ZERO, true);
         for _ in 0..FAILOVER_DRAIN_TICKS {
-            assert!(limit.admits(2 * WRITES_MAX - 1, 0) && !limit.admits(2 * WRITES_MAX, 0));
-            limit.tick(Duration::ZERO, false);
+            assert!(limit.admits(2 * WRITES_MAX - 1, 0, 0) && !limit.admits(2 * WRITES_MAX, 0, 0));
+            limit.tick(Duration::ZERO, Duration::ZERO, false);
         }
-        assert!(limit.admits(WRITES_MAX - 1, 0) && !limit.admits(WRITES_MAX - 1, 1));
+        assert!(limit.admits(WRITES_MAX - 1, 0, 0) && !limit.admits(WRITES_MAX - 1, 0, 1));
     }
 }

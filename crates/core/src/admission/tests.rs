@@ -95,6 +95,32 @@ fn a_connection_has_two_costly_calls_at_a_time_and_each_has_memory_for_its_reply
 }
 
 #[test]
+fn calls_that_wait_for_a_costly_turn_do_not_hold_up_cheap_ones() {
+    let mut admission = Admission::new(LIMITS);
+    send(&mut admission, 1, &read(0).operation, SHARE);
+    for attempt in attempts(&mut admission) {
+        admission.finish(attempt.handle, Err(Refusal::TooCostly.into()));
+    }
+    assert_eq!(attempts(&mut admission).len(), COSTLY_CALLS_MAX);
+    send(&mut admission, 1, &read(0).operation, SHARE);
+    assert_eq!(attempts(&mut admission).len(), SHARE);
+}
+
+#[test]
+fn large_requests_leave_room_for_small_ones_and_those_are_bounded_too() {
+    let value = vec![0; 60 << 10].into();
+    let put = tidemark_etcd::pb::PutRequest { key: "a".into(), value, ..Default::default() };
+    let large = Operation::Kv(tidemark_kv::Request::Put(put).into());
+    let limits = Limits { open_request_bytes_max: 1 << 20, open_bytes_max: 2 << 20, ..LIMITS };
+    let mut admission = Admission::new(limits);
+    (0..100).for_each(|connection| send(&mut admission, connection, &large, 1));
+    assert_eq!(attempts(&mut admission).len(), 14);
+    (100..2000).for_each(|connection| send(&mut admission, connection, &read(0).operation, 1));
+    let admitted = attempts(&mut admission).len();
+    assert!((500..600).contains(&admitted), "{admitted}");
+}
+
+#[test]
 fn a_call_keeps_its_room_until_the_router_has_answered_although_its_client_has_left() {
     let mut admission = Admission::new(LIMITS);
     send(&mut admission, 1, &write(0).operation, SHARE + 1);
