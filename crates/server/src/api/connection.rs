@@ -14,10 +14,10 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use http::request::Parts;
-use tokio::sync::watch;
+use tokio::runtime::Handle;
+use tokio::sync::{oneshot, watch};
 use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
-use tokio::time::{sleep, timeout};
 
 use super::budget::{Account, Charge};
 use super::call::{Call, Outgoing};
@@ -62,8 +62,8 @@ impl Connection {
         on_first_call: impl FnOnce(),
     ) -> Result<(), &'static str> {
         let Self { number, service, account, mut stopping } = self;
-        let socket = Socket::new(stream);
-        let Some(http2) = handshake(socket.clone(), account.streams_max()).await? else {
+        let (socket, timers) = (Socket::new(stream), service.aside.clone());
+        let Some(http2) = handshake(socket.clone(), account.streams_max(), &timers).await? else {
             return Ok(());
         };
         let tables = StreamTables { charge: account.overdraw(0), streams: 0 };
@@ -91,7 +91,7 @@ impl Connection {
         );
         interruptions.push(
             async {
-                until_hoarding(&account).await;
+                until_hoarding(&account, &timers).await;
                 Interruption::Hoarding
             }
             .boxed(),
@@ -100,8 +100,9 @@ impl Connection {
             while let Poll::Ready(Some(interruption)) = interruptions.poll_next_unpin(cx) {
                 match interruption {
                     Interruption::Stopping => {}
-                    Interruption::Hoarding => interruptions
-                        .push(sleep(EVICTION_NOTICE).map(|()| Interruption::Evicted).boxed()),
+                    Interruption::Hoarding => interruptions.push(
+                        sleep(&timers, EVICTION_NOTICE).map(|()| Interruption::Evicted).boxed(),
+                    ),
                     Interruption::Evicted => return Poll::Ready(Err(EVICTED)),
                 }
                 turns.http2.graceful_shutdown();
@@ -124,7 +125,11 @@ enum Interruption {
     Evicted,
 }
 
-async fn handshake(socket: Socket, streams_max: usize) -> Result<Option<Http2>, &'static str> {
+async fn handshake(
+    socket: Socket,
+    streams_max: usize,
+    timers: &Handle,
+) -> Result<Option<Http2>, &'static str> {
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(streams_max as u32)
         // After a pause we find many calls that timed out. That is no attack.
@@ -133,16 +138,34 @@ async fn handshake(socket: Socket, streams_max: usize) -> Result<Option<Http2>, 
         .initial_connection_window_size(WINDOW_BYTES)
         .max_header_list_size(HEADER_BYTES_MAX)
         .handshake(socket);
-    match timeout(HANDSHAKE_TIMEOUT, handshake).await {
-        Ok(Ok(connection)) => Ok(Some(connection)),
-        Ok(Err(why)) if !why.is_io() => Err("it does not speak gRPC, or expects TLS"),
-        _ => Ok(None),
+    tokio::select! {
+        ended = handshake => match ended {
+            Err(why) if !why.is_io() => Err("it does not speak gRPC, or expects TLS"),
+            ended => Ok(ended.ok()),
+        },
+        () = sleep(timers, HANDSHAKE_TIMEOUT) => Ok(None),
     }
 }
 
-async fn until_hoarding(account: &Account) {
+async fn until_hoarding(account: &Account, timers: &Handle) {
     while !account.is_hoarding() {
-        sleep(HOARDING_CHECK_INTERVAL).await;
+        sleep(timers, HOARDING_CHECK_INTERVAL).await;
+    }
+}
+
+/// Sleeps on a timer of another task, and for ever if that task's runtime ends.
+///
+/// A connection moves between runtimes, so a timer of its own could outlive the runtime that made it.
+/// Tokio panics when such a timer is polled.
+async fn sleep(timers: &Handle, duration: Duration) {
+    let (mut ring, rung) = oneshot::channel();
+    timers.spawn(async move {
+        if tokio::time::timeout(duration, ring.closed()).await.is_err() {
+            let _ = ring.send(());
+        }
+    });
+    if rung.await.is_err() {
+        std::future::pending::<()>().await;
     }
 }
 
