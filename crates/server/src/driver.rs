@@ -116,13 +116,12 @@ impl Driver {
         self.outputs = outputs;
         self.readers.submit(now);
         self.links.flush();
-        let is_leader = self.core.replica().is_leader();
         let answers = self.core.drain_answers().inspect(|(caller, answer)| {
             if let Some(trace) = &mut self.write_trace {
                 trace.note_answer(caller.write_began_at(), answer);
             }
         });
-        self.answers.deliver(is_leader, answers);
+        self.answers.deliver(answers);
         self.reporter.watch_elections(self.core.replica());
         Continue(())
     }
@@ -136,6 +135,7 @@ impl Driver {
         }
         self.core.handle(Input::Tick);
         self.links.connect_to(self.core.replica().addresses());
+        self.answers.tick(self.core.replica().is_leader(), now);
         self.reporter.tick(self.core.replica());
         self.catch_up.transfer.keep_free(self.space.latest().transfer_margin_bytes());
         self.catch_up.throttle.set_suspended(self.core.is_regrowing());

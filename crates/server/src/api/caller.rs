@@ -20,6 +20,7 @@ pub(crate) enum Caller {
 
 pub(crate) struct Stream {
     responder: Responder,
+    connection: u64,
     is_write: bool,
     began: Instant,
     /// The memory that is set aside for a large reply.
@@ -27,9 +28,20 @@ pub(crate) struct Stream {
 }
 
 impl Caller {
-    pub(super) fn of(call: Call, is_write: bool) -> Self {
+    pub(super) fn of(call: Call, connection: u64, is_write: bool) -> Self {
         let responder = call.into_responder();
-        Self::Stream(Stream { responder, is_write, began: Instant::now(), reserved: None })
+        Self::Stream(Stream {
+            responder,
+            connection,
+            is_write,
+            began: Instant::now(),
+            reserved: None,
+        })
+    }
+
+    /// The number of the client's connection.
+    pub(super) fn connection(&self) -> u64 {
+        if let Self::Stream(stream) = self { stream.connection } else { 0 }
     }
 
     /// When the call arrived, if it is a client's write.
@@ -39,7 +51,7 @@ impl Caller {
     }
 
     pub fn answer(self, answer: Answer, status: &SharedStatus, metrics: &Metrics, now: Instant) {
-        let Stream { responder, is_write, began, reserved } = match self {
+        let Stream { responder, is_write, began, reserved, .. } = match self {
             Self::Stream(stream) => stream,
             Self::Task(sender) => return drop(sender.send(answer)),
         };

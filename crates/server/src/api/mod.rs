@@ -1,7 +1,8 @@
 //! The API server: everything that a client or an operator can connect to.
 //!
-//! Clients' connections are served on the driver's thread, unless the node leads: see `placement`. Each connection has a budget of time for each turn. Whatever
-//! may take longer runs elsewhere: handshakes, watches, backups, probes and the rarer methods.
+//! Clients' connections are served on the driver's thread, unless the node leads or is very busy: see
+//! `placement`. Each connection has a budget of time for each turn. Whatever may take longer runs
+//! elsewhere: handshakes, watches, backups, probes and the rarer methods.
 //!
 //! A request passes through these modules in order: `socket`, `connection`, `call`, `route`, `decode`
 //! and `service`. Its answer comes back through `caller`, and its memory is counted in `budget`. The
@@ -182,7 +183,9 @@ struct AcceptedClient {
 impl AcceptedClient {
     async fn hand_over(self, socket: TcpStream, tls: ClientTls, placement: Placement) {
         match self.slot.hold(Box::pin(tls.accept(socket))).await {
-            Some(Ok(stream)) => placement.spawn(Box::pin(self.serve(stream))),
+            Some(Ok(stream)) => {
+                placement.spawn(self.connection.number, Box::pin(self.serve(stream)));
+            }
             // Load balancers connect and hang up all day.
             Some(Err(why)) if why.kind() == io::ErrorKind::UnexpectedEof => {}
             Some(Err(why)) => log_refusal(self.from, why),

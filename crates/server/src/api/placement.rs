@@ -1,15 +1,16 @@
-//! Decides which thread serves the clients' connections.
+//! Decides which thread serves each client's connection.
 //!
-//! A follower serves them on the driver's thread, which saves two hand-offs for each call. A leader's
-//! driver also evaluates every write of the cluster, and so limits its rate. So while a node leads,
-//! its connections run on a thread of their own, which gets the answers of each round as one batch.
+//! A follower normally serves them on the driver's thread, which saves two hand-offs for each call. A
+//! leader's driver also evaluates every write of the cluster, and so limits its rate. And no one thread
+//! can serve a node that gets most of a cluster's calls. So the connections of a leader, and those of
+//! a busy follower, run on *client threads*, which get the answers of each round in batches.
 
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
 use tidemark_core::Answer;
@@ -20,37 +21,85 @@ use crate::observe::metrics::Metrics;
 use crate::observe::shared_status::SharedStatus;
 use crate::runtime_thread::RuntimeThread;
 
+const THREADS_MAX: usize = 4;
+/// This is less than half of what a thread can serve, so that a saturated one always exceeds it.
+const CALLS_PER_SECOND_PER_THREAD: f64 = 16_000.0;
+/// About how long a high rate is remembered, so that a series of bursts does not move connections.
+const MEMORY: Duration = Duration::from_secs(2);
+
+/// Follows a rising rate of calls at once, and a falling one slowly.
+struct Demand {
+    since: Instant,
+    calls: usize,
+    per_second: f64,
+}
+
+impl Demand {
+    /// A burst that is shorter than this moves nothing.
+    const PERIOD: Duration = Duration::from_millis(45);
+
+    fn new(now: Instant) -> Self {
+        Self { since: now, calls: 0, per_second: 0.0 }
+    }
+
+    /// How many client threads should be in use. With none, the driver's thread serves the clients.
+    fn threads(&mut self, is_leader: bool, now: Instant) -> usize {
+        let elapsed = now.saturating_duration_since(self.since);
+        if elapsed >= Self::PERIOD {
+            let measured = std::mem::take(&mut self.calls) as f64 / elapsed.as_secs_f64();
+            let remembered = self.per_second * (-elapsed.div_duration_f64(MEMORY)).exp();
+            self.per_second = measured.max(remembered);
+            self.since = now;
+        }
+        let spare = (self.per_second / CALLS_PER_SECOND_PER_THREAD) as usize;
+        if spare == 0 && !is_leader { 0 } else { spare + 1 }
+    }
+}
+
 /// The driver's side, which says where the connections belong and passes answers on to them.
 pub(crate) struct Answers {
-    thread: RuntimeThread,
-    is_leader: Arc<AtomicBool>,
+    threads: Vec<RuntimeThread>,
+    in_use: Arc<AtomicUsize>,
+    demand: Demand,
     sink: Arc<(Arc<SharedStatus>, Arc<Metrics>)>,
 }
 
 impl Answers {
     pub fn start(status: Arc<SharedStatus>, metrics: Arc<Metrics>) -> io::Result<Self> {
-        let (thread, sink) = (RuntimeThread::start("clients")?, Arc::new((status, metrics)));
-        Ok(Self { thread, is_leader: Arc::default(), sink })
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let start = |number| RuntimeThread::start(&format!("clients-{number}"));
+        let threads =
+            (0..(cores / 2).clamp(1, THREADS_MAX)).map(start).collect::<Result<_, _>>()?;
+        let (demand, sink) = (Demand::new(Instant::now()), Arc::new((status, metrics)));
+        Ok(Self { threads, in_use: Arc::default(), demand, sink })
     }
 
     /// Returns a function that makes the connections' side, given the driver's runtime.
     pub fn placement(&self) -> impl FnOnce(Handle) -> Placement + use<> {
-        let (clients, is_leader) = (self.thread.handle().clone(), self.is_leader.clone());
-        |driver| Placement { driver, clients, is_leader }
+        let threads = self.threads.iter().map(|thread| thread.handle().clone()).collect();
+        let in_use = self.in_use.clone();
+        |driver| Placement { driver, threads, in_use }
+    }
+
+    /// Moves the connections, if the role or the rate of calls has changed.
+    pub fn tick(&mut self, is_leader: bool, now: Instant) {
+        self.in_use.store(self.demand.threads(is_leader, now).min(self.threads.len()), Relaxed);
     }
 
     /// Queues the answers of one round on their connections.
-    pub fn deliver(&self, is_leader: bool, answers: impl Iterator<Item = (Caller, Answer)>) {
-        if self.is_leader.load(Relaxed) != is_leader {
-            self.is_leader.store(is_leader, Relaxed);
-        }
-        if !is_leader {
+    pub fn deliver(&mut self, answers: impl Iterator<Item = (Caller, Answer)>) {
+        let answers = answers.inspect(|_| self.demand.calls += 1);
+        let in_use = self.in_use.load(Relaxed);
+        if in_use == 0 {
             return answer_all(&self.sink, answers);
         }
-        let batch: Vec<_> = answers.collect();
-        if !batch.is_empty() {
+        let mut batches: [Vec<_>; THREADS_MAX] = Default::default();
+        for (caller, answer) in answers {
+            batches[caller.connection() as usize % in_use].push((caller, answer));
+        }
+        for (thread, batch) in self.threads.iter().zip(batches).filter(|it| !it.1.is_empty()) {
             let sink = self.sink.clone();
-            self.thread.handle().spawn(async move { answer_all(&sink, batch.into_iter()) });
+            thread.handle().spawn(async move { answer_all(&sink, batch.into_iter()) });
         }
     }
 }
@@ -67,26 +116,80 @@ fn answer_all(
 #[derive(Clone)]
 pub(crate) struct Placement {
     driver: Handle,
-    clients: Handle,
-    is_leader: Arc<AtomicBool>,
+    threads: Arc<[Handle]>,
+    in_use: Arc<AtomicUsize>,
 }
 
 impl Placement {
-    /// Runs a connection until it ends. After a change of role, it moves when it is next woken.
-    pub(super) fn spawn(self, mut connection: BoxFuture<'static, ()>) {
-        let was_leader = self.is_leader.load(Relaxed);
-        let runtime = if was_leader { self.clients.clone() } else { self.driver.clone() };
+    /// Runs a connection until it ends. If it comes to belong elsewhere, it moves when it is next woken.
+    pub(super) fn spawn(self, number: u64, mut connection: BoxFuture<'static, ()>) {
+        let thread = self.thread_of(number);
+        let runtime = thread.map_or(&self.driver, |at| &self.threads[at]).clone();
         runtime.spawn(async move {
             let must_move = poll_fn(|cx| {
-                if self.is_leader.load(Relaxed) == was_leader {
+                if self.thread_of(number) == thread {
                     connection.as_mut().poll(cx).map(|()| false)
                 } else {
                     Poll::Ready(true)
                 }
             });
             if must_move.await {
-                self.spawn(connection);
+                self.spawn(number, connection);
             }
         });
+    }
+
+    fn thread_of(&self, number: u64) -> Option<usize> {
+        (number as usize).checked_rem(self.in_use.load(Relaxed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn threads_are_added_at_once_and_given_up_slowly() {
+        let mut now = Instant::now();
+        let mut demand = Demand::new(now);
+        let mut offer = |per_second: usize, is_leader, periods| {
+            let period = |_| {
+                now += Duration::from_millis(50);
+                demand.calls += per_second / 20;
+                demand.threads(is_leader, now)
+            };
+            (0..periods).map(period).collect::<Vec<_>>().pop().unwrap()
+        };
+        assert_eq!([offer(10_000, false, 20), offer(10_000, true, 20)], [0, 1]);
+        assert_eq!(offer(30_000, false, 1), 2);
+        assert_eq!([offer(10_000, false, 20), offer(10_000, false, 20)], [2, 0]);
+    }
+
+    #[test]
+    fn a_waiting_connection_goes_on_wherever_it_belongs_when_it_is_woken() {
+        let names = ["driver", "first", "second"];
+        let runtimes = names.map(|name| RuntimeThread::start(name).unwrap());
+        let [driver, threads @ ..] = runtimes.each_ref().map(|it| it.handle().clone());
+        let placement = Placement { driver, threads: threads.into(), in_use: Arc::default() };
+        let (ask, mut asked) = mpsc::unbounded_channel();
+        let (tell, told) = std::sync::mpsc::channel();
+        let connection = async move {
+            while asked.recv().await.is_some() {
+                tell.send(std::thread::current().name().unwrap().to_owned()).unwrap();
+            }
+        };
+        placement.clone().spawn(1, Box::pin(connection));
+        for in_use in [0, 1, 2, 0] {
+            placement.in_use.store(in_use, Relaxed);
+            // A poll that is under way may still take a question, so it is asked until it has moved.
+            let mut answers = (0..1000).map(|_| {
+                std::thread::sleep(Duration::from_millis(1));
+                ask.send(()).unwrap();
+                told.recv_timeout(crate::fixture::PATIENCE).unwrap()
+            });
+            assert!(answers.any(|name| name == names[in_use]));
+        }
     }
 }

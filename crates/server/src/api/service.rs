@@ -90,7 +90,7 @@ impl Service {
         }
         let timeout_ticks = timeout.unwrap_or(self.call_timeout).div_duration_f64(self.tick) as u64;
         self.backend.calls.post(NewCall {
-            client: Caller::of(call, !request.is_read_only()),
+            client: Caller::of(call, connection, !request.is_read_only()),
             connection,
             operation: Operation::Kv(Arc::new(request)),
             allowance: Allowance { costly: false, reply_bytes: self.unreserved_reply_bytes },

@@ -346,4 +346,17 @@ mod tests {
             socket.corked(&mut cx, Instant::now(), true, |cx| [read(cx), read(cx)]).unwrap();
         assert_eq!((reads, socket.has_more()), ([Poll::Ready(b'b'), Poll::Pending], true));
     }
+
+    #[test]
+    fn a_socket_that_has_moved_no_longer_needs_its_first_runtime() {
+        let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let (mut socket, mut client) = runtime().unwrap().block_on(async { connect() });
+        client.write_all(b"?").unwrap();
+        let moved = async move {
+            poll_fn(|cx| Poll::Ready(socket.corked(cx, never(), true, |_| ()))).await.unwrap();
+            socket.read_u8().await.unwrap()
+        };
+        let read = std::thread::spawn(move || runtime().unwrap().block_on(moved));
+        assert_eq!(read.join().unwrap(), b'?');
+    }
 }
