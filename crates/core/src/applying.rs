@@ -79,7 +79,6 @@ impl Applying {
     pub fn take_due(&mut self) -> Option<Output> {
         let is_due = self.is_due
             || !self.is_batching
- || self.batch.len() as u64 >= tidemark_mutant::switch!("TM_BATCH", 9999)
             || self.shown() < self.committed
             || self.batch.len() * BATCH_SHARE >= self.limits.unapplied_max as usize
             || self.batch_bytes * BATCH_SHARE >= self.limits.overlay_bytes_max;

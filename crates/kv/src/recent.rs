@@ -79,7 +79,7 @@ impl RecentRows {
     /// Notes that every view of the store that is taken from now on shows `index`.
     pub fn note_stored(&mut self, index: Index) {
         self.stored = self.stored.max(index);
-        if self.newer.bytes >= self.bytes_max / tidemark_mutant::switch!("TM_GEN", GENERATION_SHARE as u64) as usize
+        if self.newer.bytes >= self.bytes_max / GENERATION_SHARE
             && self.older_through <= self.stored
         {
             self.floor = self.older_through;

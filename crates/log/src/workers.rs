@@ -169,12 +169,7 @@ impl Shared {
             } else if closing {
                 return writer.close(engine);
             } else {
-                let mark_at = self.mark_at.lock().filter(|_| self.writer_marks());
-                if mark_at.is_some_and(|at| at <= Instant::now()) {
-                    self.sync_mark(mark_at)?;
-                } else {
-                    self.writer_wakeup.wait(sync_at.or(mark_at));
-                }
+                self.writer_wakeup.wait(sync_at);
             }
 
             if sync_at.is_some_and(|at| at <= Instant::now()) {
@@ -205,12 +200,17 @@ impl Shared {
 
     pub fn run_syncer(&self) -> Result<()> {
         while !self.is_closing()? {
-            let mark_at = self.mark_at.lock().filter(|_| !self.writer_marks());
+            let mark_at = *self.mark_at.lock();
             if self.syncer_has_work.swap(false, Ordering::SeqCst) {
                 self.sync()?;
                 self.wake_allocator();
             } else if mark_at.is_some_and(|at| at <= Instant::now()) {
-                self.sync_mark(mark_at)?;
+                let mut syncer = self.engine.syncer.lock();
+                // A sync that held the lock meanwhile has carried the ack mark.
+                if *self.mark_at.lock() == mark_at {
+                    syncer.sync_mark(&self.engine)?;
+                    *self.mark_at.lock() = None;
+                }
             } else {
                 self.syncer_wakeup.wait(mark_at);
             }
@@ -251,28 +251,10 @@ impl Shared {
         Ok(())
     }
 
-    /// Whether the writer's thread keeps the ack mark's timer. In relaxed mode it must not wait for
-    /// an fsync.
-    fn writer_marks(&self) -> bool {
-        self.engine.config.mode == Mode::Strict && tidemark_mutant::switch!("TM_MARK", 0) == 1
-    }
-
-    /// Gives the ack mark an fsync of its own, unless a sync since it was `planned` has carried it.
-    fn sync_mark(&self, planned: Option<Instant>) -> Result<()> {
-        let mut syncer = self.engine.syncer.lock();
-        if *self.mark_at.lock() == planned {
-            syncer.sync_mark(&self.engine)?;
-            *self.mark_at.lock() = None;
-        }
-        Ok(())
-    }
-
-    /// Sets the ack mark's timer. Its thread is woken only if it would sleep past it.
+    /// Sets the ack mark's timer. The syncer's thread is woken only if it would sleep past it.
     fn plan_mark(&self, at: Instant) {
         if self.mark_at.lock().replace(at).is_none_or(|planned| planned > at) {
-            let thread =
-                if self.writer_marks() { &self.writer_wakeup } else { &self.syncer_wakeup };
-            thread.notify();
+            self.syncer_wakeup.notify();
         }
     }
 

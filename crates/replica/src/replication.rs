@@ -414,8 +414,7 @@ impl Leadership {
 fn is_append_due(progress: FollowerProgress, synced: Index, last: Index) -> bool {
     let sent = progress.next.0.saturating_sub(1);
     let (unsent, unsynced) = (last.0.saturating_sub(sent), sent.saturating_sub(synced.0));
-    progress.in_flight < tidemark_mutant::switch!("TM_UNPACED", UNPACED_APPENDS as u64) as usize
-        || unsent * tidemark_mutant::switch!("TM_APPENDS", APPENDS_PER_ROUND_TRIP) >= unsynced
+    progress.in_flight < UNPACED_APPENDS || unsent * APPENDS_PER_ROUND_TRIP >= unsynced
 }
 
 /// The position up to which a majority has both state and log. A follower that restarts its log

@@ -36,9 +36,7 @@ pub struct Round(pub(crate) u64);
 /// for up to two round trips. Under this rule a lone read goes at once, and a stream of reads is cut
 /// into a few rounds that are evenly spread over the round trip, however long that is.
 pub fn is_worth_a_round(waiting: usize, in_flight: usize) -> bool {
-    waiting > 0
-        && waiting * tidemark_mutant::switch!("TM_ROUNDS", ROUNDS_PER_ROUND_TRIP as u64) as usize
-            >= in_flight
+    waiting > 0 && waiting * ROUNDS_PER_ROUND_TRIP >= in_flight
 }
 
 /// A voter confirms a term only if it has seen no later one.

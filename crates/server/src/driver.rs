@@ -75,7 +75,7 @@ impl Driver {
     ) -> Result<Exit, NodeError> {
         let mut ticks = tokio::time::interval(tick);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut events, mut last_sleep) = (Vec::new(), Instant::now());
+        let mut events = Vec::new();
         let (started, mut cpu) = (Instant::now(), ThreadCpu::of_this_thread());
         loop {
             let ticked = tokio::select! {
@@ -91,13 +91,6 @@ impl Driver {
             if let Break(ended) = self.run_round(ticked, &mut events) {
                 return ended;
             }
-            let tick = Duration::from_micros(tidemark_mutant::switch!("TM_TICK", 0));
-            if !self.core.replica().is_leader()
-                && let Some(left) = tick.checked_sub(last_sleep.elapsed())
-            {
-                std::thread::sleep(left);
-            }
-            last_sleep = Instant::now();
             // Let the sockets write what this round queued, and read what has arrived.
             if !inbox.is_empty() {
                 tokio::task::yield_now().await;

@@ -159,13 +159,8 @@ impl Links {
             }
         }
         for (shared, task) in due {
-            let mut connections = if bytes
-                <= tidemark_mutant::switch!("TM_INLINE", INLINE_BYTES_MAX as u64) as usize
-            {
-                shared.connections.try_lock()
-            } else {
-                None
-            };
+            let mut connections =
+                if bytes <= INLINE_BYTES_MAX { shared.connections.try_lock() } else { None };
             match connections.as_deref_mut() {
                 Some(Some(connections)) => connections.write(shared, &task),
                 _ => task.wake(),
