@@ -1,7 +1,7 @@
 //! The loops of the log's four threads, and the state that they share.
 //!
 //! In strict mode the writer's thread also calls fsync, which saves a hand-off for every batch:
-//! whatever arrives during one fsync forms the next batch. The syncer's thread takes over when
+//! whatever arrives during one fsync forms the next batch. The syncer's thread sleeps, unless
 //! writing must continue during an fsync, which is in relaxed mode and under a backlog. The
 //! allocator's thread manages segment files, and the watchdog's thread reports stalls.
 
@@ -169,7 +169,12 @@ impl Shared {
             } else if closing {
                 return writer.close(engine);
             } else {
-                self.writer_wakeup.wait(sync_at);
+                let mark_at = self.mark_at.lock().filter(|_| self.writer_marks());
+                if mark_at.is_some_and(|at| at <= Instant::now()) {
+                    self.sync_mark(mark_at)?;
+                } else {
+                    self.writer_wakeup.wait(sync_at.or(mark_at));
+                }
             }
 
             if sync_at.is_some_and(|at| at <= Instant::now()) {
@@ -200,17 +205,12 @@ impl Shared {
 
     pub fn run_syncer(&self) -> Result<()> {
         while !self.is_closing()? {
-            let mark_at = *self.mark_at.lock();
+            let mark_at = self.mark_at.lock().filter(|_| !self.writer_marks());
             if self.syncer_has_work.swap(false, Ordering::SeqCst) {
                 self.sync()?;
                 self.wake_allocator();
             } else if mark_at.is_some_and(|at| at <= Instant::now()) {
-                let mut syncer = self.engine.syncer.lock();
-                // A sync that held the lock meanwhile has carried the ack mark.
-                if *self.mark_at.lock() == mark_at {
-                    syncer.sync_mark(&self.engine)?;
-                    *self.mark_at.lock() = None;
-                }
+                self.sync_mark(mark_at)?;
             } else {
                 self.syncer_wakeup.wait(mark_at);
             }
@@ -251,10 +251,28 @@ impl Shared {
         Ok(())
     }
 
-    /// Sets the ack mark's timer. The syncer's thread is woken only if it would sleep past it.
+    /// Whether the writer's thread keeps the ack mark's timer. In relaxed mode it must not wait for
+    /// an fsync.
+    fn writer_marks(&self) -> bool {
+        self.engine.config.mode == Mode::Strict
+    }
+
+    /// Gives the ack mark an fsync of its own, unless a sync since it was `planned` has carried it.
+    fn sync_mark(&self, planned: Option<Instant>) -> Result<()> {
+        let mut syncer = self.engine.syncer.lock();
+        if *self.mark_at.lock() == planned {
+            syncer.sync_mark(&self.engine)?;
+            *self.mark_at.lock() = None;
+        }
+        Ok(())
+    }
+
+    /// Sets the ack mark's timer. Its thread is woken only if it would sleep past it.
     fn plan_mark(&self, at: Instant) {
         if self.mark_at.lock().replace(at).is_none_or(|planned| planned > at) {
-            self.syncer_wakeup.notify();
+            let thread =
+                if self.writer_marks() { &self.writer_wakeup } else { &self.syncer_wakeup };
+            thread.notify();
         }
     }
 
