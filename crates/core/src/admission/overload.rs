@@ -26,7 +26,8 @@ const LONG_BACKLOG_TIME: Duration = Duration::from_millis(300);
 const PERIOD_TICKS: u64 = 4;
 /// For so many periods in a row a backlog must grow before the node is overloaded.
 const PERIODS_TO_BEGIN: u8 = 12;
-/// It takes so many while a new leader is awaited.
+/// It takes so many around a change of leader. A successor that is no better gives way only once its
+/// writes are overdue, which a lower limit would prevent.
 const PERIODS_TO_BEGIN_IN_FAILOVER: u8 = 36;
 /// For so many periods in a row nothing must be refused before it no longer is.
 const PERIODS_TO_END: u8 = 10;
@@ -62,7 +63,8 @@ pub(super) struct WriteLimit {
     rate: f64,
     /// How many periods in a row have called for the other state.
     streak: u8,
-    failover_ticks: u64,
+    /// The ticks since a new leader was last awaited.
+    settled_ticks: u64,
     period: Period,
 }
 
@@ -75,7 +77,7 @@ impl WriteLimit {
             backlog: Duration::ZERO,
             rate: 0.0,
             streak: 0,
-            failover_ticks: 0,
+            settled_ticks: u64::MAX,
             period: Period::default(),
         }
     }
@@ -83,8 +85,11 @@ impl WriteLimit {
     /// Whether to admit a write beside `open` others, which take so many `units`, of which its own
     /// connection has `own`.
     pub fn admits(&mut self, open: usize, units: usize, own: usize) -> bool {
-        let writes_max =
-            if self.failover_ticks > 0 { 2 * self.writes_max } else { self.writes_max };
+        let writes_max = if self.settled_ticks < FAILOVER_DRAIN_TICKS {
+            2 * self.writes_max
+        } else {
+            self.writes_max
+        };
         // A connection with nothing open gets a little more room, so that busy ones cannot starve it.
         let is_below = |limit: usize| units < if own == 0 { limit + limit / 4 } else { limit };
         let admits = open + own < writes_max && self.overloaded.is_none_or(is_below);
@@ -99,11 +104,10 @@ impl WriteLimit {
         self.period.has_undisturbed |= beside < UNITS_MIN;
     }
 
-    /// `oldest` is the age of the oldest open write. `awaits_leader` says that there is no leader, or
-    /// that a better one is in sight.
+    /// `oldest` is the age of the oldest open write. `awaits_leader` says that there is no leader, that
+    /// a better one is in sight, or that one has just taken over.
     pub fn tick(&mut self, clock: Duration, oldest: Duration, awaits_leader: bool) {
-        let left = self.failover_ticks.saturating_sub(1);
-        self.failover_ticks = if awaits_leader { FAILOVER_DRAIN_TICKS } else { left };
+        self.settled_ticks = if awaits_leader { 0 } else { self.settled_ticks.saturating_add(1) };
         self.period.ticks += 1;
         if self.period.ticks == PERIOD_TICKS {
             let ended =
@@ -131,7 +135,9 @@ impl WriteLimit {
         self.streak = if calls_for_change { self.streak + 1 } else { 0 };
         let needed = match self.overloaded {
             Some(_) => PERIODS_TO_END,
-            None if self.failover_ticks > 0 => PERIODS_TO_BEGIN_IN_FAILOVER,
+            None if self.settled_ticks / PERIOD_TICKS < PERIODS_TO_BEGIN_IN_FAILOVER.into() => {
+                PERIODS_TO_BEGIN_IN_FAILOVER
+            }
             None => PERIODS_TO_BEGIN,
         };
         let changes = self.streak >= needed;

@@ -102,7 +102,7 @@ impl<C: Client> Core<C> {
                     None => {}
                 }
                 let stall = replica.stall().map(|stall| Waiting::Stalled(stall).to_string());
-                let awaits_leader = replica.misses_leader() || policy.outdoes_leader();
+                let awaits_leader = replica.misses_leader() || policy.is_unsettled();
                 admission.tick(awaits_leader, stall.as_deref());
                 router.tick(replica);
             }

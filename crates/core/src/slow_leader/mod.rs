@@ -57,8 +57,8 @@ pub(crate) struct SlowLeaderPolicy {
     challenge: Option<Challenge>,
     /// This node's answer to the last challenge that it has received.
     contest: Option<Contest>,
-    /// When this node last won a trial.
-    last_win: Option<Duration>,
+    /// When this node last won a trial, or saw a new term.
+    unsettled_at: Option<Duration>,
     back_off: Option<BackOff>,
 }
 
@@ -120,9 +120,9 @@ impl SlowLeaderPolicy {
         self.usage.cpu = cpu;
     }
 
-    /// Whether this node has just won a trial, so that the leader is likely to give way soon.
-    pub fn outdoes_leader(&self) -> bool {
-        self.last_win.is_some_and(|at| self.usage.at <= at + SAMPLE_INTERVAL)
+    /// Whether leadership has just moved, or is likely to because this node has just won a trial.
+    pub fn is_unsettled(&self) -> bool {
+        self.unsettled_at.is_some_and(|at| self.usage.at <= at + SAMPLE_INTERVAL)
     }
 
     /// Counts a message towards the rate at which the leader sends.
@@ -143,6 +143,7 @@ impl SlowLeaderPolicy {
         if std::mem::replace(&mut self.tenure, tenure) != tenure {
             self.samples = Samples::default();
             self.challenge = None;
+            self.unsettled_at = Some(now);
         }
         if self.samples.last_at().is_none_or(|last| now >= last + SAMPLE_INTERVAL) {
             self.samples.push(self.usage);
@@ -258,7 +259,7 @@ impl SlowLeaderPolicy {
             Some(Step::Won) => {
                 *trial = None;
                 *wins |= 1;
-                self.last_win = Some(now);
+                self.unsettled_at = Some(now);
                 let is_urgent =
                     pace.writes_time_out() && wins.trailing_ones() >= URGENT_WINS_NEEDED;
                 if is_urgent || wins.count_ones() >= WINS_NEEDED {
