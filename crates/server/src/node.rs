@@ -231,6 +231,8 @@ fn spawn_driver(
     let handle = runtime.handle().clone();
     let (report, outcome) = oneshot::channel();
     let thread = BackgroundTask::<()>::spawn("driver", move |_| {
+        // The threads that read the state are started from this one, and inherit this.
+        tidemark_task::prefer_short_time_slices();
         // The driver is spawned as a task, because a socket can wake a task on its own thread
         // without a system call.
         let ended = runtime.block_on(runtime.spawn(driver));

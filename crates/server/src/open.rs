@@ -97,7 +97,13 @@ impl Storage for DataDirectory<'_> {
     fn accept(&mut self, found: Found, start: &Start) -> Result<Log, NodeError> {
         let (first, last) = (found.terms.base().index.0 + 1, found.terms.last().index.0);
         let inbox = self.inbox.clone();
-        let log = found.accept(start.meta(), move |notice| inbox.post(Event::Log(notice)))?;
+        let log = found.accept(start.meta(), move |notice| {
+            // The log starts its own threads. This notice comes from the one that writes.
+            if let tidemark_log::Notice::Written { .. } = notice {
+                tidemark_task::prefer_short_time_slices();
+            }
+            inbox.post(Event::Log(notice));
+        })?;
         let store = self.store()?;
         store.share_segments_of(log.reader());
         let (id, applied) = (start.identity.disk, store.progress().position.index.0);

@@ -28,6 +28,13 @@ impl RuntimeThread {
         Ok(Self { handle, _keep_running: keep_running, _thread: thread })
     }
 
+    /// Like [`Self::start`], for a thread that every write passes through.
+    pub fn start_urgent(name: &str) -> io::Result<Self> {
+        let thread = Self::start(name)?;
+        thread.handle.spawn(async { tidemark_task::prefer_short_time_slices() });
+        Ok(thread)
+    }
+
     /// Returns the handle with which tasks are spawned on this thread.
     pub fn handle(&self) -> &Handle {
         &self.handle

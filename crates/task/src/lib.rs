@@ -18,6 +18,7 @@
 //! ```
 
 mod affinity;
+mod time_slice;
 
 use std::collections::VecDeque;
 use std::io;
@@ -28,6 +29,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 
 pub use self::affinity::keep_off_disk_interrupts;
+pub use self::time_slice::prefer_short_time_slices;
 
 /// The owner's handle on a background thread that takes messages of type `M`.
 ///

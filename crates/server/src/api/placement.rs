@@ -67,7 +67,7 @@ pub(crate) struct Answers {
 impl Answers {
     pub fn start(status: Arc<SharedStatus>, metrics: Arc<Metrics>) -> io::Result<Self> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let start = |number| RuntimeThread::start(&format!("clients-{number}"));
+        let start = |number| RuntimeThread::start_urgent(&format!("clients-{number}"));
         let threads =
             (0..(cores / 2).clamp(1, THREADS_MAX)).map(start).collect::<Result<_, _>>()?;
         let (demand, sink) = (Demand::new(Instant::now()), Arc::new((status, metrics)));

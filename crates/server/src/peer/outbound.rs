@@ -102,7 +102,7 @@ impl Links {
         events: Mailbox<PeerEvent>,
         queue_bytes_max: usize,
     ) -> io::Result<Self> {
-        let sender = RuntimeThread::start("sender")?;
+        let sender = RuntimeThread::start_urgent("sender")?;
         Ok(Self { handshake, events, queue_bytes_max, by_name: BTreeMap::new(), sender })
     }
 
