@@ -41,7 +41,8 @@ fn corruption_that_no_read_would_touch_is_found_in_the_log_and_the_state() {
 fn a_pass_over_the_state_counts_the_bytes_that_it_reads() {
     let home = Home::new();
     let (store, log) = (home.store(), home.log());
-    for entries in history(400, 1000).chunks(100) {
+    // The collector would merge a fourth file with these while they are counted.
+    for entries in history(300, 1000).chunks(100) {
         store.apply(entries).unwrap();
         store.snapshot_and_wait().unwrap();
     }
