@@ -28,7 +28,7 @@ the next number.
 | 14 | [Which gRPC code says "this write may have happened"](decisions/014-api-errors.md) | Which error says that a write may have happened. |
 | 15 | [Watch: cursors in the log, not queues](decisions/015-api-watch.md) | A watcher is a cursor in the log. |
 | 16 | [A load that is not its own bottleneck](decisions/016-bench-sender.md) | How the load generator keeps its schedule and checks every answer. |
-| 17 | [One driver thread, or hand-offs](decisions/017-speed-threads.md) | One thread runs consensus and the peer sockets. |
+| 17 | [One driver thread, or hand-offs](decisions/017-speed-threads.md) | One thread runs consensus and the peer sockets. Partly superseded by 58 and 61. |
 | 18 | [The main job's tail is the disk](decisions/018-speed-disk.md) | The latency tail came from the bytes that the state wrote. Superseded by 19. |
 | 19 | [Each value is written once](decisions/019-ledger-write-once.md) | The state shares the log's sealed segments. |
 | 20 | [The tail was memory and an interrupt](decisions/020-speed-tail.md) | Fresh memory and the disk's interrupt core caused the remaining tail. |
@@ -59,7 +59,7 @@ the next number.
 | 45 | [Paging without a count](decisions/045-paging-without-a-count.md) | A caller may skip the count of a range. |
 | 46 | [Catch-up and state transfer at 2 TB](decisions/046-catch-up-at-scale.md) | Retention follows the free disk, and transfers and backups resume. |
 | 47 | [A slow leader gives way](decisions/047-slow-leader.md) | A leader gives way to a follower that measures better. Superseded by 55. |
-| 48 | [The CPU that a write costs, and the hand-offs between threads](decisions/048-cpu-and-hand-offs.md) | Connections share one thread until it is saturated. The aim of 125 µs is missed. |
+| 48 | [The CPU that a write costs, and the hand-offs between threads](decisions/048-cpu-and-hand-offs.md) | Connections share one thread until it is saturated. The aim of 125 µs is missed. Partly superseded by 57 and 58. |
 | 49 | [Pacing appends, and relaying them when the leader's link is full](decisions/049-paced-appends-and-relays.md) | Appends are paced. Relaying was built, and then removed. |
 | 50 | [Reserving segments, and seven designs for a cheaper fsync](decisions/050-segment-reservation.md) | Segments are reserved in full. No rival made the fsync cheaper. |
 | 51 | [One id, one history](decisions/051-one-id-one-history.md) | A recovery makes a seed, `init` makes a new cluster from it, and old nodes halt. |
@@ -68,7 +68,11 @@ the next number.
 | 54 | [A full node keeps its state](decisions/054-a-full-node-keeps-its-state.md) | A node asks for room instead of deleting its state, and a leader does not fill its disk for a follower. |
 | 55 | [A slow leader gives way only to a follower that has won trials](decisions/055-slow-leader-trials.md) | The policy only advises, and no back-off holds while writes time out. |
 | 56 | [The simulator must reach what ships](decisions/056-the-simulator-reaches-what-ships.md) | The suite fails on any input, output or message that no random run exercises. |
+| 57 | [Recent rows stay in memory](decisions/057-recent-rows.md) | Reads of single keys see a commit at once, and RocksDB gets sorted batches later. |
+| 58 | [One loop, except on a leader or a busy node](decisions/058-one-loop.md) | A follower's driver serves its clients. Connections still move, and the aim for CPU is missed. |
+| 59 | [One point of admission](decisions/059-one-point-of-admission.md) | Shares, retries and deadlines are in the core, and lasting overload is shed. |
 | 60 | [A write takes three hops](decisions/060-three-hops.md) | Followers count early commits themselves, and a read waits for the most that any can have counted. |
+| 61 | [Smaller changes to the hot path](decisions/061-smaller-changes-to-the-hot-path.md) | Small messages share a write, batches have about 200 entries, and the write path has short time slices. |
 | 62 | [The collector is paced by its debt](decisions/062-collection-debt.md) | It keeps up with 40,000 overwrites/s, and slows the clients only if they outrun it. |
 | 63 | [Small blob files are merged as garbage is collected](decisions/063-merging-blob-files.md) | A state has at most one blob file for each 16 MiB, and padding counts as garbage. |
 | 64 | [A bad value is fetched from a peer](decisions/064-repair-by-value.md) | The store repairs single values by id, and a key without a good copy fails alone. |

@@ -1,5 +1,8 @@
 # 17. One driver thread, or hand-offs
 
+**Partly superseded by decisions [58](058-one-loop.md) and [61](061-smaller-changes-to-the-hot-path.md):** other rules now say which thread serves a
+client, and which writes to a peer.
+
 **The problem.** The leader's driver thread is 93% busy at 40,000 writes/s, and at the baseline `small`
 stopped at under 70,000/s.
 

@@ -1,5 +1,8 @@
 # 48. The CPU that a write costs, and the hand-offs between threads
 
+**Partly superseded by decisions [57](057-recent-rows.md) and [58](058-one-loop.md):** rows now go to RocksDB in sorted batches, and a follower's
+driver serves its clients.
+
 **The problem.** A `harbor` write cost about 270 µs of CPU over the five nodes at 40,000 writes/s. The aim was 125.
 **The aim is missed.** This entry says where the time goes, and what each way of saving it costs.
 
