@@ -276,3 +276,24 @@ With [three hops](../decisions/060-three-hops.md), the scenario `a_learner_and_a
 caught the mutant `LearnerConfirms` in strict mode. A strict learner that has no voter's answer has no ceiling either, so it serves no
 read even with the mutant. The scenario still runs unchanged in strict mode, and must keep every promise there. It now runs in relaxed
 mode as well, where there is no ceiling to wait for, and must catch the mutant there. Nobody but its author has checked this change yet.
+
+## Tests that changed with the hot path
+
+These changed with decisions [57](../decisions/057-recent-rows.md), [58](../decisions/058-one-loop.md), [59](../decisions/059-one-point-of-admission.md) and
+[61](../decisions/061-smaller-changes-to-the-hot-path.md). The list was made from the diffs. **None of these changes has been checked yet** for whether it is as strict.
+
+| The test | Before | Now | Commit |
+|---|---|---|---|
+| The simulator's random clients | Of 16 requests, 12 were writes and 4 read a range | Of 20, 12 are writes, 4 read a range and 4 read single keys. So writes are 60% of the calls, and not 75%. Every seed shifts | `af7f6bc8` |
+| The simulator's random plans | Every call went straight to the router, with no deadline but the router's own | Calls pass admission, with a deadline of 17 election timeouts. A third of the plans have a share of 4 units, a third have 16 open writes at most, and half have 3 connections in place of 100. One call in 11 gets no memory for a second attempt. So some calls now wait or are refused before they reach the router. Every seed shifts | `8cf71c79` |
+| The simulator's scenarios | Every call went straight to the router | Calls pass admission, whose fixed limits are set very high. It can still shed writes under a lasting backlog | `8cf71c79` |
+| The simulator's network | Small messages always took the control connection | One in four of those that may ride along takes the bulk connection, and meets its cuts and its backlog. Every seed shifts | `463721f5` |
+| The unit tests of `server/src/admission.rs` and `api/session.rs` | They checked the limit on writes, its doubling in a failover, that a busy connection is refused first, and that a write with an unknown outcome is not sent again | They went with their code. `core/src/admission` has tests of the first three. The fourth has only the mutant `RepeatUnknownOutcome`, which random seeds must catch | `8cf71c79` |
+| The four unit tests of the load meter and the policy in `server/src/api/threads.rs` | They checked when connections spread and gather, also under a series of bursts | They went with their code. `threads_are_added_at_once_and_given_up_slowly` tests the new rule | `8cf71c79`, `829a04ee` |
+| `a_late_response_to_an_abandoned_request_releases_nothing` | A request for a read index was overdue after one election timeout | It is overdue after eight, since one was the cause of a fault | `accf4d18` |
+| `at_twice_the_capacity_writes_stay_quick_and_the_throughput_holds` | The model had 2 s of overload before it was judged, and had to lift its limit within 1 s of a lighter load | **It has 4 s and 2 s,** because shedding now begins after 1.2 s and ends after 1 s, where both took 0.3 s. The bounds on latency and throughput are the same | `accf4d18` |
+| `a_connection_moves_away_while_it_is_heavy_and_back_when_it_is_light` and `the_writer_of_an_old_connection_passes_on_a_call_for_the_new_one`, in `peer/outbound/tests.rs` | They checked the moving of a peer's connection, and a wake-up that its old writer could lose | They went with that code. A new test checks when small messages ride along | `6c80c4e7` |
+| `messages_stay_whole_and_in_order_…`, in the same file | The connection moved after every write, and the test checked that it moved. Small messages had up to 2,000 bytes | They have up to 16 KiB, so that some rounds are for the driver and some for the sender. The test does not check that both threads wrote | `6c80c4e7` |
+| `a_peer_that_lets_its_queue_fill_loses_the_connection_and_sees_no_gap` | After the overflow, the peer read up to the second message, and one more message was sent | The peer reads one message before the overflow, and **nothing is sent after it** until the new connection is up | `6c80c4e7` |
+| `a_peer_that_closes_either_lane_is_dialled_again_and_sent_nothing_old` | It also waited until the sender thread had no task left | It does not, since the peer's task now stays on that thread | `6c80c4e7` |
+| `a_pass_over_the_state_counts_the_bytes_that_it_reads` | It wrote 400 entries with four snapshots | It writes 300 with three, because [the collector would merge](../decisions/063-merging-blob-files.md) four blob files while they are counted. The count must still be exact | `7bcb26fd` |
