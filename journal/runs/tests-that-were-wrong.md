@@ -297,3 +297,13 @@ These changed with decisions [57](../decisions/057-recent-rows.md), [58](../deci
 | `a_peer_that_lets_its_queue_fill_loses_the_connection_and_sees_no_gap` | After the overflow, the peer read up to the second message, and one more message was sent | The peer reads one message before the overflow, and **nothing is sent after it** until the new connection is up | `6c80c4e7` |
 | `a_peer_that_closes_either_lane_is_dialled_again_and_sent_nothing_old` | It also waited until the sender thread had no task left | It does not, since the peer's task now stays on that thread | `6c80c4e7` |
 | `a_pass_over_the_state_counts_the_bytes_that_it_reads` | It wrote 400 entries with four snapshots | It writes 300 with three, because [the collector would merge](../decisions/063-merging-blob-files.md) four blob files while they are counted. The count must still be exact | `7bcb26fd` |
+
+## A test that waited for a race
+
+`the_collectors_debt_is_back_pressure`, in `store/src/tests/blobs.rs`, failed once with "never happened: a flush during a rewrite". It
+wrote and took snapshots for up to 120 s, until one snapshot ended while the collector was still at work. Nothing makes that happen: a
+collector that always finishes first has no debt, and is right to slow nobody.
+
+The test now holds the collector in the middle of a rewrite, with a corrupt value that a slow peer must supply. It requires no debt and
+no pressure before the next flush, the exact debt and full pressure after it, and neither once the peer has answered. Nobody but its
+author has checked this change yet.

@@ -1,17 +1,19 @@
 //! Values that live in the log's segments, and the collection of those that were replaced.
 
 use std::fs;
+use std::ops::ControlFlow;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use fastrand::Rng;
 use tidemark_etcd::pb::DeleteRangeRequest;
 use tidemark_kv::Request;
 use tidemark_log::{Config, Entry, Log, RealDisk};
 
-use super::{History, Serial, contents, copy, eventually, files_named, flip, open};
-use crate::{Store, StoreConfig, verify_state};
+use super::{History, Serial, contents, copy, eventually, files_named, flip, open, put};
+use crate::{Answered, Peers, Store, StoreConfig, ValueReply, ValueRequest, Waiter, verify_state};
 
 fn open_log(dir: &Path) -> Log {
     let mut config = Config::new(dir.join("log"), dir.join("run"));
@@ -130,9 +132,30 @@ fn space_and_files_level_off_and_all_is_given_back() {
     eventually("the last file", || blob_files(dir.path()).is_empty());
 }
 
+/// Once it is asked for a value, it keeps the asker waiting until `is_holding` is cleared.
+struct SlowPeer {
+    store: Store,
+    is_holding: AtomicBool,
+}
+
+impl Peers for SlowPeer {
+    fn ask(
+        &self,
+        request: &ValueRequest,
+        _: Waiter,
+        take: &mut dyn FnMut(ValueReply) -> ControlFlow<()>,
+    ) -> Answered {
+        self.is_holding.store(true, SeqCst);
+        eventually("the release", || !self.is_holding.load(SeqCst));
+        let _ = take(self.store.answer(request).unwrap());
+        Answered::ByAll
+    }
+}
+
+/// The collector is held in the middle of a rewrite, by a value that it must fetch from a peer.
 #[test]
 fn the_collectors_debt_is_back_pressure() {
-    let dir = tempfile::tempdir().unwrap();
+    let (dir, peer_dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let config = StoreConfig {
         garbage_bytes_min: 0,
         lenient_garbage_bytes: 0,
@@ -140,14 +163,29 @@ fn the_collectors_debt_is_back_pressure() {
         ..StoreConfig::small()
     };
     let store = Store::open(dir.path(), config, Arc::new(|_| true)).unwrap();
-    let (mut model, mut rng) = (Serial::default(), Rng::with_seed(10));
-    eventually("a flush during a rewrite", || {
-        store.apply(&model.fill(&mut rng, 100)).unwrap();
+    let peer = Arc::new(SlowPeer { store: open(peer_dir.path()), is_holding: false.into() });
+    store.repair_from(peer.clone());
+    let mut model = Serial::default();
+    let mut flush = |keys: std::ops::Range<usize>| {
+        let logged = model.log.len();
+        keys.for_each(|key| drop(model.run(&put(key.to_string(), vec![7; 2000])).unwrap()));
+        peer.store.apply(&model.log[logged..]).unwrap();
+        store.apply(&model.log[logged..]).unwrap();
         store.snapshot_and_wait().unwrap();
-        store.stats().collection_debt_bytes >= 2 && store.stats().pressure >= 1.0
-    });
-    eventually("relief", || store.poll().unwrap().pressure == 0.0);
-    model.assert_prefix(&store);
+    };
+    let debt_and_pressure = || store.poll().map(|it| (it.collection_debt_bytes, it.pressure));
+
+    flush(0..90);
+    flip(&blob_files(dir.path())[0], 1000);
+    flush(30..90);
+    eventually("a rewrite", || peer.is_holding.load(SeqCst));
+    assert_eq!(debt_and_pressure(), Ok((0, 0.0)));
+    flush(90..100);
+    assert_eq!(debt_and_pressure(), Ok((30_000, 1.0)));
+
+    peer.is_holding.store(false, SeqCst);
+    eventually("relief", || debt_and_pressure() == Ok((0, 0.0)));
+    assert_eq!(model.assert_prefix(&store), 160);
 }
 
 #[test]
