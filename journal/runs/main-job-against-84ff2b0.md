@@ -1,0 +1,111 @@
+# The main job at `7bcb26fd`, against `84ff2b0`
+
+These runs compare the rebuilt hot path ([decisions 57](../decisions/057-recent-rows.md) to
+[61](../decisions/061-smaller-changes-to-the-hot-path.md)) with the last build before it. A write now takes a fifth less CPU, and is
+faster across zones. Most of the targets of the rebuild are missed. No run gave a wrong answer.
+
+## The machine and the commands
+
+Each group of runs had a fresh VM that ran nothing else, with 32 cores of an AMD EPYC (family 25, model 1), 125 GB of memory, Linux 6.18
+and one virtual disk with ext4. The five nodes and the load generator shared it. The two builds ran in turn, three times each, for 10 s
+a measurement, and both faced the load generator of `7bcb26fd`.
+
+    tidemark-perf compare OLD NEW TRIAL
+    tidemark-perf scenario harbor --seconds 10 --floor-seconds 2 --clients leader --binary BUILD
+
+[Benchmarks](../../docs/benchmarks.md#comparing-two-commits) describes each trial. In the tables below, latencies are in ms, and a cell gives the
+three runs in order. A † marks a run in which the load generator itself was late, so that its latencies may be too high.
+
+## The targets
+
+| Target | `84ff2b0`, median | `7bcb26fd`, median | Outcome |
+|---|---|---|---|
+| `harbor`: at most 55% of the old CPU time for each write | 269 µs | 214 µs, or 80% | **Missed** |
+| `harbor`: writes no slower, p50 / p99 | 3.36 / 5.18 | 3.12 / 4.64 | Met |
+| `harbor`: reads no slower, p50 / p99 | 1.19 / 2.27 | 1.19 / 2.45 | Met for the p50. **Missed** for the p99, though the ranges overlap |
+| Members 1 ms apart: a p50 within twice the floor's 1.93 ms | 6.17 | 5.15, or 2.7 times | **Missed** |
+| Members 1 ms apart: a p99 of 5 ms, where the floor has 2.5 | 9.73 | 7.10, with a floor of 2.79 | **Missed** |
+| Twice the CPU's capacity: throughput within 10% | 8% lost † | 11% lost † | **Missed** in two runs of three |
+| Twice the CPU's capacity: admitted writes have a p99 under 25 ms | 1,090 † | 745 † | **Missed** |
+| Twice the links' capacity: throughput within 10% | 15% lost | 17% lost | **Missed** |
+| Twice the links' capacity: admitted writes have a p99 under 25 ms | 1,679 | 1,638 | **Missed** |
+| Twice either capacity: no unknown outcome | 0 | 0 | Met |
+| Leader lost: no write fails at the other nodes | 0 | 0 | Met |
+| Leader killed: a pause of at most 30 ms | 29.7 | 38.5 | **Missed** in two runs of three |
+| Leader silent: a pause of at most 350 ms | 318 | 311 | Met |
+| A quiet cluster is no slower, p50 / p99 | 1.57 / 2.45 | 1.61 / 2.43 | Met, within the noise |
+| An idle node takes under 1% of a core | 1.5% | 1.4% | **Missed** |
+
+The trials `hostile`, `main`, `small`, `small-no-reads`, `tls` and `untuned` have not been run yet.
+
+## Every run
+
+### `harbor` at 40,000 writes/s
+
+| | `84ff2b0` | `7bcb26fd` |
+|---|---|---|
+| **On loopback** (the floor's p50 was 0.83 to 0.91, and its p99 1.4 to 2.2) | | |
+| Write p50 | 3.55, 3.36, 3.29 | 3.20, 3.12, 2.94 |
+| Write p99 | 5.50, 5.02, 5.18 | 4.89, 4.64, 4.32 |
+| Read p50 | 1.24, 1.19, 1.18 | 1.22, 1.19, 1.12 |
+| Read p99 | 2.48, 2.24, 2.27 | 2.59, 2.45, 2.32 |
+| CPU for each write, µs | 272, 269, 269 | 216, 214, 212 |
+| **Members 1 ms apart** (floor 1.90 to 1.94, and 2.6 to 3.0) | | |
+| Write p50 | 6.27, 6.17, 6.05 | 5.15, 5.02, 5.15 |
+| Write p99 | 9.73, 11.0, 9.54 | 7.10, 7.01, 7.17 |
+| Read p50 | 2.67, 2.69, 2.62 | 2.61, 2.54, 2.59 |
+| Read p99 | 5.15, 5.76, 5.21 | 4.06, 4.05, 4.13 |
+| CPU for each write, µs | 290, 290, 289 | 232, 230, 232 |
+| **All clients at the leader** (floor 0.87 to 1.03, and 1.5 to 2.7) | | |
+| Write p50 | 4.42, 3.39, 3.04 | 3.98, 3.31, 3.18 |
+| Write p99 | 10.7, 6.50, 4.48 | 10.4, 5.18, 5.18 |
+| Read p99 | 4.74, 2.83, 2.13 | 6.27, 2.94, 2.77 |
+| CPU for each write, µs | 224, 232, 233 | 206, 210, 208 |
+
+The host was busy during the runs with clients at the leader. The VM's cores waited 30 s in all for the host's, against 2 s on loopback.
+
+### Losing the leader, and a quiet cluster
+
+Where the runs are joined by "to", they are sorted, because their order was not recorded.
+
+| | `84ff2b0` | `7bcb26fd` |
+|---|---|---|
+| Pause after a kill | 22.5 to 29.7 to 39.2 | 27.2 to 38.5 to 46.6 |
+| Pause after silence | 316 to 318 to 326 | 308 to 311 to 317 |
+| Failed writes at the other nodes, after either | 0, 0, 0 | 0, 0, 0 |
+| Failed writes of the killed leader's own clients | 16 to 31 to 32 | 28 to 29 to 53 |
+| Failed writes of the silent leader's own clients | 16 to 21 to 21 | 23 to 25 to 31 |
+| Write p50 at 100 writes/s (floor 0.92 to 1.13) | 1.42, 1.72, 1.57 | 1.57, 1.62, 1.61 |
+| Write p99 at 100 writes/s (floor 1.2 to 1.6) | 1.99, 2.46, 2.45 | 2.43, 2.67, 2.40 |
+| The busiest idle node, % of a core | 1.5, 1.5, 1.5 | 1.4 to 1.4 to 1.6 |
+
+### Overload
+
+The steps that find the capacity last 4 s each. No write had an unknown outcome, and there was no election.
+
+| | `84ff2b0` | `7bcb26fd` |
+|---|---|---|
+| **The CPU** | | |
+| Write p99 at 40,000 writes/s | 4.64, 4.99, 5.18 | 4.32, 4.48, 4.67 |
+| Write p99 at 50,000 | 5.98, 6.01, 5.76 | 5.09, 5.95, 5.73 |
+| Write p99 at 62,500 | 7.78, 8.64, 9.47 | 6.78, 7.36, 6.62 |
+| Write p99 at 78,125 | 12.4, 12.8, 13.2 | 12.5, 8.57, 9.02 |
+| Write p99 at 97,656 | 22.0, 24.1, 28.0 | 35.3, 22.0, 16.2 |
+| Served at 122,070, which is the capacity, writes/s | 106,629; 103,547; 109,430 | 103,597; 101,140; 106,944 |
+| p99 of admitted writes there | 157, 174, 151 | 158, 163, 140 |
+| Served at twice the capacity, writes/s † | 98,444; 99,049; 98,132 | 90,873; 92,074; 93,771 |
+| p99 of admitted writes there † | 1,090; 578; 1,352 | 766, 295, 745 |
+| p99 of the load generator's lateness there | 930; 428; 1,204 | 655, 217, 725 |
+| **Links of 500 Mbit/s** | | |
+| Capacity, writes/s | 8,737 to 8,908 to 9,127 | 8,846 to 8,892 to 8,904 |
+| Write p99 at 6,000 writes/s | 11.0, 11.1, 10.9 | 10.2, 9.41, 12.5 |
+| Write p99 at 7,500 | 20.1, 24.3, 15.1 | 18.7, 16.1, 19.5 |
+| Write p99 at 9,375 | 190, 125, 295 | 252, 215, 238 |
+| Served at twice the capacity, writes/s | 7,350; 7,587; 7,577 | 7,405; 7,417; 7,371 |
+| p99 of admitted writes there | 1,753; 1,679; 1,679 | 1,655; 1,630; 1,638 |
+| Read p99 at 7,500 writes/s | 5.66, 5.47, 4.58 | 9.98, 8.03, 9.66 |
+| Read p99 at 9,375 | 57.6, 56.3, 58.4 | 207, 184, 236 |
+| Read p99 at twice the capacity | 58.9, 58.6, 58.9 | 187, 164, 215 |
+
+At twice the CPU's capacity, most of the latency is the load generator's own lateness. The step before shows the miss without it: admitted
+writes had a p99 of 140 to 163 ms there. **On full links, reads have become three times slower.** We have not found out why.
