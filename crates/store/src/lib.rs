@@ -18,6 +18,7 @@
 //! | Modules | Their job |
 //! |---|---|
 //! | `store` | The public interface, and which database is live |
+//! | `sparse` | Builds huge states for benchmarks. It is compiled only with the feature `sparse` |
 //! | `snapshot`, `scrub` | Sending and receiving checkpoints; looking for corruption |
 //! | `view`, `stats`, `job`, `format` | Reads; measurements; background work; the version check |
 //! | `database` | One RocksDB together with its blobs |
@@ -40,6 +41,8 @@ mod rocks;
 mod scrub;
 mod snapshot;
 mod space;
+#[cfg(feature = "sparse")]
+pub mod sparse;
 mod stats;
 mod store;
 #[cfg(test)]

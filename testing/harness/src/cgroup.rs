@@ -1,6 +1,7 @@
 //! Limits that the kernel enforces on a node. Both versions of cgroups are supported.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -54,6 +55,28 @@ impl Cgroup {
         fs::write(self.0.join("cgroup.procs"), pid.to_string()).context(ADVICE)
     }
 
+    /// Moves this process into a cgroup that limits memory, until the result is dropped. The
+    /// processes that it starts meanwhile begin there too.
+    pub fn enter(&self) -> Result<Inside> {
+        let inside = Inside { outside: own_cgroup("memory")? };
+        self.admit(std::process::id())?;
+        Ok(inside)
+    }
+
+    /// Drops the clean pages, directory entries and inodes that its processes have brought into the
+    /// kernel's caches, unless they are in use.
+    pub fn reclaim_memory(&self) -> Result<()> {
+        let old = self.0.join("memory.force_empty");
+        if old.exists() {
+            return fs::write(old, "0").context(ADVICE);
+        }
+        // This reports that it has reclaimed less than it was asked to.
+        match fs::write(self.0.join("memory.reclaim"), "1024G") {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(()),
+            reclaimed => reclaimed.context(ADVICE),
+        }
+    }
+
     /// Makes the cgroup. `settings` holds a file name and its contents for each version of cgroups.
     fn new(parent: Option<&Path>, controller: &str, settings: [(&str, &str); 2]) -> Result<Self> {
         let parent = parent.map_or_else(|| own_cgroup(controller), |parent| Ok(parent.into()))?;
@@ -72,6 +95,20 @@ impl Drop for Cgroup {
     fn drop(&mut self) {
         if let Err(error) = fs::remove_dir(&self.0) {
             eprintln!("cannot remove {}: {error}", self.0.display());
+        }
+    }
+}
+
+/// Moves this process back to the cgroup that it came from, when it is dropped.
+pub struct Inside {
+    outside: PathBuf,
+}
+
+impl Drop for Inside {
+    fn drop(&mut self) {
+        let pid = std::process::id().to_string();
+        if let Err(error) = fs::write(self.outside.join("cgroup.procs"), pid) {
+            eprintln!("cannot return to {}: {error}", self.outside.display());
         }
     }
 }

@@ -47,6 +47,8 @@ pub(super) struct OnlineChecker {
     /// kept at its own number modulo the length, until another takes its place.
     revisions_given: Vec<AtomicI64>,
     writes_refused: Vec<AtomicU64>,
+    /// Whether the first version of a cold key holds zeroes.
+    pub is_sparse: bool,
 }
 
 struct ClassRecord {
@@ -92,6 +94,7 @@ impl OnlineChecker {
             revision_shown: AtomicI64::new(1),
             revisions_given: table(ROWS),
             writes_refused: table(ROWS),
+            is_sparse: false,
         }
     }
 
@@ -158,6 +161,11 @@ impl OnlineChecker {
     }
 
     fn check_pair(&self, pair: &KeyValue, header_revision: i64) -> Result<(), WrongAnswer> {
+        let is_cold = || self.keys.parse(&pair.key).is_some_and(|key| key.class == Class::Cold);
+        if self.is_sparse && pair.version == 1 && is_cold() {
+            let is_intact = !pair.value.is_empty() && pair.value.iter().all(|byte| *byte == 0);
+            return require(is_intact, WrongAnswer::DamagedValue);
+        }
         let write = Write::of(&pair.key, &pair.value).ok_or(WrongAnswer::DamagedValue)?;
         require(pair.mod_revision <= header_revision, WrongAnswer::ValueNewerThanHeader)?;
         let refused = self.writes_refused[write.id as usize % ROWS].load(SeqCst) == write.id;

@@ -37,6 +37,35 @@ pub(super) struct KeySpace {
     new_keys_drawn: AtomicU64,
 }
 
+/// The cold key with this number, for a program that builds a state without a load.
+#[derive(Clone, Copy, Debug)]
+pub struct ColdKey(pub u64);
+
+impl ColdKey {
+    /// Its name.
+    pub fn name(self) -> Bytes {
+        Key { class: Class::Cold, number: self.0 }.name(COLD_RUN)
+    }
+
+    /// The hash in its name. A key with a lower one has an earlier name.
+    pub fn place(self) -> u32 {
+        Key { class: Class::Cold, number: self.0 }.place(COLD_RUN)
+    }
+}
+
+impl Key {
+    fn name(self, run: u32) -> Bytes {
+        let (letter, number) = (self.class.letter(), self.number);
+        format!("bench/{:08x}/{letter}{number:x}-{run:x}", self.place(run)).into()
+    }
+
+    fn place(self, run: u32) -> u32 {
+        hash(hash(u64::from(run) << 2 | self.class as u64) ^ self.number) as u32
+    }
+}
+
+/// Cold keys belong to no run, and have this in its place.
+const COLD_RUN: u32 = 0;
 const HOT_KEYS: u64 = 100_000;
 
 impl Class {
@@ -88,8 +117,7 @@ impl KeySpace {
     }
 
     pub(super) fn name(&self, key: Key) -> Bytes {
-        let (letter, number, run) = (key.class.letter(), key.number, self.run_of(key.class));
-        format!("bench/{:08x}/{letter}{number:x}-{run:x}", self.place(key)).into()
+        key.name(self.run_of(key.class))
     }
 
     /// The key with this name, unless it is another run's.
@@ -104,16 +132,12 @@ impl KeySpace {
     pub(super) fn scan_end(&self, key: Key, keys: u64) -> Bytes {
         let live = |class| self.count(class).min(self.class_keys_max);
         let all = live(Class::Slot) + live(Class::New) + live(Class::Hot) + self.cold_keys;
-        let end = u64::from(self.place(key)) + (keys << 32) / all;
+        let end = u64::from(key.place(self.run_of(key.class))) + (keys << 32) / all;
         format!("bench/{:08x}0", u32::try_from(end).unwrap_or(u32::MAX)).into()
     }
 
     fn run_of(&self, class: Class) -> u32 {
-        if class == Class::Cold { 0 } else { self.run }
-    }
-
-    fn place(&self, key: Key) -> u32 {
-        hash(hash(u64::from(self.run_of(key.class)) << 2 | key.class as u64) ^ key.number) as u32
+        if class == Class::Cold { COLD_RUN } else { self.run }
     }
 }
 

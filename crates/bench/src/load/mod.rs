@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::task::JoinHandle;
 
+pub use self::key::ColdKey;
 use self::key::{Class, Key};
 pub use self::plan::Plan;
 use self::request::Request;

@@ -47,8 +47,10 @@ impl Session {
     pub(super) fn new(plan: Plan, threads: usize) -> Self {
         let keys = Arc::new(KeySpace::new(plan.traffic.keys, plan.traffic.cold_keys));
         let writes = plan.rate.saturating_mul(plan.warm_up + plan.seconds);
+        let mut checker = OnlineChecker::new(Arc::clone(&keys), writes);
+        checker.is_sparse = plan.traffic.sparse;
         Self {
-            checker: OnlineChecker::new(Arc::clone(&keys), writes),
+            checker,
             plan,
             keys,
             wrong: Mutex::default(),

@@ -48,6 +48,9 @@ pub struct Traffic {
     /// Send the puts of new keys, and half of the reads, to this many preloaded keys instead.
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub cold_keys: u64,
+    /// The cold keys come from a sparse state, and hold zeroes until they are overwritten.
+    #[arg(long, hide = true)]
+    pub sparse: bool,
 }
 
 impl Traffic {

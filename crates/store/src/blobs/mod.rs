@@ -44,6 +44,8 @@ mod repair;
 mod salvage;
 mod segment;
 mod slot;
+#[cfg(feature = "sparse")]
+pub(crate) mod sparse;
 mod store;
 #[cfg(test)]
 mod tests;

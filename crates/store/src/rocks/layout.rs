@@ -81,7 +81,7 @@ impl Batch {
         self.rocks.clear();
     }
 
-    pub(super) fn as_write_batch(&self) -> &WriteBatch {
+    pub fn as_write_batch(&self) -> &WriteBatch {
         &self.rocks
     }
 

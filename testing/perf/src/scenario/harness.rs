@@ -1,7 +1,7 @@
 //! What a scenario's script works with: fresh clusters, a load to put on them, and the results.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -11,7 +11,7 @@ use tidemark_bench::{Load, Plan, Report, Workload};
 use tidemark_cluster::network::Network;
 use tidemark_cluster::{Cluster, ClusterSpec, System, remove_dir_if_present};
 
-use super::nodes::Nodes;
+use super::nodes::{NODES, Nodes};
 use super::results::{Comparison, Measurement, Results};
 use super::usage::LinkTraffic;
 use super::{Args, Clients};
@@ -100,6 +100,11 @@ impl Harness {
     /// Makes five nodes, and does not start them. This removes the data of the previous cluster,
     /// which must have been dropped.
     pub(super) fn cluster(&mut self, flags: &str) -> Result<Nodes> {
+        self.cluster_of(NODES, flags)
+    }
+
+    /// Like [`Self::cluster`], for any number of nodes.
+    pub(super) fn cluster_of(&mut self, nodes: usize, flags: &str) -> Result<Nodes> {
         self.clear()?;
         // No cluster pays for what the one before it left to write.
         rustix::fs::syncfs(fs::File::open(self.dir.path())?)?;
@@ -109,6 +114,7 @@ impl Harness {
         let spec = ClusterSpec {
             binary: self.binary.clone(),
             arguments: self.arguments(flags),
+            nodes,
             proxied: is_emulated,
             ..spec
         };
@@ -206,7 +212,7 @@ impl Harness {
     }
 
     /// Removes the last cluster's directory, and keeps copies of the nodes' logs.
-    fn clear(&self) -> Result<()> {
+    pub(super) fn clear(&self) -> Result<()> {
         let dir = self.dir.path().join("cluster");
         for entry in fs::read_dir(&dir).into_iter().flatten().flatten() {
             if entry.path().extension().is_some_and(|it| it == "log") {
@@ -217,7 +223,13 @@ impl Harness {
         Ok(remove_dir_if_present(&dir)?)
     }
 
-    fn out(&self) -> PathBuf {
+    /// A directory on the disk under test, which is removed at the end.
+    pub(super) fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    /// Where the plots and the results are left.
+    pub(super) fn out(&self) -> PathBuf {
         self.args.out.join(self.name)
     }
 }

@@ -7,17 +7,21 @@
 //! - In [`loss`], nodes fail and return.
 //! - In [`slow`], one node becomes slow without failing.
 //! - In [`scale`], the log or the state is large.
+//! - In [`sparse`], the state is larger than the disk.
 //!
 //! Each scenario leaves `results.json`, a plot for each measurement and the nodes' logs in a
 //! directory of its own under `--out`.
 
+mod generator;
 mod harness;
 mod hostile;
 mod loss;
 mod nodes;
+mod probe;
 mod results;
 mod scale;
 mod slow;
+mod sparse;
 mod steady;
 mod usage;
 
@@ -59,6 +63,7 @@ const SCENARIOS: &[Scenario] = &[
     Scenario("transfer", scale::transfer, "a transfer of --size [4GB] outlasts the log; both ends crash"),
     Scenario("restart", scale::restart, "a node with --size [50GB] of log, a torn tail and a cold cache"),
     Scenario("large-state", scale::large_state, "cold keys, as the state doubles up to --size [8GB] in --memory"),
+    Scenario("sparse-state", sparse::sparse_state, "cold starts, stalls and uncached rows, on sparse states of --sizes"),
     Scenario("memory", scale::memory, "peak memory under overload, with a frozen follower"),
 ];
 
@@ -94,7 +99,7 @@ pub struct Args {
     /// How many times `tls` measures plain text and then TLS.
     #[arg(long, default_value_t = 3, value_name = "N")]
     rounds: u32,
-    /// In `untuned` and `hostile`, run only the cases whose labels contain one of these words.
+    /// In `untuned`, `hostile` and `sparse-state`, run only the cases whose labels contain one of these words.
     #[arg(long, value_delimiter = ',', value_name = "A,B,...")]
     cases: Vec<String>,
     /// The size of the log or state, where a scenario names one.
@@ -106,9 +111,25 @@ pub struct Args {
     /// Entries in one cycle of `trimming`.
     #[arg(long, default_value_t = 30_000_000, value_name = "N")]
     entries: u64,
-    /// The memory that a node of `large-state` may use, page cache included.
-    #[arg(long, default_value = "512MiB", value_name = "SIZE")]
-    memory: ByteSize,
+    /// The sizes of the live values in `sparse-state`.
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "2GB,20GB,200GB,2TB",
+        value_name = "A,B,..."
+    )]
+    sizes: Vec<ByteSize>,
+    /// The most rows in a sparse state, whose values are made longer if need be. A row takes about
+    /// 55 bytes of disk.
+    #[arg(long, default_value_t = 1_200_000_000, value_name = "N")]
+    rows_max: u64,
+    /// Keep the sparse states here, and use them again. It must be on the disk of --data-dir.
+    #[arg(long, value_name = "DIR")]
+    states: Option<PathBuf>,
+    /// The memory that a node may use, page cache included [default: 512MiB in `large-state`, and
+    /// 4GiB in `sparse-state`].
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
     /// The cgroup under which scenarios make their own, to limit a node [default: this process's].
     #[arg(long, value_name = "DIR")]
     cgroup: Option<PathBuf>,

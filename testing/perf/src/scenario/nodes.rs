@@ -4,6 +4,7 @@
 //! gives up if one of them exits or the disk is about to fill.
 
 use std::fs::{self, File};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -34,6 +35,8 @@ pub(super) struct Nodes {
     /// It is `None` if the nodes are connected directly.
     pub network: Option<Network>,
     pub meter: Meter,
+    /// Whether the meter adds up the sizes of the nodes' files.
+    pub measures_disk: bool,
     metered: Instant,
 }
 
@@ -42,7 +45,17 @@ impl Nodes {
     pub(super) fn new(cluster: Cluster, settings: &NetworkSettings) -> Result<Self> {
         let is_proxied = cluster.spec().proxied;
         let network = is_proxied.then(|| Network::for_cluster(&cluster, settings)).transpose()?;
-        Ok(Self { cluster, network, meter: Meter::default(), metered: Instant::now() })
+        Ok(Self {
+            cluster,
+            network,
+            meter: Meter::default(),
+            measures_disk: true,
+            metered: Instant::now(),
+        })
+    }
+
+    fn all(&self) -> Range<usize> {
+        0..self.cluster.nodes().len()
     }
 
     /// Returns a node's status, or `None` if the node does not answer.
@@ -53,7 +66,7 @@ impl Nodes {
 
     /// Returns the node that leads, and its status.
     pub(super) fn leader_now(&self) -> Option<(usize, Status)> {
-        let statuses = (0..NODES).filter_map(|node| Some((node, self.status(node)?)));
+        let statuses = self.all().filter_map(|node| Some((node, self.status(node)?)));
         statuses.filter(|(_, it)| it.role == Role::Leader).max_by_key(|(_, it)| it.term)
     }
 
@@ -119,14 +132,14 @@ impl Nodes {
 
     pub(super) fn wait_all_ready(&mut self) -> Result<f64> {
         self.wait_until("every node to be ready", SHORT_WAIT, |nodes| {
-            (0..NODES).all(|node| nodes.status(node).is_some_and(|it| it.ready))
+            nodes.all().all(|node| nodes.status(node).is_some_and(|it| it.ready))
         })
     }
 
     /// Waits until the logs of the nodes that are up all begin after `index`.
     pub(super) fn wait_trimmed_past(&mut self, index: u64) -> Result<f64> {
         self.wait_until(&format!("the log to be trimmed past {index}"), LONG_WAIT, |nodes| {
-            let first = (0..NODES).filter_map(|node| Some(nodes.status(node)?.first_index)).min();
+            let first = nodes.all().filter_map(|node| Some(nodes.status(node)?.first_index)).min();
             first.is_some_and(|first| first > index)
         })
     }
@@ -155,12 +168,12 @@ impl Nodes {
     }
 
     pub(super) fn start_meter(&mut self) {
-        self.meter = Meter::start((0..NODES).filter_map(|node| self.cluster.pid(node)));
+        self.meter = Meter::start(self.all().filter_map(|node| self.cluster.pid(node)));
     }
 
     pub(super) fn check_and_sample(&mut self) -> Result<()> {
         self.metered = Instant::now();
-        for node in 0..NODES {
+        for node in self.all() {
             let exit = self.cluster.take_exit(node);
             let spec = &self.cluster.nodes()[node];
             if let Some(exit) = exit {
@@ -169,7 +182,7 @@ impl Nodes {
                 bail!("{} ended by itself ({exit}). Its log ends with: {last}", spec.name);
             }
             if let Some(pid) = self.cluster.pid(node) {
-                self.meter.sample(pid, &spec.data_dir);
+                self.meter.sample(pid, self.measures_disk.then_some(&spec.data_dir));
             }
         }
         let disk = statvfs(&self.cluster.spec().dir)?;
@@ -185,6 +198,6 @@ impl Nodes {
             let waiting = it.waiting.map(|why| format!(" ({why})")).unwrap_or_default();
             format!("{name} {role} {first_index}..{written_index} applied {applied_index}{waiting}")
         };
-        (0..NODES).map(position).collect::<Vec<_>>().join("; ")
+        self.all().map(position).collect::<Vec<_>>().join("; ")
     }
 }

@@ -218,7 +218,7 @@ pub(super) fn restart(harness: &mut Harness) -> Result<()> {
 
 pub(super) fn large_state(harness: &mut Harness) -> Result<()> {
     harness.floor()?;
-    let memory = harness.args.memory.as_u64();
+    let memory = harness.args.memory.map_or(512 << 20, |size| size.as_u64());
     let limit = |_| Cgroup::limiting_memory(harness.args.cgroup.as_deref(), memory);
     let cgroups = (0..NODES).map(limit).collect::<Result<Vec<_>>>()?;
     let start_limited = |nodes: &mut Nodes, node: usize| {

@@ -69,11 +69,11 @@ impl Meter {
         Self { processes: pids.filter_map(now).collect(), peak_disk_bytes: 0 }
     }
 
-    pub(super) fn sample(&mut self, pid: u32, data_dir: &Path) {
+    pub(super) fn sample(&mut self, pid: u32, data_dir: Option<&Path>) {
         if let Some(totals) = Totals::of(pid) {
             self.processes.entry(pid).or_default().1 = totals;
         }
-        self.peak_disk_bytes = self.peak_disk_bytes.max(dir_bytes(data_dir));
+        self.peak_disk_bytes = self.peak_disk_bytes.max(data_dir.map_or(0, dir_bytes));
     }
 
     pub(super) fn usage(&self, seconds: f64, writes: u64) -> Usage {

@@ -1,0 +1,132 @@
+//! Builds a *sparse state* for benchmarks, which is far larger than the disk that holds it.
+//!
+//! Its rows, tombstones, slots and checksums are real. Its values are all zeroes, and take no space.
+//! Nothing is applied: tables and blob files are written whole, by any number of threads.
+
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use rust_rocksdb::{IngestExternalFileOptions, Options, SstFileWriter, WriteBatchIterator};
+use tidemark_kv::{Effect, Meta, Progress, ValueId};
+use tidemark_log::Index;
+
+pub use crate::blobs::sparse::{SparseBlob, SparseFile};
+use crate::blobs::sparse::{save_list, write_file};
+use crate::checksum::crc32c;
+use crate::config::StoreConfig;
+use crate::database::create_empty;
+use crate::directory::StateDirectory;
+use crate::error::{At, StoreError};
+use crate::format::write_format_file;
+use crate::rocks::Rocks;
+use crate::rocks::layout::Batch;
+use crate::rocks::options::{block_cache, write_options};
+
+/// A sparse state that is being built.
+pub struct SparseState {
+    rocks: Rocks,
+    options: Options,
+    /// The contents of every `.values` file, and their checksum.
+    zeroes: Bytes,
+    crc: u32,
+}
+
+/// A table that has been written, and has yet to be added.
+pub struct SparseTable(PathBuf);
+
+impl SparseState {
+    /// The size of each `.values` file, which is that of a segment of the log by default.
+    pub const FILE_BYTES: u64 = 64 << 20;
+
+    /// Creates an empty state in `path`, which stands for a node's `DIR/state`.
+    pub fn create(path: &Path) -> Result<Self, StoreError> {
+        let (directory, config) = (StateDirectory::new(path), StoreConfig::default());
+        directory.create()?;
+        write_format_file(path)?;
+        let cache = block_cache(&config);
+        let database = create_empty(&directory, &config, &cache)?.path;
+        let options = write_options(&config, &cache).at(path)?;
+        let rocks = Rocks::open(&database, options.clone(), Box::new(|_| Ok(())))?;
+        rocks.pause_compactions(true);
+        let zeroes = Bytes::from(vec![0; Self::FILE_BYTES as usize]);
+        Ok(Self { rocks, options, crc: crc32c(&zeroes), zeroes })
+    }
+
+    /// The most garbage that a node with the default settings keeps beside this many live bytes.
+    pub fn garbage_bytes_max(live_bytes: u64) -> u64 {
+        StoreConfig::default().garbage_bytes_max(live_bytes)
+    }
+
+    /// Writes a blob file, and the tombstones of its dead blobs. The rest of the file is padding,
+    /// which counts as garbage too. `blobs` are sorted by id.
+    pub fn write_blob_file(
+        &self,
+        number: u64,
+        blobs: &[SparseBlob],
+    ) -> Result<SparseFile, StoreError> {
+        let deletion = |&SparseBlob { id, len, .. }: &SparseBlob| {
+            (id.index + 1, Effect { key: Bytes::new(), content: None, replaced: Some((id, len)) })
+        };
+        let deletions: Vec<_> = blobs.iter().filter(|blob| blob.is_dead).map(deletion).collect();
+        let mut batch = Batch::default();
+        batch.effects(&deletions);
+        self.rocks.write(&batch, Index(0))?;
+        write_file(self.rocks.path(), number, blobs, (&self.zeroes, self.crc))
+    }
+
+    /// Writes a table of keys that were each put once, with these blobs. `rows` are sorted by key.
+    pub fn write_table(
+        &self,
+        rows: impl Iterator<Item = (Bytes, SparseBlob)>,
+    ) -> Result<SparseTable, StoreError> {
+        let path = self.rocks.path().join(format!("{:016x}.table", fastrand::u64(..)));
+        let mut writer = SstFileWriter::create(&self.options);
+        let mut table = TableWriter { result: writer.open(&path), writer };
+        let mut batch = Batch::default();
+        for (key, SparseBlob { id: ValueId { index, ordinal }, len: value_len, .. }) in rows {
+            let (create_revision, mod_revision) = (index.0.cast_signed(), index.0.cast_signed());
+            let meta = Meta { create_revision, mod_revision, ordinal, version: 1, value_len };
+            let content = Some((meta, self.zeroes.slice(..value_len)));
+            batch.clear();
+            batch.effects(&[(index, Effect { key, content, replaced: None })]);
+            batch.as_write_batch().iterate(&mut table);
+        }
+        table.result.and_then(|()| table.writer.finish()).at(&path)?;
+        Ok(SparseTable(path))
+    }
+
+    /// Adds tables that do not overlap each other. They become a level above those added before.
+    pub fn add_level(&self, tables: Vec<SparseTable>) -> Result<(), StoreError> {
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        let paths = tables.into_iter().map(|table| table.0).collect();
+        self.rocks.db().ingest_external_file_opts(&options, paths).at(self.rocks.path())
+    }
+
+    /// Makes it the state at `progress`, which is beyond every blob and every tombstone.
+    pub fn finish(self, files: Vec<SparseFile>, progress: Progress) -> Result<(), StoreError> {
+        save_list(self.rocks.path(), files, progress.position.index)?;
+        let mut batch = Batch::default();
+        batch.progress(progress);
+        self.rocks.write(&batch, progress.position.index)?;
+        self.rocks.flush_and_wait()
+    }
+}
+
+/// Copies batches to a table, so that its rows are encoded just as applying encodes them.
+struct TableWriter<'a> {
+    writer: SstFileWriter<'a>,
+    result: Result<(), rust_rocksdb::Error>,
+}
+
+impl WriteBatchIterator for TableWriter<'_> {
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        if self.result.is_ok() {
+            self.result = self.writer.put(key, value);
+        }
+    }
+
+    fn delete(&mut self, _: &[u8]) {
+        unreachable!("a sparse state's tables hold only puts")
+    }
+}
