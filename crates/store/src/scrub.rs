@@ -13,7 +13,7 @@ use crate::config::StoreConfig;
 use crate::database::{Database, ReadOnlyDatabase};
 use crate::directory::{Generation, StateDirectory};
 use crate::error::StoreError;
-use crate::rocks::{ManifestRepair, options};
+use crate::rocks::{ManifestRepair, TableFiles, options};
 
 /// A pass over the files that were live when it began. It keeps no file from being deleted, so it
 /// may take days.
@@ -26,7 +26,9 @@ pub struct Scrub {
 impl Scrub {
     /// Checks the MANIFEST, and begins a pass over the other files.
     pub(crate) fn of_all_files(database: &Arc<Database>) -> Result<Self, StoreError> {
-        let mut files = database.with_snapshot_files(|files, _| Ok(files.data))?;
+        let tables = TableFiles::read(database.rocks.db(), database.path());
+        let mut files = tables.map_err(|error| database.fail_if_damage(error))?.tables;
+        database.blobs.with_list(|list| files.extend(list.files()));
         // A restart begins a new pass. In a fixed order, the last files might never have their turn.
         fastrand::shuffle(&mut files);
         Ok(Self::of_files(database, files))

@@ -22,6 +22,10 @@ pub(crate) const LIST_FILE: &str = "VALUES";
 pub(super) const VALUES: &str = "values";
 pub(super) const SLOTS: &str = "slots";
 
+/// A node checks the size of every file before it votes. At 2 TB, one thread takes a second for that.
+const CHECKING_THREADS_MAX: usize = 8;
+const CHECKED_RECORDS_MIN: usize = 1024;
+
 /// The blob files of a database, and the range of snapshots that they are complete for.
 #[derive(Debug, Default)]
 pub(crate) struct BlobList {
@@ -109,20 +113,16 @@ impl BlobList {
         disk: &dyn Disk,
         directory: &Path,
     ) -> Result<Vec<(u64, StoreError)>, StoreError> {
-        let mut incomplete = Vec::new();
-        for record in &self.records {
-            for FileInfo { name, size, .. } in record.files() {
-                let path = directory.join(name);
-                let detail = match disk.stat(&path) {
-                    Ok(found) if found.len >= size => continue,
-                    Ok(found) => format!("{} of {size} bytes", found.len),
-                    Err(error) if is_bad_data(&error) => error.to_string(),
-                    Err(error) => return Err(error).at(&path),
-                };
-                incomplete.push((record.number, StoreError::damaged(&path, detail)));
+        let share = self.records.len().div_ceil(CHECKING_THREADS_MAX).max(CHECKED_RECORDS_MIN);
+        std::thread::scope(|scope| {
+            let check = |records| scope.spawn(move || incomplete_among(records, disk, directory));
+            let threads: Vec<_> = self.records.chunks(share).map(check).collect();
+            let mut incomplete = Vec::new();
+            for thread in threads {
+                incomplete.extend(thread.join().expect("checking sizes does not panic")?);
             }
-        }
-        Ok(incomplete)
+            Ok(incomplete)
+        })
     }
 
     /// Replaces the list on disk. The contents of its blob files must be durable already.
@@ -176,4 +176,25 @@ impl BlobList {
         }
         Some(Self { through: Index(through), collected: Index(collected), next_number, records })
     }
+}
+
+fn incomplete_among(
+    records: &[BlobRecord],
+    disk: &dyn Disk,
+    directory: &Path,
+) -> Result<Vec<(u64, StoreError)>, StoreError> {
+    let mut incomplete = Vec::new();
+    for record in records {
+        for FileInfo { name, size, .. } in record.files() {
+            let path = directory.join(name);
+            let detail = match disk.stat(&path) {
+                Ok(found) if found.len >= size => continue,
+                Ok(found) => format!("{} of {size} bytes", found.len),
+                Err(error) if is_bad_data(&error) => error.to_string(),
+                Err(error) => return Err(error).at(&path),
+            };
+            incomplete.push((record.number, StoreError::damaged(&path, detail)));
+        }
+    }
+    Ok(incomplete)
 }

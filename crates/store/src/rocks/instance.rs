@@ -59,10 +59,13 @@ impl Rocks {
 
     /// Checks that every table exists and has its full size.
     pub fn check_tables(&self) -> Result<(), StoreError> {
-        self.without_deletions(|| check_tables(&self.db, &self.path))?
+        check_tables(&self.db, &self.path)
     }
 
     /// Runs `task` while no compaction may delete a file.
+    ///
+    /// RocksDB then lists its directory, blob files and all, under the mutex that applying needs.
+    /// That takes over 30 ms at 2 TB, so use this only if the files must stay.
     pub fn without_deletions<T>(&self, task: impl FnOnce() -> T) -> Result<T, StoreError> {
         self.db.disable_file_deletions().at(&self.path)?;
         let result = task();

@@ -102,6 +102,9 @@ fn set_background_work(
     // RocksDB gives a quarter of these, and at least one, to flushes.
     options.set_max_background_jobs(int(config.compaction_threads + 1));
     options.set_avoid_unnecessary_blocking_io(true);
+    // RocksDB would look for stray files every six hours, and hold up applying while it lists all
+    // blob files. It still looks when it opens, and after a flush or a compaction has failed.
+    options.set_delete_obsolete_files_period_micros(u64::MAX / 2);
 
     // RocksDB is given the ceiling, and rests at a twentieth of it.
     options.set_auto_tuned_ratelimiter(20 * config.write_bytes_per_sec.cast_signed(), 1_000, 10);

@@ -40,11 +40,15 @@ impl ManifestRepair {
         let current = fs::read(database.join(CURRENT)).at(&database.join(CURRENT))?;
         let current = String::from_utf8_lossy(&current).strip_suffix('\n').and_then(number);
         let current = current.ok_or_else(|| damaged("CURRENT is garbled"))?;
-        let manifests = durable::list(&RealDisk, database)?.into_iter().filter_map(|path| {
-            let name = path.file_name()?.to_str()?;
-            Some((number(name).filter(|&number| number <= current)?, name.to_owned()))
-        });
-        let (newest, name) = manifests.max().ok_or_else(|| damaged("there is no MANIFEST"))?;
+        let (mut newest, mut name) = (current, format!("MANIFEST-{current:06}"));
+        // The directory may hold 100,000 blob files, so it is listed only if need be.
+        if !database.join(&name).exists() {
+            let manifests = durable::list(&RealDisk, database)?.into_iter().filter_map(|path| {
+                let name = path.file_name()?.to_str()?;
+                Some((number(name).filter(|&number| number <= current)?, name.to_owned()))
+            });
+            (newest, name) = manifests.max().ok_or_else(|| damaged("there is no MANIFEST"))?;
+        }
 
         let mut bytes = fs::read(database.join(&name)).at(database)?;
         let intact =

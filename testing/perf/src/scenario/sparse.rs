@@ -242,9 +242,10 @@ impl Run<'_> {
 
         let length = self.harness.length();
         let rate = (self.harness.rate / UNCACHED_RATE_DIVISOR).max(1);
-        let flags = format!("{} --rate {rate} --warm-up 0", self.old_keys());
+        // The warm-up is long enough to open the tables, and reads next to none of their rows.
+        let flags = format!("{} --rate {rate} --warm-up 1", self.old_keys());
         (_, self.costs.uncached) =
-            self.measure(&mut nodes, "nothing cached", &flags, |nodes, _| nodes.sleep(length / 6))?;
+            self.measure(&mut nodes, "uncached rows", &flags, |nodes, _| nodes.sleep(length / 6))?;
 
         // The warm-up brings the filters into memory, as they would be after a minute of service.
         let flags = format!("{} --warm-up {}", self.harness.bounded_keys(), length.as_secs() / 3);
@@ -344,7 +345,7 @@ fn plot(costs: &[Costs]) -> Chart {
     let p99s = vec![
         line("peak", |it| it.peak.writes.p99_ms),
         line("peak on old keys", |it| it.peak_on_old_keys.writes.p99_ms),
-        line("nothing cached", |it| it.uncached.writes.p99_ms),
+        line("uncached rows", |it| it.uncached.writes.p99_ms),
         line("bare fsync at peak", |it| it.peak.probe.p99_ms),
     ];
     let stalls = vec![
