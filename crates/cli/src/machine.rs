@@ -4,6 +4,7 @@
 use std::time::Duration;
 use std::{fs, io};
 
+use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tidemark_task::BackgroundTask;
 
@@ -21,11 +22,26 @@ const IDLE_CORES_MAX: f64 = 0.05;
 const BUSY_PAUSE: Duration = Duration::from_millis(25);
 const IDLE_PAUSE: Duration = Duration::from_millis(250);
 
+/// The kernel's table of this many descriptors takes 256 KiB.
+const RESERVED_DESCRIPTORS_MAX: u64 = 32 << 10;
+
 /// Configures the allocator and the CPU affinity. It must be called before the first thread is
 /// started.
 pub fn tune_process() {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     tidemark_task::keep_off_disk_interrupts();
+}
+
+/// Grows the kernel's table of descriptors now, by using a high one for a moment. It must be called
+/// before the first thread is started.
+///
+/// Linux doubles that table when it is full. In a process with several threads, it then holds up
+/// every thread that opens a file or accepts a connection, for tens of milliseconds. A growing state
+/// would meet that at 256 open files, at 512, and so on.
+pub fn reserve_descriptors() {
+    let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let highest = allowed.min(RESERVED_DESCRIPTORS_MAX).saturating_sub(1);
+    let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest.try_into().unwrap_or(0));
 }
 
 /// Starts the thread that decides when freed memory goes back to the system.
@@ -83,6 +99,15 @@ mod tests {
     use std::thread;
 
     use super::*;
+
+    #[test]
+    fn the_table_of_descriptors_has_room_for_all_that_may_be_opened() {
+        let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        reserve_descriptors();
+        let status = fs::read_to_string("/proc/self/status").unwrap();
+        let size = status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap();
+        assert!(size.trim().parse::<u64>().unwrap() >= allowed.min(RESERVED_DESCRIPTORS_MAX));
+    }
 
     #[test]
     fn freed_memory_is_kept_while_busy_unless_the_limit_is_near() {

@@ -32,6 +32,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // raising it fail, the node admits fewer of them.
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    crate::machine::reserve_descriptors();
     // Asked now, because once an upgrade has replaced the file, the answer names a deleted one.
     let program = std::env::current_exe().context("cannot find this program's own path")?;
 
