@@ -25,17 +25,19 @@ use crate::durable;
 use crate::error::{At, StoreError};
 use crate::space::FreeSpace;
 
-/// How often to check whether the last view of a replaced database is gone.
+/// How often to check whether the last view of a replaced database is gone, and whether RocksDB has
+/// unlinked the tables that it has dropped.
 const RETIRED_POLL: Duration = Duration::from_millis(20);
 
 /// Freeing this much at a time hardly delays an fsync.
 const PIECE_BYTES: u64 = 512 << 10;
 /// A file up to this size is deleted in one call, and is not worth recycling.
 const SMALL_FILE_BYTES_MAX: u64 = 2 << 20;
-/// The trash is emptied over about this many seconds, within the following bounds on the rate.
+/// The trash is emptied over about this many seconds, so it keeps up with any rate of overwrites.
 const SPREAD_SECS: u64 = 4;
 const BYTES_PER_SEC_MIN: u64 = 32 << 20;
-const BYTES_PER_SEC_MAX: u64 = 384 << 20;
+/// A directory in the trash may be a whole state, which must not keep the disk busy.
+const DIRECTORY_BYTES_PER_SEC_MAX: u64 = 384 << 20;
 
 /// This many recycled files last the log from one garbage collection to the next.
 const SPENT_FILES_MAX: usize = 8;
@@ -68,7 +70,8 @@ impl FileDeleter {
     ) -> Result<Self, StoreError> {
         let its_directory = directory.clone();
         let task = BackgroundTask::spawn("state-deleter", |commands| {
-            Worker { directory: its_directory, free_space, commands, retired: Vec::new() }.run();
+            let (retired, dropped) = (Vec::new(), Vec::new());
+            Worker { directory: its_directory, free_space, commands, retired, dropped }.run();
         });
         Ok(Self { task: task.at(directory.root())?, directory: directory.clone() })
     }
@@ -108,24 +111,28 @@ struct Worker {
     free_space: Arc<FreeSpace>,
     commands: TaskQueue<Command>,
     retired: Vec<Retired>,
+    /// The tables that RocksDB has dropped, each as its link in `held/` and RocksDB's own name.
+    dropped: Vec<(PathBuf, PathBuf)>,
 }
 
 impl Worker {
     fn run(mut self) {
         let mut idle = true;
         loop {
-            let timeout = match (idle, self.retired.is_empty()) {
+            let timeout = match (idle, self.retired.is_empty() && self.dropped.is_empty()) {
                 (false, _) => Duration::ZERO,
                 (true, false) => RETIRED_POLL,
                 (true, true) => Duration::MAX,
             };
             let Ok(()) = self.wait(timeout) else { return };
             self.close_retired();
+            self.release_dropped();
             if self.free_space.is_short() {
                 self.delete_spent();
             }
             // Files may arrive during a sweep, so sweep again until one removes nothing.
-            let Ok(removed) = self.sweep(&self.directory.trash(), BYTES_PER_SEC_MIN) else {
+            let Ok(removed) = self.sweep(&self.directory.trash(), BYTES_PER_SEC_MIN, u64::MAX)
+            else {
                 return;
             };
             idle = !removed;
@@ -161,35 +168,53 @@ impl Worker {
     }
 
     /// A failure here only means that some file will be deleted abruptly.
-    fn link_tables(&self, database: &Path, tables: &[String]) {
-        let (held, trash) = (self.directory.held(), self.directory.trash());
+    fn link_tables(&mut self, database: &Path, tables: &[String]) {
+        let held = self.directory.held();
         let name =
             |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let prefix = format!("{}-", name(database));
         let mut dropped: BTreeSet<PathBuf> = list(&held).unwrap_or_default().into_iter().collect();
         for file in tables.iter().map(|table| database.join(table)) {
-            let link = held.join(format!("{}-{}", name(database), name(&file)));
+            let link = held.join(format!("{prefix}{}", name(&file)));
             if !dropped.remove(&link)
                 && fs::metadata(&file).is_ok_and(|it| it.len() > SMALL_FILE_BYTES_MAX)
             {
                 let _ = fs::hard_link(&file, &link);
             }
         }
-        for link in dropped {
-            let _ = fs::rename(&link, trash.join(name(&link)));
+        let with_original = |link: PathBuf| {
+            let original = database.join(name(&link).trim_start_matches(&prefix));
+            (link, original)
+        };
+        self.dropped = dropped.into_iter().map(with_original).collect();
+    }
+
+    /// A dropped table goes to the trash only once RocksDB has unlinked it, which may be after a
+    /// flush. If our link went first, RocksDB's unlink would free all of the table at once.
+    fn release_dropped(&mut self) {
+        for (link, _) in self.dropped.extract_if(.., |(_, original)| !original.exists()) {
+            let name = link.file_name().unwrap_or_default();
+            let _ = fs::rename(&link, self.directory.trash().join(name));
         }
     }
 
-    /// Empties `directory` at `bytes_per_sec_min` or faster. Returns whether anything was removed.
-    fn sweep(&mut self, directory: &Path, bytes_per_sec_min: u64) -> Result<bool, Stopped> {
+    /// Empties `directory` at a rate within these bounds. Returns whether anything was removed.
+    fn sweep(
+        &mut self,
+        directory: &Path,
+        bytes_per_sec_min: u64,
+        bytes_per_sec_max: u64,
+    ) -> Result<bool, Stopped> {
         let paths = list(directory).unwrap_or_default();
         let bytes: u64 =
             paths.iter().filter_map(|it| Some(fs::symlink_metadata(it).ok()?.len())).sum();
-        let bytes_per_sec = (bytes / SPREAD_SECS).max(bytes_per_sec_min).min(BYTES_PER_SEC_MAX);
+        let bytes_per_sec = (bytes / SPREAD_SECS).max(bytes_per_sec_min).min(bytes_per_sec_max);
         let mut removed = false;
         for path in paths {
             let Ok(metadata) = fs::symlink_metadata(&path) else { continue };
             if metadata.is_dir() {
-                removed |= self.sweep(&path, bytes_per_sec)? | fs::remove_dir(&path).is_ok();
+                removed |= self.sweep(&path, bytes_per_sec, DIRECTORY_BYTES_PER_SEC_MAX)?;
+                removed |= fs::remove_dir(&path).is_ok();
                 continue;
             }
             // A file with another link is still in use by the log or a checkpoint, and must not change.
@@ -239,4 +264,37 @@ fn evict(path: &Path) -> std::io::Result<()> {
 
 fn list(directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
     durable::list(&RealDisk, directory)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dropped_table_keeps_its_second_link_until_rocksdb_has_unlinked_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let (directory, database) = (StateDirectory::new(dir.path()), dir.path().join("db-1-0"));
+        directory.create().unwrap();
+        fs::create_dir(&database).unwrap();
+        let table = database.join("000007.sst");
+        fs::File::create(&table).unwrap().set_len(SMALL_FILE_BYTES_MAX + 1).unwrap();
+        let deleter = FileDeleter::start(&directory, Arc::default()).unwrap();
+        let wait_until_empty = |path: &Path| {
+            while !list(path).unwrap().is_empty() {
+                thread::sleep(RETIRED_POLL);
+            }
+        };
+
+        deleter.link_tables(&database, vec!["000007.sst".into()]);
+        deleter.link_tables(&database, Vec::new());
+        // Commands are carried out in order, so both are done once this directory is gone.
+        let marker = dir.path().join("marker");
+        fs::create_dir_all(marker.join("db-0-0")).unwrap();
+        deleter.retire(marker.join("db-0-0"), Arc::new(()));
+        wait_until_empty(&marker);
+        assert_eq!(list(&directory.held()).unwrap().len(), 1);
+
+        fs::remove_file(table).unwrap();
+        wait_until_empty(&directory.held());
+    }
 }
