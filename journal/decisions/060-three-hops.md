@@ -46,11 +46,26 @@ the median is 2.7 times the floor's, and the p99 is about 8 ms.
 ## What it costs while nodes are down
 
 With only a bare majority up, the absent voters may have synced anything, so the ceiling includes entries that can commit only
-after their second fsync. This has two effects on reads, and neither arose before.
+after their second fsync. If a disk of that majority hangs between the two fsyncs, reads wait as writes do, and fail at their
+deadline. That did not arise before.
 
-- If a disk of that majority hangs between the two fsyncs, reads wait as writes do, and fail at their deadline.
-- A follower cannot count such a commit, and hears of it with the next append or heartbeat. If no write follows, a read that arrives
-  between the two fsyncs may wait for that heartbeat, which is up to 50 ms away by default. In the simulator, 8 of 24 such reads did.
+## When a follower cannot count a commit
+
+A follower that hears too few announcements learns of a commit only from the leader, with the next append or heartbeat. At first, if no
+write followed, a read that arrived during the commit could wait for that heartbeat, which is up to 50 ms away by default. In the
+simulator, 8 of 24 such reads did. Relaxed mode never had this wait, since its read index is the commit index that the leader has just sent.
+
+These remedies were compared by reasoning, and only the last was built.
+
+| When the leader sends a commit in a message of its own | Verdict |
+|---|---|
+| Whenever too few voters are up for early commits | It misses two disks that hang on nodes that are up, and a follower that cannot hear the others. It also adds messages under load, just when two nodes are down |
+| Whenever a commit was not early | It misses the follower that cannot hear the others. Under load, it adds messages whenever three second fsyncs beat the fourth first one |
+| When the whole log has committed, to each follower that asked for a read index while it had not | Chosen. The leader need not guess who can count. While writes flow the log is never wholly committed, so nothing is added |
+
+On a quiet cluster, a follower's read that overlaps a write now costs one more empty append and its acknowledgement. The simulator's
+`three_hops.rs` withholds heartbeats in each of those three situations and requires the read's answer. Another of its scenarios
+requires that no empty append is sent while writes flow.
 
 ## How it was checked
 

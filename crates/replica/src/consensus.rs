@@ -80,7 +80,7 @@ impl Consensus {
             check_quorum: true,
             pre_vote: true,
             // A follower hears of a commit with the next append or heartbeat. A message of its
-            // own would double their number, and no client waits for it.
+            // own would double their number, so `Leadership` sends one only if a read may wait for it.
             skip_bcast_commit: true,
             ..Default::default()
         };

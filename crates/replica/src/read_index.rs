@@ -121,18 +121,6 @@ impl ReadIndex {
     }
 }
 
-/// Sends a follower any committed entries that were being saved up for a larger batch, because a
-/// read waits for them there. They would otherwise wait for that follower's fsync.
-pub(crate) fn send_committed_entries(cx: &mut Context, follower: &str) {
-    let members = cx.identity.membership.members.iter();
-    for member in members.filter(|member| *member.name == *follower) {
-        let progress = cx.raft.progress(member.disk).filter(|_| member.disk != cx.identity.disk);
-        if progress.is_some_and(|it| it.next <= cx.raft.commit_index()) {
-            cx.raft.send_append(member.disk);
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use tidemark_log::{Mode, Term};

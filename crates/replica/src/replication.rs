@@ -47,6 +47,8 @@ struct Follower {
     synced: Index,
     /// How often it has been asked to take over, and has not.
     offers: u32,
+    /// Whether its reads may be waiting for a commit that it has not been told of.
+    awaits_commit: bool,
 }
 
 /// The state of a leader. It is dropped with the term.
@@ -144,6 +146,9 @@ impl Leadership {
         if has_new_entries {
             self.send_new_entries(cx);
         }
+        if committed == last {
+            self.release_waiting_reads(cx);
+        }
         self.read_index.poll(cx, has_new_entries, tally);
         self.read_old_entries(cx, floor);
     }
@@ -163,6 +168,36 @@ impl Leadership {
         for (disk, progress) in followers {
             if is_append_due(progress, self.synced_on(cx, disk), last) {
                 cx.raft.send_all_that_fits(disk);
+            }
+        }
+    }
+
+    /// Hurries the reads of a follower that has just been given the commit index for them.
+    ///
+    /// It is sent any committed entries that were being saved up for a larger batch, which would
+    /// otherwise wait for its fsync. In strict mode the reads may also wait for the commit of later
+    /// entries, up to the [ceiling](crate::tally::ceiling).
+    pub fn hurry_reads(&mut self, cx: &mut Context, name: &str) {
+        let (own, committed) = (cx.disk(), cx.raft.commit_index());
+        let may_wait = cx.mode() == Mode::Strict && committed < cx.last().index;
+        let members = cx.identity.membership.members.iter();
+        for member in members.filter(|it| *it.name == *name && it.disk != own) {
+            self.followers.entry(member.disk).or_default().awaits_commit |= may_wait;
+            if cx.raft.progress(member.disk).is_some_and(|it| it.next <= committed) {
+                cx.raft.send_append(member.disk);
+            }
+        }
+    }
+
+    /// Tells the followers whose reads may be waiting that the whole log has committed. While writes
+    /// flow that never happens, and the next append carries the commit index instead.
+    ///
+    /// D and E are down, and a read on B waits for entry 10. Three announcements do not let B count
+    /// that commit. If no write followed, B would hear of it only with the next heartbeat.
+    fn release_waiting_reads(&mut self, cx: &mut Context) {
+        for (disk, follower) in &mut self.followers {
+            if std::mem::take(&mut follower.awaits_commit) && cx.raft.progress(*disk).is_some() {
+                cx.raft.send_append(*disk);
             }
         }
     }

@@ -38,7 +38,7 @@ use crate::term_check::{Electorate, FollowerChecks, TermCheck, TermCheckStatus};
 use crate::{
     Action, Change, ChangeError, CommitStatus, Config, DiskId, Halt, Identity, Member, Membership,
     Name, Progress, Rejoin, Role, Round, Space, Stall, Start, Waiting, WatchLimit, WatchRefusal,
-    adoption, diagnosis, read_index, trust,
+    adoption, diagnosis, trust,
 };
 
 /// One member of a cluster. See the crate's documentation for what its host must do.
@@ -313,7 +313,7 @@ impl Replica {
     pub fn read_index_for(&mut self, follower: &Name, electorate: Electorate) -> Option<Position> {
         self.reconcile();
         let committed = self.latest_commit().filter(|_| electorate.is_current(&self.cx))?;
-        read_index::send_committed_entries(&mut self.cx, follower);
+        self.leadership.as_mut()?.hurry_reads(&mut self.cx, follower);
         Some(committed)
     }
 

@@ -4,18 +4,18 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use tidemark_core::{CALL_TICKS_MAX, Operation, PeerMessage};
-use tidemark_log::Mode::Strict;
+use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_log::Position;
 use tidemark_mutant::Mutant;
 use tidemark_replica::{Change, MessageKind, Pledge};
 
 use super::doubt::catches;
-use super::scenario::{A_WHILE, Scenario, heals, is_append, pledge};
+use super::scenario::{A_WHILE, LONG, Scenario, heals, is_append, pledge};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::faults::{Fault, Stop};
-use crate::machine::Io;
-use crate::network::Packet;
+use crate::machine::{Io, MachineSet};
+use crate::network::{Packet, Uplink};
 use crate::plan::Plan;
 use crate::violation::{Checked, Promise, require};
 use crate::world::{Event, World};
@@ -183,6 +183,82 @@ fn a_read_that_waits_for_an_entry_which_cannot_commit_ends_at_its_deadline() {
         let read = world.request(leader, RequestKind::Read);
         world.run_for((CALL_TICKS_MAX + 4) * TICK)?;
         require!(world.calls[read].answer.is_some(), Liveness, "the read has no answer");
+        Ok(())
+    });
+}
+
+/// A read reaches `reader` as soon as that has synced the last write, and no other write follows. It
+/// must be answered although no heartbeat, status or forward gets through from then on.
+fn read_behind_a_lone_write(world: &mut World, leader: usize, reader: usize) -> Checked {
+    let entry = world.propose(leader)?;
+    world.until("the reader has the entry", |it| {
+        it.has_synced(reader, entry) || (it.plan.mode == Relaxed && it.last(reader) == entry)
+    })?;
+    world.network.drop_if(move |from, _, message| {
+        let periodic = [MessageKind::Heartbeat, MessageKind::Status];
+        from == leader
+            && (is_kind(message, &periodic) || matches!(message, PeerMessage::Answer { .. }))
+    });
+    let read = world.request(reader, RequestKind::Read);
+    world.run_for(4 * TICK)?;
+    let answer = &world.calls[read].answer;
+    require!(matches!(answer, Some(Ok(_))), Liveness, "the read's answer is {answer:?}");
+    Ok(())
+}
+
+#[test]
+fn a_read_on_a_follower_that_cannot_count_a_commit_does_not_wait_for_a_heartbeat() {
+    let scenarios: [Scenario; 3] = [
+        |world| {
+            let [leader, reader, _, absent @ ..] = world.come_to_rest::<5>()?;
+            world.switch_off(&absent)?;
+            world.run_for(30 * TICK)?;
+            read_behind_a_lone_write(world, leader, reader)
+        },
+        // The leader takes all five for healthy.
+        |world| {
+            let [leader, reader, _, slow @ ..] = world.come_to_rest::<5>()?;
+            for machine in slow {
+                world.hang_log(machine, 10);
+            }
+            read_behind_a_lone_write(world, leader, reader)
+        },
+        // The leader commits early, and cannot know that the reader hears too few announcements.
+        |world| {
+            let [leader, reader, _, unheard @ ..] = world.come_to_rest::<5>()?;
+            world.network.cut(MachineSet::of(unheard), MachineSet::of([reader]), LONG);
+            world.run_for(30 * TICK)?;
+            read_behind_a_lone_write(world, leader, reader)
+        },
+    ];
+    for mode in [Strict, Relaxed] {
+        for scenario in scenarios {
+            heals(&Plan { mode, ..plan(5) }, scenario);
+        }
+    }
+}
+
+/// Writes overlap, because every append takes ten times as long as the gap between two of them.
+#[test]
+fn while_writes_flow_a_commit_costs_no_message_of_its_own() {
+    heals(&plan(5), |world| {
+        let [leader, followers @ ..] = world.come_to_rest::<5>()?;
+        world.network.set_uplink(leader, Uplink { delay: TICK / 10, ..Uplink::default() });
+        world.network.drop_if(move |_, _, message| {
+            let has_entries =
+                matches!(message, PeerMessage::Replica(it) if it.last_entry().is_some());
+            assert!(has_entries || !is_append(message), "an append is empty");
+            // raft-rs answers these with an append, which may be empty.
+            is_kind(message, &[MessageKind::HeartbeatResponse])
+        });
+        // Those that are on their way arrive first.
+        world.run_for(TICK)?;
+        for follower in followers.into_iter().cycle().take(200) {
+            world.request(leader, RequestKind::Put);
+            world.request(follower, RequestKind::Read);
+            world.run_for(TICK / 100)?;
+        }
+        world.network.remove_filter();
         Ok(())
     });
 }
