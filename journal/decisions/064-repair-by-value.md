@@ -81,6 +81,19 @@ the simulator of the core must catch.
   peer's. The simulation found that at its second seed. It remains so: it takes two faults, on two machines, for the same value.
 - The first version of the fault scenario passed without having damaged anything, because a young cluster has no blob files yet.
 
+## A bad sector in the log
+
+The same sector in the log's tail still kept a node from starting, because the log failed its open on any read error. The reason was
+sound: an error may pass, and cutting the log cannot be undone. The log now [reads a bad block as noise](../../docs/log.md#a-bad-sector),
+so the rules for a failed checksum apply unchanged. A test spoils each block of twelve stopped logs in turn, and requires the same
+verdict, intent and readable entries as with noise in that block.
+
+| How to tell a bad sector from a disk that fails for a while | Verdict, by reasoning |
+|---|---|
+| Do not, since the ack mark reports the loss either way | Safe, but one outage of shared storage could cut every node's log, back through all of its sealed segments |
+| Allow a fixed number of bad blocks | A short outage stays below any number, and a long scratch exceeds it |
+| Read the list and the tail twice, and require the same bad blocks | Chosen. It needs no constant, and a healthy open reads nothing more |
+
 ## What is left
 
 - If the same slot is damaged on every member, or on the only one, nobody knows which value it was for. That value fails alone, but its

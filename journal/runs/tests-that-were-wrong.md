@@ -307,3 +307,13 @@ collector that always finishes first has no debt, and is right to slow nobody.
 The test now holds the collector in the middle of a rewrite, with a corrupt value that a slow peer must supply. It requires no debt and
 no pressure before the next flush, the exact debt and full pressure after it, and neither once the peer has answered. Nobody but its
 author has checked this change yet.
+
+## Two tests that relied on one failed read failing the log's open
+
+The log now [reads again after an error](../../docs/log.md#a-bad-sector). Both tests are in `log/tests/promises`. Nobody but their author has
+checked these changes yet.
+
+| The test | It required | It requires now |
+|---|---|---|
+| `a_read_error_in_one_copy_is_survived_and_in_the_only_copy_is_not_taken_for_its_loss` | One failed read of the only copy fails the open | A bad sector there fails it. A bad sector in any one of the four copies is survived |
+| `opening_reads_no_more_of_a_long_log_than_of_a_short_one` | The open succeeds although its 17th read would fail | The same, and that failure must still be pending afterwards. Without this, the test could no longer fail |

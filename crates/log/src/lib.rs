@@ -28,6 +28,7 @@
 //! them on threads, and `SteppedLog` runs them one step at a time. `salvage` recovers entries that
 //! lie beyond a damaged one.
 
+mod bad_blocks;
 mod catalog;
 mod config;
 mod engine;

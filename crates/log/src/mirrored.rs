@@ -16,6 +16,7 @@ use std::sync::Arc;
 use bytes::BufMut;
 use tidemark_disk::{Disk, File, OpenMode, Stat};
 
+use crate::bad_blocks::BadBlocks;
 use crate::error::{Context, unless_shortage};
 use crate::format::BLOCK;
 use crate::format::frame::{self, Fields, Magic, Unreadable};
@@ -55,8 +56,8 @@ impl Access {
         Ok(Some(file))
     }
 
-    /// Returns the outcome of a read. An I/O error may be temporary, so recovery fails on it
-    /// instead of truncating the log.
+    /// Returns the outcome of a read. An error that is no [bad block](crate::bad_blocks) says
+    /// nothing about the data, so recovery fails on it instead of truncating the log.
     pub fn read<T: Default>(self, outcome: io::Result<T>, path: &Path) -> Result<T> {
         match self {
             Self::Recover => outcome.context("read", path),
@@ -204,7 +205,8 @@ fn read_copy<T>(
     let Some(file) = access.open(disk, path)? else { return Ok(None) };
     let Some(stat) = access.read(file.stat().map(Some), path)? else { return Ok(None) };
     let mut bytes = vec![0; stat.len.min(FILE_LEN_MAX) as usize];
-    let len = access.read(file.read_at(0, &mut bytes), path)?;
+    let mut bad_blocks = BadBlocks::default();
+    let len = access.read(bad_blocks.read(&*file, 0, &mut bytes), path)?;
     let reading = |mut fields: Fields<'_>| {
         let (saves, inode, birth_ns) = (fields.counter()?, fields.u64()?, fields.u64()?);
         let same_birth = birth_ns == 0 || stat.birth_ns.is_none_or(|now| now == birth_ns);
@@ -216,7 +218,7 @@ fn read_copy<T>(
     };
     match frame::decode(magic, &bytes[..len]) {
         Ok(fields) => Ok(reading(fields)),
-        Err(Unreadable::Damaged) => Ok(None),
+        Err(Unreadable::Damaged) => access.read(bad_blocks.cause.map_or(Ok(None), Err), path),
         Err(Unreadable::Newer(version)) => Err(Error::Newer { path: path.to_owned(), version }),
     }
 }

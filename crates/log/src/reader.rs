@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use tidemark_disk::{AlignedBuf, Disk, File, OpenMode};
 
+use crate::bad_blocks::BadBlocks;
 use crate::catalog::Catalog;
 use crate::format::head::{self, Point, Points};
 use crate::format::list::{Segment, SegmentId};
@@ -177,7 +178,9 @@ impl Reader {
         let reached = scanner.skip_to(request.next)?;
         while request.next <= segment.last && !request.is_done() {
             request.offset = scanner.position().offset;
-            let record = if reached { scanner.next()? } else { None }.ok_or_else(bad_record)?;
+            let record = if reached { scanner.next()? } else { None };
+            let record =
+                record.ok_or_else(|| scanner.bad_blocks.cause.take().unwrap_or_else(bad_record))?;
             let len = record.header.len - record::HEADER;
             if len <= request.bytes_left || request.entries.is_empty() {
                 request.entries.push(scanner.entry(record));
@@ -197,7 +200,7 @@ impl Reader {
         }
         drop(indexes);
         let mut block = AlignedBuf::zeroed(BLOCK as usize);
-        file.read_at(head::INDEX_OFFSET, &mut block)?;
+        BadBlocks::default().read(&**file, head::INDEX_OFFSET, &mut block)?;
         let points = Arc::new(match Points::decode(&block, segment.id.salt, segment.first) {
             Some(points) => points,
             None => rebuild_index(segment, file.clone())?,

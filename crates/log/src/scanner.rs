@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidemark_disk::{AlignedBuf, File};
 
+use crate::bad_blocks::BadBlocks;
 use crate::format::head::Point;
 use crate::format::record::{self, Header};
 use crate::format::{BLOCK, OFFSET_MAX, Salt};
@@ -28,6 +29,7 @@ pub(crate) struct Scanner {
     window: AlignedBuf,
     window_start: u64,
     window_end: u64,
+    pub bad_blocks: BadBlocks,
 }
 
 /// A record that the scanner has just passed.
@@ -56,6 +58,7 @@ impl Scanner {
             window,
             window_start: 0,
             window_end: 0,
+            bad_blocks: BadBlocks::default(),
         }
     }
 
@@ -148,7 +151,8 @@ impl Scanner {
                 self.window = AlignedBuf::zeroed(len);
             }
             (self.window_start, self.window_end) = (start, start);
-            self.window_end += self.file.read_at(start, &mut self.window[..len])? as u64;
+            self.window_end +=
+                self.bad_blocks.read(&*self.file, start, &mut self.window[..len])? as u64;
         }
         let at = |offset: u64| (offset.min(self.window_end) - self.window_start) as usize;
         Ok(&self.window[at(offset)..at(end)])

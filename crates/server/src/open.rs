@@ -96,6 +96,12 @@ impl Storage for DataDirectory<'_> {
 
     fn accept(&mut self, found: Found, start: &Start) -> Result<Log, NodeError> {
         let (first, last) = (found.terms.base().index.0 + 1, found.terms.last().index.0);
+        if let Some((path, offset)) = found.bad_blocks.first() {
+            tracing::error!(
+                "the disk cannot read {} at {offset}, which counts as corrupt",
+                path.display()
+            );
+        }
         let inbox = self.inbox.clone();
         let log = found.accept(start.meta(), move |notice| {
             // The log starts its own threads. This notice comes from the one that writes.

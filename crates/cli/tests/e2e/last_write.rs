@@ -4,6 +4,7 @@ use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use tidemark_harness::mount::{Mount, can_mount};
 use tidemark_log::{Log, RealDisk, Tail};
 
 use crate::cluster::Cluster;
@@ -14,12 +15,13 @@ enum Damage {
     Flipped,
     Zeroed,
     Truncated,
+    Unreadable,
 }
 
-fn damage_last_entry(node: &Node, damage: Damage) {
+fn damage_last_entry(node: &Node, mount: Option<&Mount>, damage: Damage) {
     let log = Log::inspect(Arc::new(RealDisk), &node.data_dir.join("log")).unwrap();
     let Tail { path, end_offset } = log.tail.unwrap();
-    let file = OpenOptions::new().read(true).write(true).open(path).unwrap();
+    let file = OpenOptions::new().read(true).write(true).open(&path).unwrap();
     let (mut bytes, offset) = ([0; 16], end_offset - 16);
     match damage {
         Damage::Flipped => {
@@ -29,12 +31,20 @@ fn damage_last_entry(node: &Node, damage: Damage) {
         }
         Damage::Zeroed => file.write_all_at(&bytes, offset).unwrap(),
         Damage::Truncated => file.set_len(offset).unwrap(),
+        Damage::Unreadable => mount.unwrap().spoil_sector(&path, offset).unwrap(),
     }
 }
 
 /// Three nodes acknowledge a write that two never see. One of the three loses it and meets those two.
 async fn damaged_node_meets_two_behind(damage: Damage) {
-    let mut cluster = Cluster::start(5, "").await;
+    let mut cluster = Cluster::plan(5, "127.0.0.1", "");
+    let mount = |node: &Node| {
+        fs::create_dir(&node.data_dir).unwrap();
+        Mount::new(&node.data_dir, 1).unwrap()
+    };
+    let needs_mounts = matches!(damage, Damage::Unreadable);
+    let mounts: Vec<_> = cluster.nodes.iter().filter(|_| needs_mounts).map(mount).collect();
+    cluster.start_new("").await;
     cluster.write(5, 100).await;
     cluster.assert_nothing_is_lost().await;
     let leader = cluster.leader().await;
@@ -48,7 +58,7 @@ async fn damaged_node_meets_two_behind(damage: Damage) {
         cluster.nodes[node].kill();
         fs::remove_dir_all(cluster.nodes[node].data_dir.with_extension("run")).unwrap();
     }
-    damage_last_entry(&cluster.nodes[damaged], damage);
+    damage_last_entry(&cluster.nodes[damaged], mounts.get(damaged), damage);
 
     for node in [damaged, behind[0], behind[1]] {
         cluster.nodes[node].start();
@@ -57,6 +67,8 @@ async fn damaged_node_meets_two_behind(damage: Damage) {
     cluster.nodes[third].start();
     cluster.leader().await;
     cluster.assert_nothing_is_lost().await;
+    // A disk cannot be unmounted while its node runs.
+    cluster.nodes.clear();
 }
 
 #[tokio::test]
@@ -72,4 +84,11 @@ async fn a_zeroed_last_write_survives_a_power_cut() {
 #[tokio::test]
 async fn a_truncated_last_write_survives_a_power_cut() {
     damaged_node_meets_two_behind(Damage::Truncated).await;
+}
+
+#[tokio::test]
+async fn a_last_write_in_a_sector_that_cannot_be_read_survives_a_power_cut() {
+    if can_mount("an unreadable sector in the log") {
+        damaged_node_meets_two_behind(Damage::Unreadable).await;
+    }
 }

@@ -50,8 +50,8 @@ struct State {
     locked: BTreeSet<u64>,
     changes: u64,
     halt_at: Option<u64>,
-    /// For each kind of fault, how many such operations succeed first.
-    fail_in: [Option<u64>; 3],
+    /// For each kind of fault, how many such operations succeed first, and how many then fail.
+    fail_in: [(u64, u64); 3],
     failing: [bool; 3],
     capacity_bytes: Option<u64>,
     out_of_descriptors: bool,
@@ -72,7 +72,7 @@ impl FaultDisk {
             locked: BTreeSet::new(),
             changes: 0,
             halt_at: None,
-            fail_in: [None; 3],
+            fail_in: [(0, 0); 3],
             failing: [false; 3],
             capacity_bytes: None,
             out_of_descriptors: false,
@@ -150,7 +150,12 @@ impl FaultDisk {
 
     /// Fails one operation of this kind, after `successes` more have succeeded.
     pub fn fail_after(&self, fault: Fault, successes: u64) {
-        self.0.lock().fail_in[fault as usize] = Some(successes);
+        self.fail_for_a_while(fault, successes, 1);
+    }
+
+    /// Like [`fail_after`](Self::fail_after), but fails that many operations in a row.
+    pub fn fail_for_a_while(&self, fault: Fault, successes: u64, failures: u64) {
+        self.0.lock().fail_in[fault as usize] = (successes, failures);
     }
 
     /// Fails every operation of this kind, or stops doing so. It outlasts crashes.
@@ -213,7 +218,7 @@ impl State {
         self.locked.clear();
         self.halt_at = None;
         self.out_of_descriptors = false;
-        self.fail_in = [None; 3];
+        self.fail_in = [(0, 0); 3];
         self.tree.close_all();
     }
 
@@ -245,9 +250,10 @@ impl State {
 
     /// Fails if a fault of this kind is due.
     fn inject(&mut self, fault: Fault) -> io::Result<()> {
-        let countdown = &mut self.fail_in[fault as usize];
-        let due = *countdown == Some(0);
-        *countdown = countdown.and_then(|left| left.checked_sub(1));
+        let (successes, failures) = &mut self.fail_in[fault as usize];
+        let due = *successes == 0 && *failures > 0;
+        *successes = successes.saturating_sub(1);
+        *failures -= u64::from(due);
         if due || self.failing[fault as usize] { Err(broken()) } else { Ok(()) }
     }
 

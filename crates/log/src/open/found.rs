@@ -1,6 +1,7 @@
 //! A log that is locked and examined, and not yet changed.
 
 use std::fmt;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use tidemark_disk::{Disk, Lock};
@@ -59,6 +60,9 @@ pub struct Found {
     pub terms: Terms,
     /// Whether it looks like an old copy. The verdict does not take this into account.
     pub copied: Option<Copied>,
+    /// The file and the offset of each block of the tail that the disk could not read. The verdict
+    /// already counts them as corrupt, but the operator should hear that the disk is failing.
+    pub bad_blocks: Vec<(PathBuf, u64)>,
     pub(super) plan: RepairPlan,
 }
 
@@ -105,7 +109,7 @@ impl Found {
         let (mut meta_files, record) =
             MirroredFile::read(&disk, dir, files, Access::Recover, MetaRecord::decode)?;
         let record = record.ok_or_else(|| Error::MetaLost { dir: dir.clone() })?;
-        let survey = Survey::take(&disk, dir, Some(&record), Access::Recover)?;
+        let survey = Survey::take_for_recovery(&disk, dir, &record)?;
 
         let runtime = RuntimeCopy::read(&*disk, &config.runtime_dir, record.log_id);
         let remembered_saves = runtime.map_or(0, |copy| copy.meta_saves);
@@ -150,6 +154,7 @@ impl Found {
         let damaged = matches!(&verdict,
             Verdict::PossiblyLost { reason, .. } if *reason != verdict::Loss::CacheLost);
         let (meta, terms) = (record.meta.clone(), list.terms.clone());
+        let bad_blocks = survey.bad_blocks.iter().cloned().collect();
         let (record, trusted_nonce) = (Some(record), trusted.map(|copy| copy.nonce));
         let plan = RepairPlan {
             disk,
@@ -171,6 +176,7 @@ impl Found {
             intent,
             terms,
             copied,
+            bad_blocks,
             plan,
         })
     }
@@ -206,6 +212,7 @@ impl Found {
             intent: None,
             terms,
             copied: None,
+            bad_blocks: Vec::new(),
             plan,
         }
     }

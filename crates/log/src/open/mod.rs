@@ -36,7 +36,8 @@ impl Log {
     /// The first half of opening: locks the directory, and finds out what it holds.
     ///
     /// It changes nothing, except that it creates a missing directory and syncs what a killed
-    /// process left. Of all damage, only [`Error::MetaLost`] makes it fail.
+    /// process left. Of all damage, only [`Error::MetaLost`] makes it fail, and a read error in
+    /// the only good copy of the meta record or of the segment list.
     pub fn examine(disk: Arc<dyn Disk>, config: Config) -> Result<Found> {
         Found::examine(disk, config)
     }

@@ -20,6 +20,7 @@ use super::aside;
 use super::found::RepairPlan;
 use super::survey::Survey;
 use super::verdict::Loss;
+use crate::bad_blocks::BadBlocks;
 use crate::catalog::Catalog;
 use crate::engine::{self, Engine, Listener, SegmentAllocator, Writer};
 use crate::error::{Context, unless_shortage};
@@ -199,7 +200,7 @@ fn keep_cut_off(disk: &dyn Disk, dir: &Path, survey: &Survey) -> io::Result<()> 
     let to = disk.open(&path, OpenMode::Create)?;
     let mut piece = vec![0; from.stat()?.len.clamp(1, 1 << 20) as usize];
     for offset in (0..CUT_OFF_BYTES_MAX).step_by(piece.len()) {
-        let len = from.read_at(last.end + offset, &mut piece)?;
+        let len = BadBlocks::default().read(&*from, last.end + offset, &mut piece)?;
         // A piece of zeroes is where the segment was never used.
         if piece[..len].iter().all(|&byte| byte == 0) {
             break;

@@ -3,12 +3,16 @@
 //! The tail is the open segments. If they hold no entry it is the last sealed one, so that the last
 //! entry of a log has always just been read.
 
-use std::path::Path;
+use std::collections::BTreeSet;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidemark_disk::{Disk, File};
 
 use super::verdict::{Loss, Tail, higher};
+use crate::bad_blocks::BadBlocks;
+use crate::error::Context;
 use crate::format::head::{self, Point, Points};
 use crate::format::list::{self, List, Segment, SegmentId};
 use crate::format::meta::MetaRecord;
@@ -28,6 +32,8 @@ pub(super) struct Survey {
     /// Why the ack mark on disk may have been higher.
     pub unreadable: Option<Loss>,
     pub tear: Option<Tail>,
+    /// The file and the offset of each block of a segment that could not be read.
+    pub bad_blocks: BTreeSet<(PathBuf, u64)>,
     /// The last entry that any fsync is known to have been meant to cover.
     intent: Position,
     /// Whether every block that records an intent was readable.
@@ -44,6 +50,24 @@ struct Surveyor<'a> {
 }
 
 impl Survey {
+    /// A survey to recover from. Bad blocks count as damage only if a second survey, which begins
+    /// by reading the list from the disk again, finds the very same ones.
+    ///
+    /// The storage that all five nodes share gives `EIO` for a minute, while they start. If each
+    /// took that for damage, each would cut off entries that are intact, and all would be in doubt.
+    pub fn take_for_recovery(disk: &Arc<dyn Disk>, dir: &Path, meta: &MetaRecord) -> Result<Self> {
+        let take = || Self::take(disk, dir, Some(meta), Access::Recover);
+        let first = take()?;
+        if first.bad_blocks.is_empty() {
+            return Ok(first);
+        }
+        let second = take()?;
+        if second.bad_blocks != first.bad_blocks {
+            return Err(io::Error::other("I/O errors come and go")).context("read", dir);
+        }
+        Ok(second)
+    }
+
     /// Reads the segment list and scans the tail. Without a meta record, the list's epoch is not
     /// checked.
     pub fn take(
@@ -94,6 +118,7 @@ impl Survey {
             dropped,
             unreadable: None,
             tear: None,
+            bad_blocks: BTreeSet::new(),
             intent: Position::default(),
             knows_every_intent: true,
             marks_are_complete: false,
@@ -122,6 +147,10 @@ impl Survey {
         (last.index < intent.index && self.list.mode == Mode::Strict).then_some(intent)
     }
 
+    fn note_bad_blocks(&mut self, path: &Path, found: &BadBlocks) {
+        self.bad_blocks.extend(found.offsets.iter().map(|offset| (path.to_owned(), *offset)));
+    }
+
     pub fn tail(&self, dir: &Path) -> Option<Tail> {
         let last = self.list.sealed.last()?;
         Some(Tail { path: layout::segment_path(dir, last.id.number), end_offset: last.end })
@@ -133,11 +162,13 @@ impl Surveyor<'_> {
         let path = layout::segment_path(self.dir, id.number);
         let file = self.access.open(self.disk, &path)?;
         let mut bytes = vec![0; head::INDEX_OFFSET as usize];
+        let mut bad_blocks = BadBlocks::default();
         let len = match &file {
-            Some(file) => self.access.read(file.read_at(0, &mut bytes), &path)?,
+            Some(file) => self.access.read(bad_blocks.read(&**file, 0, &mut bytes), &path)?,
             None => 0,
         };
         let survey = &mut self.survey;
+        survey.note_bad_blocks(&path, &bad_blocks);
         let marks = head::decode_marks(&bytes[..len], id.salt);
         let intent = marks.and_then(|marks| marks.intent);
         survey.knows_every_intent &= intent.is_some();
@@ -175,7 +206,7 @@ impl Surveyor<'_> {
             let Some(record) = record.filter(|r| r.header.position.term >= terms.last().term)
             else {
                 if survey.tear.is_none() && access.read(scanner.sees_fragment(), &path)? {
-                    survey.tear = Some(Tail { path, end_offset: end });
+                    survey.tear = Some(Tail { path: path.clone(), end_offset: end });
                 }
                 break;
             };
@@ -184,6 +215,7 @@ impl Surveyor<'_> {
             end = scanner.position().offset;
         }
         let last = terms.last().index;
+        survey.note_bad_blocks(&path, &scanner.bad_blocks);
         if last < first {
             survey.dropped.push(id.number);
         } else {

@@ -1,5 +1,6 @@
 //! One test for each promise that the random histories in `crash` do not check.
 
+mod bad_sectors;
 mod compatibility;
 mod copies;
 mod damage;

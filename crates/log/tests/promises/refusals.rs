@@ -152,7 +152,13 @@ fn a_read_error_in_one_copy_is_survived_and_in_the_only_copy_is_not_taken_for_it
         let found = rig.examine().unwrap();
         assert_eq!((found.meta, found.verdict), (crate::rig::vote(9), Verdict::Clean));
     }
+    for name in ["meta.a", "meta.b", "list.a", "list.b"] {
+        let rig = rig.fork();
+        rig.disk.spoil_sector(&rig.path(name), 0).unwrap();
+        let found = rig.examine().unwrap();
+        assert_eq!((found.meta, found.verdict), (crate::rig::vote(9), Verdict::Clean));
+    }
     rig.disk.delete(&rig.path("meta.b")).unwrap();
-    rig.disk.fail_after(Fault::Read, 0);
+    rig.disk.spoil_sector(&rig.path("meta.a"), 0).unwrap();
     assert!(matches!(rig.examine(), Err(Error::Io { .. })));
 }

@@ -53,6 +53,8 @@ fn opening_reads_no_more_of_a_long_log_than_of_a_short_one() {
     let rig = Rig::killed_at(10_000);
     rig.disk.fail_after(Fault::Read, 16);
     assert_eq!(rig.open().reader().terms().last().index, Index(10_000));
+    // An open survives one failed read, so only this shows that it has not come to that one.
+    assert!((0..=16).any(|_| rig.seam().read(&rig.path("list.a")).is_err()));
 }
 
 #[test]
