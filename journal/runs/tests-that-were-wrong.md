@@ -317,3 +317,13 @@ checked these changes yet.
 |---|---|---|
 | `a_read_error_in_one_copy_is_survived_and_in_the_only_copy_is_not_taken_for_its_loss` | One failed read of the only copy fails the open | A bad sector there fails it. A bad sector in any one of the four copies is survived |
 | `opening_reads_no_more_of_a_long_log_than_of_a_short_one` | The open succeeds although its 17th read would fail | The same, and that failure must still be pending afterwards. Without this, the test could no longer fail |
+
+## A test that overwrote the keys with which it meant to fill a disk
+
+`large_values_fill_the_disks_and_deletes_give_the_space_back`, in `cli/tests/e2e/full_disk.rs`, once ran for eight minutes, until we
+ended it. It puts keys until it is refused, and repeats that until a refusal has lasted 2 s. But each round began with the same keys
+again. The state stayed between 6,127 and 8,540 rows, the collector freed what each round had replaced, and one node rightly ended its
+alarm 207 times.
+
+Each round now puts new keys, as do the two other tests that share this step. The checks are the same. The one that a sixth of the disk
+must have fitted is stricter, since it used to count overwrites too. Nobody but its author has checked this change yet.

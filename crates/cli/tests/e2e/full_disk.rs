@@ -97,14 +97,16 @@ fn random_value(bytes: usize) -> Vec<u8> {
     value
 }
 
-/// Puts batches of keys under `bulk/` from several clients until each is told that there is no room.
+/// Puts batches of new keys under `bulk/` from several clients until each is told that there is no room.
 /// Returns how many bytes were acknowledged.
 async fn put_until_refused(cluster: &Cluster, keys_per_batch: usize, value_bytes: usize) -> usize {
+    // A call that overwrote the keys of the last would make only garbage, and fill no disk for good.
+    let call = fastrand::u64(..);
     let writer = async |writer: usize| {
         let mut client = cluster.nodes[writer % cluster.nodes.len()].connect().await;
         let mut written_bytes = 0;
         for batch in 0.. {
-            let key = |number| format!("bulk/{writer}/{batch:06}/{number:03}");
+            let key = |number| format!("bulk/{call:016x}/{writer}/{batch:06}/{number:03}");
             let put = |number| TxnOp::put(key(number), random_value(value_bytes), None);
             let puts: Vec<_> = (0..keys_per_batch).map(put).collect();
             match client.txn(Txn::new().and_then(puts)).await {
