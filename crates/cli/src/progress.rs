@@ -30,6 +30,11 @@ impl Progress {
         }
     }
 
+    /// Corrects the total, by saying how much is still to come.
+    pub fn expect_more(&mut self, bytes: u64) {
+        self.total_bytes = Some(self.done_bytes + bytes);
+    }
+
     fn show(&self, end: &str) {
         let of = self.total_bytes.map_or(String::new(), |total| format!(" of {}", ByteSize(total)));
         let rate = ByteSize((self.done_bytes as f64 / self.started.elapsed().as_secs_f64()) as u64);

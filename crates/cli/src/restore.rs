@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use tidemark_server::config::{Config, Settings};
 use tidemark_server::recover::restore::restore;
-use tidemark_store::{Checkpoint, StoreError};
+use tidemark_store::{Backup, StoreError};
 
 use crate::progress::Progress;
 use crate::recover::NEXT_STEPS;
@@ -22,7 +22,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crate::private::become_owner_of(&Config::new(args.settings.clone())?.data_dir)?;
     // The default runtime directory depends on the user.
     let config = Config::new(args.settings)?;
-    let backup = match Checkpoint::load(&args.backup) {
+    let backup = match Backup::load(&args.backup) {
         Err(StoreError::Format(unknown)) => return Err(unknown.into()),
         loaded => loaded.context("this is not a whole backup")?,
     };

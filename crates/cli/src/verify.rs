@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use tidemark_log::{Inspection, Loss, Position, Verdict};
 use tidemark_server::formats::{self, Entries, FormatError};
-use tidemark_store::{Checkpoint, FormatFileStatus, check_state_format};
+use tidemark_store::{Backup, FormatFileStatus, check_state_format};
 
 use crate::progress::Progress;
 
@@ -16,7 +16,7 @@ pub struct Args {
 }
 
 pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
-    if dir.join(Checkpoint::LISTING).exists() {
+    if dir.join(Backup::LISTING).exists() {
         println!("The backup is whole, as of revision {}", crate::backup::check(dir)?);
         crate::backup::warn_of_lost_values(dir)?;
         return Ok(());
@@ -42,8 +42,8 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
         (Err(why), _) => faults.push(why.to_string()),
     }
     let damage = tidemark_store::damage_in_state(&dir.join("state"));
-    if let Some(warning) = damage.warning().filter(|_| damage.lost_values > 0 && faults.is_empty())
-    {
+    let lacks_values = damage.lost_values > 0 || damage.pruned_through.is_some();
+    if let Some(warning) = damage.warning().filter(|_| lacks_values && faults.is_empty()) {
         bail!("this node is intact, except that {warning}");
     }
     if faults.is_empty() {

@@ -98,14 +98,8 @@ pub enum Input<'a, C> {
     },
     /// The checkpoint could not be fetched, or was not installed after all.
     CheckpointFailed,
-    /// Like [`Self::CheckpointFailed`], but the donor is not to blame: the fetch made progress
-    /// that the next one will keep, or this node's disk has no room for it.
-    CheckpointInterrupted,
-    /// Before the first tick: the last process left part of a checkpoint on the disk.
-    CheckpointUnfinished {
-        /// About how long it would take to fetch that checkpoint afresh.
-        ticks: u64,
-    },
+    /// The checkpoint that is being fetched will have applied at least this index.
+    CheckpointExpected(Index),
 
     /// The result of `Output::Prefetch`.
     Prefetched(Evaluation, Prefetched),

@@ -47,15 +47,11 @@ pub enum Output {
     /// How far watchers may now read the log, or why they may not.
     WatchLimit(Result<WatchLimit, WatchRefusal>),
 
-    /// Copy a checkpoint of the state from a peer, and report `Input::CheckpointFetched` or
+    /// Copy a checkpoint of the state from peers, and report `Input::CheckpointFetched` or
     /// `Input::CheckpointFailed`.
     FetchCheckpoint {
-        /// The peer.
-        from: Name,
-        /// Its address.
-        address: String,
-        /// The disk that must answer there.
-        disk: DiskId,
+        /// The disks of the peers. The first gives the checkpoint, and any of them its values.
+        donors: Vec<DiskId>,
         /// The index that the checkpoint must have applied.
         at_least: Index,
     },

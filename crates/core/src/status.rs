@@ -50,7 +50,9 @@ pub struct Status {
     pub state_bytes: u64,
     /// How far the collection of its state's garbage has fallen behind the writes.
     pub collection_debt_bytes: u64,
-    /// Identifies the files of its state, which backups share. It changes when those are replaced.
+    /// What it has received in state transfers since it started.
+    pub fetched_bytes: u64,
+    /// Identifies the tables of its state, which backups share. It changes when those are replaced.
     pub state_id: u64,
     /// The blob files of its state that are damaged, and have yet to be repaired.
     pub damaged_files: u64,

@@ -35,10 +35,8 @@ pub enum Action {
     /// Pull a checkpoint from a peer, and install it if `Replica::handle_fetched` says so. After that,
     /// or a failure, call `Replica::handle_fetch_ended`.
     FetchState {
-        /// The donor.
-        from: Name,
-        /// The disk that must answer there.
-        disk: DiskId,
+        /// The disks of the donors. The first gives the checkpoint, and any of them its values.
+        donors: Vec<DiskId>,
         /// The index that the checkpoint must have reached.
         at_least: Index,
     },

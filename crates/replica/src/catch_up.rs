@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::doubt::CatchUpTarget;
 use crate::health::Space;
 use crate::membership::Member;
+use crate::replication::safe_to_skip;
 
 /// How far along the state is, as the host has reported it.
 pub(crate) struct StateTracker {
@@ -210,6 +211,24 @@ impl StateTracker {
             retain_bytes = retain_bytes.saturating_add(pin_bytes(cx, space));
         }
         cx.durability.truncate_prefix(through, retain_bytes, &mut cx.actions);
+    }
+
+    /// While a fetch runs for hours, drops the entries that its checkpoint will cover. The log would
+    /// otherwise need room for every write of those hours.
+    ///
+    /// This is a [skip](safe_to_skip) that keeps the later entries, and has the same limit. It is only for
+    /// a log that starts beyond the state, since that can never be applied to it.
+    pub fn follow_fetch(&self, cx: &mut Context, expected: Index) {
+        let base = cx.log().base().index;
+        if expected <= base || base <= self.applied || cx.durability.stuck_ticks() >= ELECTION_TICKS
+        {
+            return;
+        }
+        let Some(safe) = safe_to_skip(cx, self) else { return };
+        let through = expected.min(safe.index).min(cx.durable_commit());
+        if through > base {
+            cx.durability.truncate_prefix(through, 0, &mut cx.actions);
+        }
     }
 
     /// An entry leaves the log only once it is in a snapshot, and at or below the tidemark.

@@ -1,17 +1,18 @@
 //! Works out why a node cannot serve from its own state, if it cannot.
 
+use crate::bootstrap;
 use crate::catch_up::StateTracker;
 use crate::context::Context;
 use crate::election::Forecast;
+use crate::fetch::Fetch;
 use crate::fitness::Fitness;
 use crate::status_exchange::StatusExchange;
 use crate::waiting::Waiting;
-use crate::{bootstrap, fetch};
 
 /// The most basic thing that this node is waiting for, if there is any.
 pub(crate) fn waiting(
     cx: &Context,
-    state: &StateTracker,
+    (state, fetch): (&StateTracker, &Fetch),
     fitness: &Fitness,
     exchange: &StatusExchange,
     may_answer: bool,
@@ -44,7 +45,7 @@ pub(crate) fn waiting(
     }
     if !state.is_complete(cx) {
         let at_least = state.needed(cx);
-        return Some(Waiting::Fetching { at_least, donor: fetch::current_donor(cx, at_least) });
+        return Some(Waiting::Fetching { at_least, donor: fetch.current_donor(cx, at_least) });
     }
     if !may_answer {
         return Some(Waiting::Joining);

@@ -1,57 +1,47 @@
-//! Chooses the *donor*, the peer from which a node without a complete state fetches a checkpoint.
+//! Chooses the *donors*, the peers from which a node without a complete state fetches a checkpoint.
 //!
-//! A fetch can take hours, and resumes only with the same donor. So the donor is saved with the
-//! identity, and is given up only after a long silence, or after repeated failures without progress.
+//! The first donor gives the rows, and all of them give values. Values that have arrived are kept
+//! whoever gave them, so a donor that is silent or keeps failing is simply replaced.
 
 use tidemark_log::Index;
 
 use crate::action::Action;
 use crate::catch_up::StateTracker;
 use crate::config::ELECTION_TICKS;
-use crate::context::{Context, Urgency};
+use crate::context::Context;
 use crate::ids::{DiskId, Name};
 use crate::membership::Member;
 
-/// The failed fetches in a row after which another donor is tried.
+/// The failed fetches in a row after which another donor is put first.
 const FAILURES_MAX: u32 = 3;
-/// A donor that is silent or failing is awaited for as long as it has been sending, within these bounds.
-const DONOR_WAIT_TICKS_MIN: u64 = 6 * ELECTION_TICKS;
-const DONOR_WAIT_TICKS_MAX: u64 = 1000 * ELECTION_TICKS;
 
-/// The attempts to fetch from the current donor.
+/// The attempts to fetch a state.
 #[derive(Default)]
 pub(crate) struct Fetch {
+    /// The first donor.
+    donor: Option<DiskId>,
     is_running: bool,
-    began_at: u64,
+    /// The index that the checkpoint of the running fetch will have reached.
+    expected: Index,
     failed_at: Option<u64>,
     failures: u32,
-    /// When the last fetch ended that had got somewhere.
-    progressed_at: Option<u64>,
-    /// How long the fetch may have run before this process started.
-    earlier_ticks: u64,
 }
 
 impl Fetch {
+    pub fn expected(&self) -> Index {
+        self.expected
+    }
+
+    pub fn note_expected(&mut self, index: Index) {
+        assert!(self.is_running, "only a running fetch has a checkpoint to expect");
+        self.expected = index;
+    }
+
     pub fn handle_ended(&mut self, succeeded: bool, now: u64) {
         self.is_running = false;
+        self.expected = Index(0);
         self.failed_at = (!succeeded).then_some(now);
         self.failures = if succeeded { 0 } else { self.failures + 1 };
-    }
-
-    /// A fetch has broken off through no fault of its donor.
-    pub fn handle_interrupted(&mut self, now: u64) {
-        self.handle_ended(false, now);
-        self.failures = 0;
-        self.progressed_at = Some(now);
-    }
-
-    /// The last process left a transfer unfinished, which may have taken `ticks` so far.
-    ///
-    /// After a power cut, the donor may come back a minute later than this node. Without this, the
-    /// node would wait for it no longer than for a donor that has sent nothing.
-    pub fn note_unfinished(&mut self, ticks: u64, now: u64) {
-        self.earlier_ticks = ticks;
-        self.progressed_at = Some(now);
     }
 
     /// Starts a fetch if one is needed and there is a donor.
@@ -61,56 +51,38 @@ impl Fetch {
         if self.is_running || has_just_failed || cx.durability.is_saving() {
             return;
         }
-        let at_least = state.needed(cx);
         if state.is_complete(cx) {
-            self.set_donor(cx, None);
-        } else if let Some((from, disk)) = self.choose_donor(cx, at_least) {
-            self.set_donor(cx, Some(from.clone()));
-            self.is_running = true;
-            cx.actions.push(Action::FetchState { from, disk, at_least });
+            *self = Self::default();
+            return;
         }
+        let at_least = state.needed(cx);
+        let donors = self.choose_donors(cx, at_least);
+        let Some(&first) = donors.first() else { return };
+        if self.donor.replace(first) != Some(first) {
+            self.failures = 0;
+        }
+        self.is_running = true;
+        cx.actions.push(Action::FetchState { donors, at_least });
     }
 
-    fn set_donor(&mut self, cx: &mut Context, donor: Option<Name>) {
-        if donor != cx.identity.donor {
-            cx.identity.donor = donor;
-            cx.request_save(Urgency::Prompt);
-            *self = Self { began_at: cx.now, ..Self::default() };
-        }
+    /// The first donor, unless it can no longer give a state that reaches `needed`.
+    pub fn current_donor(&self, cx: &Context, needed: Index) -> Option<Name> {
+        able_donors(cx, needed).find(|it| Some(it.disk) == self.donor).map(|it| it.name.clone())
     }
 
-    fn choose_donor(&self, cx: &Context, needed: Index) -> Option<(Name, DiskId)> {
-        let mut donors: Vec<&Member> = able_donors(cx, needed).collect();
-        donors.sort_by_key(|voter| (Some(voter.disk) == cx.raft.leader(), &voter.name));
-
-        let current = cx.identity.donor.as_ref();
-        let chosen = match donors.iter().position(|voter| Some(&voter.name) == current) {
-            Some(at) if self.failures < FAILURES_MAX || self.has_progressed_lately(cx.now) => at,
-            Some(at) => (at + 1) % donors.len(),
-            None if current.is_some() && self.awaits_silent_donor(cx.now) => return None,
-            None => own_turn(cx, &donors),
+    /// The leader has the least capacity to spare, so it gives values only if it gives the rows too.
+    fn choose_donors(&self, cx: &Context, needed: Index) -> Vec<DiskId> {
+        let mut able: Vec<&Member> = able_donors(cx, needed).collect();
+        able.sort_by_key(|voter| (Some(voter.disk) == cx.raft.leader(), &voter.name));
+        let first = match able.iter().position(|voter| Some(voter.disk) == self.donor) {
+            Some(at) if self.failures < FAILURES_MAX => at,
+            Some(at) => (at + 1) % able.len(),
+            None => own_turn(cx, &able),
         };
-        donors.get(chosen).map(|voter| (voter.name.clone(), voter.disk))
+        let Some(first) = able.get(first).map(|voter| voter.disk) else { return Vec::new() };
+        let helps = |disk: &DiskId| *disk != first && Some(*disk) != cx.raft.leader();
+        [first].into_iter().chain(able.iter().map(|voter| voter.disk).filter(helps)).collect()
     }
-
-    fn awaits_silent_donor(&self, now: u64) -> bool {
-        now < self.wait_ends(self.failed_at.unwrap_or(self.began_at))
-    }
-
-    /// A few seconds in which every connection is reset must not discard hours of transfer.
-    fn has_progressed_lately(&self, now: u64) -> bool {
-        self.progressed_at.is_some_and(|at| now < self.wait_ends(at))
-    }
-
-    fn wait_ends(&self, since: u64) -> u64 {
-        let sending_ticks = self.earlier_ticks.saturating_add(since - self.began_at);
-        since + sending_ticks.clamp(DONOR_WAIT_TICKS_MIN, DONOR_WAIT_TICKS_MAX)
-    }
-}
-
-/// The chosen donor, unless it can no longer give a state that reaches `needed`.
-pub(crate) fn current_donor(cx: &Context, needed: Index) -> Option<Name> {
-    cx.identity.donor.clone().filter(|name| able_donors(cx, needed).any(|it| it.name == *name))
 }
 
 /// Only a voter may give its state, because what it has synced is in every later leader's log.
@@ -124,7 +96,7 @@ fn able_donors(cx: &Context, needed: Index) -> impl Iterator<Item = &Member> {
     })
 }
 
-/// Nodes that fetch at the same time take different followers, since each has one I/O budget.
+/// Nodes that fetch at the same time put different followers first, since each has one I/O budget.
 fn own_turn(cx: &Context, donors: &[&Member]) -> usize {
     let followers = donors.iter().filter(|donor| Some(donor.disk) != cx.raft.leader()).count();
     let gives = |name: &Name| donors.iter().any(|donor| donor.name == *name);
@@ -137,10 +109,10 @@ mod tests {
     use tidemark_log::Mode;
 
     use super::*;
-    use crate::testing::{context, hear, name};
+    use crate::testing::{context, disk, hear};
 
-    /// Lets these peers answer for a timeout, and returns the donor of a fetch that then fails.
-    fn failed_fetch(fetch: &mut Fetch, cx: &mut Context, peers: &[u64]) -> Option<Name> {
+    /// Lets these peers answer for a timeout, and returns the donors of a fetch that then fails.
+    fn failed_fetch(fetch: &mut Fetch, cx: &mut Context, peers: &[u64]) -> Vec<DiskId> {
         let mut state = StateTracker::new(Index(8));
         state.note_damaged();
         cx.now += 2 * ELECTION_TICKS;
@@ -148,43 +120,23 @@ mod tests {
             hear(cx, *node, |_| {});
         }
         fetch.tick(cx, &state);
-        let Action::FetchState { from, .. } = cx.actions.pop()? else { panic!() };
+        let Some(Action::FetchState { donors, .. }) = cx.actions.pop() else { panic!() };
         fetch.handle_ended(false, cx.now);
-        Some(from)
+        donors
     }
 
     #[test]
     fn another_donor_is_tried_after_three_failures() {
         let (mut fetch, mut cx) = (Fetch::default(), context(Mode::Strict, 3));
         let donors = [(); 4].map(|()| failed_fetch(&mut fetch, &mut cx, &[1, 2]));
-        assert_eq!(donors, [1, 1, 1, 2].map(|node| Some(name(node))));
+        assert_eq!(donors, [[1, 2], [1, 2], [1, 2], [2, 1]].map(|nodes| nodes.map(disk)));
     }
 
     #[test]
-    fn a_donor_is_kept_while_it_makes_progress_and_then_for_as_long_again() {
+    fn a_silent_donor_is_replaced_at_once() {
         let (mut fetch, mut cx) = (Fetch::default(), context(Mode::Strict, 3));
-        for _ in 0..11 {
-            assert_eq!(failed_fetch(&mut fetch, &mut cx, &[1, 2]), Some(name(1)));
-            fetch.handle_interrupted(cx.now);
-        }
-        let donors = [(); 10].map(|()| failed_fetch(&mut fetch, &mut cx, &[1, 2]));
-        assert_eq!(donors, [1, 1, 1, 1, 1, 1, 1, 1, 1, 2].map(|node| Some(name(node))));
-    }
-
-    #[test]
-    fn the_donor_of_a_long_transfer_is_awaited_after_a_restart_too() {
-        let (mut fetch, mut cx) = (Fetch::default(), context(Mode::Strict, 3));
-        cx.identity.donor = Some(name(1));
-        fetch.note_unfinished(cx.now + 20 * ELECTION_TICKS, cx.now);
-        assert_eq!([(); 9].map(|()| failed_fetch(&mut fetch, &mut cx, &[2])), [const { None }; 9]);
-        assert_eq!(failed_fetch(&mut fetch, &mut cx, &[1, 2]), Some(name(1)));
-    }
-
-    #[test]
-    fn a_silent_donor_is_awaited_before_another_starts_over() {
-        let (mut fetch, mut cx) = (Fetch::default(), context(Mode::Strict, 3));
-        assert_eq!(failed_fetch(&mut fetch, &mut cx, &[1, 2]), Some(name(1)));
-        let donors = [(); 3].map(|()| failed_fetch(&mut fetch, &mut cx, &[2]));
-        assert_eq!(donors, [None, None, Some(name(2))]);
+        assert_eq!(failed_fetch(&mut fetch, &mut cx, &[1, 2]), [disk(1), disk(2)]);
+        assert_eq!(failed_fetch(&mut fetch, &mut cx, &[2]), [disk(2)]);
+        assert_eq!(failed_fetch(&mut fetch, &mut cx, &[1, 2]), [disk(2), disk(1)]);
     }
 }

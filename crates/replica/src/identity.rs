@@ -110,8 +110,6 @@ pub struct Identity {
     /// Every loss that the cluster has reported.
     #[serde(default)]
     pub losses: Losses,
-    /// Whom the state is being fetched from, so that a restart resumes with the same donor.
-    pub donor: Option<Name>,
     /// Present while the disk is a seed, and until the log of the cluster made from it has begun.
     #[serde(default)]
     pub seed: Option<Seed>,
@@ -160,7 +158,6 @@ impl Identity {
             witnessed: BTreeMap::new(),
             committed: Position::default(),
             losses: Losses::default(),
-            donor: None,
             seed: None,
             seed_heard: None,
             halt: None,
@@ -279,7 +276,7 @@ mod tests {
             r#""known_names":[],"doubt":{"term":4,"index":18446744073709551615},"#,
             r#""intent":{"term":4,"index":9},"#,
             r#""witnessed":{"8":{"boot":1,"tick":5,"opens":2,"ballot":[3,true],"settled":4}},"#,
-            r#""committed":{"term":1,"index":1},"losses":[{"from":2,"through":3}],"donor":null,"#,
+            r#""committed":{"term":1,"index":1},"losses":[{"from":2,"through":3}],"#,
             r#""seed":{"cluster_id":2,"last":{"term":1,"index":2},"first_lost":2,"root":3,"#,
             r#""earlier_losses":[]},"seed_heard":null,"halt":{"Replaced":"n1"},"renewal":"NewId"}"#,
         );

@@ -454,7 +454,7 @@ fn is_append_due(progress: FollowerProgress, synced: Index, last: Index) -> bool
 
 /// The position up to which a majority has both state and log. A follower that restarts its log
 /// there gives up nothing that the cluster could come to need.
-fn safe_to_skip(cx: &Context, state: &StateTracker) -> Option<Position> {
+pub(crate) fn safe_to_skip(cx: &Context, state: &StateTracker) -> Option<Position> {
     let held = cx.membership().majority_reached(|voter| {
         if voter.disk == cx.disk() {
             return state.is_complete(cx).then(|| cx.durable_commit());

@@ -134,10 +134,11 @@ impl Driver {
             self.readers.return_waiting(&mut self.core, now);
         }
         self.core.handle(Input::Tick);
+        let has_caught_up = self.core.replica().has_caught_up();
+        self.catch_up.transfer.update(self.space.latest().reserve_bytes, has_caught_up);
         self.links.connect_to(self.core.replica().addresses());
         self.answers.tick(self.core.replica().is_leader(), now);
         self.reporter.tick(self.core.replica());
-        self.catch_up.transfer.keep_free(self.space.latest().transfer_margin_bytes());
         self.catch_up.throttle.set_suspended(self.core.is_regrowing());
     }
 
@@ -173,8 +174,8 @@ impl Driver {
                 self.fetched = Some(checkpoint);
             }
             Event::CatchUp(CatchUpEvent::FetchFailed) => self.core.handle(Input::CheckpointFailed),
-            Event::CatchUp(CatchUpEvent::FetchInterrupted) => {
-                self.core.handle(Input::CheckpointInterrupted);
+            Event::CatchUp(CatchUpEvent::Expected(index)) => {
+                self.core.handle(Input::CheckpointExpected(index));
             }
             Event::SyncWanted => self.core.handle(Input::SnapshotBlocked),
             Event::StepDown(done) => {
@@ -300,9 +301,7 @@ impl Driver {
                 _ = self.watch_limit.send_replace(limit);
             }
 
-            Output::FetchCheckpoint { from, address, disk, at_least } => {
-                self.catch_up.fetch((from, address, disk), at_least);
-            }
+            Output::FetchCheckpoint { donors, at_least } => self.catch_up.fetch(donors, at_least),
             Output::InstallCheckpoint => {
                 self.applier.install(self.fetched.take().expect("a checkpoint has been fetched"));
             }

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use tidemark_core::watchdog::Watchdog;
-use tidemark_store::Store;
 use tidemark_task::BackgroundTask;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::Signal;
@@ -28,14 +27,12 @@ use crate::observe::shared_status::SharedStatus;
 use crate::observe::stage_timer::StageTimer;
 use crate::observe::write_trace::WriteTrace;
 use crate::peer::catch_up::CatchUp;
-use crate::peer::transfer::{Transfer, TransferConfig};
-use crate::peer::values::ValueServer;
 use crate::peer::{Handshake, Links, PeerListener, RosterPublisher};
 use crate::runtime_thread::RuntimeThread;
 use crate::storage::Storage;
 use crate::workers::readers::Readers;
 use crate::workers::space::SpaceMonitor;
-use crate::workers::throttle::{IoThrottle, LatencyFeedback};
+use crate::workers::throttle::LatencyFeedback;
 
 /// Receives the driver's outcome when it ends. It is closed without one if the driver panics.
 type DriverOutcome = oneshot::Receiver<Result<Exit, NodeError>>;
@@ -67,7 +64,6 @@ impl Node {
         let Storage { log, applier, barrier, .. } = &storage;
         let space = SpaceMonitor::start(config, log, &store, inbox.mailbox(Event::Space))?;
         let metrics = Arc::new(Metrics::new(Arc::downgrade(log)));
-        let transfer = start_transfers(&store, &throttle, background);
 
         let (applied, applied_watch) = watch::channel(replica.applied().0);
         let (watch_limit, watched_limit) = watch::channel(replica.watch_limit());
@@ -83,18 +79,17 @@ impl Node {
         };
         let roster = RosterPublisher::new(replica);
         let handshake = Handshake::new(config, replica.identity(), tls.clone(), roster.subscribe());
-        let catch_up = CatchUp {
-            runtime: background.clone(),
-            events: inbox.mailbox(Event::CatchUp),
-            handshake: handshake.clone(),
-            log: log.reader(),
-            throttle: throttle.clone(),
-            values: ValueServer::connect(config, &handshake, &store, &throttle, background),
-            transfer: transfer.clone(),
-        };
+        let catch_up = CatchUp::start(
+            config,
+            &handshake,
+            (&log.reader(), &store),
+            &throttle,
+            &inbox,
+            background,
+        );
         let sources = StatusSources {
             store: store.clone(),
-            transfer,
+            transfer: catch_up.transfer.clone(),
             set_aside: SetAside::watch(config, background),
             space: space.clone(),
         };
@@ -191,18 +186,6 @@ impl Node {
         let panicked = |_| Err(NodeError::Refused("the driver panicked".into()));
         self.storage.close(outcome.unwrap_or_else(panicked))
     }
-}
-
-fn start_transfers(
-    store: &Arc<Store>,
-    throttle: &Arc<IoThrottle>,
-    background: &Handle,
-) -> Arc<Transfer> {
-    let transfer =
-        Arc::new(Transfer::new(store.clone(), throttle.clone(), TransferConfig::default()));
-    let expiring = transfer.clone();
-    background.spawn(async move { expiring.expire().await });
-    transfer
 }
 
 fn listen_for_peers(config: &Config) -> Result<(std::net::TcpListener, PeerTls), NodeError> {

@@ -53,12 +53,6 @@ impl Config {
         self.election_timeout / ELECTION_TICKS as u32
     }
 
-    /// About how long a transfer of `bytes` takes while the cluster is busy.
-    pub(crate) fn transfer_ticks(&self, bytes: u64) -> u64 {
-        let seconds = bytes as f64 / ThrottleConfig::default().floor_bytes_per_sec as f64;
-        (seconds / self.tick().as_secs_f64()) as u64
-    }
-
     /// Returns the most threads for a pool of cheap reads, and for a pool of costly ones. The first
     /// is enough to keep a fast disk busy. The second is small, because a long range can hold 40
     /// MiB. Threads are started only when they are needed.

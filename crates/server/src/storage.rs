@@ -3,8 +3,8 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use tidemark_core::Core;
 use tidemark_core::watchdog::Watchdog;
-use tidemark_core::{Core, Input};
 use tidemark_log::Log;
 use tidemark_store::{SnapshotGuard, Store};
 use tidemark_task::BackgroundTask;
@@ -44,11 +44,7 @@ impl Storage {
             let barrier = barrier.clone();
             Arc::new(move |index| barrier.wait_until_durable(index))
         };
-        let Opened { log, store, mut core } = open(config, &guard, inbox)?;
-        if let Some(listing) = store.unfinished_transfer() {
-            let ticks = config.transfer_ticks(listing.bytes());
-            core.handle(Input::CheckpointUnfinished { ticks });
-        }
+        let Opened { log, store, core } = open(config, &guard, inbox)?;
 
         let reports = inbox.mailbox(Event::State);
         let applier = Applier::start(

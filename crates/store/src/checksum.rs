@@ -57,7 +57,7 @@ pub struct CheckedFile {
     path: PathBuf,
     info: FileInfo,
     offset: u64,
-    /// The checksum of what has been read, unless the start of the file was skipped.
+    /// The checksum of what has been read, unless only a part of the file is read.
     digest: Option<Digest>,
     buffer: AlignedBuf,
 }
@@ -77,12 +77,9 @@ impl CheckedFile {
         Ok(Self { disk, file, path, info: info.clone(), offset: 0, digest: Some(digest()), buffer })
     }
 
-    /// Skips what an interrupted transfer has already sent. If that is anything, only the receiver
-    /// can check the file.
-    #[must_use]
-    pub fn starting_at(self, offset: u64) -> Self {
-        assert!(self.offset == 0 && offset <= self.info.size, "only the start can be skipped");
-        Self { offset, digest: self.digest.filter(|_| offset == 0), ..self }
+    /// Skips to `offset`. Only whoever gets the whole file can then check it.
+    pub(crate) fn starting_at(self, offset: u64) -> Self {
+        Self { offset: offset.min(self.info.size), digest: None, ..self }
     }
 
     /// The next piece, or `None` after the last. If the file fails its checksum, an error takes the
@@ -96,13 +93,14 @@ impl CheckedFile {
         let buffer = &mut self.buffer[..];
         let is_read = match self.file.read_at(self.offset, buffer) {
             Err(error) if error.kind() == ErrorKind::InvalidInput => false,
-            read => read.at(&self.path)? >= wanted,
+            read => read.map_err(|error| StoreError::unread(&self.path, &error))? >= wanted,
         };
         if !is_read {
             // A direct read cannot go on from an unaligned offset. Only an ordinary read can say
             // whether the file is short or the disk has failed.
             self.file = self.disk.open(&self.path, OpenMode::Read).at(&self.path)?;
-            read_exact(&*self.file, self.offset, &mut buffer[..wanted]).at(&self.path)?;
+            read_exact(&*self.file, self.offset, &mut buffer[..wanted])
+                .map_err(|error| StoreError::unread(&self.path, &error))?;
         }
         self.offset += wanted as u64;
         if let Some(digest) = &mut self.digest {

@@ -7,18 +7,22 @@ use std::sync::{Arc, OnceLock};
 
 use rust_rocksdb::{Cache, DB};
 use tidemark_disk::RealDisk;
-use tidemark_kv::{Progress, ValueId};
+use tidemark_kv::{Membership, Progress, ValueId};
 use tidemark_log::Index;
 
-use crate::blobs::{BlobContext, BlobList, BlobStore, BlobTombstones};
-use crate::checksum::FileInfo;
+use crate::blobs::{
+    BlobContext, BlobList, BlobStore, BlobTombstones, DAMAGE_FILE, LIST_FILE, PRUNED_FILE,
+};
+use crate::checksum::{FileInfo, crc32c};
 use crate::config::StoreConfig;
 use crate::directory::{Generation, StateDirectory};
 use crate::error::{At, StoreError};
+use crate::rocks::layout::{self, Batch};
 use crate::rocks::{Rocks, TableFiles, check_tables, options, snapshot_progress};
 
 /// All tables are compacted once this share of their rows are RocksDB's tombstones.
 const TOMBSTONE_SHARE_MIN: f64 = 0.02;
+const TOMBSTONES_PER_WRITE: usize = 4096;
 
 /// Is called before a snapshot makes the entries up to the given index durable in the state.
 ///
@@ -59,10 +63,36 @@ impl DatabaseFactory {
         Ok(Database { rocks, blobs, source, compacted_through: 0.into(), _lock: lock })
     }
 
-    /// Checks a database that nobody has open, and returns its progress. It changes nothing there.
+    /// The progress of the rows in `path`, which nobody has open. It changes nothing there.
     pub fn progress_of(&self, path: &Path) -> Result<Progress, StoreError> {
-        Ok(ReadOnlyDatabase::open(path, &self.context.config, &self.cache)?.progress)
+        snapshot_progress(&open_rows(path, &self.context.config, &self.cache)?, path)
     }
+
+    /// Notes in the rows in `path`, which nobody has open, that entries up to `index` have replaced
+    /// these blobs.
+    pub fn add_tombstones(
+        &self,
+        path: &Path,
+        ids: impl Iterator<Item = Result<ValueId, StoreError>>,
+        index: Index,
+    ) -> Result<(), StoreError> {
+        let options = options::write_options(&self.context.config, &self.cache).at(path)?;
+        let rocks = Rocks::open(path, options, Box::new(|_| Ok(())))?;
+        let (mut ids, mut batch) = (ids.peekable(), Batch::default());
+        while ids.peek().is_some() {
+            batch.clear();
+            for id in ids.by_ref().take(TOMBSTONES_PER_WRITE) {
+                batch.blob_tombstone(id?, index);
+            }
+            rocks.write(&batch, index)?;
+        }
+        rocks.flush_and_wait()
+    }
+}
+
+fn open_rows(path: &Path, config: &StoreConfig, cache: &Cache) -> Result<DB, StoreError> {
+    let db = DB::open_for_read_only(&options::read_options(config, cache), path, false).at(path)?;
+    check_tables(&db, path).map(|()| db)
 }
 
 /// Rows become durable only after the log entries and the blobs that they depend on.
@@ -114,34 +144,13 @@ impl Database {
         self.rocks.path()
     }
 
-    /// Runs `task` on the files of the last snapshot. None of them is deleted before it returns.
-    pub fn with_snapshot_files<T>(
-        &self,
-        task: impl FnOnce(SnapshotFiles, &BlobList) -> Result<T, StoreError>,
-    ) -> Result<T, StoreError> {
-        let result = self.rocks.without_deletions(|| {
-            // The blobs are listed after the tables, so their list reaches at least as far. The pin
-            // keeps the collector from dropping, in between, a blob that the tables refer to.
-            let horizon = self.blobs.horizon();
-            let pinned = horizon.index();
-            horizon.pin(pinned);
-            let result = TableFiles::read(self.rocks.db(), self.path()).and_then(|tables| {
-                self.blobs.with_list(|list| task(SnapshotFiles::new(tables, list), list))
-            });
-            horizon.unpin(pinned);
-            result
-        })?;
-        result.map_err(|error| self.fail_if_damage(error))
-    }
-
     /// The names of RocksDB's present tables. It reads no directory.
     pub fn table_names(&self) -> Result<Vec<String>, StoreError> {
         let tables = self.rocks.db().live_files().at(self.path())?;
         Ok(tables.iter().map(|table| table.name.trim_start_matches('/').to_owned()).collect())
     }
 
-    /// Whether a table or blob file of this name is part of the state now. Unlike
-    /// [`Self::with_snapshot_files`], it holds no lock that applying has to wait for.
+    /// Whether a table or blob file of this name is part of the state now. It holds no lock that applying has to wait for.
     pub fn has_file(&self, name: &str) -> Result<bool, StoreError> {
         if Path::new(name).extension().is_some_and(|extension| extension == "sst") {
             return Ok(self.table_names()?.iter().any(|table| table == name));
@@ -224,24 +233,6 @@ impl BlobTombstones for Rocks {
     }
 }
 
-/// The files that make up a database's last snapshot.
-pub(crate) struct SnapshotFiles {
-    /// Blob files and tables, which never change.
-    pub data: Vec<FileInfo>,
-    pub manifest_name: String,
-    /// The MANIFEST, as far as it describes the tables in `data`.
-    pub manifest: Vec<u8>,
-    /// The encoded list of the blob files in `data`.
-    pub blob_list: Vec<u8>,
-}
-
-impl SnapshotFiles {
-    fn new(TableFiles { tables, manifest_name, manifest }: TableFiles, list: &BlobList) -> Self {
-        let data = list.files().chain(tables).collect();
-        Self { data, manifest_name, manifest, blob_list: list.encode() }
-    }
-}
-
 /// A database that nobody is writing, opened without changing it. All of its files exist and have
 /// their full size, but their contents have not been verified.
 pub(crate) struct ReadOnlyDatabase<'a> {
@@ -253,9 +244,7 @@ pub(crate) struct ReadOnlyDatabase<'a> {
 
 impl<'a> ReadOnlyDatabase<'a> {
     pub fn open(path: &'a Path, config: &StoreConfig, cache: &Cache) -> Result<Self, StoreError> {
-        let db =
-            DB::open_for_read_only(&options::read_options(config, cache), path, false).at(path)?;
-        check_tables(&db, path)?;
+        let db = open_rows(path, config, cache)?;
         let progress = snapshot_progress(&db, path)?;
         let blob_list = BlobList::load(&RealDisk, path, progress.position.index)?;
         if let Some((_, error)) = blob_list.incomplete_files(&RealDisk, path)?.pop() {
@@ -264,8 +253,32 @@ impl<'a> ReadOnlyDatabase<'a> {
         Ok(Self { db, path, blob_list, progress })
     }
 
-    pub fn files(&self) -> Result<SnapshotFiles, StoreError> {
-        Ok(SnapshotFiles::new(TableFiles::read(&self.db, self.path)?, &self.blob_list))
+    /// Its blob files and tables, which never change.
+    pub fn data_files(&self) -> Result<Vec<FileInfo>, StoreError> {
+        Ok(self.blob_list.files().chain(TableFiles::read(&self.db, self.path)?.tables).collect())
+    }
+
+    /// All the files that it consists of.
+    pub fn all_files(&self) -> Result<Vec<FileInfo>, StoreError> {
+        let TableFiles { tables, manifest_name, .. } = TableFiles::read(&self.db, self.path)?;
+        let mut files: Vec<_> = self.blob_list.files().chain(tables).collect();
+        for name in [&manifest_name, "CURRENT", LIST_FILE, DAMAGE_FILE, PRUNED_FILE] {
+            let path = self.path.join(name);
+            if path.exists() {
+                let bytes = std::fs::read(&path).at(&path)?;
+                files.push(FileInfo {
+                    name: name.into(),
+                    size: bytes.len() as u64,
+                    crc: crc32c(&bytes),
+                });
+            }
+        }
+        Ok(files)
+    }
+
+    pub fn membership(&self) -> Result<Option<Membership>, StoreError> {
+        let bytes = self.db.get_pinned(layout::MEMBERSHIP_KEY).at(self.path)?;
+        Ok(bytes.as_deref().and_then(layout::decode_membership))
     }
 }
 

@@ -85,6 +85,14 @@ impl FileDeleter {
         Ok(())
     }
 
+    /// Like [`Self::delete`] for a file. If it has another link, this frees no blocks and needs no sync.
+    pub fn unlink(&self, path: &Path) -> Result<(), StoreError> {
+        if fs::metadata(path).is_ok_and(|file| file.nlink() > 1) {
+            return fs::remove_file(path).at(path);
+        }
+        self.delete(path)
+    }
+
     /// Drops `database` once nobody else refers to it, and then deletes its directory, `path`.
     pub fn retire(&self, path: PathBuf, database: Arc<dyn Send + Sync>) {
         self.task.send(Command::Retire(Retired { path, database }));

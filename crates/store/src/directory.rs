@@ -4,9 +4,9 @@
 //! FORMAT                      the version of this layout and of the files in it
 //! db-<generation>-<source>/   a database. The one with the highest generation is the state
 //! new/                        an empty database that is being created
-//! incoming/                   a checkpoint that is being received
+//! incoming/                   a state that is being received
 //! outgoing/<id>/              checkpoints that are being sent
-//! damaged/                    a database that failed to open, kept until its replacement has begun
+//! damaged/                    a database that failed to open, kept with its values until it is replaced
 //! aside/, aside.2/, ...       states that the node gave up. Only an operator deletes them
 //! held/                       a second link to each of the live database's large tables
 //! spent/                      a few unused blob files, which the log recycles as segments

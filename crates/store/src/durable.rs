@@ -43,6 +43,23 @@ pub(crate) fn write(disk: &dyn Disk, path: &Path, bytes: &[u8]) -> Result<(), St
     file.sync_all().at(path)
 }
 
+/// Gives the durable file `from` the new name `to`, or copies it if that is on another file system.
+/// The name is durable once its directory is synced.
+pub(crate) fn link_or_copy(disk: &dyn Disk, from: &Path, to: &Path) -> Result<(), StoreError> {
+    use io::ErrorKind::{CrossesDevices, PermissionDenied, TooManyLinks, Unsupported};
+    match disk.hard_link(from, to) {
+        Err(error)
+            if matches!(
+                error.kind(),
+                CrossesDevices | PermissionDenied | TooManyLinks | Unsupported
+            ) =>
+        {
+            write(disk, to, &disk.read(from).at(from)?)
+        }
+        linked => linked.at(from),
+    }
+}
+
 /// Fills all of `buffer` from `offset`. It is an error if the file ends first.
 pub(crate) fn read_exact(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
     if file.read_at(offset, buffer)? < buffer.len() {

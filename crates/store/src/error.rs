@@ -24,6 +24,12 @@ pub enum StoreError {
     /// Every member lacks an intact copy of one value. The rest of the state is sound.
     #[error("no member has an intact copy of a value of revision {revision}")]
     ValueLost { revision: u64 },
+    /// A fetch cannot go on with its donor. What has arrived is kept for the next try.
+    #[error("{detail}")]
+    Donor { detail: String },
+    /// The next step of a fetch would fill the disk. What has arrived is kept for the next try.
+    #[error("this disk has no room for the {bytes} bytes still to come: make room")]
+    NoRoom { bytes: u64 },
     /// The disk is full. The last snapshot is intact.
     #[error("there is no space for the state in {path} ({detail}); free some space")]
     Full { path: PathBuf, detail: String },
@@ -60,6 +66,15 @@ impl StoreError {
         Self::Damaged { path: path.to_owned(), detail: detail.to_string() }
     }
 
+    pub(crate) fn donor(detail: impl Display) -> Self {
+        Self::Donor { detail: detail.to_string() }
+    }
+
+    /// The error of a read. A sector that the disk cannot read is damage, like one that is wrong.
+    pub(crate) fn unread(path: &Path, error: &io::Error) -> Self {
+        if is_bad_data(error) { Self::damaged(path, error) } else { Self::io(path, error) }
+    }
+
     pub(crate) fn io(path: &Path, error: &io::Error) -> Self {
         use io::ErrorKind::{NotADirectory, NotFound, QuotaExceeded, StorageFull, UnexpectedEof};
         let (path, detail) = (path.to_owned(), error.to_string());
@@ -81,6 +96,9 @@ impl StoreError {
             | ErrorKind::InvalidArgument
             | ErrorKind::NotSupported => Self::Damaged { path, detail },
             _ if says("No such file or directory") => Self::Damaged { path, detail },
+            _ if says("Input/output error") && (says("While pread") || says("While reading")) => {
+                Self::Damaged { path, detail }
+            }
             _ if says("No space left") || says("quota exceeded") => Self::Full { path, detail },
             _ if says("lock hold by") || (says("While lock file") && says("unavailable")) => {
                 Self::Busy { path }

@@ -19,7 +19,7 @@
 //! |---|---|
 //! | `store` | The public interface, and which database is live |
 //! | `sparse` | Builds huge states for benchmarks. It is compiled only with the feature `sparse` |
-//! | `snapshot`, `scrub` | Sending and receiving checkpoints; looking for corruption |
+//! | `snapshot`, `scrub` | Copying the state to a peer or a backup; looking for corruption |
 //! | `view`, `stats`, `job`, `format` | Reads; measurements; background work; the version check |
 //! | `database` | One RocksDB together with its blobs |
 //! | `rocks` | The rows: their encoding, RocksDB's options and the repair of its MANIFEST |
@@ -59,7 +59,10 @@ pub use database::SnapshotGuard;
 pub use error::StoreError;
 pub use format::{FormatFileStatus, check_state_format};
 pub use scrub::{Scrub, damage_in_state, verify_state};
-pub use snapshot::{Checkpoint, Incoming, IncomingFile, Listing, StagedCheckpoint};
+pub use snapshot::{
+    Backup, Donors, FetchPlan, Incoming, IncomingFile, Listing, REQUESTS_MAX, StagedCheckpoint,
+    StateReply, StateRequest, Summary,
+};
 pub use stats::StoreStats;
 pub use store::Store;
 pub use view::StoreView;

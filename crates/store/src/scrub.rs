@@ -91,7 +91,7 @@ pub fn verify_state(path: &Path, mut on_bytes: impl FnMut(usize)) -> Result<Prog
     let path = repaired.as_ref().map_or(&**path, TempDir::path);
     let config = StoreConfig::small();
     let database = ReadOnlyDatabase::open(path, &config, &options::block_cache(&config))?;
-    for file in database.files()?.data {
+    for file in database.data_files()? {
         let mut file = CheckedFile::open(Arc::new(RealDisk), path, &file)?;
         while let Some(piece) = file.next_piece()? {
             on_bytes(piece.len());

@@ -7,10 +7,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidemark_kv::{Effects, Membership, Progress, View, kind};
-use tidemark_log::{Entry, Position, Reader};
+use tidemark_log::{Entry, Index, Position, Reader};
 
-use crate::blobs::{BlobBuffer, BlobContext, DamageReport, Peers, ValueReply, ValueRequest};
-use crate::checksum::FileInfo;
+use crate::blobs::{BlobBuffer, BlobContext, BlobList, BlobStore, DamageReport, Peers};
 use crate::config::StoreConfig;
 use crate::database::{Database, DatabaseFactory, SnapshotGuard, create_empty};
 use crate::deleter::FileDeleter;
@@ -23,19 +22,16 @@ use crate::rocks::layout::Batch;
 use crate::rocks::options::block_cache;
 use crate::scrub::Scrub;
 use crate::snapshot::{
-    Checkpoint, CheckpointReceiver, Checkpoints, Incoming, Listing, StagedCheckpoint,
+    Backup, Checkpoints, Donors, FetchPlan, Incoming, Listing, StagedCheckpoint, StateReceiver,
+    StateReply, StateRequest, Summary,
 };
 use crate::space::FreeSpace;
 use crate::stats::StoreStats;
 use crate::view::StoreView;
 
-/// A running transfer uses its checkpoint, or asks for it again, more often than this.
-const CHECKPOINT_IDLE_MAX: Duration = Duration::from_secs(10);
-/// How long a checkpoint waits for the first try to repair a damaged file, and how often it looks.
-const REPAIR_WAIT_MAX: Duration = Duration::from_secs(30);
-const REPAIR_POLL: Duration = Duration::from_millis(10);
-/// While space is short, checkpoints may hold old files up to the free space divided by this.
-const PINNED_SHARE: u64 = 4;
+/// How long a donor waits to have applied the index that is asked for, and how often it looks.
+const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(2);
+const CATCH_UP_POLL: Duration = Duration::from_millis(10);
 
 /// A node's state. One thread applies, installs and polls. Any thread may read.
 ///
@@ -51,7 +47,7 @@ pub struct Store {
     /// Whoever changes the state or replaces it holds this lock. The batch is reused by each write.
     writer: Mutex<Batch>,
     checkpoints: Checkpoints,
-    receiver: CheckpointReceiver,
+    receiver: StateReceiver,
     directory: StateDirectory,
     deleter: Arc<FileDeleter>,
     factory: DatabaseFactory,
@@ -108,8 +104,8 @@ impl Store {
             stats: Mutex::new(StoreStats { snapshot: view.applied(), ..StoreStats::default() }),
             view: RwLock::new(view),
             writer: Mutex::default(),
-            checkpoints: Checkpoints::new(directory.clone(), deleter.clone()),
-            receiver: CheckpointReceiver::new(directory.clone(), deleter.clone()),
+            checkpoints: Checkpoints::new(directory.clone(), deleter.clone())?,
+            receiver: StateReceiver::new(directory.clone(), deleter.clone()),
             directory,
             deleter,
             factory,
@@ -118,8 +114,8 @@ impl Store {
 
     /// Like [`Self::open`], but replaces a corrupt state by an empty one, and says what was wrong.
     ///
-    /// The corrupt files stay in `damaged/` until the log or a peer starts to rebuild the state. If
-    /// neither can, those files are all that an operator has left.
+    /// The corrupt files stay in `damaged/` until the log or a peer has rebuilt the state. A
+    /// [fetch](Self::fetch) keeps their values. If nothing can, they are all that an operator has left.
     pub fn open_or_discard(
         path: &Path,
         config: StoreConfig,
@@ -303,61 +299,146 @@ impl Store {
     }
 }
 
-/// Sending checkpoints.
+/// Answering a peer or a backup.
 impl Store {
-    /// Takes a snapshot and links its files. This blocks for as long as the snapshot takes.
-    ///
-    /// A damaged blob file is repaired first. If that cannot be done yet, it fails as `Unrepaired`.
-    pub fn checkpoint(&self) -> Result<Checkpoint, StoreError> {
-        let (database, began) = (self.database(), Instant::now());
-        while database.blobs.has_untried_damage() && began.elapsed() < REPAIR_WAIT_MAX {
-            database.rocks.check()?;
-            self.collector.request(&database);
-            std::thread::sleep(REPAIR_POLL);
-        }
-        self.checkpoints.create(&database, &self.factory)
-    }
-
-    /// The [`Listing::source`] of this state's checkpoints. It changes when the state is replaced.
+    /// Identifies this state's tables. It changes when the state is replaced.
     pub fn source(&self) -> u64 {
         self.view.read().database().source
     }
 
-    /// A checkpoint made earlier, if it is still there and the state has not been replaced since.
-    pub fn find_checkpoint(&self, id: u64) -> Option<Checkpoint> {
-        self.checkpoints.find(id, &self.database())
+    /// Answers a request. This blocks, at most for as long as a snapshot takes.
+    pub fn answer(&self, request: &StateRequest) -> StateReply {
+        self.try_to_answer(request).unwrap_or_else(|error| StateReply::Declined(error.to_string()))
     }
 
-    /// Deletes a checkpoint's links to its files.
-    pub fn release_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), StoreError> {
-        self.checkpoints.release(checkpoint)
+    fn try_to_answer(&self, request: &StateRequest) -> Result<StateReply, StoreError> {
+        let given_up = || StoreError::donor("it has given up its checkpoint, or has restarted");
+        Ok(match *request {
+            // Values are given even if the rows have failed.
+            StateRequest::Values(checkpoint, ref request) => {
+                self.checkpoints.note_used(checkpoint);
+                let view = self.view();
+                let (database, applied) = (view.database(), view.applied().index);
+                let reply = database.blobs.answer(request, applied, &database.rocks);
+                StateReply::Values(reply.map_err(|error| database.fail_if_damage(error))?)
+            }
+            StateRequest::Summary { after, at_least } => {
+                let database = self.database_to_give(at_least.unwrap_or_default())?;
+                if at_least.is_some() {
+                    database.rocks.flush_and_wait()?;
+                }
+                let snapshot = database.rocks.snapshot_progress();
+                StateReply::Summary(Summary {
+                    snapshot: snapshot
+                        .map_err(|error| database.fail_if_damage(error))?
+                        .position
+                        .index,
+                    value_bytes: database.blobs.live_bytes_after(Index(0)),
+                    later_bytes: database.blobs.live_bytes_after(after),
+                    table_bytes: database.rocks.property("rocksdb.live-sst-files-size"),
+                })
+            }
+            StateRequest::Checkpoint(id, at_least) => {
+                let database = self.database_to_give(at_least)?;
+                StateReply::Checkpoint(self.checkpoints.create(id, &database, &self.factory)?)
+            }
+            StateRequest::Piece { checkpoint, file: place, offset } => {
+                let file = self.checkpoints.file(checkpoint, place).ok_or_else(given_up)?;
+                let piece = self.checkpoints.read((checkpoint, place as usize), &file, offset);
+                StateReply::Piece(piece.inspect_err(|_| self.check_file(file))?)
+            }
+            StateRequest::Release(id, suspect) => {
+                if let Some(file) = suspect.and_then(|place| self.checkpoints.file(id, place)) {
+                    self.check_file(file);
+                }
+                self.checkpoints.release(id)?;
+                StateReply::Released
+            }
+        })
     }
 
-    /// Deletes a checkpoint's links to the files at these places in its listing.
-    pub fn release_checkpoint_files(
-        &self,
-        checkpoint: &Checkpoint,
-        numbers: &[usize],
-    ) -> Result<(), StoreError> {
-        self.checkpoints.release_files(checkpoint, numbers)
+    /// The live database, if it is sound and whole, and has applied `at_least` or does so in a moment.
+    fn database_to_give(&self, at_least: Index) -> Result<Arc<Database>, StoreError> {
+        let began = Instant::now();
+        let mut view = self.view();
+        while view.applied().index < at_least {
+            if began.elapsed() > CATCH_UP_WAIT_MAX {
+                let applied = view.applied().index;
+                return Err(StoreError::donor(format!(
+                    "it has applied {applied} and {at_least} is needed"
+                )));
+            }
+            std::thread::sleep(CATCH_UP_POLL);
+            view = self.view();
+        }
+        view.database().rocks.check()?;
+        if view.database().blobs.pruned_through().is_some_and(|it| it > view.applied().index) {
+            return Err(StoreError::donor(
+                "it has dropped old values to make room for a newer state",
+            ));
+        }
+        Ok(view.database().clone())
     }
 
-    /// Releases the checkpoints that nobody has touched for `idle_max`, and the least recently
-    /// touched beyond `count_max`, but none that is in use. Returns how many are left.
-    pub fn expire_checkpoints(
-        &self,
-        idle_max: Duration,
-        count_max: usize,
-    ) -> Result<usize, StoreError> {
-        self.checkpoints.expire(idle_max, count_max)
+    /// Verifies the state's own link to a table that a checkpoint could not give, if it still has one.
+    /// [`Self::poll`] then reports a bad one.
+    fn check_file(&self, file: crate::FileInfo) {
+        let mut scrub = Scrub::of_files(&self.database(), vec![file]);
+        while let Ok(Some(_)) = scrub.step() {}
     }
 }
 
-/// Receiving checkpoints, and replacing the state.
+/// A store is the only donor of whoever has it at hand.
+impl Donors for Store {
+    fn ask(&self, _donor: usize, request: &StateRequest) -> Result<StateReply, String> {
+        Ok(self.answer(request))
+    }
+}
+
+/// Receiving a state, and replacing this one.
 impl Store {
-    /// The checkpoint of a transfer that did not finish.
-    pub fn unfinished_transfer(&self) -> Option<Listing> {
-        self.receiver.unfinished_transfer()
+    /// Fetches a state from `donors`, for [`Self::install`]. This blocks, for hours if need be.
+    ///
+    /// It fetches no value that this state has, even if its rows are corrupt. After an error or a crash,
+    /// the next call keeps what has arrived, from whichever donors.
+    pub fn fetch(
+        &self,
+        donors: &dyn Donors,
+        plan: FetchPlan,
+    ) -> Result<StagedCheckpoint, StoreError> {
+        let (live, path) = (self.database().blobs.clone(), self.directory.damaged());
+        let list = BlobList::read(&**self.directory.disk(), &path);
+        let damaged =
+            list.and_then(|list| BlobStore::open_listed(&path, list, self.factory.context.clone()));
+        let damaged = damaged.ok().filter(|it| it.flushed_through() > live.flushed_through());
+        let held = (Some(damaged.as_ref().unwrap_or(&live)), None);
+        let fetched = self.receiver.fetch(donors, plan, held, &self.factory);
+        if let Err(StoreError::NoRoom { .. }) = fetched {
+            // Corrupt rows are of less use than the room that they take.
+            let is_useless = |file: &&PathBuf| {
+                damaged.is_none() || file.extension().is_some_and(|it| it == "sst")
+            };
+            let files = durable::list(&**self.directory.disk(), &path).unwrap_or_default();
+            files.iter().filter(is_useless).try_for_each(|file| self.deleter.unlink(file))?;
+        }
+        fetched
+    }
+
+    /// Makes a backup of the state of `donors` somewhere under `work`, from where the caller moves it.
+    ///
+    /// It fetches no value that `base` has, which must be of the same cluster. After an error or a
+    /// crash, a call with the same `work` keeps what has arrived.
+    pub fn back_up(
+        donors: &dyn Donors,
+        plan: FetchPlan,
+        base: Option<&Backup>,
+        work: &Path,
+    ) -> Result<Backup, StoreError> {
+        let store = Self::open(work, StoreConfig::default(), Arc::new(|_| true))?;
+        let open = |base: &Backup| BlobStore::of_backup(base.path(), store.factory.context.clone());
+        let held = base.map(open).transpose()?;
+        let staged = store.receiver.fetch(donors, plan, (held.as_ref(), base), &store.factory)?;
+        Backup::of_database(&staged.files, staged.listing)
     }
 
     /// Deletes what an unfinished transfer has left. It fails if a transfer is running.
@@ -365,7 +446,7 @@ impl Store {
         self.receiver.abandon_transfer()
     }
 
-    /// Starts to receive the checkpoint of `listing`, keeping those of its files that are here already.
+    /// Starts to copy in the backup of `listing`, keeping those of its files that are here already.
     pub fn receive(&self, listing: Listing) -> Result<Incoming, StoreError> {
         self.receiver.receive(listing)
     }
@@ -382,6 +463,7 @@ impl Store {
         let is_accepted = self.may_be_replaced_by(&staged);
         if is_accepted {
             self.replace(self.directory.commit(&staged.files))?;
+            self.deleter.delete(&self.directory.damaged())?;
         }
         self.deleter.delete(&self.directory.incoming())?;
         drop(staged);
@@ -425,18 +507,16 @@ impl Store {
     }
 }
 
-/// Repairing values, and giving them to peers.
+/// Repairing values.
 impl Store {
     /// Lets the state fetch the values that it cannot read from `peers`.
     pub fn repair_from(&self, peers: Arc<dyn Peers>) {
         self.factory.context.peers.get_or_init(|| peers);
     }
 
-    /// Answers another member's request. Values are given even if the rows have failed.
-    pub fn answer(&self, request: &ValueRequest) -> Result<ValueReply, StoreError> {
-        let view = self.view();
-        let database = view.database();
-        database.blobs.answer(request, view.applied().index, &database.rocks)
+    #[cfg(test)]
+    pub(crate) fn collect_garbage_now(&self) -> Result<(), StoreError> {
+        self.database().collect_garbage()
     }
 
     /// The known damage to the values. This never waits for the disk.
@@ -450,13 +530,6 @@ impl Store {
     /// Checks the MANIFEST, and begins a pass over the other files.
     pub fn scrub(&self) -> Result<Scrub, StoreError> {
         Scrub::of_all_files(&self.database())
-    }
-
-    /// Verifies the state's own link to a `file` that a checkpoint could not read, if it still has
-    /// one. A bad blob file is then repaired, and [`Self::poll`] reports a bad table.
-    pub fn check_file(&self, file: &FileInfo) {
-        let mut scrub = Scrub::of_files(&self.database(), vec![file.clone()]);
-        while let Ok(Some(_)) = scrub.step() {}
     }
 
     /// Tells the store how much of the disk is free, and whether that is so little that the store
@@ -475,20 +548,19 @@ impl Store {
         self.factory.context.free_space.fits(bytes)
     }
 
-    /// Pauses compactions while they would not fit. If space is short, also deletes idle or costly
-    /// checkpoints, and starts to free the space of deleted keys. Call it about once a second.
+    /// Pauses compactions while they would not fit. Deletes idle or costly checkpoints. If space
+    /// is short, also starts to free the space of deleted keys. Call it about once a second.
     pub fn manage_space(&self) -> Result<(), StoreError> {
         let database = self.database();
         database.rocks.pause_compactions(!self.has_space_for(self.stats().compaction_space_bytes));
+        self.checkpoints.expire(self.factory.context.free_space.room_bytes())?;
         if !self.is_short_of_space() {
             return Ok(());
         }
         self.collector.request(&database);
         self.compactor.request(&database);
         self.deleter.link_tables(database.path(), database.table_names()?);
-        self.checkpoints
-            .give_up_if(|bytes| !self.has_space_for(PINNED_SHARE.saturating_mul(bytes)))?;
-        self.expire_checkpoints(CHECKPOINT_IDLE_MAX, usize::MAX).map(drop)
+        Ok(())
     }
 }
 

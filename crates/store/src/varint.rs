@@ -10,3 +10,10 @@ pub(crate) fn numbers<const N: usize>(bytes: &mut &[u8]) -> Option<[u64; N]> {
     }
     Some(numbers)
 }
+
+/// Appends `numbers`.
+pub(crate) fn put(out: &mut Vec<u8>, numbers: &[u64]) {
+    for number in numbers {
+        prost::encoding::encode_varint(*number, out);
+    }
+}

@@ -393,7 +393,9 @@ fn an_interrupted_restore_leaves_nothing_or_a_refusal_or_everything_and_can_be_r
     let store = Store::open(source.path(), StoreConfig::small(), Arc::new(|_| true)).unwrap();
     store.apply(&entries).unwrap();
     store.snapshot_and_wait().unwrap();
-    let backup = store.checkpoint().unwrap();
+    let work = tempfile::tempdir().unwrap();
+    let backup =
+        Store::back_up(&store, tidemark_store::FetchPlan::default(), None, work.path()).unwrap();
 
     let assert_restored = |machine: &Machine| {
         refuse_if_unfinished(&machine.dir.path().join("data")).unwrap();

@@ -13,7 +13,10 @@ use tidemark_etcd::pb::{PutRequest, RangeRequest};
 use tidemark_harness::mount::{BlobEvent, Mount, can_mount};
 use tidemark_kv::{MemoryState, Outcome, Request, Sequencer, View, kind, prefetch, read};
 use tidemark_log::{Config, Entry, Index, Log, Notice, Op, RealDisk, SteppedLog, Term, Verdict};
-use tidemark_store::{Checkpoint, StagedCheckpoint, Store, StoreConfig, StoreError, verify_state};
+use tidemark_store::{
+    FetchPlan, StagedCheckpoint, StateReply, StateRequest, Store, StoreConfig, StoreError,
+    verify_state,
+};
 
 const ENTRIES: usize = 200;
 const CHECKPOINT_AT: usize = 180;
@@ -26,7 +29,8 @@ struct Fixture {
     log: Vec<Entry>,
     /// The state at each index.
     states: Vec<MemoryState>,
-    checkpoint: Checkpoint,
+    /// A store that has applied `CHECKPOINT_AT`, and its directory.
+    peer: Store,
     _peer: TempDir,
 }
 
@@ -64,7 +68,7 @@ impl Fixture {
         let peer = tempfile::tempdir().unwrap();
         let store = open(peer.path()).unwrap();
         store.apply(&log[..CHECKPOINT_AT]).unwrap();
-        Self { log, states, checkpoint: store.checkpoint().unwrap(), _peer: peer }
+        Self { log, states, peer: store, _peer: peer }
     }
 
     fn snapshot_through(&self, store: &Store, index: usize) -> Result<(), StoreError> {
@@ -73,16 +77,7 @@ impl Fixture {
     }
 
     fn receive(&self, store: &Store) -> Result<StagedCheckpoint, StoreError> {
-        let incoming = store.receive(self.checkpoint.listing().clone())?;
-        for &number in incoming.missing() {
-            let mut from = self.checkpoint.open(&incoming.listing().files[number])?;
-            let mut to = incoming.create(number)?;
-            while let Some(piece) = from.next_piece()? {
-                to.write(piece)?;
-            }
-            to.finish()?;
-        }
-        store.stage(incoming)
+        store.fetch(&self.peer, FetchPlan::default())
     }
 
     /// Takes a store through snapshots, a checkpoint, a restart, a state transfer and a discard.
@@ -95,7 +90,10 @@ impl Fixture {
             self.snapshot_through(&store, index)?;
             done(index);
         }
-        store.checkpoint()?;
+        if let StateReply::Declined(detail) = store.answer(&StateRequest::Checkpoint(1, Index(0))) {
+            store.poll()?;
+            return Err(StoreError::Donor { detail });
+        }
         drop(store);
         store = open(path)?;
         store.install(self.receive(&store)?)?;
@@ -132,7 +130,7 @@ impl Fixture {
         if !allowed.contains(&index) {
             return Err(format!("the state is at {index}, and not at one of {allowed:?}"));
         }
-        if store.unfinished_transfer().is_some() {
+        if path.join("incoming").exists() {
             let installed = self.receive(&store).and_then(|staged| store.install(staged));
             installed.map_err(|error| format!("resuming: {error}"))?;
             self.verified_index(&store)?;

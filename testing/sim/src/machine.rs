@@ -5,7 +5,7 @@ use std::fmt;
 
 use fastrand::Rng;
 use tidemark_core::CpuShares;
-use tidemark_replica::{DiskId, Name, Space};
+use tidemark_replica::{Name, Space};
 
 use crate::agenda::Time;
 use crate::host::process::Process;
@@ -37,8 +37,6 @@ pub struct Machine {
     pub io: IoDelays,
     /// What the process is told of the free space on its disk.
     pub space: Space,
-    /// The disk that holds part of a checkpoint, from a fetch that has not been installed.
-    pub partly_fetched_on: Option<DiskId>,
     /// The operator gives the next process the wrong `--durability`.
     pub will_be_misconfigured: bool,
     /// What the process is told of its use of the CPU. This does not slow it down.
@@ -55,7 +53,6 @@ impl Machine {
             paused_until: 0,
             io: IoDelays::default(),
             space: Space::Ample,
-            partly_fetched_on: None,
             will_be_misconfigured: false,
             cpu: AMPLE_CPU,
         }

@@ -39,8 +39,7 @@ variants! {
         Health, ExtraLogBytes, Clock, CpuTime, Tick, StepDown,
         Log, LogRead, LogCorrupt,
         Applied, Hash, ApplyBlocked, SnapshotBlocked, SnapshotSaved, CompactionPressure, StateCorrupt,
-        CheckpointFetched, CheckpointInstalled, CheckpointFailed, CheckpointInterrupted,
-        CheckpointUnfinished,
+        CheckpointFetched, CheckpointInstalled, CheckpointFailed, CheckpointExpected,
         Prefetched, Drafted, Served, NotPrefetched, NotDrafted, NotRead,
     }
     Output {

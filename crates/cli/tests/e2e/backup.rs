@@ -85,10 +85,9 @@ async fn a_backup_whose_node_is_killed_resumes_with_the_files_that_it_has() {
     let partial = backup.with_extension("partial");
     let line = format!("backup --endpoints {} --resume {}", cluster.endpoints(), backup.display());
     let kill = async {
-        let is_large = |it: fs::DirEntry| {
-            it.path().extension().is_some() && it.metadata().is_ok_and(|it| it.len() > 1_000_000)
-        };
-        let has_a_file = || fs::read_dir(&partial).is_ok_and(|it| it.flatten().any(is_large));
+        // The list of the values that have arrived is saved after each file.
+        let mirrors = || fs::read_dir(partial.join("incoming")).into_iter().flatten().flatten();
+        let has_a_file = || mirrors().any(|it| it.path().join("VALUES").exists());
         eventually("a file", async || has_a_file().then_some(()).ok_or(())).await;
         cluster.nodes[0].kill();
     };
@@ -150,7 +149,7 @@ async fn verify_opens_a_backup_and_changes_nothing() {
         back_up(&cluster, backup).await.unwrap();
     }
     let (before, verify) = (contents(&second), format!("verify {}", second.display()));
-    let listed = tidemark_store::Checkpoint::load(&second).unwrap().listing().files.len();
+    let listed = tidemark_store::Backup::load(&second).unwrap().listing().files.len();
     assert_eq!(before.len(), listed + 1, "a backup holds its files and their listing");
     tidemark(&verify).await.unwrap();
     assert!(contents(&second) == before);

@@ -80,8 +80,9 @@ async fn a_transfer_that_the_log_has_overtaken_is_topped_up_and_not_repeated() {
     cluster.assert_nothing_is_lost().await;
     let messages = cluster.nodes[2].messages();
     assert_eq!(messages.matches("installed a checkpoint").count(), 1, "{messages}");
-    let last = messages.lines().rfind(|it| it.contains("receiving a peer's state")).unwrap();
-    assert!(!last.contains("done_bytes=0 "), "{messages}");
+    let status = cluster.nodes[2].status().await;
+    let (fetched, whole) = (status.fetched_bytes, status.state_bytes);
+    assert!(fetched < whole + (2 << 20), "it has fetched {fetched} bytes for a state of {whole}");
 }
 
 #[tokio::test]

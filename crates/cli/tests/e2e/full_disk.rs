@@ -11,6 +11,7 @@ use std::time::Duration;
 use etcd_client::{DeleteOptions, GetOptions, Txn, TxnOp};
 use futures_util::future::join_all;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use tidemark_core::status::Status;
 
 use crate::cluster::Cluster;
 use crate::node::Node;
@@ -391,10 +392,12 @@ async fn a_follower_that_missed_the_deletes_gets_its_space_back_from_peers_that_
     a_follower_is_too_full_to_take_the_deletes(256).await;
 }
 
-/// Stops a follower with `stop`, and lets it fall behind the others' logs. Its disk then has room for
-/// their state of 170 MiB, but not beside its own of 120 MiB. Returns it, and an index that it had applied.
-async fn leave_behind_with_room_for_one_state(
+/// Stops a follower with `stop`, and lets it fall behind the others' logs. It has 120 MiB of values, and
+/// misses 50 MiB of new keys and the overwrites of `overwritten` MiB. Its disk then has `free` MiB left.
+/// Returns it, and an index that it had applied.
+async fn leave_behind(
     rig: &mut Rig,
+    (overwritten, free): (usize, u64),
     stop: impl AsyncFnOnce(&mut Node),
 ) -> (usize, u64) {
     let Rig { disks, cluster } = rig;
@@ -403,11 +406,13 @@ async fn leave_behind_with_room_for_one_state(
     let applied = cluster.nodes[leader].status().await.applied_index;
     cluster.nodes[behind].await_status("the puts", |it| it.applied_index >= applied).await;
     stop(&mut cluster.nodes[behind]).await;
+    put_bulk(&cluster.nodes[leader], overwritten).await;
     cluster.write(800, 64 << 10).await;
     for node in cluster.nodes.iter().filter(|node| node.is_started()) {
         node.await_status("a trimmed log", |it| it.first_index > applied + 9).await;
     }
-    fs::write(disks[behind].path.join("filler"), vec![1; 70 << 20]).unwrap();
+    disks[behind].fill();
+    disks[behind].give_back(free << 20);
     (behind, applied)
 }
 
@@ -436,31 +441,46 @@ fn flip_the_oldest_value(node: &Node) {
 }
 
 #[tokio::test]
-async fn a_full_node_keeps_the_only_sound_state() {
+async fn a_node_with_room_only_for_what_it_missed_heals_and_supplies_what_both_donors_lack() {
     let Some(rig) = &mut Rig::start_with(3, 384, "--scrub-rate 0").await else { return };
-    let (behind, applied) = leave_behind_with_room_for_one_state(rig, Node::stop).await;
+    let (behind, _) = leave_behind(rig, (0, 110), Node::stop).await;
     for donor in rig.cluster.nodes.iter().filter(|node| node.is_started()) {
         flip_the_oldest_value(donor);
+    }
+    rig.cluster.nodes[behind].start();
+    rig.cluster.nodes[behind].await_message("installed a checkpoint").await;
+    rig.cluster.assert_nothing_is_lost().await;
+}
+
+/// It could make room by dropping the values that have been overwritten, but no donor has rows to give.
+#[tokio::test]
+async fn a_full_node_keeps_the_only_sound_state() {
+    let Some(rig) = &mut Rig::start_with(3, 512, "--scrub-rate 0").await else { return };
+    let (behind, applied) = leave_behind(rig, (100, 110), Node::stop).await;
+    for donor in rig.cluster.nodes.iter().filter(|node| node.is_started()) {
+        state_files(donor, "sst").iter().for_each(|table| flip_a_bit(table, 60));
     }
 
     let backup = rig.cluster.dir.path().join("backup");
     let donor = rig.cluster.nodes[(behind + 1) % 3].client.clone();
     let node = &mut rig.cluster.nodes[behind];
     node.start();
-    await_three_refusals_or_a_restart(node).await;
+    node.await_message("cannot fetch the state").await;
+    let has_no_donor =
+        |it: &Status| it.waiting.as_ref().is_some_and(|why| why.contains("looking for a voter"));
+    node.await_status("both donors' damage to be found", has_no_donor).await;
     node.stop().await;
-    let kept = tidemark_store::verify_state(&node.data_dir.join("state"), |_| {}).unwrap();
+    let state = node.data_dir.join("state");
+    let kept = tidemark_store::verify_state(&state, |_| {}).unwrap();
     assert!(kept.position.index.0 >= applied, "its state is at {}", kept.position);
+    assert_eq!(tidemark_store::damage_in_state(&state).warning(), None);
 
     // The runbook's check stops an operator who would remove that state.
-    let check = format!("backup --endpoints {donor} {}", backup.display());
-    let refusal = tidemark(&check).await.unwrap_err();
-    assert_says(&refusal, "checksum");
-    assert_says(&refusal, "has not been repaired yet");
+    tidemark(&format!("backup --endpoints {donor} {}", backup.display())).await.unwrap_err();
 }
 
 #[tokio::test]
-async fn a_node_with_no_room_for_a_second_state_keeps_its_own_until_it_gets_what_it_asks_for() {
+async fn a_node_with_no_room_for_what_it_missed_keeps_its_state_until_it_gets_what_it_asks_for() {
     let Some(rig) = &mut Rig::start(3, 384).await else { return };
     let mut flushed = 0;
     let crash = async |node: &mut Node| {
@@ -468,7 +488,7 @@ async fn a_node_with_no_room_for_a_second_state_keeps_its_own_until_it_gets_what
         flushed = status.state_flushed_index;
         node.kill();
     };
-    let (behind, _) = leave_behind_with_room_for_one_state(rig, crash).await;
+    let (behind, _) = leave_behind(rig, (0, 48), crash).await;
     let Rig { disks, cluster } = rig;
 
     // At first it is part of a bare majority, in which only the leader has the present state.

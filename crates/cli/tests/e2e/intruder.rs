@@ -10,7 +10,7 @@ use tidemark_etcd::Tls;
 use tidemark_etcd::pb::PutRequest;
 use tidemark_kv::{Request, ValueId};
 use tidemark_replica::DiskId;
-use tidemark_store::ValueRequest;
+use tidemark_store::{StateRequest, ValueRequest};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -128,8 +128,16 @@ impl Intruder {
     /// Asks for the value of this length that was put at `revision`, and returns the encoded reply.
     pub async fn fetch_value(&mut self, revision: i64, len: usize) -> io::Result<Vec<u8>> {
         let id = ValueId { index: tidemark_log::Index(revision.cast_unsigned()), ordinal: 0 };
-        self.send(&ValueRequest::Values(vec![(id, len as u32)]).encode()).await;
+        let request = ValueRequest::Values(vec![(id, len as u32)]);
+        self.send(&StateRequest::Values(0, request).encode()).await;
         within_limit("a value", read_frame(&mut self.0)).await
+    }
+
+    /// Makes the first request of a state transfer, and waits for the reply.
+    pub async fn begin_transfer(&mut self) -> io::Result<Vec<u8>> {
+        let first = tidemark_log::Index(0);
+        self.send(&StateRequest::Summary { after: first, at_least: Some(first) }.encode()).await;
+        within_limit("a summary", read_frame(&mut self.0)).await
     }
 
     /// Ends the connection. When this returns, the node has read all that it was going to.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use etcd_client::GetOptions;
 use futures_util::{StreamExt, stream};
 use prost::encoding::{decode_varint, encode_varint};
-use tidemark_store::{Checkpoint, Listing};
+use tidemark_store::{Backup, Listing};
 
 use crate::cluster::Cluster;
 use crate::node::Node;
@@ -119,7 +119,7 @@ async fn a_state_of_400_000_files_is_backed_up_restored_transferred_and_merged()
     let mut new = Cluster::plan(2, "127.0.0.1", "");
     let backup = new.dir.path().join("backup");
     run_slowly(&format!("backup --endpoints {} {}", old.endpoints(), backup.display())).await;
-    let files = Checkpoint::load(&backup).unwrap().listing().files.len();
+    let files = Backup::load(&backup).unwrap().listing().files.len();
     assert!(files >= FILES_MIN, "the backup has only {files} files");
     drop(old);
 

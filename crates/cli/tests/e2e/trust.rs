@@ -131,14 +131,15 @@ async fn a_removal_ends_a_state_transfer_and_allows_no_other() {
     let leader = cluster.leader().await;
     let (donor, removed) = (&cluster.nodes[leader], &cluster.nodes[(leader + 1) % 3]);
     let opening = Opening::steal(removed, None).await.for_transfer();
-    let transfer = Intruder::connect(donor, &opening, None).await.unwrap();
+    let mut transfer = Intruder::connect(donor, &opening, None).await.unwrap();
+    transfer.begin_transfer().await.unwrap();
     donor.await_message("sending the state to").await;
 
     remove(&cluster, leader, removed.status().await.member_id).await;
-    transfer.await_close().await;
-    // With nothing after the name, this is the listener's refusal and not the replica's warning.
-    donor.await_message(&format!(": {} is not a member\n", removed.name)).await;
-    Intruder::connect(donor, &opening, None).await.unwrap().await_close().await;
+    // A donor sends nothing unasked, so a transfer ends with its next request.
+    transfer.begin_transfer().await.unwrap_err();
+    donor.await_message(&format!(": {} is not a member that", removed.name)).await;
+    Intruder::connect(donor, &opening, None).await.unwrap().begin_transfer().await.unwrap_err();
     assert_eq!(donor.messages().matches("sending the state to").count(), 1);
 }
 

@@ -146,8 +146,7 @@ impl<C: Client> Core<C> {
                 router.handle_stored(replica);
             }
             Input::CheckpointFailed => replica.handle_fetch_ended(false),
-            Input::CheckpointInterrupted => replica.handle_fetch_interrupted(),
-            Input::CheckpointUnfinished { ticks } => replica.handle_unfinished_fetch(ticks),
+            Input::CheckpointExpected(index) => replica.handle_fetch_expected(index),
 
             Input::Prefetched(write, rows) => router.handle_prefetched(replica, write, rows),
             Input::Drafted(write, draft) => router.handle_drafted(replica, write, draft),
@@ -235,9 +234,8 @@ impl<C: Client> Core<C> {
                 }
                 Action::ReadLog { from, through } => Output::ReadLog { from, through },
                 Action::SnapshotState => Output::Snapshot,
-                Action::FetchState { from, disk, at_least } => {
-                    let address = self.replica.addresses().remove(&from).unwrap_or_default();
-                    Output::FetchCheckpoint { from, address, disk, at_least }
+                Action::FetchState { donors, at_least } => {
+                    Output::FetchCheckpoint { donors, at_least }
                 }
                 Action::Restart => Output::Restart,
                 Action::Quit(why) => Output::Quit(why),

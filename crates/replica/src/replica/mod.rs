@@ -529,7 +529,7 @@ impl Replica {
     /// What stands between this node and serving from its own state, if anything.
     pub fn waiting(&self) -> Option<Waiting> {
         let Self { cx, state, fitness, exchange, .. } = self;
-        diagnosis::waiting(cx, state, fitness, exchange, self.may_answer())
+        diagnosis::waiting(cx, (state, &self.fetch), fitness, exchange, self.may_answer())
     }
 
     /// How far watchers may read the log now, or why they may not. The host passes this on to its

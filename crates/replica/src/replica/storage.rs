@@ -151,7 +151,7 @@ impl Replica {
     /// A checkpoint at `index` has arrived. Returns whether to install it. If not, that fetch is over.
     ///
     /// The log may have restarted past it meanwhile. Its files are then worth more where they are,
-    /// since a newer checkpoint from the same donor has most of them in common with it.
+    /// since a newer checkpoint has most of them in common with it.
     pub fn handle_fetched(&mut self, index: Index) -> bool {
         let is_stale = index < self.state.needed(&self.cx);
         if is_stale {
@@ -179,14 +179,15 @@ impl Replica {
         self.fetch.handle_ended(succeeded, self.cx.now);
     }
 
-    /// That fetch has broken off after it made progress, or for lack of room. The next one resumes it.
-    pub fn handle_fetch_interrupted(&mut self) {
-        self.fetch.handle_interrupted(self.cx.now);
+    /// The checkpoint of that fetch will have applied at least `index`.
+    pub fn handle_fetch_expected(&mut self, index: Index) {
+        self.fetch.note_expected(index);
     }
 
-    /// The last process left a transfer unfinished, which may have taken this many ticks so far.
-    pub fn handle_unfinished_fetch(&mut self, ticks: u64) {
-        self.fetch.note_unfinished(ticks, self.cx.now);
+    /// Whether the state is complete, and has caught up with a leader since this process started.
+    /// Whatever a fetch has left is then of no more use.
+    pub fn has_caught_up(&self) -> bool {
+        self.state.has_replayed() && self.has_complete_state()
     }
 
     /// Says which work on the disk has stopped making progress, if any. Call it before each tick.
@@ -240,6 +241,7 @@ impl Replica {
         }
         let is_leader = self.is_leader();
         self.state.truncate_log(&mut self.cx, self.fitness.space(), is_leader);
+        self.state.follow_fetch(&mut self.cx, self.fetch.expected());
         self.fetch.tick(&mut self.cx, &self.state);
     }
 }

@@ -27,7 +27,7 @@ const CALL_BYTES: usize = 3 << 10;
 /// A reply up to this size is covered by [`CALL_BYTES`].
 const SMALL_REPLY_BYTES: usize = 512;
 /// A stream has one batch being sent and one waiting, and makes no more until the client reads.
-const BATCHES_UNSENT_MAX: usize = 2;
+pub(super) const BATCHES_UNSENT_MAX: usize = 2;
 
 /// Framed messages on their way out. h2 drops this once it has written them, or given up.
 pub(super) struct Outgoing {

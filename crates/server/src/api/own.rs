@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 /// Takes an [`Empty`] and returns a [`StatusReply`].
 pub const STATUS: &str = "/tidemark.Node/Status";
-/// Takes a [`BackupRequest`] and returns a stream of [`BackupPiece`].
+/// Takes a [`BackupRequest`] and returns a [`BackupReply`].
 pub const BACKUP: &str = "/tidemark.Node/Backup";
 /// Takes an [`InitRequest`] and returns an [`InitReply`]. `FAILED_PRECONDITION` is a refusal.
 pub const INIT: &str = "/tidemark.Node/Init";
@@ -38,30 +38,22 @@ pub struct InitReply {
     pub waiting: Option<String>,
 }
 
-/// How many files a [`BackupRequest`] can name, within the size of a request.
-pub const HELD_FILES_MAX: usize = 180_000;
-
-/// What `tidemark backup` asks for.
+/// One of the many requests of `tidemark backup`.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct BackupRequest {
     /// Take this node's state as it is, though it may lack acknowledged writes. It needs no
     /// majority.
     #[prost(bool, tag = "1")]
     pub local: bool,
-    /// The [fingerprints](tidemark_store::Listing::fingerprints) of files that the client has.
-    /// Tag 2 had fingerprints of an earlier kind, here and in [`BackupPiece::omits_held`].
-    #[prost(fixed64, repeated, tag = "3")]
-    pub held: Vec<u64>,
+    /// An encoded [`StateRequest`](tidemark_store::StateRequest). Earlier releases used tags 2 and 3.
+    #[prost(bytes = "bytes", tag = "4")]
+    pub request: Bytes,
 }
 
-/// One piece of a backup. The first piece is the list of a checkpoint's files. The others are the
-/// contents of those files in order, and no piece spans two files.
+/// The reply to a [`BackupRequest`].
 #[derive(Clone, PartialEq, prost::Message)]
-pub struct BackupPiece {
-    /// The next bytes.
-    #[prost(bytes = "bytes", tag = "1")]
-    pub bytes: Bytes,
-    /// Whether the files that the client has are left out. Earlier releases send them all.
-    #[prost(bool, tag = "3")]
-    pub omits_held: bool,
+pub struct BackupReply {
+    /// An encoded [`StateReply`](tidemark_store::StateReply). Earlier releases used tags 1 to 3.
+    #[prost(bytes = "bytes", tag = "4")]
+    pub reply: Bytes,
 }

@@ -292,6 +292,7 @@ impl Collector for StatusGauges {
                 "How far garbage collection is behind the writes.",
                 status.collection_debt_bytes,
             ),
+            ("fetched_bytes", "Received in state transfers since the start.", status.fetched_bytes),
             ("transfer_done_bytes", "Received of the current state transfer.", transfer.bytes_done),
             (
                 "transfer_size_bytes",

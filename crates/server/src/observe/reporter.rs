@@ -118,12 +118,13 @@ impl StatusReporter {
         status.collection_debt_bytes = state.collection_debt_bytes;
         status.state_id = self.sources.store.source();
         let transfer = self.sources.transfer.progress();
+        status.fetched_bytes = transfer.received_bytes;
         status.transfer = transfer.fetching.map(|fetching| {
-            let donor = replica.identity().membership.member(DiskId(fetching.donor));
+            let donor = replica.identity().membership.member(fetching.donor);
             TransferStatus {
-                from: donor.map_or(fetching.donor, |member| member.public_id().0),
+                from: donor.map_or(fetching.donor.0, |member| member.public_id().0),
                 bytes_done: fetching.done_bytes,
-                bytes_total: fetching.total_bytes,
+                bytes_total: fetching.done_bytes + fetching.left_bytes,
                 seconds_left: fetching.time_left().map(|left| left.as_secs()),
             }
         });
@@ -160,8 +161,8 @@ fn lack_of_room(replica: &Replica, is_state_unfit: bool, needed_bytes: u64) -> O
     let why = match replica.waiting().filter(|_| needed_bytes > 0)? {
         waiting @ Waiting::DiskFull => waiting.to_string(),
         Waiting::Fetching { donor: Some(_), .. } | Waiting::Election if is_state_unfit => {
-            "this node has fallen behind, and the disk of its state has no room for a peer's state \
-             beside its own. Make room, and it catches up by itself"
+            "this node has fallen behind, and the disk of its state has no room for what it has \
+             missed. Make room, and it catches up by itself"
                 .to_owned()
         }
         _ => return None,

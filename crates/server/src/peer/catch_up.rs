@@ -2,19 +2,20 @@
 //! or fetching the state. It runs on the background runtime under the I/O throttle, and never on
 //! the driver's thread.
 
-use std::io;
 use std::sync::Arc;
 
 use tidemark_log::{Entry, Index, Reader};
-use tidemark_replica::{DiskId, Name};
-use tidemark_store::StagedCheckpoint;
+use tidemark_replica::DiskId;
+use tidemark_store::{StagedCheckpoint, Store};
 use tokio::runtime::Handle;
 
+use crate::config::Config;
+use crate::event::{Event, Inbox};
 use crate::mailbox::Mailbox;
-use crate::net::tls::Stream;
-use crate::peer::transfer::{Transfer, TransferError};
-use crate::peer::values::ValueServer;
-use crate::peer::{Handshake, Peer, Purpose};
+use crate::peer::Handshake;
+use crate::peer::state_call::StateServer;
+use crate::peer::transfer::Transfer;
+use crate::peer::values::ValueClient;
 use crate::workers::throttle::IoThrottle;
 
 /// The most that is read for one append. New entries wait behind it, on the sender thread and on
@@ -31,8 +32,8 @@ pub(crate) enum CatchUpEvent {
     Fetched(StagedCheckpoint),
     /// The fetch has ended without a checkpoint.
     FetchFailed,
-    /// The fetch has ended without a checkpoint, but has made progress or lacks only room.
-    FetchInterrupted,
+    /// The checkpoint that is being fetched will have applied at least this index.
+    Expected(Index),
 }
 
 /// Starts catch-up work, whose results arrive as [`CatchUpEvent`]s.
@@ -44,10 +45,35 @@ pub(crate) struct CatchUp {
     pub log: Reader,
     pub throttle: Arc<IoThrottle>,
     pub transfer: Arc<Transfer>,
-    pub values: ValueServer,
+    pub state_server: StateServer,
 }
 
 impl CatchUp {
+    /// Also lets the store fetch from the other members the values that it cannot read.
+    pub fn start(
+        config: &Config,
+        handshake: &Handshake,
+        (log, store): (&Reader, &Arc<Store>),
+        throttle: &Arc<IoThrottle>,
+        inbox: &Inbox,
+        runtime: &Handle,
+    ) -> Self {
+        store.repair_from(Arc::new(ValueClient::new(config, handshake.clone(), runtime)));
+        Self {
+            runtime: runtime.clone(),
+            events: inbox.mailbox(Event::CatchUp),
+            handshake: handshake.clone(),
+            log: log.clone(),
+            throttle: throttle.clone(),
+            transfer: Transfer::start(handshake, store, throttle, runtime),
+            state_server: StateServer {
+                handshake: handshake.clone(),
+                store: store.clone(),
+                throttle: throttle.clone(),
+            },
+        }
+    }
+
     /// Reads entries from index `from` for a follower, as many up to `through` as fit in one
     /// append.
     pub fn read_log(&self, from: Index, through: Index) {
@@ -67,55 +93,15 @@ impl CatchUp {
         });
     }
 
-    /// Fetches a checkpoint that has applied `at_least` from the donor, which is given by its name,
-    /// its address and its disk.
-    pub fn fetch(&self, donor: (Name, String, DiskId), at_least: Index) {
-        let this = self.clone();
+    /// Fetches a checkpoint that has applied `at_least` from the members with these disks.
+    pub fn fetch(&self, donors: Vec<DiskId>, at_least: Index) {
+        let (events, expected) = (self.events.clone(), self.events.clone());
+        let expect = move |index| expected.post(CatchUpEvent::Expected(index));
+        let fetched = self.transfer.clone().fetch(donors, at_least, expect);
         self.runtime.spawn(async move {
-            let (name, address, disk) = donor;
-            tracing::info!("fetching the state from {name}, as of index {at_least} or later");
-            let before = this.transfer.progress();
-            let fetched = async {
-                let (stream, found) =
-                    this.handshake.dial(&name, &address, Purpose::Transfer, &mut None).await?;
-                if found.disk != disk {
-                    return Err(TransferError::Declined("it has another disk now".to_owned()));
-                }
-                // Whatever a donor sends after its removal must not become our state.
-                tokio::select! {
-                    biased;
-                    refusal = this.handshake.not_a_member(&name, disk) => Err(refusal.into()),
-                    fetched = this.transfer.fetch(stream, disk.0, at_least) => fetched,
-                }
-            };
-            match fetched.await {
-                Ok(staged) => this.events.post(CatchUpEvent::Fetched(staged)),
-                Err(error) => {
-                    tracing::warn!("cannot fetch the state from {name}: {error}");
-                    this.events.post(
-                        if this.transfer.progress().is_worth_resuming(&before, &error) {
-                            CatchUpEvent::FetchInterrupted
-                        } else {
-                            CatchUpEvent::FetchFailed
-                        },
-                    );
-                }
-            }
+            let fetched =
+                fetched.await.inspect_err(|error| tracing::warn!("cannot fetch the state {error}"));
+            events.post(fetched.map_or(CatchUpEvent::FetchFailed, CatchUpEvent::Fetched));
         });
-    }
-
-    /// Sends the state to a peer that has asked for it, for as long as that peer is a member.
-    pub async fn donate(&self, stream: Stream, peer: &Peer) -> io::Result<()> {
-        let serve = async {
-            tracing::info!("sending the state to {}", peer.name);
-            if let Err(error) = self.transfer.serve(stream).await {
-                tracing::warn!("stopped sending the state: {error}");
-            }
-        };
-        tokio::select! {
-            biased;
-            refusal = self.handshake.not_a_member(&peer.name, peer.disk) => Err(refusal),
-            () = serve => Ok(()),
-        }
     }
 }

@@ -35,9 +35,9 @@ pub(crate) enum Purpose {
     Control,
     /// Entries and forwarded calls.
     Bulk,
-    /// One state transfer.
+    /// The requests of a state transfer, and their replies.
     Transfer,
-    /// Requests for values by id, and their replies.
+    /// The same for a repair, which is not throttled.
     Values,
 }
 
@@ -182,12 +182,6 @@ impl Handshake {
     /// Completes once this node's hello is no longer one that says `seeded`.
     pub async fn hello_outdated(&self, seeded: Option<Lineage>) {
         let _ = self.roster.clone().wait_for(|roster| roster.seeded != seeded).await;
-    }
-
-    /// Completes once `name` is not a member with this disk, which may be at once.
-    pub async fn not_a_member(&self, name: &Name, disk: DiskId) -> io::Error {
-        let _ = self.roster.clone().wait_for(|roster| !roster.has_member(name, disk)).await;
-        io::Error::new(io::ErrorKind::PermissionDenied, format!("{name} is not a member"))
     }
 
     async fn send_hello(&self, stream: &mut Stream, refusal: Option<&io::Error>) -> io::Result<()> {

@@ -24,7 +24,7 @@ use crate::net::listen::accept;
 use crate::net::tls::Stream;
 use crate::peer::catch_up::CatchUp;
 
-/// The size of each pool. The largest cluster needs 30 connections, and a few for transfers.
+/// The size of each pool. The largest cluster needs 30 connections, and 6 for each transfer.
 const CONNECTIONS_MAX: usize = 256;
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -107,11 +107,9 @@ impl PeerListener {
         purpose: Purpose,
         seeded: Option<Lineage>,
     ) -> io::Result<()> {
-        if purpose == Purpose::Transfer {
-            return self.while_trusted(&peer, self.catch_up.donate(stream, &peer)).await;
-        }
-        if purpose == Purpose::Values {
-            return self.while_trusted(&peer, self.catch_up.values.serve(stream, &peer)).await;
+        if matches!(purpose, Purpose::Transfer | Purpose::Values) {
+            let served = self.catch_up.state_server.serve(stream, &peer, purpose);
+            return self.while_trusted(&peer, served).await;
         }
         self.events.post(PeerEvent::InboundOpened(peer.name.clone()));
         let ended = tokio::select! {

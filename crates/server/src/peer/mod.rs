@@ -9,7 +9,7 @@
 //!
 //! `outbound` dials and `inbound` accepts. Both begin with a `handshake`, in which `roster` checks
 //! the peer's certificate and `occupants` checks that the peer is not a copy of a member.
-//! `catch_up` and [`transfer`] help a member that has fallen behind.
+//! `catch_up` and `transfer` help a member that has fallen behind.
 
 pub(crate) mod catch_up;
 mod frame;
@@ -18,7 +18,8 @@ mod inbound;
 mod occupants;
 mod outbound;
 mod roster;
-pub mod transfer;
+pub(crate) mod state_call;
+pub(crate) mod transfer;
 pub(crate) mod values;
 
 use std::sync::Arc;

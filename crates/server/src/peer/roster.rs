@@ -75,11 +75,6 @@ impl Roster {
         self.addresses.contains_key(name)
     }
 
-    /// Whether this disk is a member under this name.
-    pub fn has_member(&self, name: &Name, disk: DiskId) -> bool {
-        self.members.get(&disk) == Some(name)
-    }
-
     /// The members with which this node, whose disk is `own`, exchanges values: their disks, names and
     /// addresses. It exchanges none if it has halted, or is no member.
     ///

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use tidemark_core::LogDirectory;
 use tidemark_replica::{Membership, Seed};
-use tidemark_store::{Checkpoint, Store, StoreConfig, StoreError, verify_state};
+use tidemark_store::{Backup, Store, StoreConfig, StoreError, verify_state};
 
 use super::{LogFiles, identity_in, open_as_seed, refused};
 use crate::config::Config;
@@ -27,7 +27,7 @@ const MARKER: &str = "RESTORING";
 /// Restores `backup`, or carries on with a restore that was interrupted. `on_bytes` is told of each
 /// piece that is copied or was there already.
 pub fn restore(
-    backup: &Checkpoint,
+    backup: &Backup,
     config: &Config,
     on_bytes: impl FnMut(usize),
 ) -> Result<(), NodeError> {
@@ -75,7 +75,7 @@ pub fn refuse_if_unfinished(data_dir: &Path) -> Result<(), NodeError> {
 
 /// Takes the backup in as if a peer had sent it, so every byte is checked on the way.
 fn install(
-    backup: &Checkpoint,
+    backup: &Backup,
     state_dir: &Path,
     mut on_bytes: impl FnMut(usize),
 ) -> Result<Store, StoreError> {

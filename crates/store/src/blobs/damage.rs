@@ -21,11 +21,11 @@ use tidemark_disk::Disk;
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
-use super::peers::{put, put_id, take_id, take_u32, until_end};
+use super::peers::{put_id, take_id, take_u32, until_end};
 use crate::checksum::crc32c;
 use crate::durable;
 use crate::error::{At, StoreError};
-use crate::varint::numbers;
+use crate::varint::{numbers, put};
 
 pub(crate) const DAMAGE_FILE: &str = "DAMAGE";
 /// No more missing values than this are recorded. The files of any others stay damaged.
@@ -48,6 +48,8 @@ pub struct DamageReport {
     pub revisions: Vec<Index>,
     /// How many damaged files have been found since the database was opened.
     pub found_files: u64,
+    /// If the state lacks the values that entries which it has not applied have replaced, the last of those.
+    pub pruned_through: Option<Index>,
 }
 
 impl DamageReport {
@@ -57,7 +59,12 @@ impl DamageReport {
         let revisions: Vec<_> = self.revisions.iter().map(ToString::to_string).collect();
         let more = if missing_values > REVISIONS_MAX as u64 { ", ..." } else { "" };
         let revisions = format!("Their revisions are {}{more}", revisions.join(", "));
-        if missing_values > lost_values {
+        if let Some(through) = self.pruned_through {
+            Some(format!(
+                "to make room for a newer state, it has dropped the values of the keys that were \
+                 overwritten or deleted up to revision {through}. Those keys cannot be read from this state"
+            ))
+        } else if missing_values > lost_values {
             Some(format!(
                 "{missing_values} of its values are damaged, and no member that answers has \
                  supplied them. {revisions}. Start the other members, or overwrite or delete those keys"
@@ -71,7 +78,7 @@ impl DamageReport {
             (damaged_files > 0).then(|| {
                 format!(
                     "{damaged_files} of its blob files are damaged. It repairs them once the other \
-                     members answer and its disk has room, and until then gives no backup or checkpoint"
+                     members answer and its disk has room"
                 )
             })
         }
@@ -187,12 +194,6 @@ impl Damage {
         self.retrying.try_lock()
     }
 
-    /// Whether some file has been found damaged since the last finished repair began.
-    pub fn has_untried_files(&self) -> bool {
-        let state = self.state.lock();
-        state.found_files > state.tried_files
-    }
-
     pub fn is_repair_due(&self) -> bool {
         let state = self.state.lock();
         let is_unfinished = !(state.known.is_empty() && state.saved.is_empty());
@@ -257,6 +258,7 @@ impl KnownDamage {
             lost_values: lost.count() as u64,
             revisions,
             found_files,
+            pruned_through: None,
         }
     }
 
@@ -286,7 +288,7 @@ impl KnownDamage {
         Some(Self { files, missing: missing.into_iter().collect() })
     }
 
-    fn save(&self, disk: &dyn Disk, directory: &Path) -> Result<(), StoreError> {
+    pub fn save(&self, disk: &dyn Disk, directory: &Path) -> Result<(), StoreError> {
         let path = directory.join(DAMAGE_FILE);
         if self.is_empty() {
             disk.remove_all(&path).at(&path)?;

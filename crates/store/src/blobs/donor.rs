@@ -8,12 +8,19 @@ use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
 use super::catalog::{BlobCatalog, Location};
-use super::file::BlobFile;
+use super::damage::Fate;
+use super::file::{BlobFile, BlobRead};
 use super::peers::{Holding, SLOTS_MAX, SlotList, ValueReply, ValueRequest};
 use super::salvage::{OwnCopy, Salvage, SalvagedSlots};
-use super::slot::Slot;
+use super::slot::{SLOT_BYTES, Slot};
 use super::tombstones::BlobTombstones;
 use crate::error::StoreError;
+
+/// After a request for this many bytes of one file, that file is dropped from the page cache. A
+/// transfer would otherwise push out the rows, which every write reads.
+const EVICTED_BYTES_MIN: usize = 64 << 10;
+/// One list covers at most this many files.
+const LISTED_FILES_MAX: usize = 256;
 
 /// The blobs of a database that has `applied` at least this far, as a peer may ask for them.
 pub(super) struct Donor<'a, T> {
@@ -59,17 +66,54 @@ impl<T: BlobTombstones> Donor<'_, T> {
         file: &BlobFile,
         wanted: &[(ValueId, u32)],
     ) -> Result<Vec<Holding<Bytes>>, StoreError> {
+        let mut values = vec![Bytes::new(); wanted.len()];
+        let mut reads = Vec::new();
+        for (&(id, len), value) in wanted.iter().zip(&mut values) {
+            reads.push(BlobRead { id, len: len as usize, value });
+        }
+        if file.read(&mut reads).is_ok() {
+            if values.iter().map(Bytes::len).sum::<usize>() >= EVICTED_BYTES_MIN {
+                let _ = file.open_values().map(|values| values.evict());
+            }
+            return Ok(values.into_iter().map(Holding::Intact).collect());
+        }
+
         let salvage = Salvage::open(self.catalog, file)?;
         let table = salvage.slot_table()?;
         let holding = |&(id, len): &(ValueId, u32)| match table.find(id) {
             Some(slot) if slot.len == len => Ok(match salvage.own_copy(slot)? {
                 OwnCopy::Intact(value) => Holding::Intact(value),
-                OwnCopy::Corrupt(_) | OwnCopy::Unreadable => Holding::Lacking,
+                OwnCopy::Corrupt(_) | OwnCopy::Unreadable => self.lacking(id),
             }),
             None if table.is_sound => Ok(Holding::Collected),
-            _ => Ok(Holding::Lacking),
+            _ => Ok(self.lacking(id)),
         };
         wanted.iter().map(holding).collect()
+    }
+
+    /// The collector finds out whether any member has the value, so that a receiver need not.
+    fn lacking(&self, id: ValueId) -> Holding<Bytes> {
+        let is_lost = self.catalog.damage().fate(id) == Some(Fate::Lost);
+        if is_lost { Holding::Lost } else { Holding::Lacking }
+    }
+
+    /// The start of `ids` that has about as many values as one list may have.
+    fn clip(&self, ids: &RangeInclusive<ValueId>) -> RangeInclusive<ValueId> {
+        let (files, first) = (self.catalog.files(), ids.start().index);
+        let mut room = SLOTS_MAX as f64;
+        for (count, file) in (1..).zip(&files[files.partition_point(|file| file.last() < first)..])
+        {
+            let entries = |from: Index| (file.last().0 - from.0 + 1) as f64;
+            let per_entry =
+                (file.record().slots.size / SLOT_BYTES as u64) as f64 / entries(file.first());
+            let from = file.first().max(first);
+            if per_entry * entries(from) > room || count == LISTED_FILES_MAX {
+                let index = from + (room / per_entry).min(entries(from) - 1.0) as u64;
+                return *ids.start()..=ValueId { index, ordinal: u32::MAX }.min(*ids.end());
+            }
+            room -= per_entry * entries(from);
+        }
+        ids.clone()
     }
 
     /// A list is given only by a node that has applied all of `ids`, and has collected nothing that
@@ -85,6 +129,7 @@ impl<T: BlobTombstones> Donor<'_, T> {
         if self.applied < horizon.max(ids.end().index) {
             return Ok(Holding::Lacking);
         }
+        let ids = &self.clip(ids);
         // A blob moves from a buffer to a file, and its tombstone outlasts it. Reading them in this
         // order therefore misses neither.
         let tombstones = self.tombstones.scan(ids.start().index, ids.end().index)?;
@@ -106,9 +151,6 @@ impl<T: BlobTombstones> Donor<'_, T> {
                 return Ok(Holding::Lacking);
             }
             wanted.extend(slots.into_iter().filter(is_wanted));
-            if wanted.len() > SLOTS_MAX {
-                break;
-            }
         }
         let flushed = files.last().map(|file| file.last());
         let buffered = buffers.iter().flat_map(|buffer| &buffer.blobs);

@@ -19,6 +19,8 @@ use crate::varint::numbers;
 use crate::{FileInfo, StoreError, durable};
 
 pub(crate) const LIST_FILE: &str = "VALUES";
+/// This empty file says that the rows may refer to values that were [pruned](super::prune).
+pub(crate) const PRUNED_FILE: &str = "PRUNED";
 pub(super) const VALUES: &str = "values";
 pub(super) const SLOTS: &str = "slots";
 
@@ -64,6 +66,10 @@ pub(super) fn file_name(number: u64, extension: &str) -> String {
     format!("{number:06}.{extension}")
 }
 
+pub(super) fn is_pruned(disk: &dyn Disk, directory: &Path) -> bool {
+    disk.stat(&directory.join(PRUNED_FILE)).is_ok()
+}
+
 /// The number of the blob file that `path` is a part of, if it is one.
 pub(super) fn number_of(path: &Path) -> Option<u64> {
     path.extension().filter(|it| *it == VALUES || *it == SLOTS)?;
@@ -87,12 +93,19 @@ impl BlobRecord {
 }
 
 impl BlobList {
+    /// Reads the list in `directory` as it is.
+    pub fn read(disk: &dyn Disk, directory: &Path) -> Result<Self, StoreError> {
+        let path = directory.join(LIST_FILE);
+        let list =
+            Self::decode(&disk.read(&path).map_err(|error| StoreError::unread(&path, &error))?);
+        list.ok_or_else(|| StoreError::damaged(&path, "it fails its checksum"))
+    }
+
     /// Loads the list in `directory`, and cuts it back to the rows of `snapshot`.
     pub fn load(disk: &dyn Disk, directory: &Path, snapshot: Index) -> Result<Self, StoreError> {
-        let path = directory.join(LIST_FILE);
-        let list = Self::decode(&disk.read(&path).at(&path)?);
-        let mut list = list.ok_or_else(|| StoreError::damaged(&path, "it fails its checksum"))?;
-        if !(list.collected..=list.through).contains(&snapshot) {
+        let mut list = Self::read(disk, directory)?;
+        if snapshot > list.through || (snapshot < list.collected && !is_pruned(disk, directory)) {
+            let path = directory.join(LIST_FILE);
             return Err(StoreError::damaged(&path, format!("it is not for index {snapshot}")));
         }
         // The entries after the snapshot will be applied again, and so will their blobs.

@@ -12,7 +12,8 @@
 //!    small files.
 //!
 //! A blob that is corrupt or unreadable is fetched from a peer, and its file is rewritten. `repair`
-//! has the rules, `peers` and `donor` have the call, and `damage` keeps what is known.
+//! has the rules, `peers` and `donor` have the call, and `damage` keeps what is known. With the
+//! same call, `mirror` copies the values of a whole state.
 //!
 //! The [`BlobList`], in the file `VALUES`, says which blob files belong to the state.
 //!
@@ -21,6 +22,7 @@
 //! - Before rows become durable, the list on disk covers every blob that they refer to.
 //! - A blob is dropped only once it has been replaced in the last snapshot and in every open view.
 //!   The list records how far that has gone, so rows that are older than that count as corrupt.
+//!   The one exception is a state that was [pruned](prune) for lack of room, which says so.
 //! - A blob file is deleted only when the list on disk no longer names it.
 //! - A blob's check never changes, and a rewrite drops no byte of a live blob without a verified copy.
 //!
@@ -38,6 +40,7 @@ mod file;
 mod flush;
 mod horizon;
 mod list;
+mod mirror;
 mod peers;
 mod policy;
 mod repair;
@@ -57,7 +60,10 @@ pub(crate) use self::context::BlobContext;
 pub(crate) use self::damage::DAMAGE_FILE;
 pub use self::damage::DamageReport;
 pub(crate) use self::file::BlobRead;
-pub(crate) use self::list::{BlobList, LIST_FILE};
+pub(crate) use self::list::{BlobList, LIST_FILE, PRUNED_FILE};
+pub(crate) use self::mirror::{Mirror, TakeValue, ValueSource, prune};
+pub(crate) use self::peers::fitting;
 pub use self::peers::{Answered, Holding, Peers, SlotList, ValueReply, ValueRequest, Waiter};
+pub(crate) use self::slot::Slot;
 pub(crate) use self::store::{BlobStore, recorded_damage};
 pub(crate) use self::tombstones::BlobTombstones;

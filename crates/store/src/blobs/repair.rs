@@ -281,16 +281,11 @@ impl Repair<'_> {
         horizon: Index,
         tombstones: &impl BlobTombstones,
     ) -> Option<SlotList> {
-        let fits = |SlotList { through, slots }: &SlotList| {
-            ids.contains(through)
-                && slots.is_sorted_by(|one, next| one.0 < next.0)
-                && slots.iter().all(|(id, ..)| (ids.start()..=through).contains(&id))
-        };
         let request = ValueRequest::Slots { ids: ids.clone(), horizon };
         let (mut list, mut is_horizon_too_old) = (None, false);
         self.catalog.context().ask_peers(&request, Waiter::Background, &mut |reply| {
             match reply {
-                ValueReply::Slots(Holding::Intact(it)) if fits(&it) => list = Some(it),
+                ValueReply::Slots(Holding::Intact(it)) if it.fits(ids) => list = Some(it),
                 ValueReply::Slots(Holding::Collected) => is_horizon_too_old = true,
                 _ => {}
             }

@@ -21,7 +21,7 @@ pub(super) const GAP_BYTES_MAX: u64 = 16 << 10;
 const RUN_BYTES_MAX: u64 = 128 << 10;
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Slot {
+pub(crate) struct Slot {
     pub id: ValueId,
     pub offset: u32,
     pub len: u32,

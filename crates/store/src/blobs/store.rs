@@ -3,8 +3,9 @@
 use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use parking_lot::{Mutex, MutexGuard};
 use tidemark_disk::RealDisk;
 use tidemark_log::Index;
 
@@ -12,12 +13,12 @@ use super::buffer::BlobBuffer;
 use super::catalog::{BlobCatalog, Location};
 use super::collect::Collector;
 use super::context::BlobContext;
-use super::damage::{DamageReport, Fate, KnownDamage};
+use super::damage::{DamageReport, KnownDamage};
 use super::donor::Donor;
-use super::file::{BlobRead, OpenFiles};
+use super::file::{BlobFile, BlobRead, OpenFiles};
 use super::flush::BlobFlusher;
 use super::horizon::Horizon;
-use super::list::{self, BlobList};
+use super::list::{self, BlobList, BlobRecord, PRUNED_FILE};
 use super::peers::{ValueReply, ValueRequest};
 use super::repair::Repair;
 use super::tombstones::BlobTombstones;
@@ -32,6 +33,12 @@ pub(crate) struct BlobStore {
     horizon: Horizon,
     open_files: OpenFiles,
     replaced_bytes: AtomicU64,
+    /// Is held by whoever removes files from the catalog.
+    collecting: Mutex<()>,
+    /// Whether the rows may refer to values that were [pruned](super::prune).
+    was_pruned: AtomicBool,
+    /// Those were replaced by entries up to this index.
+    pruned_through: AtomicU64,
 }
 
 impl BlobStore {
@@ -42,8 +49,16 @@ impl BlobStore {
         snapshot: Index,
         context: Arc<BlobContext>,
     ) -> Result<Self, StoreError> {
+        Self::open_listed(path, BlobList::load(&**context.disk(), path, snapshot)?, context)
+    }
+
+    /// Like [`Self::open`], for the files of `list`, whether or not there are any rows.
+    pub fn open_listed(
+        path: &Path,
+        mut list: BlobList,
+        context: Arc<BlobContext>,
+    ) -> Result<Self, StoreError> {
         let disk = &**context.disk();
-        let mut list = BlobList::load(disk, path, snapshot)?;
         let listed: HashSet<_> = list.records.iter().map(|record| record.number).collect();
         for file in durable::list(disk, path)? {
             if let Some(number) = list::number_of(&file).filter(|number| !listed.contains(number)) {
@@ -57,16 +72,31 @@ impl BlobStore {
             tracing::error!("{error}");
             damage.files.insert(number);
         }
+        Ok(Self::new(path, list, damage, context))
+    }
+
+    /// Opens the blobs of a backup, which must not be changed.
+    pub fn of_backup(path: &Path, context: Arc<BlobContext>) -> Result<Self, StoreError> {
+        let disk = &**context.disk();
+        Ok(Self::new(path, BlobList::read(disk, path)?, KnownDamage::load(disk, path), context))
+    }
+
+    fn new(path: &Path, list: BlobList, damage: KnownDamage, context: Arc<BlobContext>) -> Self {
         // RocksDB gets half of the descriptors, and each blob file takes two.
         let open_files = OpenFiles::new(context.config.open_files_max / 4);
+        let (was_pruned, through, collected) =
+            (list::is_pruned(&**context.disk(), path), list.through, list.collected);
         let catalog = Arc::new(BlobCatalog::new(path, list, damage, context));
-        Ok(Self {
+        Self {
             flusher: BlobFlusher::new(catalog.clone()),
             catalog,
-            horizon: Horizon::new(snapshot),
+            horizon: Horizon::new(through),
             open_files,
             replaced_bytes: 0.into(),
-        })
+            collecting: Mutex::default(),
+            was_pruned: was_pruned.into(),
+            pruned_through: if was_pruned { collected.0 } else { 0 }.into(),
+        }
     }
 
     /// Takes the blobs of the next entries. Call it before their rows are written.
@@ -89,7 +119,8 @@ impl BlobStore {
         wanted.sort_unstable_by_key(|wanted| wanted.id);
         while let Some(id) = wanted.first().map(|wanted| wanted.id) {
             let missing = || StoreError::damaged(self.catalog.path(), format!("{id:?} is missing"));
-            let done = match self.catalog.locate(id).ok_or_else(missing)? {
+            let absent = |error| self.unless_pruned(error, id);
+            let done = match self.catalog.locate(id).ok_or_else(missing).map_err(absent)? {
                 Location::Buffered(bytes) => {
                     *wanted[0].value = bytes;
                     1
@@ -98,7 +129,7 @@ impl BlobStore {
                     let count = wanted.partition_point(|wanted| wanted.id.index <= file.last());
                     let wanted = &mut wanted[..count];
                     if self.open_files.keep_open(&file).and_then(|()| file.read(wanted)).is_err() {
-                        Repair { catalog: &self.catalog }.read(&file, wanted)?;
+                        Repair { catalog: &self.catalog }.read(&file, wanted).map_err(absent)?;
                     }
                     count
                 }
@@ -106,6 +137,18 @@ impl BlobStore {
             wanted = &mut wanted[done..];
         }
         Ok(())
+    }
+
+    /// A row without its value shows that the state is corrupt, unless the value may have been pruned.
+    /// That key then fails alone: for now, or for good if the cluster was recovered from such a state.
+    fn unless_pruned(&self, error: StoreError, id: tidemark_kv::ValueId) -> StoreError {
+        if !(error.is_damage() && self.was_pruned()) {
+            error
+        } else if self.pruned_through().is_some() {
+            StoreError::Unrepaired { path: self.catalog.path().to_owned() }
+        } else {
+            StoreError::ValueLost { revision: id.index.0 }
+        }
     }
 
     /// Flushes the blobs of sealed segments, and the others too if they take too much memory.
@@ -121,8 +164,9 @@ impl BlobStore {
         self.catalog.save_list()
     }
 
-    /// Repairs damaged files, and collects garbage until no rewrite is worth its cost. Only one thread may call this.
+    /// Repairs damaged files, and collects garbage until no rewrite is worth its cost.
     pub fn collect_garbage(&self, tombstones: &impl BlobTombstones) -> Result<(), StoreError> {
+        let _collecting = self.collecting.lock();
         Collector { catalog: &self.catalog, horizon: &self.horizon, tombstones }.run()
     }
 
@@ -158,26 +202,74 @@ impl BlobStore {
         self.catalog.damage().retry_now();
     }
 
-    /// Whether some damage has been found that no finished repair has tried to mend.
-    pub fn has_untried_damage(&self) -> bool {
-        self.catalog.damage().has_untried_files()
-    }
-
     pub fn damage_report(&self) -> DamageReport {
-        self.catalog.damage().report()
+        DamageReport { pruned_through: self.pruned_through(), ..self.catalog.damage().report() }
     }
 
-    /// The file `DAMAGE` for a copy of the files of `list`, if they hold any lost value. It is an
-    /// error if one of them is damaged, because its copy would fail its checksum.
-    pub fn damage_of_copy(&self, list: &BlobList) -> Result<Option<Vec<u8>>, StoreError> {
-        let mut known = self.catalog.damage().known();
-        if let Some(record) = list.records.iter().find(|it| known.files.contains(&it.number)) {
-            let path = self.catalog.path().join(list::file_name(record.number, list::VALUES));
-            return Err(StoreError::Unrepaired { path });
+    pub fn was_pruned(&self) -> bool {
+        self.was_pruned.load(Relaxed)
+    }
+
+    /// If values have been pruned that the rows still refer to, the last entry that replaced one.
+    pub fn pruned_through(&self) -> Option<Index> {
+        Some(Index(self.pruned_through.load(Relaxed)))
+            .filter(|it| *it > self.catalog.flushed_through())
+    }
+
+    /// Records that values which entries up to `index` have replaced are about to be dropped.
+    pub(super) fn mark_pruned(&self, index: Index) -> Result<(), StoreError> {
+        if !self.was_pruned() {
+            let (disk, path) = (&**self.context().disk(), self.catalog.path());
+            durable::write(disk, &path.join(PRUNED_FILE), &[])?;
+            durable::sync_dir(disk, path)?;
+            self.was_pruned.store(true, Relaxed);
         }
-        known.files.clear();
-        known.missing.retain(|_, (_, fate)| *fate == Fate::Lost);
-        Ok((!known.is_empty()).then(|| known.encode()))
+        self.pruned_through.fetch_max(index.0, Relaxed);
+        Ok(())
+    }
+
+    /// Waits for the collector, and keeps it from starting again.
+    pub(super) fn stop_collection(&self) -> MutexGuard<'_, ()> {
+        self.collecting.lock()
+    }
+
+    /// Replaces `file` by one that lacks the blobs replaced up to `horizon`, or by none, and deletes it.
+    /// No collector may be running.
+    pub(super) fn replace_file(
+        &self,
+        file: &BlobFile,
+        horizon: Index,
+        replacement: Option<BlobRecord>,
+    ) -> Result<(), StoreError> {
+        let at = self.catalog.files().partition_point(|it| it.last() < file.first());
+        self.catalog.replace_files(at..at + 1, horizon, || replacement);
+        self.catalog.save_list()?;
+        file.retire(
+            self.context().directory.trash(),
+            self.catalog.damage().is_damaged(file.record().number),
+        );
+        Ok(())
+    }
+
+    pub(super) fn catalog(&self) -> &BlobCatalog {
+        &self.catalog
+    }
+
+    /// The blobs of the entries up to this index are in files.
+    pub fn flushed_through(&self) -> Index {
+        self.catalog.flushed_through()
+    }
+
+    /// About how large a copy of the live blobs of the entries after `index` would be, with their slots.
+    pub fn live_bytes_after(&self, index: Index) -> u64 {
+        let bytes = |file: &Arc<BlobFile>| {
+            let record = file.record();
+            let later = record.last.0.saturating_sub(index.0.max(record.first.0 - 1));
+            let later_share = later as f64 / (record.last.0 - record.first.0 + 1) as f64;
+            let live_share = record.live_bytes() as f64 / record.value_bytes.max(1) as f64;
+            ((record.value_bytes + record.slots.size) as f64 * live_share * later_share) as u64
+        };
+        self.catalog.files().iter().map(bytes).sum()
     }
 
     /// Whether `name` is one of the two files of a blob file that has not been collected.
@@ -234,7 +326,9 @@ impl BlobStore {
     }
 }
 
-/// The damage that is on record in the database or checkpoint in `path`, which nobody has open.
+/// The damage that is on record in the database or backup in `path`, which nobody has open.
 pub(crate) fn recorded_damage(path: &Path) -> DamageReport {
-    KnownDamage::load(&RealDisk, path).report(0)
+    let list = BlobList::read(&RealDisk, path).unwrap_or_default();
+    let pruned_through = Some(list.collected).filter(|collected| *collected > list.through);
+    DamageReport { pruned_through, ..KnownDamage::load(&RealDisk, path).report(0) }
 }

@@ -104,9 +104,14 @@ impl Batch {
             effects.iter().filter_map(replaced_blob).collect();
         replaced.sort_unstable();
         for (id, index) in replaced {
-            self.fill(&[index.0], &[]);
-            self.rocks.put(blob_tombstone_key(id), &self.value);
+            self.blob_tombstone(id, index);
         }
+    }
+
+    /// Notes that the entry at `index` has replaced a blob.
+    pub fn blob_tombstone(&mut self, id: ValueId, index: Index) {
+        self.fill(&[index.0], &[]);
+        self.rocks.put(blob_tombstone_key(id), &self.value);
     }
 
     fn row(&mut self, index: Index, effect: &Effect) {

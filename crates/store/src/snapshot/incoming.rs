@@ -1,21 +1,22 @@
-//! The receiver's side of a state transfer: a checkpoint that arrives file by file.
+//! The receiver's directory, in which a state arrives from donors or from a backup.
 //!
 //! ```text
-//! incoming/LISTING    the checkpoint being received
-//! incoming/partial/   the file being received
-//! incoming/files/     finished files
+//! incoming/values-<history>/   the mirror: the values that have been fetched
+//! incoming/LISTING             the files that are being copied whole: a checkpoint's, or a backup's
+//! incoming/files/              those of them that are finished
+//! incoming/part                the one that is being copied
+//! incoming/database/           links to all that the new database needs, made afresh by each try
 //! ```
 //!
 //! Every file in `files/` is durable and matched its entry in `LISTING`. Both steps keep that
 //! true across a crash: a file is verified and synced before it is moved in, and files that a new
 //! listing does not include are durably gone before it replaces the old. So a transfer keeps its
-//! finished files. It also keeps the partial one, but trusts nothing about it: a file that was
-//! resumed is read back whole before it counts as finished.
+//! finished files.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -24,17 +25,21 @@ use rustix::fs::{Advice, fadvise};
 use tidemark_disk::RealDisk;
 use tidemark_kv::Progress;
 
-use super::checkpoint::LISTING;
+use super::backup::Backup;
+use super::donors::{Donors, Session};
+use super::fetch::{Fetch, FetchPlan};
 use super::listing::Listing;
-use crate::checksum::{CheckedFile, FileInfo, PIECE_BYTES, digest};
-use crate::database::DatabaseFactory;
+use crate::blobs::{BlobStore, Mirror};
+use crate::checksum::{FileInfo, digest};
+use crate::database::{DatabaseFactory, ReadOnlyDatabase};
 use crate::deleter::FileDeleter;
 use crate::directory::StateDirectory;
 use crate::durable;
 use crate::error::{At, StoreError};
 
+pub(super) const LISTING: &str = "LISTING";
 const FILES: &str = "files";
-const PARTIAL: &str = "partial";
+const DATABASE: &str = "database";
 /// How far a transfer may run ahead of the disk. An fsync for each piece would bind it to the
 /// latency of fsync, and it could then be slower than the log.
 const SYNC_BYTES: u64 = 8 << 20;
@@ -49,119 +54,136 @@ impl Drop for Claim {
     }
 }
 
-/// A checkpoint that is being received. Dropping it keeps the finished files for the next try.
+/// Listed files that are being copied. Dropping this keeps the finished ones for the next try.
 #[derive(Debug)]
 pub struct Incoming {
     path: PathBuf,
     listing: Listing,
     missing: Vec<usize>,
-    partial: Option<(usize, u64)>,
     claim: Arc<Claim>,
 }
 
-/// A complete checkpoint, checked and durable, for [`Store::install`](crate::Store::install).
+/// A complete database, checked and durable, for [`Store::install`](crate::Store::install).
 #[derive(Debug)]
 pub struct StagedCheckpoint {
     pub(crate) files: PathBuf,
-    progress: Progress,
+    pub(crate) listing: Listing,
     _claim: Arc<Claim>,
 }
 
 impl StagedCheckpoint {
-    /// What the checkpoint has applied.
+    /// What it has applied.
     pub fn progress(&self) -> Progress {
-        self.progress
+        self.listing.progress
     }
 }
 
-/// Manages `incoming/`, which holds at most one checkpoint.
-pub(crate) struct CheckpointReceiver {
+/// Manages `incoming/`, which holds at most one state.
+pub(crate) struct StateReceiver {
     directory: StateDirectory,
     deleter: Arc<FileDeleter>,
     is_claimed: Arc<AtomicBool>,
 }
 
-impl CheckpointReceiver {
+impl StateReceiver {
     pub fn new(directory: StateDirectory, deleter: Arc<FileDeleter>) -> Self {
         Self { directory, deleter, is_claimed: Arc::default() }
     }
 
-    /// The checkpoint of a transfer that did not finish.
-    pub fn unfinished_transfer(&self) -> Option<Listing> {
-        let path = self.directory.incoming().join(LISTING);
-        Listing::decode(&fs::read(&path).ok()?, &path).ok()
-    }
-
     /// Deletes what an unfinished transfer left, unless one is running.
     pub fn abandon_transfer(&self) -> Result<(), StoreError> {
+        if !self.directory.incoming().exists() {
+            return Ok(());
+        }
         let _claim = self.claim()?;
         self.deleter.delete(&self.directory.incoming())
     }
 
-    /// Starts to receive `listing`, keeping the files that are already here.
-    pub fn receive(&self, listing: Listing) -> Result<Incoming, StoreError> {
-        let claim = self.claim()?;
-        let path = self.directory.incoming();
-        self.deleter.delete(&self.directory.damaged())?;
+    /// Fetches a state from `donors`. It uses the `held` values, and the tables of `base`, where it can.
+    pub fn fetch(
+        &self,
+        donors: &dyn Donors,
+        plan: FetchPlan,
+        (held, base): (Option<&BlobStore>, Option<&Backup>),
+        factory: &DatabaseFactory,
+    ) -> Result<StagedCheckpoint, StoreError> {
+        let (claim, path) = (self.claim()?, self.directory.incoming());
+        let (values, target) =
+            (path.join(format!("values-{:016x}", plan.history)), path.join(DATABASE));
+        self.deleter.delete(if values.exists() { &target } else { &path })?;
+        let mirror = Mirror::open(&values, &factory.context)?;
+        durable::sync_dir(&RealDisk, &path)?;
+        durable::sync_dir(&RealDisk, self.directory.root())?;
+        let (session, bytes_until_pruning) = (Session::new(donors), 0.into());
+        let fetch = Fetch { session, plan, factory, mirror, held, bytes_until_pruning };
+        fetch.copy_values()?;
 
-        let before = self.unfinished_transfer().filter(|before| before.source == listing.source);
-        if before.is_none() {
-            self.deleter.delete(&path)?;
-        }
-        let files = path.join(FILES);
-        fs::create_dir_all(&files).at(&files)?;
-
-        let before = before.iter().flat_map(Listing::fingerprints);
-        let before: HashSet<_> = before.map(|(_, fingerprint)| fingerprint).collect();
-        let (mut kept, mut missing, mut unchanged) = (HashSet::new(), Vec::new(), Vec::new());
-        for (number, (file, fingerprint)) in listing.fingerprints().enumerate() {
-            let path = files.join(&file.name);
-            if !before.contains(&fingerprint) {
-                missing.push(number);
-            } else if fs::metadata(&path).is_ok_and(|had| had.len() == file.size) {
-                kept.insert(path);
-            } else {
-                missing.push(number);
-                unchanged.push(number);
+        let assembled = fetch.session.with_checkpoint(plan.at_least, |listing| {
+            let incoming = self.begin(listing, base, claim.clone())?;
+            fs::create_dir(&target).at(&target)?;
+            fetch.assemble(&incoming, &target).map(|()| incoming.listing)
+        });
+        let listing = assembled.and_then(|listing| {
+            let database =
+                ReadOnlyDatabase::open(&target, &factory.context.config, &factory.cache)?;
+            if database.progress != listing.progress {
+                return Err(StoreError::damaged(&target, "it is not at the position announced"));
+            }
+            Ok(Listing { files: database.all_files()?, ..listing })
+        });
+        if let Err(error) = &listing {
+            // The links would keep the files that the old state goes on to drop.
+            self.deleter.delete(&target)?;
+            if error.is_damage() {
+                self.deleter.delete(&path.join(FILES))?;
             }
         }
-        for stale in durable::list(&RealDisk, &files)?.iter().filter(|path| !kept.contains(*path)) {
+        Ok(StagedCheckpoint { files: target, listing: listing?, _claim: claim })
+    }
+
+    /// Starts to copy the files of `listing`, keeping those that are already here.
+    pub fn receive(&self, listing: Listing) -> Result<Incoming, StoreError> {
+        self.begin(listing, None, self.claim()?)
+    }
+
+    fn begin(
+        &self,
+        listing: Listing,
+        base: Option<&Backup>,
+        claim: Arc<Claim>,
+    ) -> Result<Incoming, StoreError> {
+        let path = self.directory.incoming();
+        let (files, listing_path) = (path.join(FILES), path.join(LISTING));
+        fs::create_dir_all(&files).at(&files)?;
+        let before = fs::read(&listing_path).ok().and_then(|it| Listing::decode(&it, &path).ok());
+        let mut kept = listing.names_shared_with(before.as_ref());
+        kept.retain(|name| files.join(name).exists());
+        let is_kept = |path: &Path| {
+            path.file_name().and_then(|it| it.to_str()).is_some_and(|it| kept.contains(it))
+        };
+        for stale in durable::list(&RealDisk, &files)?.iter().filter(|path| !is_kept(path)) {
             self.deleter.delete(stale)?;
         }
 
-        let partial = self.find_partial(&listing, &unchanged)?;
-
         let part = path.join("part");
+        self.deleter.unlink(&part)?;
         durable::write(&RealDisk, &part, &listing.encode())?;
-        durable::rename(&RealDisk, &part, &path.join(LISTING))?;
+        durable::rename(&RealDisk, &part, &listing_path)?;
         durable::sync_dir(&RealDisk, self.directory.root())?;
-        Ok(Incoming { path, listing, missing, partial, claim })
-    }
 
-    /// Finds the partial file among `candidates`, which are places in `listing`. Returns its place
-    /// and the offset to resume at. Any other partial file is deleted.
-    fn find_partial(
-        &self,
-        listing: &Listing,
-        candidates: &[usize],
-    ) -> Result<Option<(usize, u64)>, StoreError> {
-        let directory = self.directory.incoming().join(PARTIAL);
-        fs::create_dir_all(&directory).at(&directory)?;
-        let mut partial = None;
-        for path in durable::list(&RealDisk, &directory)? {
-            match candidates.iter().find(|number| path.ends_with(&listing.files[**number].name)) {
-                Some(&number) if partial.is_none() => {
-                    let last_byte = listing.files[number].size.saturating_sub(1);
-                    let bytes = fs::metadata(&path).at(&path)?.len().min(last_byte);
-                    partial = Some((number, bytes - bytes % PIECE_BYTES as u64));
-                }
-                _ => self.deleter.delete(&path)?,
+        if let Some(base) = base {
+            for name in &listing.names_shared_with(Some(base.listing())) - &kept {
+                durable::link_or_copy(&RealDisk, &base.path().join(name), &part)?;
+                fs::rename(&part, files.join(name)).at(&part)?;
+                kept.insert(name);
             }
         }
-        Ok(partial)
+        let is_missing = |number: &usize| !kept.contains(&*listing.files[*number].name);
+        let missing = (0..listing.files.len()).filter(is_missing).collect();
+        Ok(Incoming { path, listing, missing, claim })
     }
 
-    /// Makes sure that the files received are a database, and the one that was promised. If they
+    /// Makes sure that the files copied are a database, and the one that was promised. If they
     /// are not, they are deleted, so that the next try starts afresh.
     pub fn stage(
         &self,
@@ -174,7 +196,7 @@ impl CheckpointReceiver {
         if checked.as_ref().is_err_and(StoreError::is_damage) {
             self.deleter.delete(&path)?;
         }
-        checked.map(|()| StagedCheckpoint { files, progress: listing.progress, _claim: claim })
+        checked.map(|()| StagedCheckpoint { files, listing, _claim: claim })
     }
 
     fn claim(&self) -> Result<Arc<Claim>, StoreError> {
@@ -185,8 +207,18 @@ impl CheckpointReceiver {
     }
 }
 
+impl Listing {
+    /// The names of those of its files that `other` has too, with the same contents.
+    fn names_shared_with(&self, other: Option<&Self>) -> HashSet<&str> {
+        let others: HashSet<_> =
+            other.iter().flat_map(|it| it.fingerprints()).map(|it| it.1).collect();
+        let shared = self.fingerprints().filter(|(_, fingerprint)| others.contains(fingerprint));
+        shared.map(|(file, _)| &*file.name).collect()
+    }
+}
+
 impl Incoming {
-    /// The files of the checkpoint.
+    /// The files to copy.
     pub fn listing(&self) -> &Listing {
         &self.listing
     }
@@ -196,49 +228,41 @@ impl Incoming {
         &self.missing
     }
 
-    /// The place of the missing file that an earlier try had begun, and how much of it is here.
-    pub fn partial(&self) -> Option<(usize, u64)> {
-        self.partial
-    }
-
     /// How many bytes were not here at the start.
     pub fn missing_bytes(&self) -> u64 {
         let sizes = self.missing.iter().map(|number| self.listing.files[*number].size);
-        sizes.fold(0, u64::saturating_add) - self.partial.map_or(0, |(_, bytes)| bytes)
+        sizes.fold(0, u64::saturating_add)
     }
 
     /// Starts on the file at this place in the listing. Finish one before starting the next.
     pub fn create(&self, number: usize) -> Result<IncomingFile, StoreError> {
-        self.resume(number, 0)
+        let (info, part) = (self.listing.files[number].clone(), self.path.join("part"));
+        let (file, path) = (File::create(&part).at(&part)?, self.path_of(&info));
+        Ok(IncomingFile {
+            file,
+            part,
+            path,
+            info,
+            size: 0,
+            digest: digest(),
+            _claim: self.claim.clone(),
+        })
     }
 
-    /// Like [`Self::create`], but keeps `offset` bytes of the [partial](Self::partial) file.
-    pub fn resume(&self, number: usize, offset: u64) -> Result<IncomingFile, StoreError> {
-        assert!(offset == 0 || self.partial == Some((number, offset)), "only that file is begun");
-        let info = self.listing.files[number].clone();
-        let part = self.path.join(PARTIAL).join(&info.name);
-        let file = if offset == 0 {
-            File::create(&part).at(&part)?
-        } else {
-            let file = File::options().append(true).open(&part).at(&part)?;
-            file.set_len(offset).at(&part)?;
-            file
-        };
-        let (files, claim) = (self.path.join(FILES), self.claim.clone());
-        let digest = (offset == 0).then(digest);
-        Ok(IncomingFile { file, part, files, info, size: offset, digest, _claim: claim })
+    /// Where a finished file is.
+    pub(super) fn path_of(&self, file: &FileInfo) -> PathBuf {
+        self.path.join(FILES).join(&file.name)
     }
 }
 
-/// One file of an [`Incoming`] checkpoint.
+/// One of the [`Incoming`] files.
 pub struct IncomingFile {
     file: File,
     part: PathBuf,
-    files: PathBuf,
+    path: PathBuf,
     info: FileInfo,
     size: u64,
-    /// The checksum of what has been written, unless the file was resumed.
-    digest: Option<Digest>,
+    digest: Digest,
     _claim: Arc<Claim>,
 }
 
@@ -252,33 +276,16 @@ impl IncomingFile {
         }
         // This starts to write the pages that are dirty, and drops the rest. It is only advice.
         let _ = fadvise(&self.file, self.size.saturating_sub(SYNC_BYTES), None, Advice::DontNeed);
-        if let Some(digest) = &mut self.digest {
-            digest.update(piece);
-        }
+        self.digest.update(piece);
         self.size += piece.len() as u64;
         Ok(())
     }
 
-    /// Checks the file against the listing and keeps it. One that fails is never resumed.
+    /// Checks the file against the listing and keeps it.
     pub fn finish(self) -> Result<(), StoreError> {
-        let path = self.files.join(&self.info.name);
-        self.verify().and_then(|()| self.file.sync_all().at(&self.part)).inspect_err(|_| {
-            let _ = fs::remove_file(&self.part);
-        })?;
+        self.info.verify(&self.part, self.size, &self.digest)?;
+        self.file.sync_all().at(&self.part)?;
         let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
-        durable::rename(&RealDisk, &self.part, &path)
-    }
-
-    /// A power cut or a failed write may have left anything in the part that was not synced, so a
-    /// resumed file is read back from the disk.
-    fn verify(&self) -> Result<(), StoreError> {
-        if let Some(digest) = &self.digest {
-            return self.info.verify(&self.part, self.size, digest);
-        }
-        self.file.sync_data().at(&self.part)?;
-        let directory = self.part.parent().expect("a partial file is in a directory");
-        let mut file = CheckedFile::open(Arc::new(RealDisk), directory, &self.info)?;
-        while file.next_piece()?.is_some() {}
-        Ok(())
+        durable::rename(&RealDisk, &self.part, &self.path)
     }
 }

@@ -1,4 +1,4 @@
-//! The list of the files in a checkpoint. It is sent first, and both ends keep it on disk.
+//! The list of the files in a checkpoint or a backup. That of a checkpoint has no blob files.
 //!
 //! ```text
 //! listing = "TDMKckpt" backup_version state_version body crc32c
@@ -9,7 +9,7 @@
 //! Later versions may change the body, and nothing around it. Version 1 had only the body and the
 //! checksum.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::path::Path;
 
 use prost::encoding::encode_varint;
@@ -18,7 +18,7 @@ use tidemark_formats::{BACKUP, STATE};
 use tidemark_kv::Progress;
 use tidemark_log::{Index, Position, Term};
 
-use crate::blobs::{DAMAGE_FILE, LIST_FILE};
+use crate::blobs::{DAMAGE_FILE, LIST_FILE, PRUNED_FILE};
 use crate::checksum::{FileInfo, crc32c};
 use crate::config::StoreConfig;
 use crate::database::ReadOnlyDatabase;
@@ -55,19 +55,12 @@ impl Listing {
     ///
     /// | File | Identified by | Otherwise |
     /// |---|---|---|
-    /// | One that is written for each checkpoint | The checkpoint | Monday's blob list, which ends with its own CRC, passes for Tuesday's |
-    /// | `.values` | The database, and the `.slots` file that says which blobs it holds | An old disk image uses a name again, and the clients' values end with their own CRCs |
-    /// | A table, or `.slots` | The database | Two copies of a database use the same names |
-    pub fn fingerprints(&self) -> impl Iterator<Item = (&FileInfo, u64)> {
-        let slots: HashMap<_, _> = (self.files.iter())
-            .filter_map(|file| Some((file.name.strip_suffix(".slots")?, file.crc)))
-            .collect();
+    /// | Any other | The checkpoint | Monday's blob list, which ends with its own CRC, passes for Tuesday's |
+    /// | A table | The database | Two copies of a database use the same names |
+    pub(super) fn fingerprints(&self) -> impl Iterator<Item = (&FileInfo, u64)> {
         self.files.iter().map(move |file| {
-            let origin =
-                if is_linked_from_state(Path::new(&file.name)) { self.source } else { self.id };
-            let slots_crc = file.name.strip_suffix(".values").and_then(|number| slots.get(number));
-            let numbers =
-                [origin, slots_crc.copied().unwrap_or(0).into(), file.size, file.crc.into()];
+            let origin = if is_table(&file.name) { self.source } else { self.id };
+            let numbers = [origin, file.size, file.crc.into()];
             let bytes =
                 [numbers.map(u64::to_le_bytes).as_flattened(), file.name.as_bytes()].concat();
             (file, crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &bytes))
@@ -87,7 +80,7 @@ impl Listing {
             return Err(StoreError::damaged(path, "it is not at the position announced"));
         }
         let listed: HashSet<_> = self.files.iter().collect();
-        match database.files()?.data.iter().find(|file| !listed.contains(file)) {
+        match database.data_files()?.iter().find(|file| !listed.contains(file)) {
             Some(file) => Err(StoreError::damaged(&path.join(&file.name), "it is not as listed")),
             None => Ok(()),
         }
@@ -160,9 +153,9 @@ impl Listing {
     }
 }
 
-/// Tables and blob files are links, and never change. The rest is written for each checkpoint.
-pub(super) fn is_linked_from_state(path: &Path) -> bool {
-    path.extension().is_some()
+/// A table never changes, so it is shared by links.
+pub(super) fn is_table(name: &str) -> bool {
+    Path::new(name).extension().is_some_and(|extension| extension == "sst")
 }
 
 /// Whether `name` is one that a checkpoint holds. No such name leads out of its directory.
@@ -174,5 +167,6 @@ fn is_valid_name(name: &str) -> bool {
     let is_number = |digits: &str| {
         (1..=20).contains(&digits.len()) && digits.bytes().all(|byte| byte.is_ascii_digit())
     };
-    ["CURRENT", LIST_FILE, DAMAGE_FILE].contains(&name) || number.is_some_and(is_number)
+    ["CURRENT", LIST_FILE, DAMAGE_FILE, PRUNED_FILE].contains(&name)
+        || number.is_some_and(is_number)
 }

@@ -1,16 +1,31 @@
-//! Copies a snapshot of the state to another node, or to a backup.
+//! Copies the state to another node, or to a backup.
 //!
-//! The sender makes a [`Checkpoint`]: a directory of hard links to the files of one snapshot. It
-//! sends the [`Listing`] of those files, and then each file that the receiver lacks. The receiver
-//! collects them as an [`Incoming`] checkpoint. Once all have arrived and are verified, that becomes
-//! a [`StagedCheckpoint`], which replaces the receiver's state with one rename.
+//! The receiver does the work, and its *donors* only answer requests. It copies the values that it
+//! lacks by their ids, from any donor. One donor then makes a *checkpoint*: hard links to the tables of
+//! one snapshot. Those tables and the values become a [`StagedCheckpoint`], which replaces the
+//! receiver's state with one rename, or becomes a [`Backup`].
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | `fetch` | The steps of a transfer, and its need for room |
+//! | `donors`, `call` | The receiver's requests, and their encoding |
+//! | `incoming` | The receiver's directory, and what a later try keeps of it |
+//! | `checkpoint` | What a donor keeps for a receiver |
+//! | `listing`, `backup` | A list of files, and a directory that has them all |
 
+mod backup;
+mod call;
 mod checkpoint;
+mod donors;
+mod fetch;
 mod incoming;
 mod listing;
 
-pub use self::checkpoint::Checkpoint;
+pub use self::backup::Backup;
+pub use self::call::{StateReply, StateRequest, Summary};
 pub(crate) use self::checkpoint::Checkpoints;
-pub(crate) use self::incoming::CheckpointReceiver;
+pub use self::donors::{Donors, REQUESTS_MAX};
+pub use self::fetch::FetchPlan;
+pub(crate) use self::incoming::StateReceiver;
 pub use self::incoming::{Incoming, IncomingFile, StagedCheckpoint};
 pub use self::listing::Listing;

@@ -147,7 +147,12 @@ impl Peers for SlowPeer {
     ) -> Answered {
         self.is_holding.store(true, SeqCst);
         eventually("the release", || !self.is_holding.load(SeqCst));
-        let _ = take(self.store.answer(request).unwrap());
+        let crate::StateReply::Values(reply) =
+            self.store.answer(&crate::StateRequest::Values(0, request.clone()))
+        else {
+            panic!("it has declined")
+        };
+        let _ = take(reply);
         Answered::ByAll
     }
 }

@@ -1,17 +1,21 @@
-//! Checkpoints from one store into another, without a network.
+//! Copies of one store into another or into a backup, without a network.
 
 use std::fs;
-use std::time::Duration;
 
 use fastrand::Rng;
+use tempfile::TempDir;
 use tidemark_kv::kind;
 use tidemark_kv::testing::put;
+use tidemark_log::Index;
 
 use super::{History, Serial, copy, eventually, files, files_named, open};
 use crate::checksum::crc32c;
-use crate::{Checkpoint, FileInfo, Incoming, Listing, PIECE_BYTES, StagedCheckpoint, Store};
+use crate::{
+    Backup, FetchPlan, FileInfo, Incoming, Listing, PIECE_BYTES, StagedCheckpoint, StateReply,
+    StateRequest, Store,
+};
 
-fn receive_file(checkpoint: &Checkpoint, incoming: &Incoming, number: usize) {
+fn receive_file(checkpoint: &Backup, incoming: &Incoming, number: usize) {
     let mut from = checkpoint.open(&incoming.listing().files[number]).unwrap();
     let mut to = incoming.create(number).unwrap();
     while let Some(piece) = from.next_piece().unwrap() {
@@ -20,7 +24,17 @@ fn receive_file(checkpoint: &Checkpoint, incoming: &Incoming, number: usize) {
     to.finish().unwrap();
 }
 
-pub(super) fn receive(checkpoint: &Checkpoint, store: &Store) -> StagedCheckpoint {
+pub(super) fn fetch(donor: &Store, store: &Store) -> StagedCheckpoint {
+    store.fetch(donor, FetchPlan::default()).unwrap()
+}
+
+pub(super) fn back_up(store: &Store) -> (Backup, TempDir) {
+    let work = tempfile::tempdir().unwrap();
+    (Store::back_up(store, FetchPlan::default(), None, work.path()).unwrap(), work)
+}
+
+/// Copies a backup in, as a restore does.
+fn receive(checkpoint: &Backup, store: &Store) -> StagedCheckpoint {
     let incoming = store.receive(checkpoint.listing().clone()).unwrap();
     for &number in incoming.missing() {
         receive_file(checkpoint, &incoming, number);
@@ -36,10 +50,10 @@ fn a_checkpoint_holds_the_latest_writes_and_never_takes_a_state_back() {
     model.append(kind::MEMBERSHIP, "members".into());
     model.fill(&mut rng, 99);
     donor.apply(&model.log).unwrap();
-    let old = donor.checkpoint().unwrap();
+    let (old, _work) = back_up(&donor);
     donor.apply(&model.fill(&mut rng, 3000)).unwrap();
 
-    assert_eq!(receiver.install(receive(&donor.checkpoint().unwrap(), &receiver)), Ok(true));
+    assert_eq!(receiver.install(fetch(&donor, &receiver)), Ok(true));
     assert_eq!(
         (model.assert_prefix(&receiver), receiver.snapshot_position().index.0),
         (3100, 3100)
@@ -61,7 +75,7 @@ fn a_crash_around_the_commit_point_leaves_the_old_state_or_the_new() {
     donor.apply(&model.fill(&mut Rng::with_seed(2), 200)).unwrap();
     store.apply(&model.log[..50]).unwrap();
     store.snapshot_and_wait().unwrap();
-    let checkpoint = donor.checkpoint().unwrap();
+    let (checkpoint, _work) = back_up(&donor);
     drop((receive(&checkpoint, &store), store));
 
     copy(receiver, before);
@@ -77,21 +91,21 @@ fn a_crash_around_the_commit_point_leaves_the_old_state_or_the_new() {
 }
 
 #[test]
-fn files_are_kept_for_the_same_database_only() {
+fn tables_are_kept_for_the_same_database_only() {
     let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let (donor, receiver) = (open(dirs[0].path()), open(dirs[1].path()));
     let (mut model, mut rng) = (Serial::default(), Rng::with_seed(3));
     donor.apply(&model.fill(&mut rng, 100)).unwrap();
-    drop(receive(&donor.checkpoint().unwrap(), &receiver));
+    drop(fetch(&donor, &receiver));
 
     donor.apply(&model.fill(&mut rng, 100)).unwrap();
-    let newer = donor.checkpoint().unwrap();
+    let newer = checkpoint(&donor, 1);
     let missing = |listing| receiver.receive(listing).unwrap().missing().len();
-    // The second snapshot's table, values and slots, and the three files of each checkpoint.
-    assert_eq!((missing(newer.listing().clone()), newer.listing().files.len()), (6, 9));
-    assert_eq!(missing(Listing { source: 7, ..newer.listing().clone() }), 9);
+    // The second snapshot's table, and the two files of each checkpoint.
+    assert_eq!((missing(newer.clone()), newer.files.len()), (3, 4));
+    assert_eq!(missing(Listing { source: 7, ..newer }), 4);
 
-    assert_eq!(receiver.install(receive(&newer, &receiver)), Ok(true));
+    assert_eq!(receiver.install(fetch(&donor, &receiver)), Ok(true));
     assert_eq!(model.assert_prefix(&receiver), 200);
 }
 
@@ -101,10 +115,10 @@ fn a_transfer_that_goes_on_with_a_later_checkpoint_takes_that_ones_blob_list() {
     let (donor, receiver) = (open(dirs[0].path()), open(dirs[1].path()));
     let (mut model, mut rng) = (Serial::default(), Rng::with_seed(6));
     donor.apply(&model.fill_below(10, &mut rng, 10)).unwrap();
-    drop(receive(&donor.checkpoint().unwrap(), &receiver));
+    drop(fetch(&donor, &receiver));
 
     donor.apply(&model.fill_below(10, &mut rng, 10)).unwrap();
-    assert_eq!(receiver.install(receive(&donor.checkpoint().unwrap(), &receiver)), Ok(true));
+    assert_eq!(receiver.install(fetch(&donor, &receiver)), Ok(true));
     assert_eq!(model.assert_prefix(&receiver), 20);
 }
 
@@ -129,7 +143,7 @@ fn a_blob_file_is_not_taken_for_one_with_the_same_name_size_and_crc() {
             donor.apply(batch).unwrap();
             donor.snapshot_and_wait().unwrap();
         }
-        receive(&donor.checkpoint().unwrap(), &receiver)
+        fetch(&donor, &receiver)
     };
     drop(transfer(original, &[&model.log[..1], &model.log[1..2]]));
     assert_eq!(receiver.install(transfer(image, &[&model.log[..2], &model.log[2..]])), Ok(true));
@@ -141,7 +155,7 @@ fn files_that_are_not_what_was_announced_are_never_staged() {
     let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let (donor, receiver) = (open(dirs[0].path()), open(dirs[1].path()));
     donor.apply(&Serial::default().fill(&mut Rng::with_seed(4), 100)).unwrap();
-    let checkpoint = donor.checkpoint().unwrap();
+    let (checkpoint, _work) = back_up(&donor);
 
     let mut boastful = checkpoint.listing().clone();
     boastful.progress.position.index.0 += 1;
@@ -156,7 +170,7 @@ fn files_that_are_not_what_was_announced_are_never_staged() {
             receive_file(&checkpoint, &incoming, number);
         }
         assert!(receiver.stage(incoming).unwrap_err().is_damage(), "{listing:?}");
-        assert_eq!(receiver.unfinished_transfer(), None);
+        assert!(!dirs[1].path().join("incoming").exists());
     }
 }
 
@@ -177,20 +191,35 @@ fn a_listing_cannot_name_a_path_outside_its_directory() {
     }
 }
 
+fn checkpoint(store: &Store, id: u64) -> Listing {
+    let StateReply::Checkpoint(listing) = store.answer(&StateRequest::Checkpoint(id, Index(0)))
+    else {
+        panic!()
+    };
+    listing
+}
+
+fn gives_pieces(store: &Store, checkpoint: u64) -> bool {
+    matches!(
+        store.answer(&StateRequest::Piece { checkpoint, file: 0, offset: 0 }),
+        StateReply::Piece(_)
+    )
+}
+
 #[test]
-fn a_checkpoint_outlives_a_restart_but_not_its_expiry() {
+fn a_checkpoint_is_made_once_and_ends_with_a_restart() {
     let dir = tempfile::tempdir().unwrap();
-    let store = open(dir.path());
-    store.apply(&Serial::default().fill(&mut Rng::with_seed(5), 100)).unwrap();
-    let listing = store.checkpoint().unwrap().listing().clone();
+    let (mut model, mut rng, store) = (Serial::default(), Rng::with_seed(5), open(dir.path()));
+    store.apply(&model.fill(&mut rng, 100)).unwrap();
+    let listing = checkpoint(&store, 1);
+    store.apply(&model.fill(&mut rng, 100)).unwrap();
+    assert!(checkpoint(&store, 1) == listing && gives_pieces(&store, 1));
     drop(store);
 
     let store = open(dir.path());
-    assert_eq!(store.expire_checkpoints(Duration::from_hours(1), 4), Ok(1));
-    assert_eq!(store.find_checkpoint(listing.id).unwrap().listing(), &listing);
-    assert_eq!(store.expire_checkpoints(Duration::ZERO, 4), Ok(0));
-    assert!(store.find_checkpoint(listing.id).is_none());
-    eventually("its links go", || files(&dir.path().join("trash")).is_empty());
+    assert!(!gives_pieces(&store, 1));
+    let are_gone = |name| files(&dir.path().join(name)).is_empty();
+    eventually("its links go", || are_gone("outgoing") && are_gone("trash"));
 }
 
 /// `/dev/null` takes every write and refuses every fsync, so the first error is the first fsync.
@@ -201,7 +230,7 @@ fn a_file_that_is_received_is_first_synced_after_8_mib() {
     let files = vec![FileInfo { name: "1.values".into(), size: 16 << 20, crc: 0 }];
     let listing = Listing { id: 1, source: 1, progress: store.progress(), files };
     let incoming = store.receive(listing).unwrap();
-    std::os::unix::fs::symlink("/dev/null", dir.path().join("incoming/partial/1.values")).unwrap();
+    std::os::unix::fs::symlink("/dev/null", dir.path().join("incoming/part")).unwrap();
 
     let (mut file, piece) = (incoming.create(0).unwrap(), vec![0; PIECE_BYTES]);
     let synced_at = (1..=64).find(|_| file.write(&piece).is_err());
@@ -209,23 +238,18 @@ fn a_file_that_is_received_is_first_synced_after_8_mib() {
 }
 
 #[test]
-fn a_disk_that_is_short_of_space_gives_up_a_checkpoint_only_for_the_files_that_it_alone_holds() {
+fn a_disk_gives_up_a_checkpoint_only_if_it_is_short_of_space_and_goes_on_filling() {
     let dir = tempfile::tempdir().unwrap();
     let store = open(dir.path());
-    let checkpoint = store.checkpoint().unwrap();
-    let outgoing = dir.path().join("outgoing").join(format!("{:016x}", checkpoint.listing().id));
+    checkpoint(&store, 1);
     let is_given_up = |free_bytes, is_short| {
         store.set_free_space(free_bytes, is_short);
         store.manage_space().unwrap();
-        checkpoint.is_released()
+        !gives_pieces(&store, 1)
     };
-    // This stands for a file that the state has, and then drops.
-    let original = dir.path().join("original");
-    std::fs::write(&original, vec![0; 1 << 20]).unwrap();
-    std::fs::hard_link(&original, outgoing.join("999.values")).unwrap();
-    assert!(!is_given_up(0, true));
-    std::fs::remove_file(original).unwrap();
-    assert!(!is_given_up(3 << 20, false));
-    assert!(!is_given_up(5 << 20, true));
-    assert!(is_given_up(3 << 20, true));
+    assert!(!is_given_up(900 << 20, false));
+    assert!(!is_given_up(100 << 20, false));
+    assert!(!is_given_up(40 << 20, true));
+    assert!(!is_given_up(31 << 20, true));
+    assert!(is_given_up(29 << 20, true));
 }

@@ -33,11 +33,10 @@ fn scrub(store: &Store) -> Result<u64, StoreError> {
 
 /// Whether the store has reported a damaged blob file. It must have gone on working beside that.
 fn has_found_bad_values(store: &Store) -> bool {
-    // A checkpoint waits for the first try to repair what has been found.
-    let checkpoint = store.checkpoint();
+    // What has been found is reported once the collector has tried to repair it.
+    let _ = store.collect_garbage_now();
     let has_found = store.damage().found_files > 0;
     if has_found {
-        assert!(matches!(checkpoint, Ok(_) | Err(StoreError::Unrepaired { .. })), "{checkpoint:?}");
         store.poll().unwrap();
     }
     has_found
@@ -244,7 +243,7 @@ fn passes_that_are_always_cut_short_still_come_to_every_file() {
 #[test]
 fn a_directory_deleted_under_a_running_state_is_rebuilt_either_way() {
     let (model, donor) = stopped_state();
-    let checkpoint = open(donor.path()).checkpoint().unwrap();
+    let donor = open(donor.path());
     for from_a_peer in [false, true] {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("state");
@@ -253,12 +252,12 @@ fn a_directory_deleted_under_a_running_state_is_rebuilt_either_way() {
         fs::remove_dir_all(&path).unwrap();
         assert!(store.snapshot_and_wait().unwrap_err().is_damage());
         if from_a_peer {
-            assert_eq!(store.install(super::checkpoint::receive(&checkpoint, &store)), Ok(true));
+            assert_eq!(store.install(super::checkpoint::fetch(&donor, &store)), Ok(true));
         } else {
             store.discard().unwrap();
             store.apply(&model.log).unwrap();
         }
-        store.checkpoint().unwrap();
+        super::checkpoint::back_up(&store);
         drop(store);
         assert_eq!(model.assert_prefix(&open(&path)), 300);
     }

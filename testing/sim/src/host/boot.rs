@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_core::{Core, Input, LogDirectory, Storage};
+use tidemark_core::{Core, LogDirectory, Storage};
 use tidemark_kv::Progress;
 use tidemark_log::{Error, Found, Log, Loss, Mode, Position, Step, SteppedLog, Verdict};
 use tidemark_replica::{BootError, Config, Start};
@@ -144,11 +144,6 @@ impl World {
                 let applier = Applier::new(self.disks[machine].snapshot.clone());
                 let mut process = Process::new(machine, core, log, applier);
                 process.is_misconfigured = is_misconfigured;
-                let disk = process.core.replica().identity().disk;
-                if self.machines[machine].partly_fetched_on == Some(disk) {
-                    let ticks = self.plan.latency.fetch.usual_max / TICK;
-                    process.core.handle(Input::CheckpointUnfinished { ticks });
-                }
                 Ok(Ok(process))
             }
             Err(BootFailure::Disk(error)) => Ok(Err(error)),

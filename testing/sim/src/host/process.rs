@@ -421,8 +421,11 @@ impl World {
             Output::WatchLimit(limit) => process.watcher.publish(limit),
             Output::InstallCheckpoint => self.begin_install(process),
             Output::DiscardCheckpoint => self.discard_checkpoint(process),
-            Output::FetchCheckpoint { from, disk, at_least, .. } => {
-                self.begin_fetch(process, (number_of(&from), disk), at_least)?;
+            // The other donors only give values, which the simulator's states have in their rows.
+            Output::FetchCheckpoint { donors, at_least } => {
+                let member = process.core.replica().identity().membership.member(donors[0]);
+                let place = member.map_or(machine, |member| number_of(&member.name));
+                self.begin_fetch(process, (place, donors[0]), at_least)?;
             }
             Output::Restart => process.ended = Some(Stop::Clean),
             Output::Quit(why) => {

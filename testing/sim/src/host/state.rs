@@ -199,7 +199,7 @@ impl World {
             }
             StateWork::Fetch(fetch) => self.ask_donor(process, fetch),
             StateWork::Fetched(donor, _) if !self.can_donate(donor, process.machine) => {
-                self.report(process, Input::CheckpointInterrupted);
+                self.report(process, Input::CheckpointFailed);
             }
             StateWork::Fetched(_, state) => {
                 process.core.handle(Input::CheckpointFetched(state.position().index));
@@ -227,7 +227,7 @@ impl World {
                 self.coverage.hit(process.machine, CoverageMark::LogCorruptionFound);
             }
             Input::CheckpointInstalled { .. } => process.applier.fetching = false,
-            Input::CheckpointFailed | Input::CheckpointInterrupted => {
+            Input::CheckpointFailed => {
                 process.applier.fetching = false;
                 self.coverage.hit(process.machine, CoverageMark::FetchFailed);
             }
@@ -369,9 +369,10 @@ impl World {
         }
         if is_snapshot_requested && self.disks[donor.0].snapshot.position().index >= at_least {
             if !self.machines[machine].space.has_room_for_puts() {
-                return self.report(process, Input::CheckpointInterrupted);
+                return self.report(process, Input::CheckpointFailed);
             }
-            self.machines[machine].partly_fetched_on = Some(process.core.replica().identity().disk);
+            // The core hears of this at once, since a later report could outlast its fetch.
+            process.core.handle(Input::CheckpointExpected(at_least));
             let fetched = StateWork::Fetched(donor, self.disks[donor.0].snapshot.clone());
             return self.schedule_with(machine, self.latency.fetch, Work::State(fetched));
         }
@@ -402,7 +403,6 @@ impl World {
             self.disks[machine].mark_damaged();
         }
         self.disks[machine].snapshot = state.clone();
-        self.machines[machine].partly_fetched_on = None;
         applier.state = state;
         applier.halted = false;
         applier.blocked_snapshot = None;

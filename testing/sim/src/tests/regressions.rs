@@ -289,6 +289,13 @@ fn a_candidate_that_missed_a_promotion_cannot_win_without_the_new_voter() {
     });
 }
 
+fn donor_of(world: &World, machine: usize) -> Option<tidemark_replica::Name> {
+    match world.node(machine).waiting()? {
+        Waiting::Fetching { donor, .. } => donor,
+        _ => None,
+    }
+}
+
 #[test]
 fn a_node_whose_donor_has_lost_its_state_too_calls_for_the_operator() {
     ends_in(CoverageMark::AwaitsOperator, &trimming(2), |world| {
@@ -296,7 +303,7 @@ fn a_node_whose_donor_has_lost_its_state_too_calls_for_the_operator() {
         world.write_until_trimmed(leader, Index(10))?;
         world.latency.fetch.usual_max = LONG;
         world.restart(&[other], Stop::Kill, &[DiskFault::StateLost])?;
-        world.until("it picks a donor", |it| it.node(other).identity().donor.is_some())?;
+        world.until("it picks a donor", |it| donor_of(it, other).is_some())?;
         world.inject(Fault::CorruptState { machine: leader })?;
         world.until("the corruption is found", |it| !it.node(leader).has_complete_state())?;
         world.run_for(10 * TICK)?;
@@ -314,7 +321,7 @@ fn nodes_that_fetch_at_once_take_different_followers() {
         world.catch_up()?;
         world.latency.fetch.usual_max = LONG;
         world.restart(&[one, other], Stop::Kill, &[DiskFault::StateLost])?;
-        let donors = |it: &World| [one, other].map(|at| it.node(at).identity().donor.clone());
+        let donors = |it: &World| [one, other].map(|at| donor_of(it, at));
         world.until("both pick a donor", |it| donors(it).iter().all(Option::is_some))?;
         let (donors, leads) = (donors(world), Some(world.node(leader).identity().name.clone()));
         assert!(donors[0] != donors[1] && !donors.contains(&leads), "{donors:?}, led by {leads:?}");

@@ -53,17 +53,7 @@ impl Node {
         let home = Home::new();
         let peer = home.store();
         peer.apply(entries).unwrap();
-        let checkpoint = peer.checkpoint().unwrap();
-        let incoming = self.store.receive(checkpoint.listing().clone()).unwrap();
-        for (number, file) in checkpoint.listing().files.iter().enumerate() {
-            let (mut from, mut to) =
-                (checkpoint.open(file).unwrap(), incoming.create(number).unwrap());
-            while let Some(piece) = from.next_piece().unwrap() {
-                to.write(piece).unwrap();
-            }
-            to.finish().unwrap();
-        }
-        self.store.stage(incoming).unwrap()
+        self.store.fetch(&*peer, tidemark_store::FetchPlan::default()).unwrap()
     }
 }
 

@@ -89,11 +89,6 @@ impl Reading {
         Duration::from_secs_f64(headroom as f64 / FILL_BYTES_PER_SEC).clamp(pause_min, PAUSE_MAX)
     }
 
-    /// What a state transfer must leave free, so that the node can still follow the log.
-    pub fn transfer_margin_bytes(self) -> u64 {
-        self.reserve_bytes / 4
-    }
-
     /// How much more free space the node needs to end its alarm, if it has raised one, and to fetch
     /// the `unfit_bytes` of a checkpoint without raising it.
     pub fn room_needed_bytes(self, unfit_bytes: Option<u64>) -> u64 {

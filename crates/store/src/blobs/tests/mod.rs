@@ -85,8 +85,8 @@ fn history(seed: u64) -> Vec<Entry> {
 /// No crash may leave a file that would have to be repaired.
 fn open_blobs(disk: &FaultDisk, rows: &MemoryState) -> Result<BlobStore, StoreError> {
     let blobs = open_blobs_in(disk, Path::new(DATABASE), rows, StoreConfig::small())?;
-    blobs.with_list(|list| blobs.damage_of_copy(list))?;
-    Ok(blobs)
+    let is_sound = blobs.damage_report().damaged_files == 0;
+    if is_sound { Ok(blobs) } else { Err(StoreError::Unrepaired { path: DATABASE.into() }) }
 }
 
 fn open_blobs_in(

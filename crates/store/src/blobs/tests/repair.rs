@@ -54,7 +54,9 @@ impl Peers for Others {
         take: &mut dyn FnMut(ValueReply) -> ControlFlow<()>,
     ) -> Answered {
         let (nodes, mut answered) = (self.nodes.upgrade().unwrap(), Answered::ByAll);
-        let request = ValueRequest::decode(&request.encode()).unwrap();
+        let mut bytes = Vec::new();
+        request.encode(&mut bytes);
+        let request = ValueRequest::decode(&bytes).unwrap();
         for node in (0..NODES).filter(|node| *node != self.own).map(|node| nodes[node].lock()) {
             let answer =
                 || node.blobs.answer(&request, node.rows.applied().index, &node.tombstones);
@@ -69,7 +71,9 @@ impl Peers for Others {
                     }
                 }
             }
-            if take(ValueReply::decode(&reply.encode()).unwrap()).is_break() {
+            bytes.clear();
+            reply.encode(&mut bytes);
+            if take(ValueReply::decode(&bytes).unwrap()).is_break() {
                 return Answered::NotByAll;
             }
         }
@@ -169,8 +173,8 @@ impl Node {
         self.disk.flip_bit(&path.with_extension("slots"), offset + byte).unwrap();
     }
 
-    fn can_be_copied(&self) -> bool {
-        self.blobs.with_list(|list| self.blobs.damage_of_copy(list)).is_ok()
+    fn has_sound_files(&self) -> bool {
+        self.blobs.catalog().damage().known().files.is_empty()
     }
 }
 
@@ -282,7 +286,7 @@ fn any_damage_to_a_blob_file_is_read_around_and_then_repaired() {
             damage(&cluster.node(0).disk, &path, offset + byte).unwrap();
             cluster.restart(0);
             assert_eq!(cluster.node(0).refused(), []);
-            assert!(!cluster.node(0).can_be_copied(), "{path:?} at {byte}");
+            assert!(!cluster.node(0).has_sound_files(), "{path:?} at {byte}");
             cluster.assert_repairs(0);
         }
     }
@@ -329,7 +333,7 @@ fn a_lost_value_fails_alone_stays_on_record_and_ends_with_its_key() {
     cluster.node(0).corrupt(value(4));
     assert!(!cluster.node(0).scrub());
     cluster.node(0).collect();
-    assert!(cluster.node(0).scrub() && cluster.node(0).can_be_copied());
+    assert!(cluster.node(0).scrub() && cluster.node(0).has_sound_files());
 
     // Later rewrites carry it along, although no peer answers.
     cluster.restart(0);
@@ -361,7 +365,7 @@ fn no_value_is_given_up_while_a_member_is_silent_and_the_damage_outlives_a_resta
     cluster.restart(0);
     let report = cluster.node(0).blobs.damage_report();
     assert_eq!((report.damaged_files, report.missing_values, report.lost_values), (1, 1, 0));
-    assert!(!cluster.node(0).can_be_copied());
+    assert!(!cluster.node(0).has_sound_files());
 
     cluster.set_reachable(&[2], true);
     cluster.assert_repairs(0);

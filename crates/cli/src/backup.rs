@@ -1,0 +1,202 @@
+//! `tidemark backup`: a copy of one node's state, taken while it serves.
+//!
+//! A backup is a directory with a database's files and their listing. It is fetched as a member would
+//! fetch the state, in a working directory beside it. It gets its name only once all of it is synced and
+//! has been read back and opened, so a backup that has its name restores. It needs no other backup, even
+//! if it shares files with the one that it was based on.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tidemark_core::status::Role;
+use tidemark_etcd::Client;
+use tidemark_replica::Membership;
+use tidemark_server::api::own::{self, BackupReply, BackupRequest};
+use tidemark_store::{Backup, Donors, FetchPlan, StateReply, StateRequest, Store};
+use tokio::runtime::Runtime;
+
+use crate::endpoints::{Endpoints, statuses};
+use crate::progress::Progress;
+
+/// How long the node may be silent. The longest wait is while it catches up and takes a snapshot.
+const SILENCE_MAX: Duration = Duration::from_mins(2);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The directory to create
+    backup: PathBuf,
+    #[command(flatten)]
+    endpoints: Endpoints,
+    /// Without a majority: take a node's state as it is, though it may lack acknowledged writes
+    #[arg(long)]
+    local: bool,
+    /// An earlier backup of this cluster, from any node. The values that it has are taken from it, as
+    /// hard links if it is on the same file system
+    #[arg(long, value_name = "DIR")]
+    base: Option<PathBuf>,
+    /// Keep an unfinished backup in BACKUP.partial, and go on from there if it exists
+    #[arg(long)]
+    resume: bool,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let backup = std::path::absolute(&args.backup)?;
+    ensure!(!backup.exists(), "{} exists: give a new directory", backup.display());
+    let parent = backup.parent().context("give a new directory")?;
+    let cannot_write = || format!("cannot write in {}", parent.display());
+    fs::create_dir_all(parent).with_context(cannot_write)?;
+    if args.resume {
+        let dir = backup.with_added_extension("partial");
+        fs::create_dir_all(&dir).with_context(cannot_write)?;
+        return take(args, &dir, &backup);
+    }
+    let dir = tempfile::Builder::new().prefix("partial-backup-").tempdir_in(parent);
+    take(args, dir.with_context(cannot_write)?.path(), &backup)
+}
+
+/// Takes a backup under `work`, checks it, and renames it to `backup`.
+fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
+    let base =
+        args.base.as_deref().map(Backup::load).transpose().context("--base is not a backup")?;
+    let (taken, sent_bytes) = copy(args, base, work)?;
+    let revision = check_files(taken.path(), |path| forget_file(work, path));
+    let revision = match &args.base {
+        Some(base) => revision.with_context(|| format!("{} may be damaged", base.display()))?,
+        None => revision?,
+    };
+    fs::rename(taken.path(), backup)?;
+    File::open(backup.join(".."))?.sync_all()?;
+    fs::remove_dir_all(work)?;
+    if args.base.is_some() || args.resume {
+        println!("The node sent {sent_bytes} bytes");
+    }
+    println!("{} holds the ledger as of revision {revision}, verified", backup.display());
+    warn_of_lost_values(backup)
+}
+
+/// Returns the backup, which is still under `work`, and how many bytes the node has sent.
+fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(Backup, u64)> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let (clients, source) =
+        (args.endpoints.clients()?, base.as_ref().map(|it| it.listing().source));
+    let (client, history) = runtime.block_on(choose(&clients, args.local, source))?;
+    // In another cluster, the same id may name another value.
+    if let Some(other) = base.take_if(|base| cluster_of(base) != Some(history)) {
+        eprintln!(
+            "{} cannot be used: it is damaged, or of another cluster",
+            other.path().display()
+        );
+    }
+    let node = Node {
+        client: client.with_timeout(SILENCE_MAX),
+        local: args.local,
+        runtime,
+        sent_bytes: 0.into(),
+        progress: Mutex::new(Progress::start("copying", None)),
+    };
+    let taken =
+        Store::back_up(&node, FetchPlan { history, ..FetchPlan::default() }, base.as_ref(), work);
+    let taken = taken.with_context(|| format!("the backup from {} failed", client.address()))?;
+    Ok((taken, node.sent_bytes.into_inner()))
+}
+
+fn cluster_of(backup: &Backup) -> Option<u64> {
+    let membership = Membership::decode(&backup.membership().ok()??.payload).ok()?;
+    Some(membership.cluster?.cluster_id)
+}
+
+/// Removes every link under `directory` to the file at `path`, so that the next try does not keep it.
+fn forget_file(directory: &Path, path: &Path) {
+    let Ok(inode) = fs::metadata(path).map(|file| file.ino()) else { return };
+    let mut unread = vec![directory.to_owned()];
+    while let Some(path) = unread.pop() {
+        match fs::read_dir(&path) {
+            Ok(entries) => unread.extend(entries.flatten().map(|entry| entry.path())),
+            Err(_) if fs::metadata(&path).is_ok_and(|it| it.ino() == inode) => {
+                drop(fs::remove_file(path));
+            }
+            Err(_) => {}
+        }
+    }
+}
+
+/// The node that a backup is taken from.
+struct Node {
+    client: Client,
+    local: bool,
+    runtime: Runtime,
+    sent_bytes: AtomicU64,
+    progress: Mutex<Progress>,
+}
+
+impl Donors for Node {
+    fn ask(&self, _donor: usize, request: &StateRequest) -> Result<StateReply, String> {
+        let request = BackupRequest { local: self.local, request: request.encode().into() };
+        let reply = self.runtime.block_on(self.client.call(own::BACKUP, &request));
+        let BackupReply { reply } = reply.map_err(|why| why.to_string())?;
+        self.sent_bytes.fetch_add(reply.len() as u64, Relaxed);
+        self.progress.lock().expect("no thread has panicked").advance(reply.len());
+        StateReply::decode(&reply)
+            .ok_or_else(|| "use the `tidemark` of that node's release".to_owned())
+    }
+
+    fn note_progress(&self, _: tidemark_log::Index, left_bytes: u64) {
+        self.progress.lock().expect("no thread has panicked").expect_more(left_bytes);
+    }
+}
+
+/// Says so if the backup in `dir` lacks values that were damaged on every member when it was taken.
+pub fn warn_of_lost_values(dir: &Path) -> anyhow::Result<()> {
+    if let Some(warning) = Backup::load(dir)?.damage().warning() {
+        println!("WARNING: when it was taken, {warning}");
+    }
+    Ok(())
+}
+
+/// Chooses the node to copy from, and returns it with its cluster's id. It prefers the one whose state is `source`, since some of its tables
+/// are here, and then a follower, since the leader has the least capacity to spare. A local backup
+/// is of the newest state, whatever that costs.
+async fn choose(
+    clients: &[Client],
+    local: bool,
+    source: Option<u64>,
+) -> anyhow::Result<(&Client, u64)> {
+    let answers = clients.iter().zip(statuses(clients).await);
+    let usable = answers.filter_map(|(client, answer)| {
+        let status = answer.inspect_err(|why| eprintln!("{}: {why}", client.address())).ok()?;
+        let is_source = !local && Some(status.state_id) == source;
+        let spare = !local && status.role != Role::Leader;
+        (status.ready || (local && status.role != Role::Joining))
+            .then_some(((client, status.cluster_id), (is_source, spare, status.applied_index)))
+    });
+    let best = usable.max_by_key(|(_, merit)| *merit);
+    let advice = if local { "" } else { ", or add --local" };
+    Ok(best.with_context(|| format!("no node is ready: see `tidemark status`{advice}"))?.0)
+}
+
+/// Reads every byte of a backup against its checksum, opens it, and returns its revision.
+pub fn check(dir: &Path) -> anyhow::Result<u64> {
+    check_files(dir, |_| {})
+}
+
+fn check_files(dir: &Path, on_failure: impl Fn(&Path)) -> anyhow::Result<u64> {
+    let backup = Backup::load(dir)?;
+    let listing = backup.listing();
+    let mut progress = Progress::start("verifying", Some(listing.bytes()));
+    for info in &listing.files {
+        let mut file = backup.open(info)?;
+        while let Some(piece) =
+            file.next_piece().inspect_err(|_| on_failure(&dir.join(&info.name)))?
+        {
+            progress.advance(piece.len());
+        }
+    }
+    backup.check_opens()?;
+    Ok(listing.progress.position.index.0)
+}

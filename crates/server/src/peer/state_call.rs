@@ -1,0 +1,237 @@
+//! Carries the [call](StateRequest) with which a node asks another member for parts of its state. The
+//! stores at both ends decide what to ask, what to answer and what to believe.
+//!
+//! A connection carries one request at a time, and each request and reply is one frame. A member that
+//! is still working on its reply sends empty frames, so that a slow disk is not taken for a crash. Both
+//! ends run on the background runtime, and the disk is read on its blocking threads.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use parking_lot::Mutex;
+use tidemark_replica::{DiskId, Name};
+use tidemark_store::{StateReply, StateRequest, Store};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::time::timeout;
+
+use super::frame::{self, Frames, MESSAGE_BYTES_MAX, invalid};
+use super::handshake::{Handshake, Purpose};
+use super::roster::Peer;
+use crate::net::tls::Stream;
+use crate::workers::throttle::IoThrottle;
+
+/// A member that sends nothing for this long is given up.
+pub(super) const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// So many empty frames in a row, some minutes' worth, mean a hung disk behind a live process.
+const WAITS_MAX: usize = 120;
+/// A connection that carries no request for this long is closed. The asking end dials again.
+const IDLE_MAX: Duration = Duration::from_mins(1);
+
+/// The way to one member. It dials when it has no idle connection.
+pub(super) struct Link {
+    pub disk: DiskId,
+    pub name: Name,
+    pub address: String,
+    purpose: Purpose,
+    idle: Mutex<Vec<Stream>>,
+}
+
+impl Link {
+    pub fn new((disk, name, address): (DiskId, Name, String), purpose: Purpose) -> Self {
+        Self { disk, name, address, purpose, idle: Mutex::default() }
+    }
+
+    /// Sends a [`framed`] request. Returns the reply, and its size.
+    ///
+    /// A connection is put back only after a whole reply, so no call gets the reply to another.
+    pub async fn call(
+        &self,
+        handshake: &Handshake,
+        request: &[u8],
+    ) -> io::Result<(StateReply, usize)> {
+        loop {
+            let kept = self.idle.lock().pop();
+            let was_kept = kept.is_some();
+            let mut stream = match kept {
+                Some(stream) => stream,
+                None => self.dial(handshake).await?,
+            };
+            match exchange(&mut stream, request, SILENCE_MAX).await {
+                // A kept connection may have ended with the member's last process.
+                Err(error) if was_kept && error.kind() != io::ErrorKind::TimedOut => {}
+                reply => return reply.inspect(|_| self.idle.lock().push(stream)),
+            }
+        }
+    }
+
+    async fn dial(&self, handshake: &Handshake) -> io::Result<Stream> {
+        let (stream, found) =
+            handshake.dial(&self.name, &self.address, self.purpose, &mut None).await?;
+        if found.disk == self.disk { Ok(stream) } else { Err(invalid("it has another disk now")) }
+    }
+}
+
+async fn exchange(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    request: &[u8],
+    silence_max: Duration,
+) -> io::Result<(StateReply, usize)> {
+    timeout(silence_max, send(stream, request)).await??;
+    let mut frames = Frames::new(MESSAGE_BYTES_MAX);
+    for _ in 0..WAITS_MAX {
+        let body = receive(stream, &mut frames, silence_max).await?;
+        if !body.is_empty() {
+            let reply = StateReply::decode(&body).ok_or_else(|| invalid("a reply is malformed"))?;
+            return Ok((reply, body.len()));
+        }
+    }
+    Err(io::ErrorKind::TimedOut.into())
+}
+
+/// The answering end.
+#[derive(Clone)]
+pub(crate) struct StateServer {
+    pub handshake: Handshake,
+    pub store: Arc<Store>,
+    pub throttle: Arc<IoThrottle>,
+}
+
+impl StateServer {
+    /// Answers the requests on `stream`, for as long as `peer` is a member.
+    pub async fn serve(&self, mut stream: Stream, peer: &Peer, purpose: Purpose) -> io::Result<()> {
+        let mut frames = Frames::new(StateRequest::BYTES_MAX);
+        // The asking end hangs up when it has no more to ask.
+        while let Ok(request) = receive(&mut stream, &mut frames, IDLE_MAX).await {
+            let request =
+                StateRequest::decode(&request).ok_or_else(|| invalid("a request is malformed"))?;
+            self.check_partner(peer)?;
+            if let StateRequest::Summary { at_least: Some(_), .. } = request {
+                tracing::info!("sending the state to {}", peer.name);
+            }
+            let reply =
+                while_saying_so(&mut stream, self.answer(request, purpose), SILENCE_MAX).await?;
+            timeout(IDLE_MAX, send(&mut stream, &reply)).await??;
+        }
+        Ok(())
+    }
+
+    async fn answer(&self, request: StateRequest, purpose: Purpose) -> io::Result<Bytes> {
+        let store = self.store.clone();
+        let reply =
+            tokio::task::spawn_blocking(move || framed(&store.answer(&request).encode())).await?;
+        if purpose == Purpose::Transfer {
+            self.throttle.take_async(reply.len()).await;
+        } else {
+            // A client may be waiting for a repair, so it is other background work that yields.
+            self.throttle.charge(reply.len() as u64);
+        }
+        Ok(reply)
+    }
+
+    /// Ids are easy to guess, so without this check a removed member could read every value.
+    fn check_partner(&self, peer: &Peer) -> io::Result<()> {
+        let partners = self.handshake.roster.borrow().value_partners(self.handshake.disk);
+        let is_peer = |(disk, name, _): &_| *disk == peer.disk && *name == peer.name;
+        if partners.iter().flatten().any(is_peer) {
+            return Ok(());
+        }
+        let why = format!("{} is not a member that this node gives its state to", peer.name);
+        Err(io::Error::new(io::ErrorKind::PermissionDenied, why))
+    }
+}
+
+/// Runs `work`, and sends empty frames meanwhile.
+async fn while_saying_so<T>(
+    stream: &mut (impl AsyncWrite + Unpin),
+    work: impl Future<Output = io::Result<T>>,
+    silence_max: Duration,
+) -> io::Result<T> {
+    let mut work = pin!(work);
+    loop {
+        match timeout(silence_max / 4, &mut work).await {
+            Ok(result) => return result,
+            Err(_) => send(stream, &framed(&[])).await?,
+        }
+    }
+}
+
+pub(super) fn framed(body: &[u8]) -> Bytes {
+    let mut out = BytesMut::new();
+    frame::put(&mut out, |out| out.extend_from_slice(body));
+    out.freeze()
+}
+
+async fn send(stream: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> io::Result<()> {
+    stream.write_all(frame).await?;
+    stream.flush().await
+}
+
+async fn receive(
+    stream: &mut (impl AsyncRead + Unpin),
+    frames: &mut Frames,
+    silence_max: Duration,
+) -> io::Result<Bytes> {
+    loop {
+        if let Some(body) = frames.take()? {
+            return Ok(body);
+        }
+        timeout(silence_max, frames.fill(stream)).await??;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::duplex;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// Calls a member that works on its reply for so long, and whose reply is then changed by `bend`.
+    async fn call(work: Duration, bend: impl FnOnce(&mut Vec<u8>)) -> io::Result<StateReply> {
+        let (mut ours, mut theirs) = duplex(1 << 10);
+        let member = async {
+            let work = async {
+                sleep(work).await;
+                Ok(framed(&StateReply::Piece("piece".into()).encode()).to_vec())
+            };
+            let mut reply = while_saying_so(&mut theirs, work, SILENCE_MAX).await.unwrap();
+            bend(&mut reply);
+            send(&mut theirs, &reply).await.unwrap();
+            std::future::pending().await
+        };
+        tokio::select! {
+            reply = exchange(&mut ours, &[], SILENCE_MAX) => reply.map(|(reply, _)| reply),
+            never = member => never,
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_member_whose_disk_stalls_is_awaited_but_not_for_ever() {
+        assert_eq!(
+            call(10 * SILENCE_MAX, |_| {}).await.unwrap(),
+            StateReply::Piece("piece".into())
+        );
+        assert_eq!(
+            call(Duration::from_hours(1), |_| {}).await.unwrap_err().kind(),
+            io::ErrorKind::TimedOut
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_member_that_falls_silent_is_given_up() {
+        for sent in [0, 5, 14] {
+            let failure = call(Duration::ZERO, |reply| reply.truncate(sent)).await.unwrap_err();
+            assert_eq!(failure.kind(), io::ErrorKind::TimedOut);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_flipped_bit_in_a_reply_goes_unnoticed() {
+        for bit in 0..18 * 8 {
+            call(Duration::ZERO, |reply| reply[bit / 8] ^= 1 << (bit % 8)).await.unwrap_err();
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! State transfer: lets the store [fetch a state](Store::fetch) from other members, the *donors*, when
+//! it needs entries that are no longer in any log.
+//!
+//! The store does the work, on a blocking thread. This module carries its requests, and keeps what the
+//! node's status shows of the transfer.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidemark_log::Index;
+use tidemark_replica::DiskId;
+use tidemark_store::{
+    Donors, FetchPlan, StagedCheckpoint, StateReply, StateRequest, Store, StoreError,
+};
+use tokio::runtime::Handle;
+
+use super::handshake::{Handshake, Purpose};
+use super::state_call::{Link, framed};
+use crate::workers::throttle::IoThrottle;
+
+/// A request whose connection breaks is repeated for this long, with this pause.
+const RETRY_TIME_MAX: Duration = Duration::from_secs(3);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// Each try costs the donor a snapshot, and perhaps all of its lists. So a node that has no room waits
+/// for as long as its last try took, within these bounds.
+const NO_ROOM_PAUSE_MIN: Duration = Duration::from_secs(3);
+const NO_ROOM_PAUSE_MAX: Duration = Duration::from_mins(1);
+/// How often to look for what an unfinished transfer has left, once the node has a complete state.
+const CLEANING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// What the node's status shows of its transfers.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct TransferProgress {
+    /// The fetch that is running, if its donor has answered.
+    pub fetching: Option<Fetching>,
+    /// How much the last fetch had no room for.
+    pub unfit_bytes: Option<u64>,
+    /// What all fetches have received since the node started.
+    pub received_bytes: u64,
+}
+
+/// How far a fetch has come.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Fetching {
+    /// The donor of the tables.
+    pub donor: DiskId,
+    /// What this try has received.
+    pub done_bytes: u64,
+    /// About how much is still to come. It grows with the writes that the cluster takes meanwhile.
+    pub left_bytes: u64,
+    began: Instant,
+}
+
+impl Fetching {
+    /// How long the rest would take at this try's rate so far, once anything has arrived.
+    pub fn time_left(&self) -> Option<Duration> {
+        let ratio = self.left_bytes as f64 / self.done_bytes as f64;
+        Duration::try_from_secs_f64(self.began.elapsed().as_secs_f64() * ratio).ok()
+    }
+}
+
+/// The receiving end of a node's state transfers.
+pub(crate) struct Transfer {
+    handshake: Handshake,
+    store: Arc<Store>,
+    throttle: Arc<IoThrottle>,
+    runtime: Handle,
+    progress: Mutex<TransferProgress>,
+    reserve_bytes: AtomicU64,
+    is_needless: AtomicBool,
+}
+
+impl Transfer {
+    /// Also starts to delete whatever a transfer has left that is no longer needed.
+    pub fn start(
+        handshake: &Handshake,
+        store: &Arc<Store>,
+        throttle: &Arc<IoThrottle>,
+        runtime: &Handle,
+    ) -> Arc<Self> {
+        let transfer = Arc::new(Self {
+            handshake: handshake.clone(),
+            store: store.clone(),
+            throttle: throttle.clone(),
+            runtime: runtime.clone(),
+            progress: Mutex::default(),
+            reserve_bytes: 0.into(),
+            is_needless: false.into(),
+        });
+        runtime.spawn(transfer.clone().clean());
+        transfer
+    }
+
+    pub fn progress(&self) -> TransferProgress {
+        *self.progress.lock()
+    }
+
+    /// Says how much of the disk is reserved, and whether the node has caught up, so that it needs no
+    /// transfer. A fetch that is running then ends.
+    pub fn update(&self, reserve_bytes: u64, is_needless: bool) {
+        self.reserve_bytes.store(reserve_bytes, Relaxed);
+        self.is_needless.store(is_needless, Relaxed);
+    }
+
+    /// Fetches a state that has applied `at_least` from the members with these disks. Meanwhile it tells
+    /// `expect` from time to time how far that state will reach.
+    pub async fn fetch(
+        self: Arc<Self>,
+        donors: Vec<DiskId>,
+        at_least: Index,
+        expect: impl Fn(Index) + Send + Sync + 'static,
+    ) -> io::Result<StagedCheckpoint> {
+        let partners = self.partners();
+        let link = |disk| partners.iter().find(|partner| partner.0 == disk).cloned();
+        let links: Option<Vec<_>> = donors.into_iter().map(link).collect();
+        let links =
+            links.ok_or_else(|| io::Error::other("from a node that is no longer a member"))?;
+        let links: Vec<_> =
+            links.into_iter().map(|it| Arc::new(Link::new(it, Purpose::Transfer))).collect();
+        let name = links[0].name.clone();
+        tracing::info!("fetching the state from {name}, as of index {at_least} or later");
+
+        // A disk that leaves its cluster's history gets a new id.
+        let (history, reserve_bytes) = (self.handshake.disk.0, self.reserve_bytes.load(Relaxed));
+        let plan = FetchPlan { at_least, history, reserve_bytes };
+        let began = Instant::now();
+        let members = Members { transfer: self.clone(), links, expect, began };
+        let fetched =
+            tokio::task::spawn_blocking(move || members.transfer.store.fetch(&members, plan))
+                .await?;
+
+        let unfit_bytes = match fetched {
+            Err(StoreError::NoRoom { bytes }) => Some(bytes),
+            Err(StoreError::Full { .. }) => Some(0),
+            _ => None,
+        };
+        let received_bytes = self.progress().received_bytes;
+        *self.progress.lock() = TransferProgress { fetching: None, unfit_bytes, received_bytes };
+        if unfit_bytes.is_some() {
+            tokio::time::sleep(began.elapsed().clamp(NO_ROOM_PAUSE_MIN, NO_ROOM_PAUSE_MAX)).await;
+        }
+        fetched.map_err(|error| io::Error::other(format!("from {name}: {error}")))
+    }
+
+    fn partners(&self) -> Vec<(DiskId, tidemark_replica::Name, String)> {
+        self.handshake.roster.borrow().value_partners(self.handshake.disk).unwrap_or_default()
+    }
+
+    async fn clean(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(CLEANING_INTERVAL).await;
+            if !self.is_needless.load(Relaxed) {
+                continue;
+            }
+            let store = self.store.clone();
+            match tokio::task::spawn_blocking(move || store.abandon_transfer()).await {
+                Ok(Ok(()) | Err(StoreError::Busy { .. })) | Err(_) => {}
+                Ok(Err(error)) => tracing::warn!(%error, "cannot clear away an abandoned transfer"),
+            }
+        }
+    }
+}
+
+/// The donors of one fetch.
+struct Members<E> {
+    transfer: Arc<Transfer>,
+    links: Vec<Arc<Link>>,
+    expect: E,
+    began: Instant,
+}
+
+impl<E> Members<E> {
+    /// It fails at once if the node stops, since the runtime then drops the call.
+    fn call(&self, link: &Arc<Link>, request: &StateRequest) -> io::Result<(StateReply, usize)> {
+        let (link, request) = (link.clone(), framed(&request.encode()));
+        let (handshake, (sender, outcome)) = (self.transfer.handshake.clone(), mpsc::channel());
+        self.transfer
+            .runtime
+            .spawn(async move { sender.send(link.call(&handshake, &request).await) });
+        outcome.recv().unwrap_or(Err(io::ErrorKind::Interrupted.into()))
+    }
+}
+
+impl<E: Fn(Index) + Sync> Donors for Members<E> {
+    fn count(&self) -> usize {
+        self.links.len()
+    }
+
+    fn ask(&self, donor: usize, request: &StateRequest) -> Result<StateReply, String> {
+        let (transfer, link, began) = (&self.transfer, &self.links[donor], Instant::now());
+        let (reply, bytes) = loop {
+            match self.call(link, request) {
+                Err(error)
+                    if error.kind() != io::ErrorKind::Interrupted
+                        && began.elapsed() < RETRY_TIME_MAX =>
+                {
+                    std::thread::sleep(RETRY_PAUSE);
+                }
+                reply => break reply.map_err(|error| format!("the connection failed: {error}"))?,
+            }
+        };
+        // Whatever a donor sends after its removal must not become our state.
+        if !transfer.partners().iter().any(|(disk, ..)| *disk == link.disk) {
+            return Err(format!("{} is not a member", link.name));
+        }
+        if transfer.is_needless.load(Relaxed) {
+            return Err("the log has brought this node up to date".to_owned());
+        }
+        transfer.throttle.take(bytes);
+        let mut progress = transfer.progress.lock();
+        progress.received_bytes += bytes as u64;
+        if let Some(fetching) = &mut progress.fetching {
+            fetching.done_bytes += bytes as u64;
+            fetching.left_bytes = fetching.left_bytes.saturating_sub(bytes as u64);
+        }
+        Ok(reply)
+    }
+
+    fn note_progress(&self, index: Index, left_bytes: u64) {
+        (self.expect)(index);
+        let fetching = &mut self.transfer.progress.lock().fetching;
+        let done_bytes = fetching.map_or(0, |it| it.done_bytes);
+        *fetching =
+            Some(Fetching { donor: self.links[0].disk, done_bytes, left_bytes, began: self.began });
+    }
+}

@@ -1,0 +1,425 @@
+//! Copies another node's values by id, and keeps those that are here already.
+//!
+//! A value has the same id, length and checksum on every member of a cluster, although no two members
+//! have the same blob files. So a donor *lists* the values that are live at some index, and the
+//! receiver fetches those that it lacks into blob files of its own, the *mirror*.
+//!
+//! 1. [`Mirror::extend`] copies the values beyond those that are here, while the donor goes on writing
+//!    and collecting. This may take hours, and any donor can continue it.
+//! 2. [`Mirror::complete`] compares all that is here with the list for one checkpoint's rows. It
+//!    fetches what is still missing, and links every file that is needed into the new database.
+//!
+//! One invariant makes the result right: *step 2 has found each value that is listed for the rows in a
+//! linked file, with the same id, length and checksum.* Step 1 only saves it work. So a crash, a change
+//! of donor or a lost file in between can cost time, but no value.
+//!
+//! If the disk has no room for old and new values together, [`prune`] drops the old ones that
+//! committed entries have replaced.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_kv::ValueId;
+use tidemark_log::Index;
+
+use super::catalog::BlobCatalog;
+use super::context::BlobContext;
+use super::damage::{Fate, KnownDamage};
+use super::file::BlobFile;
+use super::list::{BlobList, BlobRecord, SLOTS, VALUES, file_name};
+use super::peers::{Holding, SlotList};
+use super::slot::{Slot, id_after, runs};
+use super::store::BlobStore;
+use super::writer::BlobWriter;
+use crate::durable;
+use crate::error::{At, StoreError};
+
+/// [`prune`] rewrites a file only if that frees this fraction of it.
+const PRUNED_SHARE_MIN: u64 = 16;
+
+/// Takes each fetched value. It is never given [`Holding::Lacking`].
+pub(crate) type TakeValue<'a> = &'a mut dyn FnMut(Slot, Holding<Bytes>) -> Result<(), StoreError>;
+
+/// Where values come from.
+pub(crate) trait ValueSource {
+    /// Lists the first values among `ids` that no entry up to the returned index has replaced.
+    fn list(&self, ids: &RangeInclusive<ValueId>) -> Result<(SlotList, Index), StoreError>;
+
+    /// Fetches the values of `slots`, and passes them to `take` in order. An intact one matches its slot.
+    fn fetch(&self, slots: &[Slot], take: TakeValue<'_>) -> Result<(), StoreError>;
+}
+
+/// Is called before each file is fetched, with its first entry and its size. It may prune the mirror.
+pub(crate) type BeforeFile<'a> = &'a mut dyn FnMut(Index, u64) -> Result<(), StoreError>;
+
+/// The values that have been fetched so far.
+pub(crate) struct Mirror(BlobStore);
+
+impl Mirror {
+    /// Opens the mirror in `path`. If it has no sound list, it starts afresh.
+    pub fn open(path: &Path, context: &Arc<BlobContext>) -> Result<Self, StoreError> {
+        let disk = &**context.disk();
+        disk.create_dir_all(path).at(path)?;
+        let list = BlobList::read(disk, path).unwrap_or_default();
+        BlobStore::open_listed(path, list, context.clone()).map(Self)
+    }
+
+    pub fn blobs(&self) -> &BlobStore {
+        &self.0
+    }
+
+    /// The last entry of which it has a value.
+    pub fn last(&self) -> Index {
+        self.catalog().files().last().map_or(Index(0), |file| file.last())
+    }
+
+    /// Fetches the values of these entries, which must lie beyond [`Self::last`]. Returns their size.
+    pub fn extend(
+        &self,
+        source: &impl ValueSource,
+        entries: RangeInclusive<Index>,
+        before_file: BeforeFile<'_>,
+    ) -> Result<u64, StoreError> {
+        let mut lister = Lister::new(source, &entries);
+        let mut bytes = 0;
+        // One that has been collected since it was listed is garbage in every later checkpoint.
+        while let Some(slots) = lister.take_file(*entries.end(), self.file_bytes_max())? {
+            before_file(slots[0].id.index, bytes_of(&slots))?;
+            self.fetch_file(source, &slots)?;
+            bytes += bytes_of(&slots);
+        }
+        Ok(bytes)
+    }
+
+    /// Fills the directory `target` with the values of the rows at `index`, and with their list.
+    ///
+    /// `source` must list what is live at that very index. Files of `held` are used where they match.
+    /// Each value in the linked files that is not live is passed to `note_garbage`, since the donor
+    /// may have deleted its tombstone.
+    pub fn complete(
+        &self,
+        source: &impl ValueSource,
+        (index, target): (Index, &Path),
+        held: Option<&BlobStore>,
+        before_file: BeforeFile<'_>,
+        note_garbage: &mut dyn FnMut(ValueId) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let mut lister = Lister::new(source, &(Index(1)..=index));
+        let mut assembly = Assembly::new(target, index);
+        let mut candidates = self.candidates(held, index).into_iter();
+        loop {
+            let candidate = candidates.next();
+            let gap_end = candidate.as_ref().map_or(index, |it| it.file.first() - 1);
+            while let Some(slots) = lister.take_file(gap_end, self.file_bytes_max())? {
+                before_file(slots[0].id.index, bytes_of(&slots))?;
+                let file = self.fetch_file(source, &slots)?.ok_or_else(outdated)?;
+                let fetched = Candidate { last: file.last(), file, catalog: self.catalog() };
+                fetched.surplus_over(&slots).ok_or_else(outdated)?;
+                assembly.link(&fetched, &slots)?;
+            }
+
+            let Some(candidate) = candidate else { break };
+            let live = lister.peek_through(candidate.last)?;
+            if live.is_empty() {
+                continue;
+            }
+            if let Some(garbage) = candidate.surplus_over(live) {
+                assembly.link(&candidate, live)?;
+                garbage.into_iter().try_for_each(&mut *note_garbage)?;
+                lister.skip_through(candidate.last);
+            } else if std::ptr::eq(candidate.catalog, self.catalog()) {
+                // Its values stay in the lister, so they are fetched with the next gap.
+                self.0.replace_file(&candidate.file, Index(0), None)?;
+            }
+        }
+        assembly.finish(self.catalog().context())
+    }
+
+    /// The files that may serve for the entries up to `index`, in order. No two cover the same entry.
+    fn candidates<'a>(&'a self, held: Option<&'a BlobStore>, index: Index) -> Vec<Candidate<'a>> {
+        let mirrored = self.catalog().files();
+        let mut candidates = Vec::new();
+        for file in mirrored.iter().cloned() {
+            candidates.push(Candidate {
+                last: file.last().min(index),
+                file,
+                catalog: self.catalog(),
+            });
+        }
+        if let Some(catalog) = held.map(BlobStore::catalog) {
+            for file in catalog.files().iter().cloned() {
+                let next = mirrored.get(mirrored.partition_point(|it| it.last() < file.first()));
+                let last = next.map_or(file.last(), |next| file.last().min(next.first() - 1));
+                candidates.push(Candidate { file, last: last.min(index), catalog });
+            }
+        }
+        candidates.retain(|it| it.file.first() <= it.last);
+        candidates.sort_by_key(|it| it.file.first());
+        candidates
+    }
+
+    /// Adds a file with the values of `slots`, apart from those that the donors have collected.
+    fn fetch_file(
+        &self,
+        source: &impl ValueSource,
+        slots: &[Slot],
+    ) -> Result<Option<Arc<BlobFile>>, StoreError> {
+        let catalog = self.catalog();
+        let entries = (slots[0].id.index, slots[slots.len() - 1].id.index);
+        let record = write_file(catalog, entries, |writer| {
+            source.fetch(slots, &mut |slot, holding| match holding {
+                Holding::Intact(value) => writer.copy_as(slot, &value),
+                // Zeroes fail its checksum, so a read of it fails here as it does on the donor.
+                Holding::Lost
+                    if catalog.damage().note_missing(slot.id, slot.len, Fate::Lost)
+                        == Fate::Lost =>
+                {
+                    writer.copy_as(slot, &vec![0; slot.len as usize])
+                }
+                Holding::Collected => Ok(()),
+                Holding::Lost | Holding::Lacking => {
+                    Err(StoreError::donor("too many values are lost"))
+                }
+            })
+        })?;
+        let Some(record) = record else { return Ok(None) };
+        catalog.save_damage()?;
+        let at = catalog.files().partition_point(|file| file.last() < record.first);
+        catalog.replace_files(at..at, Index(0), || Some(record));
+        catalog.save_list()?;
+        Ok(Some(catalog.files()[at].clone()))
+    }
+
+    fn file_bytes_max(&self) -> u64 {
+        self.catalog().context().config.blob_file_bytes_max()
+    }
+
+    fn catalog(&self) -> &BlobCatalog {
+        self.0.catalog()
+    }
+}
+
+/// Frees the space of the values in `blobs` that entries up to `snapshot`, or later ones, have replaced
+/// on the donor. Returns how many bytes that is.
+///
+/// Only the values that the donor does not list are dropped, and only from a file that has all that it
+/// does list. If this node's rows are older, they are left with keys that cannot be read. Those keys have
+/// been overwritten or deleted since. So every value that is still current stays on this disk, even if
+/// all donors fail before the transfer ends.
+pub(crate) fn prune(
+    blobs: &BlobStore,
+    source: &impl ValueSource,
+    snapshot: Index,
+) -> Result<u64, StoreError> {
+    let (_no_collection, catalog) = (blobs.stop_collection(), blobs.catalog());
+    let mut lister = Lister::new(source, &(Index(1)..=snapshot));
+    let mut freed_bytes = 0;
+    // Each handle is dropped in its turn, since a file is deleted only after its last one.
+    for file in catalog.files().to_vec().into_iter().filter(|file| file.last() <= snapshot) {
+        lister.skip_through(file.first() - 1);
+        let live = lister.peek_through(file.last())?;
+        let (bytes, live_bytes) = (file.record().values.size, bytes_of(live));
+        let Some((kept, _)) = file.slots().ok().and_then(|own| split(own, live)) else { continue };
+        let has_room = kept.is_empty() || catalog.context().free_space.fits(live_bytes);
+        if bytes.saturating_sub(live_bytes) < bytes / PRUNED_SHARE_MIN || !has_room {
+            continue;
+        }
+        let record =
+            match write_file(catalog, (file.first(), file.last()), |to| copy(&file, &kept, to)) {
+                Err(error) if error.is_damage() => continue,
+                record => record?,
+            };
+        blobs.mark_pruned(lister.horizon)?;
+        blobs.replace_file(&file, lister.horizon, record)?;
+        freed_bytes += bytes - live_bytes;
+        drop(file);
+        if let Some(deleter) = catalog.context().deleter.upgrade() {
+            deleter.empty_trash();
+        }
+    }
+    Ok(freed_bytes)
+}
+
+fn copy(file: &BlobFile, slots: &[Slot], writer: &mut BlobWriter<'_>) -> Result<(), StoreError> {
+    let values = file.open_values()?;
+    for near in runs(slots) {
+        for (slot, value) in near.iter().zip(file.read_run(&*values, near)?) {
+            writer.copy_as(*slot, &value)?;
+        }
+    }
+    Ok(())
+}
+
+/// Writes a blob file that is in no list yet. It leaves nothing behind if `fill` fails or adds no value.
+fn write_file(
+    catalog: &BlobCatalog,
+    entries: (Index, Index),
+    fill: impl FnOnce(&mut BlobWriter<'_>) -> Result<(), StoreError>,
+) -> Result<Option<BlobRecord>, StoreError> {
+    let (disk, number) = (&**catalog.context().disk(), catalog.take_number());
+    let path = |extension| catalog.path().join(file_name(number, extension));
+    // A transfer is paced by the node's budget for background I/O, and pruning is urgent.
+    let mut writer = BlobWriter::create(disk, catalog.path(), number, &|| 0.0)?;
+    let written = fill(&mut writer).and_then(|()| {
+        (writer.value_bytes() > 0).then(|| writer.finish(entries, None)).transpose()
+    });
+    if let Ok(Some(_)) = written {
+        // Terabytes of values would push everything else out of the page cache.
+        let _ = disk.open(&path(VALUES), tidemark_disk::OpenMode::Read).and_then(|it| it.evict());
+    } else {
+        let _ = [VALUES, SLOTS].map(|extension| disk.remove_file(&path(extension)));
+    }
+    written
+}
+
+/// Splits our `own` slots into those that are `live` on the donor, and the ids of the rest. Returns
+/// `None` if a live value is not among them, or has another length or checksum.
+fn split(own: Vec<Slot>, live: &[Slot]) -> Option<(Vec<Slot>, Vec<ValueId>)> {
+    let mut live = live.iter().peekable();
+    let (mut kept, mut garbage) = (Vec::new(), Vec::new());
+    for slot in own {
+        match live.next_if(|listed| listed.id == slot.id) {
+            Some(listed) if (listed.len, listed.check()) == (slot.len, slot.check()) => {
+                kept.push(slot);
+            }
+            Some(_) => return None,
+            None => garbage.push(slot.id),
+        }
+    }
+    live.peek().is_none().then_some((kept, garbage))
+}
+
+fn bytes_of(slots: &[Slot]) -> u64 {
+    slots.iter().map(|slot| u64::from(slot.len)).sum()
+}
+
+fn outdated() -> StoreError {
+    StoreError::donor("it has collected values of its checkpoint")
+}
+
+/// A blob file that may serve for its entries up to `last`.
+struct Candidate<'a> {
+    file: Arc<BlobFile>,
+    last: Index,
+    catalog: &'a BlobCatalog,
+}
+
+impl Candidate<'_> {
+    /// The ids of the values that it has beyond the `live` ones, unless it lacks one of those.
+    fn surplus_over(&self, live: &[Slot]) -> Option<Vec<ValueId>> {
+        let stat = self.catalog.context().disk().stat(self.file.values_path()).ok()?;
+        let mut own =
+            self.file.slots().ok().filter(|_| stat.len >= self.file.record().values.size)?;
+        own.retain(|slot| slot.id.index <= self.last);
+        split(own, live).map(|(_, garbage)| garbage)
+    }
+}
+
+/// The blob files of a new database, which are links to those of the mirror and of the old state.
+struct Assembly<'a> {
+    path: &'a Path,
+    list: BlobList,
+    damage: KnownDamage,
+}
+
+impl<'a> Assembly<'a> {
+    fn new(path: &'a Path, index: Index) -> Self {
+        let list = BlobList { through: index, collected: index, ..BlobList::default() };
+        Self { path, list, damage: KnownDamage::default() }
+    }
+
+    fn link(&mut self, from: &Candidate<'_>, live: &[Slot]) -> Result<(), StoreError> {
+        let (Candidate { file, last, catalog }, number) = (from, self.list.next_number);
+        for (path, extension) in [(file.values_path(), VALUES), (file.slots_path(), SLOTS)] {
+            let to = self.path.join(file_name(number, extension));
+            durable::link_or_copy(&**catalog.context().disk(), path, &to)?;
+        }
+        let record = file.record();
+        if catalog.damage().is_damaged(record.number) {
+            self.damage.files.insert(number);
+        }
+        let dead_bytes = record.value_bytes.saturating_sub(bytes_of(live));
+        self.list.records.push(BlobRecord { number, last: *last, dead_bytes, ..record });
+        self.list.next_number += 1;
+        // What a list says of a value outlasts its file, so only live values are carried over.
+        let known = catalog.damage().known().missing;
+        let is_live = |id: &ValueId| live.binary_search_by_key(id, |slot| slot.id).is_ok();
+        self.damage.missing.extend(known.range(file.ids()).filter(|(id, _)| is_live(id)));
+        Ok(())
+    }
+
+    fn finish(self, context: &BlobContext) -> Result<(), StoreError> {
+        self.damage.save(&**context.disk(), self.path)?;
+        self.list.save(&**context.disk(), self.path)
+    }
+}
+
+/// Goes through a donor's lists in the order of the ids, and holds about one file's worth of them.
+struct Lister<'a, S> {
+    source: &'a S,
+    /// The ids that have yet to be listed.
+    unlisted: RangeInclusive<ValueId>,
+    slots: VecDeque<Slot>,
+    /// A value is left out only if an entry up to this index has replaced it.
+    horizon: Index,
+}
+
+impl<'a, S: ValueSource> Lister<'a, S> {
+    fn new(source: &'a S, entries: &RangeInclusive<Index>) -> Self {
+        let unlisted =
+            first_id(*entries.start())..=ValueId { index: *entries.end(), ordinal: u32::MAX };
+        Self { source, unlisted, slots: VecDeque::new(), horizon: Index(0) }
+    }
+
+    /// Gets the next list, unless the entries up to `last` are listed. Returns whether it did.
+    fn list_more(&mut self, last: Index) -> Result<bool, StoreError> {
+        if self.unlisted.is_empty() || self.unlisted.start().index > last {
+            return Ok(false);
+        }
+        let (list, horizon) = self.source.list(&self.unlisted)?;
+        if !list.fits(&self.unlisted) {
+            return Err(StoreError::donor("its list of values is malformed"));
+        }
+        let slot = |(id, len, check)| Slot::with_check(id, 0, len, check);
+        self.slots.extend(list.slots.into_iter().map(slot));
+        self.unlisted = id_after(list.through)..=*self.unlisted.end();
+        self.horizon = self.horizon.max(horizon);
+        Ok(true)
+    }
+
+    /// The next values, up to those of the entry `last`.
+    fn peek_through(&mut self, last: Index) -> Result<&[Slot], StoreError> {
+        while self.list_more(last)? {}
+        let slots = self.slots.make_contiguous();
+        Ok(&slots[..slots.partition_point(|slot| slot.id.index <= last)])
+    }
+
+    fn skip_through(&mut self, last: Index) {
+        self.slots.drain(..self.slots.partition_point(|slot| slot.id.index <= last));
+        self.unlisted = first_id(last + 1).max(*self.unlisted.start())..=*self.unlisted.end();
+    }
+
+    /// Takes the values of the next whole entries up to `last`, until they have `bytes_max`.
+    fn take_file(&mut self, last: Index, bytes_max: u64) -> Result<Option<Vec<Slot>>, StoreError> {
+        let (mut taken, mut bytes, mut last) = (Vec::new(), 0, last);
+        loop {
+            while let Some(slot) = self.slots.pop_front_if(|slot| slot.id.index <= last) {
+                bytes += u64::from(slot.len);
+                if bytes >= bytes_max {
+                    last = slot.id.index;
+                }
+                taken.push(slot);
+            }
+            if !self.list_more(last)? {
+                return Ok((!taken.is_empty()).then_some(taken));
+            }
+        }
+    }
+}
+
+fn first_id(index: Index) -> ValueId {
+    ValueId { index, ordinal: 0 }
+}

@@ -1,0 +1,82 @@
+//! A backup: a directory with the files of a database, and their [`Listing`].
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tidemark_disk::RealDisk;
+use tidemark_kv::Membership;
+
+use super::incoming::LISTING;
+use super::listing::Listing;
+use crate::blobs::{DamageReport, recorded_damage};
+use crate::checksum::{CheckedFile, FileInfo};
+use crate::config::StoreConfig;
+use crate::database::ReadOnlyDatabase;
+use crate::durable;
+use crate::error::{At, StoreError};
+use crate::rocks::options::block_cache;
+
+/// A copy of a state that no longer changes.
+#[derive(Debug)]
+pub struct Backup {
+    path: PathBuf,
+    listing: Listing,
+}
+
+impl Backup {
+    /// The name of the file that holds the encoded [`Listing`].
+    pub const LISTING: &str = LISTING;
+
+    /// Opens a backup's directory. Its files are checked as they are read.
+    pub fn load(path: &Path) -> Result<Self, StoreError> {
+        let file = path.join(LISTING);
+        let listing = Listing::decode(&fs::read(&file).at(&file)?, &file)?;
+        Ok(Self { path: path.to_owned(), listing })
+    }
+
+    /// Makes a backup of the database in `path`, by writing its listing. Other files there are removed.
+    pub(crate) fn of_database(path: &Path, listing: Listing) -> Result<Self, StoreError> {
+        let listed: std::collections::HashSet<_> =
+            listing.files.iter().map(|file| path.join(&file.name)).collect();
+        for unlisted in durable::list(&RealDisk, path)?.iter().filter(|it| !listed.contains(*it)) {
+            fs::remove_file(unlisted).at(unlisted)?;
+        }
+        durable::write(&RealDisk, &path.join(LISTING), &listing.encode())?;
+        durable::sync_dir(&RealDisk, path)?;
+        Ok(Self { path: path.to_owned(), listing })
+    }
+
+    /// Its directory.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Its position and its files.
+    pub fn listing(&self) -> &Listing {
+        &self.listing
+    }
+
+    /// Starts reading one of its files.
+    pub fn open(&self, file: &FileInfo) -> Result<CheckedFile, StoreError> {
+        CheckedFile::open(Arc::new(RealDisk), &self.path, file)
+    }
+
+    /// Checks that its files open as the database that it lists, as a restore will. It changes
+    /// nothing. Files that each match their checksum need not belong together.
+    pub fn check_opens(&self) -> Result<(), StoreError> {
+        let config = StoreConfig::small();
+        self.listing.check_database(&self.path, &config, &block_cache(&config))
+    }
+
+    /// The latest membership entry that it has applied.
+    pub fn membership(&self) -> Result<Option<Membership>, StoreError> {
+        let config = StoreConfig::small();
+        ReadOnlyDatabase::open(&self.path, &config, &block_cache(&config))?.membership()
+    }
+
+    /// The values in it that were lost when it was made.
+    pub fn damage(&self) -> DamageReport {
+        recorded_damage(&self.path)
+    }
+}

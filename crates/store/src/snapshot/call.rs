@@ -1,0 +1,185 @@
+//! The call with which one node, or a backup, asks another node for parts of its state.
+//!
+//! Every request has one reply, and can be repeated. So a broken connection loses nothing.
+//!
+//! ```text
+//! request = 0 checkpoint value_request | 1 after at_least | 2 checkpoint at_least
+//!         | 3 checkpoint file offset   | 4 checkpoint suspect+1
+//! reply   = 0 value_reply | 1 snapshot value_bytes later_bytes table_bytes | 2 listing
+//!         | 3 bytes       | 4 | 5 reason
+//! ```
+//!
+//! Numbers are LEB128. The transport adds a checksum.
+
+use std::path::Path;
+
+use bytes::Bytes;
+use tidemark_log::Index;
+
+use super::listing::Listing;
+use crate::blobs::{ValueReply, ValueRequest};
+use crate::varint::{numbers, put};
+
+/// What is asked of a donor. A checkpoint is named by a random number that the receiver chooses.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StateRequest {
+    /// Values, or a list of them. This keeps the checkpoint from expiring, if there is one.
+    Values(u64, ValueRequest),
+    /// A [`Summary`].
+    Summary {
+        /// The last entry whose values the receiver has.
+        after: Index,
+        /// If this is given, the donor first applies that far and takes a snapshot.
+        at_least: Option<Index>,
+    },
+    /// Make a checkpoint that has applied this index, and list its files. The donor collects none of
+    /// its values until the first piece is asked for.
+    Checkpoint(u64, Index),
+    /// One piece of a checkpoint's file. The earlier files of the listing are no longer needed.
+    Piece {
+        /// The checkpoint.
+        checkpoint: u64,
+        /// The file's place in the listing.
+        file: u64,
+        /// Where the piece begins.
+        offset: u64,
+    },
+    /// The checkpoint is no longer needed. If one of its files failed its checksum, this has its place.
+    Release(u64, Option<u64>),
+}
+
+/// The reply to a [`StateRequest`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each answers the request of the same name")]
+pub enum StateReply {
+    Values(ValueReply),
+    Summary(Summary),
+    Checkpoint(Listing),
+    Piece(Bytes),
+    Released,
+    /// The donor cannot help now, for this reason.
+    Declined(String),
+}
+
+/// How far a donor's state has come, and about how large a copy of it would be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Summary {
+    /// The index of its last snapshot. Every checkpoint that it makes from now on reaches this far.
+    pub snapshot: Index,
+    /// The size of its live values.
+    pub value_bytes: u64,
+    /// The size of those among them that the receiver lacks.
+    pub later_bytes: u64,
+    /// The size of its tables.
+    pub table_bytes: u64,
+}
+
+impl StateRequest {
+    /// No request is longer than this when it is encoded.
+    pub const BYTES_MAX: usize = 11 + ValueRequest::BYTES_MAX;
+
+    /// The request as it is sent.
+    pub fn encode(&self) -> Vec<u8> {
+        let optional = |number: Option<u64>| number.map_or(0, |it| it.saturating_add(1));
+        let mut out = Vec::new();
+        match *self {
+            Self::Values(checkpoint, ref request) => {
+                put(&mut out, &[0, checkpoint]);
+                request.encode(&mut out);
+            }
+            Self::Summary { after, at_least } => {
+                put(&mut out, &[1, after.0, optional(at_least.map(|it| it.0))]);
+            }
+            Self::Checkpoint(checkpoint, at_least) => put(&mut out, &[2, checkpoint, at_least.0]),
+            Self::Piece { checkpoint, file, offset } => {
+                put(&mut out, &[3, checkpoint, file, offset]);
+            }
+            Self::Release(checkpoint, suspect) => {
+                put(&mut out, &[4, checkpoint, optional(suspect)]);
+            }
+        }
+        out
+    }
+
+    /// Decodes a request from an untrusted source.
+    pub fn decode(mut bytes: &[u8]) -> Option<Self> {
+        let [kind, first] = numbers(&mut bytes)?;
+        if kind == 0 {
+            return ValueRequest::decode(bytes).map(|request| Self::Values(first, request));
+        }
+        let [second] = numbers(&mut bytes)?;
+        let request = match kind {
+            1 => Self::Summary { after: Index(first), at_least: second.checked_sub(1).map(Index) },
+            2 => Self::Checkpoint(first, Index(second)),
+            3 => Self::Piece {
+                checkpoint: first,
+                file: second,
+                offset: numbers::<1>(&mut bytes)?[0],
+            },
+            4 => Self::Release(first, second.checked_sub(1)),
+            _ => return None,
+        };
+        bytes.is_empty().then_some(request)
+    }
+}
+
+impl StateReply {
+    /// The reply as it is sent. It is never empty.
+    pub fn encode(&self) -> Vec<u8> {
+        match self {
+            Self::Values(reply) => {
+                let mut out = vec![0];
+                reply.encode(&mut out);
+                out
+            }
+            Self::Summary(it) => {
+                let mut out = vec![1];
+                put(&mut out, &[it.snapshot.0, it.value_bytes, it.later_bytes, it.table_bytes]);
+                out
+            }
+            Self::Checkpoint(listing) => [&[2], &listing.encode()[..]].concat(),
+            Self::Piece(bytes) => [&[3], &bytes[..]].concat(),
+            Self::Released => vec![4],
+            Self::Declined(reason) => [&[5], reason.as_bytes()].concat(),
+        }
+    }
+
+    /// Decodes a reply from an untrusted source. A checkpoint in an unknown format counts as declined.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (kind, mut rest) = bytes.split_first()?;
+        Some(match kind {
+            0 => Self::Values(ValueReply::decode(rest)?),
+            1 => {
+                let [snapshot, value_bytes, later_bytes, table_bytes] = numbers(&mut rest)?;
+                let snapshot = Index(snapshot);
+                Self::Summary(Summary { snapshot, value_bytes, later_bytes, table_bytes })
+            }
+            2 => Listing::decode(rest, Path::new("the donor's checkpoint"))
+                .map_or_else(|error| Self::Declined(error.to_string()), Self::Checkpoint),
+            3 => Self::Piece(Bytes::copy_from_slice(rest)),
+            4 => Self::Released,
+            5 => Self::Declined(String::from_utf8_lossy(rest).replace(char::is_control, " ")),
+            _ => return None,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_bytes_make_a_decoder_panic() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..300_000 {
+            let byte = |rng: &mut fastrand::Rng| if rng.bool() { rng.u8(..4) } else { rng.u8(..) };
+            let bytes: Vec<_> = (0..rng.usize(..26)).map(|_| byte(&mut rng)).collect();
+            if let Some(request) = StateRequest::decode(&bytes) {
+                assert_eq!(StateRequest::decode(&request.encode()), Some(request));
+            }
+            if let Some(reply) = StateReply::decode(&bytes) {
+                assert_eq!(StateReply::decode(&reply.encode()), Some(reply));
+            }
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! The receiver's requests to its donors: which donor gets which, and how many are under way.
+
+use std::ops::RangeInclusive;
+use std::sync::mpsc::sync_channel;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidemark_kv::ValueId;
+use tidemark_log::Index;
+
+use super::call::{StateReply, StateRequest, Summary};
+use super::listing::Listing;
+use crate::blobs::{
+    Holding, Slot, SlotList, TakeValue, ValueReply, ValueRequest, ValueSource, fitting,
+};
+use crate::checksum::{FileInfo, PIECE_BYTES, digest};
+use crate::error::StoreError;
+
+/// How many requests of one transfer are under way at a time.
+pub const REQUESTS_MAX: usize = 6;
+/// A donor repairs a value that it finds damaged. It is asked again this often, with this pause.
+const REPAIR_TRIES: usize = 50;
+const REPAIR_PAUSE: Duration = Duration::from_millis(200);
+/// A further donor that has failed is left alone for this long.
+const REST_AFTER_FAILURE: Duration = Duration::from_mins(5);
+
+/// The nodes from which a state is fetched, and whoever waits for it. The first donor gives the lists
+/// and the tables. All of them give values.
+pub trait Donors: Sync {
+    /// How many there are.
+    fn count(&self) -> usize {
+        1
+    }
+
+    /// Puts a request to the donor with this number, and waits for its reply. An error ends a fetch
+    /// from that donor, so this should outlast a broken connection.
+    fn ask(&self, donor: usize, request: &StateRequest) -> Result<StateReply, String>;
+
+    /// Is told from time to time that the checkpoint will have applied at least `index`, and about how
+    /// many bytes are still to come.
+    fn note_progress(&self, _index: Index, _left_bytes: u64) {}
+}
+
+/// The donors of one fetch.
+pub(super) struct Session<'a> {
+    pub donors: &'a dyn Donors,
+    /// The name of this fetch's checkpoint.
+    checkpoint: u64,
+    failed_at: Mutex<Vec<Option<Instant>>>,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(donors: &'a dyn Donors) -> Self {
+        let failed_at = Mutex::new(vec![None; donors.count()]);
+        Self { donors, checkpoint: fastrand::u64(1..), failed_at }
+    }
+
+    /// Asks the first donor.
+    fn ask(&self, request: &StateRequest) -> Result<StateReply, StoreError> {
+        self.ask_donor(0, request)
+    }
+
+    pub fn summary(&self, after: Index, at_least: Option<Index>) -> Result<Summary, StoreError> {
+        match self.ask(&StateRequest::Summary { after, at_least })? {
+            StateReply::Summary(summary) => Ok(summary),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// Has the first donor make a checkpoint, runs `task` on its listing, and lets it go.
+    pub fn with_checkpoint<T>(
+        &self,
+        at_least: Index,
+        task: impl FnOnce(Listing) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let outcome = match self.ask(&StateRequest::Checkpoint(self.checkpoint, at_least))? {
+            StateReply::Checkpoint(listing) if listing.progress.position.index >= at_least => {
+                task(listing)
+            }
+            _ => Err(unexpected()),
+        };
+        // If the donor does not hear this, its checkpoint expires.
+        let _ = self.ask(&StateRequest::Release(self.checkpoint, None));
+        outcome
+    }
+
+    /// Passes the pieces of the checkpoint's file at this `place` to `take`, and verifies them. A file
+    /// that fails is named to the donor, which then verifies its own.
+    pub fn read_file(
+        &self,
+        (place, file): (usize, &FileInfo),
+        mut take: impl FnMut(&[u8]) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let (checkpoint, place) = (self.checkpoint, place as u64);
+        let piece = |_, &offset: &u64| match self.ask(&StateRequest::Piece {
+            checkpoint,
+            file: place,
+            offset,
+        })? {
+            StateReply::Piece(bytes) => Ok(bytes),
+            _ => Err(unexpected()),
+        };
+        let (mut digest, mut size) = (digest(), 0);
+        in_order(&(0..file.size).step_by(PIECE_BYTES).collect::<Vec<_>>(), piece, |_, bytes| {
+            digest.update(&bytes);
+            size += bytes.len() as u64;
+            take(&bytes)
+        })?;
+        if file.verify(file.name.as_ref(), size, &digest).is_err() {
+            self.ask(&StateRequest::Release(checkpoint, Some(place)))?;
+            return Err(StoreError::donor(format!("its {} fails its checksum", file.name)));
+        }
+        Ok(())
+    }
+
+    fn ask_donor(&self, donor: usize, request: &StateRequest) -> Result<StateReply, StoreError> {
+        match self.donors.ask(donor, request) {
+            Ok(StateReply::Declined(reason)) => {
+                Err(StoreError::donor(format!("it declined: {reason}")))
+            }
+            reply => reply.map_err(StoreError::donor),
+        }
+    }
+
+    /// Asks one donor for those of the `values` that are still lacking. Only the first donor is
+    /// believed if it has none, since the others may be ahead of its checkpoint.
+    fn fetch_from(
+        &self,
+        donor: usize,
+        slots: &[Slot],
+        values: &mut [Holding<Bytes>],
+    ) -> Result<(), StoreError> {
+        let wanted: Vec<_> =
+            slots.iter().zip(values).filter(|(_, it)| **it == Holding::Lacking).collect();
+        if wanted.is_empty() {
+            return Ok(());
+        }
+        let request = ValueRequest::Values(wanted.iter().map(|(it, _)| (it.id, it.len)).collect());
+        let StateReply::Values(ValueReply::Values(holdings)) =
+            self.ask_donor(donor, &StateRequest::Values(self.checkpoint, request))?
+        else {
+            return Err(unexpected());
+        };
+        for ((slot, value), holding) in wanted.into_iter().zip(holdings) {
+            match holding {
+                Holding::Intact(ref bytes) if slot.matches(bytes) => *value = holding,
+                Holding::Collected | Holding::Lost if donor == 0 => *value = holding,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Fetches values that fit in one request, from the donor whose `turn` it is if it has them.
+    fn fetch_batch(&self, turn: usize, slots: &[Slot]) -> Result<Vec<Holding<Bytes>>, StoreError> {
+        let mut values = vec![Holding::Lacking; slots.len()];
+        let count = self.donors.count();
+        for _ in 0..REPAIR_TRIES {
+            for donor in (turn..turn + count).map(|donor| donor % count) {
+                if self.failed_at.lock()[donor].is_some_and(|at| at.elapsed() < REST_AFTER_FAILURE)
+                {
+                    continue;
+                }
+                match self.fetch_from(donor, slots, &mut values) {
+                    Err(_) if donor > 0 => self.failed_at.lock()[donor] = Some(Instant::now()),
+                    fetched => fetched?,
+                }
+            }
+            if !values.contains(&Holding::Lacking) {
+                return Ok(values);
+            }
+            thread::sleep(REPAIR_PAUSE);
+        }
+        Err(StoreError::donor("one of its values is damaged, and has not been repaired yet"))
+    }
+}
+
+/// The values of a [`Session`]'s donors.
+pub(super) struct LiveValues<'a> {
+    pub session: &'a Session<'a>,
+    /// The index at which the listed values are live. Without one, each list is for the first donor's
+    /// last snapshot, so the donor has to keep nothing for us.
+    pub at: Option<Index>,
+}
+
+impl ValueSource for LiveValues<'_> {
+    fn list(&self, ids: &RangeInclusive<ValueId>) -> Result<(SlotList, Index), StoreError> {
+        let session = self.session;
+        for _ in 0..REPAIR_TRIES {
+            let snapshot = || session.summary(ids.start().index, None).map(|it| it.snapshot);
+            let horizon = self.at.map_or_else(snapshot, Ok)?;
+            let request = ValueRequest::Slots { ids: ids.clone(), horizon };
+            let StateReply::Values(ValueReply::Slots(list)) =
+                session.ask(&StateRequest::Values(session.checkpoint, request))?
+            else {
+                return Err(unexpected());
+            };
+            match list {
+                Holding::Intact(list) => return Ok((list, horizon)),
+                Holding::Collected if self.at.is_some() => break,
+                Holding::Collected => {}
+                Holding::Lacking | Holding::Lost => thread::sleep(REPAIR_PAUSE),
+            }
+        }
+        Err(StoreError::donor("it cannot list its values"))
+    }
+
+    fn fetch(&self, mut slots: &[Slot], take: TakeValue<'_>) -> Result<(), StoreError> {
+        let batch = || {
+            let count = fitting(slots.iter().map(|slot| slot.len));
+            slots.split_off(..count).filter(|batch| !batch.is_empty())
+        };
+        in_order(
+            &std::iter::from_fn(batch).collect::<Vec<_>>(),
+            |turn, batch| self.session.fetch_batch(turn, batch),
+            |batch, values| batch.iter().zip(values).try_for_each(|(slot, it)| take(*slot, it)),
+        )
+    }
+}
+
+/// Runs `request` for each job, several at a time, and passes the results to `take` in the jobs' order.
+/// So neither a round trip nor one end's disk leaves the other end idle.
+fn in_order<J: Sync, T: Send>(
+    jobs: &[J],
+    request: impl Fn(usize, &J) -> Result<T, StoreError> + Sync,
+    mut take: impl FnMut(&J, T) -> Result<(), StoreError>,
+) -> Result<(), StoreError> {
+    thread::scope(|scope| {
+        let mut results = Vec::new();
+        for first in 0..REQUESTS_MAX.min(jobs.len()) {
+            let ((sender, receiver), request) = (sync_channel(0), &request);
+            let mut own = jobs.iter().enumerate().skip(first).step_by(REQUESTS_MAX);
+            let work = move || own.all(|(turn, job)| sender.send(request(turn, job)).is_ok());
+            let spawned = thread::Builder::new().name("transfer".into()).spawn_scoped(scope, work);
+            spawned.map_err(StoreError::donor)?;
+            results.push(receiver);
+        }
+        for (job, result) in jobs.iter().zip(results.iter().cycle()) {
+            take(job, result.recv().map_err(StoreError::donor)??)?;
+        }
+        Ok(())
+    })
+}
+
+fn unexpected() -> StoreError {
+    StoreError::donor("its reply does not fit the request")
+}
