@@ -4,15 +4,20 @@
 //! leader's driver also evaluates every write of the cluster, and so limits its rate. And no one thread
 //! can serve a node that gets most of a cluster's calls. So the connections of a leader, and those of
 //! a busy follower, run on *client threads*, which get the answers of each round in batches.
+//!
+//! A follower is busy if it answers many calls, or if its connections take much time for any other
+//! reason. A few hundred connections that send costly requests, or only pings, would otherwise make
+//! each round of the driver last for seconds.
 
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
 use tidemark_core::Answer;
 use tokio::runtime::Handle;
 
@@ -24,12 +29,43 @@ use crate::runtime_thread::RuntimeThread;
 const THREADS_MAX: usize = 4;
 /// This is less than half of what a thread can serve, so that a saturated one always exceeds it.
 const CALLS_PER_SECOND_PER_THREAD: f64 = 16_000.0;
+/// Connections that take this share of a thread's time count as that many calls.
+const BUSY_SHARE_PER_THREAD: f64 = 0.6;
 /// About how long a high rate is remembered, so that a series of bursts does not move connections.
 const MEMORY: Duration = Duration::from_secs(2);
 
-/// Follows a rising rate of calls at once, and a falling one slowly.
+/// What the driver and the connections both need to know.
+struct Shared {
+    /// How many client threads are in use. With none, the driver's thread serves the clients.
+    in_use: AtomicUsize,
+    /// When the present period of measurement began, and how long connections have run in it.
+    since: Mutex<Instant>,
+    busy_nanos: AtomicU64,
+}
+
+impl Shared {
+    fn new(now: Instant) -> Arc<Self> {
+        Arc::new(Self { in_use: 0.into(), since: now.into(), busy_nanos: 0.into() })
+    }
+
+    /// Connections that keep the driver's thread busy leave it by themselves, since the driver's next
+    /// tick may have to wait for every one of them.
+    fn note_busy(&self, began: Instant, now: Instant) {
+        let nanos = (now - began).as_nanos() as u64;
+        let busy = Duration::from_nanos(self.busy_nanos.fetch_add(nanos, Relaxed) + nanos);
+        let exceeds = |period: Duration| busy > period.mul_f64(BUSY_SHARE_PER_THREAD);
+        if self.in_use.load(Relaxed) == 0
+            && exceeds(Demand::PERIOD)
+            && exceeds(now - *self.since.lock())
+        {
+            self.in_use.fetch_max(1, Relaxed);
+        }
+    }
+}
+
+/// Follows a rising demand at once, and a falling one slowly.
 struct Demand {
-    since: Instant,
+    shared: Arc<Shared>,
     calls: usize,
     per_second: f64,
 }
@@ -39,17 +75,21 @@ impl Demand {
     const PERIOD: Duration = Duration::from_millis(45);
 
     fn new(now: Instant) -> Self {
-        Self { since: now, calls: 0, per_second: 0.0 }
+        Self { shared: Shared::new(now), calls: 0, per_second: 0.0 }
     }
 
-    /// How many client threads should be in use. With none, the driver's thread serves the clients.
+    /// How many client threads should be in use.
     fn threads(&mut self, is_leader: bool, now: Instant) -> usize {
-        let elapsed = now.saturating_duration_since(self.since);
+        let mut since = self.shared.since.lock();
+        let elapsed = now.saturating_duration_since(*since);
         if elapsed >= Self::PERIOD {
-            let measured = std::mem::take(&mut self.calls) as f64 / elapsed.as_secs_f64();
+            let busy = Duration::from_nanos(self.shared.busy_nanos.swap(0, Relaxed));
+            let as_calls = busy.as_secs_f64() / BUSY_SHARE_PER_THREAD * CALLS_PER_SECOND_PER_THREAD;
+            let measured =
+                as_calls.max(std::mem::take(&mut self.calls) as f64) / elapsed.as_secs_f64();
             let remembered = self.per_second * (-elapsed.div_duration_f64(MEMORY)).exp();
             self.per_second = measured.max(remembered);
-            self.since = now;
+            *since = now;
         }
         let spare = (self.per_second / CALLS_PER_SECOND_PER_THREAD) as usize;
         if spare == 0 && !is_leader { 0 } else { spare + 1 }
@@ -59,7 +99,6 @@ impl Demand {
 /// The driver's side, which says where the connections belong and passes answers on to them.
 pub(crate) struct Answers {
     threads: Vec<RuntimeThread>,
-    in_use: Arc<AtomicUsize>,
     demand: Demand,
     sink: Arc<(Arc<SharedStatus>, Arc<Metrics>)>,
 }
@@ -71,25 +110,26 @@ impl Answers {
         let threads =
             (0..(cores / 2).clamp(1, THREADS_MAX)).map(start).collect::<Result<_, _>>()?;
         let (demand, sink) = (Demand::new(Instant::now()), Arc::new((status, metrics)));
-        Ok(Self { threads, in_use: Arc::default(), demand, sink })
+        Ok(Self { threads, demand, sink })
     }
 
     /// Returns a function that makes the connections' side, given the driver's runtime.
     pub fn placement(&self) -> impl FnOnce(Handle) -> Placement + use<> {
         let threads = self.threads.iter().map(|thread| thread.handle().clone()).collect();
-        let in_use = self.in_use.clone();
-        |driver| Placement { driver, threads, in_use }
+        let shared = self.demand.shared.clone();
+        |driver| Placement { driver, threads, shared }
     }
 
     /// Moves the connections, if the role or the rate of calls has changed.
     pub fn tick(&mut self, is_leader: bool, now: Instant) {
-        self.in_use.store(self.demand.threads(is_leader, now).min(self.threads.len()), Relaxed);
+        let in_use = self.demand.threads(is_leader, now).min(self.threads.len());
+        self.demand.shared.in_use.store(in_use, Relaxed);
     }
 
     /// Queues the answers of one round on their connections.
     pub fn deliver(&mut self, answers: impl Iterator<Item = (Caller, Answer)>) {
         let answers = answers.inspect(|_| self.demand.calls += 1);
-        let in_use = self.in_use.load(Relaxed);
+        let in_use = self.demand.shared.in_use.load(Relaxed);
         if in_use == 0 {
             return answer_all(&self.sink, answers);
         }
@@ -117,7 +157,7 @@ fn answer_all(
 pub(crate) struct Placement {
     driver: Handle,
     threads: Arc<[Handle]>,
-    in_use: Arc<AtomicUsize>,
+    shared: Arc<Shared>,
 }
 
 impl Placement {
@@ -128,7 +168,10 @@ impl Placement {
         runtime.spawn(async move {
             let must_move = poll_fn(|cx| {
                 if self.thread_of(number) == thread {
-                    connection.as_mut().poll(cx).map(|()| false)
+                    let began = Instant::now();
+                    let polled = connection.as_mut().poll(cx);
+                    self.shared.note_busy(began, Instant::now());
+                    polled.map(|()| false)
                 } else {
                     Poll::Ready(true)
                 }
@@ -140,7 +183,7 @@ impl Placement {
     }
 
     fn thread_of(&self, number: u64) -> Option<usize> {
-        (number as usize).checked_rem(self.in_use.load(Relaxed))
+        (number as usize).checked_rem(self.shared.in_use.load(Relaxed))
     }
 }
 
@@ -168,11 +211,28 @@ mod tests {
     }
 
     #[test]
+    fn connections_that_take_much_time_leave_the_driver_without_waiting_for_its_tick() {
+        let start = Instant::now();
+        let (mut demand, at) = (Demand::new(start), |millis| start + Duration::from_millis(millis));
+        let shared = demand.shared.clone();
+        let in_use_after = |from, to| {
+            shared.note_busy(at(from), at(to));
+            shared.in_use.load(Relaxed)
+        };
+        assert_eq!(
+            [in_use_after(0, 20), in_use_after(100, 130), in_use_after(130, 300)],
+            [0, 0, 1]
+        );
+        assert_eq!([demand.threads(false, at(300)), demand.threads(false, at(9000))], [2, 0]);
+    }
+
+    #[test]
     fn a_waiting_connection_goes_on_wherever_it_belongs_when_it_is_woken() {
         let names = ["driver", "first", "second"];
         let runtimes = names.map(|name| RuntimeThread::start(name).unwrap());
         let [driver, threads @ ..] = runtimes.each_ref().map(|it| it.handle().clone());
-        let placement = Placement { driver, threads: threads.into(), in_use: Arc::default() };
+        let placement =
+            Placement { driver, threads: threads.into(), shared: Shared::new(Instant::now()) };
         let (ask, mut asked) = mpsc::unbounded_channel();
         let (tell, told) = std::sync::mpsc::channel();
         let connection = async move {
@@ -182,7 +242,7 @@ mod tests {
         };
         placement.clone().spawn(1, Box::pin(connection));
         for in_use in [0, 1, 2, 0] {
-            placement.in_use.store(in_use, Relaxed);
+            placement.shared.in_use.store(in_use, Relaxed);
             // A poll that is under way may still take a question, so it is asked until it has moved.
             let mut answers = (0..1000).map(|_| {
                 std::thread::sleep(Duration::from_millis(1));
