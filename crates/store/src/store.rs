@@ -88,6 +88,7 @@ impl Store {
             free_space,
             deleter: Arc::downgrade(&deleter),
             log: OnceLock::new(),
+            committed: 0.into(),
             peers: OnceLock::new(),
         });
         let factory = DatabaseFactory { context, cache, guard };
@@ -517,6 +518,11 @@ impl Store {
     #[cfg(test)]
     pub(crate) fn collect_garbage_now(&self) -> Result<(), StoreError> {
         self.database().collect_garbage()
+    }
+
+    /// Says how far the log is committed. Peers may then be given its values before they are applied.
+    pub fn note_committed(&self, index: Index) {
+        self.factory.context.committed.fetch_max(index.0, std::sync::atomic::Ordering::Release);
     }
 
     /// The known damage to the values. This never waits for the disk.

@@ -1,9 +1,12 @@
 //! What the blobs need from the rest of the store.
 
 use std::ops::ControlFlow;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock, Weak};
 
+use bytes::Bytes;
 use tidemark_disk::Disk;
+use tidemark_kv::{Effects, ValueId};
 use tidemark_log::Reader;
 
 use super::peers::{Answered, Peers, ValueReply, ValueRequest, Waiter};
@@ -21,6 +24,8 @@ pub(crate) struct BlobContext {
     pub deleter: Weak<FileDeleter>,
     /// The log whose segments may serve as blob files. Until it is set, blobs are copied.
     pub log: OnceLock<Reader>,
+    /// The log's entries up to this index are known to be committed.
+    pub committed: AtomicU64,
     /// The members from which bad values are fetched. Until they are set, nobody answers.
     pub peers: OnceLock<Arc<dyn Peers>>,
 }
@@ -28,6 +33,12 @@ pub(crate) struct BlobContext {
 impl BlobContext {
     pub fn disk(&self) -> &Arc<dyn Disk> {
         self.directory.disk()
+    }
+
+    /// The value with this id in the log, if that has its entry. The entry may not be committed.
+    pub fn read_from_log(&self, ValueId { index, ordinal }: ValueId) -> Option<Bytes> {
+        let entry = self.log.get()?.entries(index, index, 0).ok()?.pop()?;
+        Some(Effects::of(&entry).nth(ordinal as usize)?.ok()?.content?.1)
     }
 
     /// See [`Peers::ask`].

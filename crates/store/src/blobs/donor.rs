@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Acquire;
 
 use bytes::Bytes;
 use tidemark_kv::ValueId;
@@ -54,11 +55,27 @@ impl<T: BlobTombstones> Donor<'_, T> {
                     continue;
                 }
                 None if id.index <= self.applied => values.push(Holding::Collected),
-                Some(Location::Buffered(_)) | None => values.push(Holding::Lacking),
+                None => values.push(self.unapplied_value(wanted[0])),
+                Some(Location::Buffered(_)) => values.push(Holding::Lacking),
             }
             wanted = &wanted[1..];
         }
         Ok(values)
+    }
+
+    /// A node that has not applied a value does not say that it lacks it while its log may have it.
+    ///
+    /// A and B have a value corrupt. C waits for their state, and has the only good copy in its log. If A
+    /// took the value for lost, C would install A's state without it, and then drop its log.
+    fn unapplied_value(&self, (id, len): (ValueId, u32)) -> Holding<Bytes> {
+        let context = self.catalog.context();
+        // This is read first, since an entry that is not committed may be replaced at any moment.
+        let is_committed = id.index.0 <= context.committed.load(Acquire);
+        match context.read_from_log(id).filter(|value| value.len() == len as usize) {
+            Some(value) if is_committed => Holding::Intact(value),
+            Some(_) => Holding::Collected,
+            None => Holding::Lacking,
+        }
     }
 
     fn values_in(

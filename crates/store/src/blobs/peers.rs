@@ -83,9 +83,10 @@ pub enum ValueReply {
 pub enum Holding<T> {
     /// It has this, and has verified it.
     Intact(T),
-    /// It may have collected it as garbage, because of an entry that the asking node will apply too.
+    /// It may have collected it as garbage, because of an entry that the asking node will apply too. Or
+    /// it has it only in an entry that it does not yet know to be committed. Either way, it is not lost.
     Collected,
-    /// Its copy is damaged, or it has not applied that far.
+    /// Its copy is damaged, or it has none.
     Lacking,
     /// Its copy is damaged, and every other member has told it that it has none either.
     Lost,

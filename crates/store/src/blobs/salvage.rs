@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_disk::{BLOCK, File, OpenMode};
-use tidemark_kv::{Effects, ValueId};
+use tidemark_kv::ValueId;
 
 use super::buffer::is_blob;
 use super::catalog::BlobCatalog;
@@ -168,10 +168,7 @@ impl<'a> Salvage<'a> {
 
     /// The log has a copy of its own if it still holds the entry, and does not share that segment.
     fn read_from_log(&self, slot: Slot) -> Option<Bytes> {
-        let ValueId { index, ordinal } = slot.id;
-        let entry = self.catalog.context().log.get()?.entries(index, index, 0).ok()?.pop()?;
-        let (_, value) = Effects::of(&entry).nth(ordinal as usize)?.ok()?.content?;
-        slot.matches(&value).then_some(value)
+        self.catalog.context().read_from_log(slot.id).filter(|value| slot.matches(value))
     }
 }
 

@@ -120,6 +120,7 @@ struct SharedQueue {
 /// The handle on the apply thread. Dropping it has the same effect as [`stop`](Self::stop).
 pub struct Applier {
     shared: Arc<SharedQueue>,
+    store: Arc<Store>,
     queue_bytes_max: usize,
     _thread: BackgroundTask,
 }
@@ -135,15 +136,23 @@ impl Applier {
         report: impl FnMut(Report) + Send + 'static,
     ) -> io::Result<Self> {
         let shared = Arc::new(SharedQueue::default());
-        let worker =
-            Worker::new(shared.clone(), store, log.clone(), throttle, config, watchdog, report);
+        let worker = Worker::new(
+            shared.clone(),
+            store.clone(),
+            log.clone(),
+            throttle,
+            config,
+            watchdog,
+            report,
+        );
         let thread = BackgroundTask::spawn("apply", |_| worker.run())?;
-        Ok(Self { shared, queue_bytes_max: config.queue_bytes_max, _thread: thread })
+        Ok(Self { shared, store, queue_bytes_max: config.queue_bytes_max, _thread: thread })
     }
 
     /// Applies the log up to `through`. `entries` is whatever part of the newly committed range
     /// is still in memory, in order. The rest is read from the log, once it is written there.
     pub fn apply(&self, through: Index, entries: Vec<Entry>) {
+        self.store.note_committed(through);
         self.post(|queue| {
             queue.through = queue.through.max(through);
             queue.bytes += entries.iter().map(memory_bytes).sum::<usize>();

@@ -101,6 +101,7 @@ fn open_blobs_in(
         free_space: Arc::default(),
         deleter: Weak::new(),
         log: OnceLock::new(),
+        committed: 0.into(),
         peers: OnceLock::new(),
     };
     BlobStore::open(path, rows.applied().index, Arc::new(context))

@@ -434,6 +434,25 @@ fn slots_are_not_rebuilt_from_a_peer_that_has_collected_what_our_snapshot_needs(
 }
 
 #[test]
+fn a_value_whose_only_good_copy_is_in_the_log_of_a_lagging_member_is_not_lost() {
+    let mut cluster = Cluster::filled();
+    cluster.put(20);
+    let log = super::write_log(&FaultDisk::new(9), &cluster.model.log, 1 << 20);
+    cluster.node(2).blobs.context().log.get_or_init(|| log.reader());
+    for mut node in [0, 1].map(|node| cluster.node(node)) {
+        node.apply_up_to(&cluster.model.log, usize::MAX);
+        node.take_snapshot();
+        node.corrupt(value(20));
+    }
+    // It does not know yet that the entry is committed.
+    assert_eq!(cluster.node(0).refused(), [value(20)]);
+    assert_eq!(cluster.node(0).collect().lost_values, 0);
+
+    cluster.node(2).blobs.context().committed.store(21, std::sync::atomic::Ordering::Release);
+    cluster.assert_repairs(0);
+}
+
+#[test]
 fn slots_are_not_rebuilt_from_a_peer_that_has_not_applied_them() {
     let mut cluster = Cluster::filled();
     cluster.put(20);
