@@ -76,6 +76,7 @@ the next number.
 | 62 | [The collector is paced by its debt](decisions/062-collection-debt.md) | It keeps up with 40,000 overwrites/s, and slows the clients only if they outrun it. |
 | 63 | [Small blob files are merged as garbage is collected](decisions/063-merging-blob-files.md) | A state has at most one blob file for each 16 MiB, and padding counts as garbage. |
 | 64 | [A bad value is fetched from a peer](decisions/064-repair-by-value.md) | The store repairs single values by id, and a key without a good copy fails alone. |
+| 65 | [A state is transferred by value](decisions/065-catch-up-by-value.md) | A node fetches only the values that it lacks, from several donors, and takes the tables last. Backups do the same. |
 
 ## Run logs
 

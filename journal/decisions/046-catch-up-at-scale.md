@@ -1,5 +1,7 @@
 # 46. Catch-up and state transfer at 2 TB
 
+Apart from the retention of the log, this was replaced by [transfers by value](065-catch-up-by-value.md).
+
 **The problem.** Scale models of a 2 TB node showed four failures. A reboot of 63 s outran the retained log, and cost a
 transfer of the whole state. Three connection resets discarded a transfer. A donor kept every file of its checkpoint, and
 filled its disk. And the receiver needed room for two states. No state near 2 TB has been run, so every figure for that size

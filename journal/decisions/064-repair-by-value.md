@@ -93,6 +93,10 @@ verdict, intent and readable entries as with noise in that block.
 | Do not, since the ack mark reports the loss either way | Safe, but one outage of shared storage could cut every node's log, back through all of its sealed segments |
 | Allow a fixed number of bad blocks | A short outage stays below any number, and a long scratch exceeds it |
 | Read the list and the tail twice, and require the same bad blocks | Chosen. It needs no constant, and a healthy open reads nothing more |
+- A member that had not applied a value answered that it lacked it, although its log had it. An outside check lost an acknowledged value that
+  way: it was corrupt on the two nodes that had a state, and the other three installed that state. Such a member now answers from its log.
+- We asked the peers for the slots that were live at our last snapshot. Under load they have always collected beyond that, so a damaged `.slots`
+  file was never repaired. The fault runner found it with seed 810406. The list is now for our newest rows, and waits for the next snapshot.
 
 ## What is left
 

@@ -458,7 +458,9 @@ async fn a_full_node_keeps_the_only_sound_state() {
     let Some(rig) = &mut Rig::start_with(3, 512, "--scrub-rate 0").await else { return };
     let (behind, applied) = leave_behind(rig, (100, 110), Node::stop).await;
     for donor in rig.cluster.nodes.iter().filter(|node| node.is_started()) {
-        state_files(donor, "sst").iter().for_each(|table| flip_a_bit(table, 60));
+        for table in state_files(donor, "sst") {
+            flip_a_bit(&table, 60);
+        }
     }
 
     let backup = rig.cluster.dir.path().join("backup");

@@ -22,6 +22,7 @@ use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
 use super::peers::{put_id, take_id, take_u32, until_end};
+use super::slot::Slot;
 use crate::checksum::crc32c;
 use crate::durable;
 use crate::error::{At, StoreError};
@@ -107,6 +108,9 @@ pub(super) struct Damage {
     state: Mutex<State>,
     /// Is held by the one reader that may be asking the peers for a value that is missing already.
     retrying: Mutex<()>,
+    /// The slots that peers have completed for damaged files, by number. Each list lacks the blobs that
+    /// entries up to its index have replaced.
+    pub relisted: Mutex<BTreeMap<u64, (Index, Vec<Slot>)>>,
 }
 
 struct State {
@@ -138,7 +142,7 @@ impl Damage {
             tried_files: 0,
             retry_at: Instant::now(),
         };
-        Self { state: Mutex::new(state), retrying: Mutex::default() }
+        Self { state: Mutex::new(state), retrying: Mutex::default(), relisted: Mutex::default() }
     }
 
     pub fn known(&self) -> KnownDamage {
@@ -185,6 +189,7 @@ impl Damage {
 
     pub fn forget_file(&self, file: u64) {
         self.state.lock().known.files.remove(&file);
+        self.relisted.lock().remove(&file);
     }
 
     /// Lets one reader at a time ask the peers again for values that are missing.

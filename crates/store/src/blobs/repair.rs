@@ -12,6 +12,7 @@
 //! A value that has been replaced up to the horizon is garbage, and no rewrite reads it. So
 //! overwriting or deleting its key ends every case.
 
+use std::collections::btree_map::Entry;
 use std::ops::ControlFlow::{Break, Continue};
 use std::ops::RangeInclusive;
 
@@ -249,20 +250,45 @@ impl Repair<'_> {
         Ok(values.into_iter().map(to_copy).collect())
     }
 
-    /// The slots of a file whose `.slots` could not be read. Where ours cannot be relied on, a peer
-    /// lists the blobs that are live at `horizon` or later. Those get places beyond the end of the
-    /// file, so that a rewrite fetches them.
+    /// The slots of a file whose `.slots` could not be read, for a rewrite at `horizon`.
+    ///
+    /// Under load the peers have always collected beyond our horizon, and so cannot list what is live
+    /// there. They then list what is live in our newest rows, and that list waits for the next snapshot.
     pub fn slots(
         &self,
         file: &BlobFile,
         horizon: Index,
         tombstones: &impl BlobTombstones,
     ) -> Result<Vec<Slot>, StoreError> {
-        let SalvagedSlots { mut slots, gaps } = Salvage::open(self.catalog, file)?.slots()?;
-        let mut offset = file.record().values.size;
-        for mut gap in gaps {
+        let (mut relisted, number) = (self.catalog.damage().relisted.lock(), file.record().number);
+        if let Entry::Vacant(place) = relisted.entry(number) {
+            let salvaged = Salvage::open(self.catalog, file)?.slots()?;
+            let newest = self.catalog.buffered_through();
+            let complete = |index| Some((index, self.complete(file, &salvaged, index)?));
+            place.insert(
+                complete(horizon).or_else(|| complete(newest)).ok_or_else(|| unrepaired(file))?,
+            );
+        }
+        let (index, slots) = &relisted[&number];
+        if *index > horizon {
+            tombstones.request_snapshot();
+            return Err(unrepaired(file));
+        }
+        Ok(slots.clone())
+    }
+
+    /// Where our slots cannot be relied on, a peer lists the blobs that are live at `index` or later.
+    /// Those get places beyond the end of the file, so that a rewrite fetches them.
+    fn complete(
+        &self,
+        file: &BlobFile,
+        salvaged: &SalvagedSlots,
+        index: Index,
+    ) -> Option<Vec<Slot>> {
+        let (mut slots, mut offset) = (salvaged.slots.clone(), file.record().values.size);
+        for mut gap in salvaged.gaps.iter().cloned() {
             while !gap.is_empty() {
-                let list = self.list(&gap, horizon, tombstones).ok_or_else(|| unrepaired(file))?;
+                let list = self.list(&gap, index)?;
                 for (id, len, check) in list.slots {
                     let place = offset.try_into().unwrap_or(u32::MAX);
                     slots.push(Slot::with_check(id, place, len, check));
@@ -272,28 +298,18 @@ impl Repair<'_> {
             }
         }
         slots.sort_by_key(|slot| slot.id);
-        Ok(slots)
+        Some(slots)
     }
 
-    fn list(
-        &self,
-        ids: &RangeInclusive<ValueId>,
-        horizon: Index,
-        tombstones: &impl BlobTombstones,
-    ) -> Option<SlotList> {
-        let request = ValueRequest::Slots { ids: ids.clone(), horizon };
-        let (mut list, mut is_horizon_too_old) = (None, false);
-        self.catalog.context().ask_peers(&request, Waiter::Background, &mut |reply| {
-            match reply {
-                ValueReply::Slots(Holding::Intact(it)) if it.fits(ids) => list = Some(it),
-                ValueReply::Slots(Holding::Collected) => is_horizon_too_old = true,
-                _ => {}
+    fn list(&self, ids: &RangeInclusive<ValueId>, horizon: Index) -> Option<SlotList> {
+        let (request, mut list) = (ValueRequest::Slots { ids: ids.clone(), horizon }, None);
+        self.catalog.context().ask_peers(&request, Waiter::Background, &mut |reply| match reply {
+            ValueReply::Slots(Holding::Intact(it)) if it.fits(ids) => {
+                list = Some(it);
+                Break(())
             }
-            if list.is_some() { Break(()) } else { Continue(()) }
+            _ => Continue(()),
         });
-        if list.is_none() && is_horizon_too_old {
-            tombstones.request_snapshot();
-        }
         list
     }
 }

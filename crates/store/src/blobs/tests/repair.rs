@@ -453,6 +453,25 @@ fn a_value_whose_only_good_copy_is_in_the_log_of_a_lagging_member_is_not_lost() 
 }
 
 #[test]
+fn slots_are_rebuilt_although_the_peers_have_always_collected_beyond_our_snapshot() {
+    let mut cluster = Cluster::filled();
+    cluster.node(0).corrupt_slot(value(19), 0);
+    cluster.node(0).scrub();
+    for _ in 0..2 {
+        (0..18).for_each(|key| cluster.put(key));
+        for node in [1, 2] {
+            cluster.node(node).apply_up_to(&cluster.model.log, usize::MAX);
+            cluster.node(node).take_snapshot();
+            cluster.node(node).collect();
+        }
+        cluster.node(0).apply_up_to(&cluster.model.log, usize::MAX);
+        cluster.node(0).collect();
+    }
+    assert_eq!(cluster.node(0).blobs.damage_report().warning(), None);
+    assert_eq!(cluster.refused_alone(0), []);
+}
+
+#[test]
 fn slots_are_not_rebuilt_from_a_peer_that_has_not_applied_them() {
     let mut cluster = Cluster::filled();
     cluster.put(20);
