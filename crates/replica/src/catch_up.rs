@@ -14,7 +14,6 @@ use crate::context::Context;
 use crate::doubt::CatchUpTarget;
 use crate::health::Space;
 use crate::membership::Member;
-use crate::replication::safe_to_skip;
 
 /// How far along the state is, as the host has reported it.
 pub(crate) struct StateTracker {
@@ -238,6 +237,19 @@ impl StateTracker {
     fn droppable(&self, cx: &Context) -> Index {
         self.snapshot.min(cx.durable_commit()).min(cx.tidemark())
     }
+}
+
+/// The position up to which a majority has both state and log. A follower that restarts its log
+/// there gives up nothing that the cluster could come to need.
+pub(crate) fn safe_to_skip(cx: &Context, state: &StateTracker) -> Option<Position> {
+    let held = cx.membership().majority_reached(|voter| {
+        if voter.disk == cx.disk() {
+            return state.is_complete(cx).then(|| cx.durable_commit());
+        }
+        let status = cx.status_of(voter)?;
+        status.is_intact().then_some(status.progress.durable_commit)
+    })?;
+    cx.log().position(held.min(cx.raft.commit_index()))
 }
 
 /// How much more log a leader keeps for its slowest follower. A leader that is short of space keeps

@@ -10,7 +10,7 @@ use tidemark_log::{Entry, Index, Mode, Position, Term};
 use tidemark_mutant::mutant;
 
 use crate::action::Action;
-use crate::catch_up::StateTracker;
+use crate::catch_up::{StateTracker, safe_to_skip};
 use crate::config::ELECTION_TICKS;
 use crate::consensus::{FollowerProgress, RaftRole};
 use crate::context::Context;
@@ -450,19 +450,6 @@ fn is_append_due(progress: FollowerProgress, synced: Index, last: Index) -> bool
     let sent = progress.next.0.saturating_sub(1);
     let (unsent, unsynced) = (last.0.saturating_sub(sent), sent.saturating_sub(synced.0));
     progress.in_flight < UNPACED_APPENDS || unsent * APPENDS_PER_ROUND_TRIP >= unsynced
-}
-
-/// The position up to which a majority has both state and log. A follower that restarts its log
-/// there gives up nothing that the cluster could come to need.
-pub(crate) fn safe_to_skip(cx: &Context, state: &StateTracker) -> Option<Position> {
-    let held = cx.membership().majority_reached(|voter| {
-        if voter.disk == cx.disk() {
-            return state.is_complete(cx).then(|| cx.durable_commit());
-        }
-        let status = cx.status_of(voter)?;
-        status.is_intact().then_some(status.progress.durable_commit)
-    })?;
-    cx.log().position(held.min(cx.raft.commit_index()))
 }
 
 #[cfg(test)]

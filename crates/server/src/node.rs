@@ -84,7 +84,7 @@ impl Node {
             &handshake,
             (&log.reader(), &store),
             &throttle,
-            &inbox,
+            inbox.mailbox(Event::CatchUp),
             background,
         );
         let sources = StatusSources {

@@ -22,8 +22,8 @@ use crate::rocks::layout::Batch;
 use crate::rocks::options::block_cache;
 use crate::scrub::Scrub;
 use crate::snapshot::{
-    Backup, Checkpoints, Donors, FetchPlan, Incoming, Listing, StagedCheckpoint, StateReceiver,
-    StateReply, StateRequest, Summary,
+    self, Backup, Checkpoints, Donors, FetchPlan, Incoming, Listing, StagedCheckpoint,
+    StateReceiver, StateReply, StateRequest, Summary,
 };
 use crate::space::FreeSpace;
 use crate::stats::StoreStats;
@@ -413,7 +413,7 @@ impl Store {
             list.and_then(|list| BlobStore::open_listed(&path, list, self.factory.context.clone()));
         let damaged = damaged.ok().filter(|it| it.flushed_through() > live.flushed_through());
         let held = (Some(damaged.as_ref().unwrap_or(&live)), None);
-        let fetched = self.receiver.fetch(donors, plan, held, &self.factory);
+        let fetched = snapshot::fetch(&self.receiver, donors, plan, held, &self.factory);
         if let Err(StoreError::NoRoom { .. }) = fetched {
             // Corrupt rows are of less use than the room that they take.
             let is_useless = |file: &&PathBuf| {
@@ -438,7 +438,8 @@ impl Store {
         let store = Self::open(work, StoreConfig::default(), Arc::new(|_| true))?;
         let open = |base: &Backup| BlobStore::of_backup(base.path(), store.factory.context.clone());
         let held = base.map(open).transpose()?;
-        let staged = store.receiver.fetch(donors, plan, (held.as_ref(), base), &store.factory)?;
+        let staged =
+            snapshot::fetch(&store.receiver, donors, plan, (held.as_ref(), base), &store.factory)?;
         Backup::of_database(&staged.files, staged.listing)
     }
 

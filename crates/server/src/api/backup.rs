@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidemark_core::Failure;
 use tidemark_etcd::grpc;
 use tidemark_log::Index;
-use tidemark_store::{REQUESTS_MAX, StateRequest};
+use tidemark_store::StateRequest;
 use tokio::time::timeout;
 
 use super::call::{BATCHES_UNSENT_MAX, Call, Replies};
@@ -16,8 +16,6 @@ use super::own::{BackupReply, BackupRequest};
 use super::service::Service;
 use crate::api::backend::Backend;
 
-/// How many calls are served at a time: those of two backups. Each reply takes up to about 3 MiB.
-pub(super) const CALLS_MAX: usize = 2 * REQUESTS_MAX;
 /// How long this node may take to apply what was acknowledged before the backup was asked for.
 const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(30);
 /// A reply takes memory and a permit, so a client may not sit on one.

@@ -32,7 +32,7 @@ pub(super) struct Service {
     /// The recent changes, decoded once for all watchers.
     pub(super) feed: Feed,
     pub(super) relay: Relay,
-    /// Limits the calls of backups.
+    /// The calls of two backups are served at a time. Each reply takes up to about 3 MiB.
     pub(super) backups: Arc<Semaphore>,
     /// The thread for watches and backups, which read files, and so may block.
     pub(super) readers: Handle,
@@ -64,7 +64,7 @@ impl Service {
             metrics,
             feed: Feed::new(config.memory_limit_bytes as usize / 128),
             relay: Relay::default(),
-            backups: Arc::new(Semaphore::new(super::backup::CALLS_MAX)),
+            backups: Arc::new(Semaphore::new(2 * tidemark_store::REQUESTS_MAX)),
             readers,
             stopping: watch::Sender::new(false),
             call_timeout: config.call_timeout(),

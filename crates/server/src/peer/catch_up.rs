@@ -10,7 +10,6 @@ use tidemark_store::{StagedCheckpoint, Store};
 use tokio::runtime::Handle;
 
 use crate::config::Config;
-use crate::event::{Event, Inbox};
 use crate::mailbox::Mailbox;
 use crate::peer::Handshake;
 use crate::peer::state_call::StateServer;
@@ -55,13 +54,13 @@ impl CatchUp {
         handshake: &Handshake,
         (log, store): (&Reader, &Arc<Store>),
         throttle: &Arc<IoThrottle>,
-        inbox: &Inbox,
+        events: Mailbox<CatchUpEvent>,
         runtime: &Handle,
     ) -> Self {
         store.repair_from(Arc::new(ValueClient::new(config, handshake.clone(), runtime)));
         Self {
             runtime: runtime.clone(),
-            events: inbox.mailbox(Event::CatchUp),
+            events,
             handshake: handshake.clone(),
             log: log.clone(),
             throttle: throttle.clone(),

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use tidemark_disk::RealDisk;
 use tidemark_kv::Membership;
 
-use super::incoming::LISTING;
-use super::listing::Listing;
+use super::listing::{LISTING, Listing};
 use crate::blobs::{DamageReport, recorded_damage};
 use crate::checksum::{CheckedFile, FileInfo};
 use crate::config::StoreConfig;

@@ -20,12 +20,13 @@ use tidemark_disk::RealDisk;
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
+use super::backup::Backup;
 use super::call::Summary;
-use super::donors::{LiveValues, Session};
-use super::incoming::Incoming;
-use super::listing::is_table;
+use super::donors::{Donors, LiveValues, Session};
+use super::incoming::{Incoming, StagedCheckpoint, StateReceiver};
+use super::listing::{Listing, is_table};
 use crate::blobs::{BlobStore, Mirror, prune};
-use crate::database::DatabaseFactory;
+use crate::database::{DatabaseFactory, ReadOnlyDatabase};
 use crate::durable;
 use crate::error::{At, StoreError};
 
@@ -49,21 +50,50 @@ pub struct FetchPlan {
     pub reserve_bytes: u64,
 }
 
+/// Fetches a state from `donors`. It uses the `held` values, and the tables of `base`, where it can.
+pub(crate) fn fetch(
+    receiver: &StateReceiver,
+    donors: &dyn Donors,
+    plan: FetchPlan,
+    (held, base): (Option<&BlobStore>, Option<&Backup>),
+    factory: &DatabaseFactory,
+) -> Result<StagedCheckpoint, StoreError> {
+    let place = receiver.begin_fetch(plan.history)?;
+    let (session, mirror) = (Session::new(donors), Mirror::open(&place.values, &factory.context)?);
+    let fetch = Fetch { session, plan, factory, mirror, held, bytes_until_pruning: 0.into() };
+    fetch.copy_values()?;
+
+    let target = &place.database;
+    let assembled = fetch.session.with_checkpoint(plan.at_least, |listing| {
+        let incoming = receiver.begin(listing.clone(), base, place.claim.clone())?;
+        fs::create_dir(target).at(target)?;
+        fetch.assemble(&incoming, target).map(|()| listing)
+    });
+    let checked = assembled.and_then(|listing| {
+        let database = ReadOnlyDatabase::open(target, &factory.context.config, &factory.cache)?;
+        if database.progress != listing.progress {
+            return Err(StoreError::damaged(target, "it is not at the position announced"));
+        }
+        Ok(Listing { files: database.all_files()?, ..listing })
+    });
+    receiver.end_fetch(place, checked)
+}
+
 /// One try to fetch a state.
-pub(super) struct Fetch<'a> {
-    pub session: Session<'a>,
-    pub plan: FetchPlan,
-    pub factory: &'a DatabaseFactory,
-    pub mirror: Mirror,
+struct Fetch<'a> {
+    session: Session<'a>,
+    plan: FetchPlan,
+    factory: &'a DatabaseFactory,
+    mirror: Mirror,
     /// The values that were here before: those of the old state, or of an earlier backup.
-    pub held: Option<&'a BlobStore>,
+    held: Option<&'a BlobStore>,
     /// How many more bytes must arrive before pruning is worth another try.
-    pub bytes_until_pruning: Cell<u64>,
+    bytes_until_pruning: Cell<u64>,
 }
 
 impl Fetch<'_> {
     /// Step 1. If the copy is slower than the writes, step 2 has to do the rest.
-    pub fn copy_values(&self) -> Result<(), StoreError> {
+    fn copy_values(&self) -> Result<(), StoreError> {
         let source = LiveValues { session: &self.session, at: None };
         let few_bytes = LAST_ROUND_FILES_MAX * self.factory.context.config.blob_file_bytes_max();
         let mut through =
@@ -91,7 +121,7 @@ impl Fetch<'_> {
     }
 
     /// Steps 2 and 3. Puts the database together in `target`.
-    pub fn assemble(&self, incoming: &Incoming, target: &Path) -> Result<(), StoreError> {
+    fn assemble(&self, incoming: &Incoming, target: &Path) -> Result<(), StoreError> {
         let index = incoming.listing().progress.position.index;
         self.session.donors.note_progress(index, incoming.missing_bytes());
         let mut garbage = GarbageFile::create(target.join("GARBAGE"))?;

@@ -26,18 +26,14 @@ use tidemark_disk::RealDisk;
 use tidemark_kv::Progress;
 
 use super::backup::Backup;
-use super::donors::{Donors, Session};
-use super::fetch::{Fetch, FetchPlan};
-use super::listing::Listing;
-use crate::blobs::{BlobStore, Mirror};
+use super::listing::{LISTING, Listing};
 use crate::checksum::{FileInfo, digest};
-use crate::database::{DatabaseFactory, ReadOnlyDatabase};
+use crate::database::DatabaseFactory;
 use crate::deleter::FileDeleter;
 use crate::directory::StateDirectory;
 use crate::durable;
 use crate::error::{At, StoreError};
 
-pub(super) const LISTING: &str = "LISTING";
 const FILES: &str = "files";
 const DATABASE: &str = "database";
 /// How far a transfer may run ahead of the disk. An fsync for each piece would bind it to the
@@ -46,12 +42,19 @@ const SYNC_BYTES: u64 = 8 << 20;
 
 /// The exclusive right to use `incoming/`.
 #[derive(Debug)]
-struct Claim(Arc<AtomicBool>);
+pub(super) struct Claim(Arc<AtomicBool>);
 
 impl Drop for Claim {
     fn drop(&mut self) {
         self.0.store(false, Ordering::Release);
     }
+}
+
+/// The directories of one try to fetch a state.
+pub(super) struct Workplace {
+    pub values: PathBuf,
+    pub database: PathBuf,
+    pub claim: Arc<Claim>,
 }
 
 /// Listed files that are being copied. Dropping this keeps the finished ones for the next try.
@@ -99,46 +102,31 @@ impl StateReceiver {
         self.deleter.delete(&self.directory.incoming())
     }
 
-    /// Fetches a state from `donors`. It uses the `held` values, and the tables of `base`, where it can.
-    pub fn fetch(
-        &self,
-        donors: &dyn Donors,
-        plan: FetchPlan,
-        (held, base): (Option<&BlobStore>, Option<&Backup>),
-        factory: &DatabaseFactory,
-    ) -> Result<StagedCheckpoint, StoreError> {
+    /// Begins a try to fetch a state. It keeps what earlier tries have left, if they had the same `history`.
+    pub(super) fn begin_fetch(&self, history: u64) -> Result<Workplace, StoreError> {
         let (claim, path) = (self.claim()?, self.directory.incoming());
-        let (values, target) =
-            (path.join(format!("values-{:016x}", plan.history)), path.join(DATABASE));
-        self.deleter.delete(if values.exists() { &target } else { &path })?;
-        let mirror = Mirror::open(&values, &factory.context)?;
+        let (values, database) = (path.join(format!("values-{history:016x}")), path.join(DATABASE));
+        self.deleter.delete(if values.exists() { &database } else { &path })?;
+        fs::create_dir_all(&values).at(&values)?;
         durable::sync_dir(&RealDisk, &path)?;
         durable::sync_dir(&RealDisk, self.directory.root())?;
-        let (session, bytes_until_pruning) = (Session::new(donors), 0.into());
-        let fetch = Fetch { session, plan, factory, mirror, held, bytes_until_pruning };
-        fetch.copy_values()?;
+        Ok(Workplace { values, database, claim })
+    }
 
-        let assembled = fetch.session.with_checkpoint(plan.at_least, |listing| {
-            let incoming = self.begin(listing, base, claim.clone())?;
-            fs::create_dir(&target).at(&target)?;
-            fetch.assemble(&incoming, &target).map(|()| incoming.listing)
-        });
-        let listing = assembled.and_then(|listing| {
-            let database =
-                ReadOnlyDatabase::open(&target, &factory.context.config, &factory.cache)?;
-            if database.progress != listing.progress {
-                return Err(StoreError::damaged(&target, "it is not at the position announced"));
-            }
-            Ok(Listing { files: database.all_files()?, ..listing })
-        });
-        if let Err(error) = &listing {
+    /// Ends that try, with the files of the database that it has put together, or with its failure.
+    pub(super) fn end_fetch(
+        &self,
+        place: Workplace,
+        outcome: Result<Listing, StoreError>,
+    ) -> Result<StagedCheckpoint, StoreError> {
+        if let Err(error) = &outcome {
             // The links would keep the files that the old state goes on to drop.
-            self.deleter.delete(&target)?;
+            self.deleter.delete(&place.database)?;
             if error.is_damage() {
-                self.deleter.delete(&path.join(FILES))?;
+                self.deleter.delete(&self.directory.incoming().join(FILES))?;
             }
         }
-        Ok(StagedCheckpoint { files: target, listing: listing?, _claim: claim })
+        Ok(StagedCheckpoint { files: place.database, listing: outcome?, _claim: place.claim })
     }
 
     /// Starts to copy the files of `listing`, keeping those that are already here.
@@ -146,7 +134,8 @@ impl StateReceiver {
         self.begin(listing, None, self.claim()?)
     }
 
-    fn begin(
+    /// The same, but it also takes what it can from `base`.
+    pub(super) fn begin(
         &self,
         listing: Listing,
         base: Option<&Backup>,

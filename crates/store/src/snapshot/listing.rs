@@ -25,6 +25,7 @@ use crate::database::ReadOnlyDatabase;
 use crate::error::StoreError;
 use crate::varint::numbers;
 
+pub(super) const LISTING: &str = "LISTING";
 const MAGIC: &[u8] = b"TDMKckpt";
 
 /// The files of one checkpoint.

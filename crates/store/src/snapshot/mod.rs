@@ -26,6 +26,7 @@ pub use self::call::{StateReply, StateRequest, Summary};
 pub(crate) use self::checkpoint::Checkpoints;
 pub use self::donors::{Donors, REQUESTS_MAX};
 pub use self::fetch::FetchPlan;
+pub(crate) use self::fetch::fetch;
 pub(crate) use self::incoming::StateReceiver;
 pub use self::incoming::{Incoming, IncomingFile, StagedCheckpoint};
 pub use self::listing::Listing;
