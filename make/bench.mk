@@ -40,4 +40,4 @@ link-accuracy:
 
 # These take about an hour, and `restart` needs its 50 GB of log on top of the five states.
 scenarios-large: build
-	$(SCENARIO) trimming transfer large-state restart $(ARGS)
+	$(SCENARIO) trimming transfer return large-state restart $(ARGS)

@@ -23,7 +23,7 @@ pub const REQUESTS_MAX: usize = 6;
 /// A donor repairs a value that it finds damaged. It is asked again this often, with this pause.
 const REPAIR_TRIES: usize = 50;
 const REPAIR_PAUSE: Duration = Duration::from_millis(200);
-/// A further donor that has failed is left alone for this long.
+/// A donor that has failed to reply is left alone for this long.
 const REST_AFTER_FAILURE: Duration = Duration::from_mins(5);
 
 /// The nodes from which a state is fetched, and whoever waits for it. The first donor gives the lists
@@ -48,13 +48,14 @@ pub(super) struct Session<'a> {
     pub donors: &'a dyn Donors,
     /// The name of this fetch's checkpoint.
     checkpoint: u64,
-    failed_at: Mutex<Vec<Option<Instant>>>,
+    /// When each donor last failed to reply, and why.
+    failures: Mutex<Vec<Option<(Instant, String)>>>,
 }
 
 impl<'a> Session<'a> {
     pub fn new(donors: &'a dyn Donors) -> Self {
-        let failed_at = Mutex::new(vec![None; donors.count()]);
-        Self { donors, checkpoint: fastrand::u64(1..), failed_at }
+        let failures = Mutex::new(vec![None; donors.count()]);
+        Self { donors, checkpoint: fastrand::u64(1..), failures }
     }
 
     /// Asks the first donor.
@@ -116,11 +117,21 @@ impl<'a> Session<'a> {
     }
 
     fn ask_donor(&self, donor: usize, request: &StateRequest) -> Result<StateReply, StoreError> {
+        // The other requests that are under way need not each wait to find out.
+        if let Some((_, why)) =
+            self.failures.lock()[donor].as_ref().filter(|(at, _)| at.elapsed() < REST_AFTER_FAILURE)
+        {
+            return Err(StoreError::donor(why));
+        }
         match self.donors.ask(donor, request) {
             Ok(StateReply::Declined(reason)) => {
                 Err(StoreError::donor(format!("it declined: {reason}")))
             }
-            reply => reply.map_err(StoreError::donor),
+            Ok(reply) => Ok(reply),
+            Err(why) => {
+                self.failures.lock()[donor] = Some((Instant::now(), why.clone()));
+                Err(StoreError::donor(why))
+            }
         }
     }
 
@@ -159,12 +170,8 @@ impl<'a> Session<'a> {
         let count = self.donors.count();
         for _ in 0..REPAIR_TRIES {
             for donor in (turn..turn + count).map(|donor| donor % count) {
-                if self.failed_at.lock()[donor].is_some_and(|at| at.elapsed() < REST_AFTER_FAILURE)
-                {
-                    continue;
-                }
                 match self.fetch_from(donor, slots, &mut values) {
-                    Err(_) if donor > 0 => self.failed_at.lock()[donor] = Some(Instant::now()),
+                    Err(_) if donor > 0 => {}
                     fetched => fetched?,
                 }
             }

@@ -23,6 +23,7 @@ mod scale;
 mod slow;
 mod sparse;
 mod steady;
+mod transfer;
 mod usage;
 
 use std::path::PathBuf;
@@ -60,7 +61,8 @@ const SCENARIOS: &[Scenario] = &[
     Scenario("restart-all", loss::restart_all, "all five are killed at once"),
     Scenario("catch-up", loss::catch_up, "by log, by snapshot and from an empty disk; throttled and not"),
     Scenario("trimming", scale::trimming, "two cycles that each trim --entries entries"),
-    Scenario("transfer", scale::transfer, "a transfer of --size [4GB] outlasts the log; both ends crash"),
+    Scenario("transfer", transfer::rebuild, "an empty disk gets a state of --size [4GB]; it crashes, and its donor dies"),
+    Scenario("return", transfer::comeback, "what a node with a state of --size [4GB] fetches after it was away"),
     Scenario("restart", scale::restart, "a node with --size [50GB] of log, a torn tail and a cold cache"),
     Scenario("large-state", scale::large_state, "cold keys, as the state doubles up to --size [8GB] in --memory"),
     Scenario("sparse-state", sparse::sparse_state, "cold starts, stalls and uncached rows, on sparse states of --sizes"),

@@ -8,16 +8,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tidemark_bench::{Load, Workload};
 use tidemark_cluster::{node_name, remove_dir_if_present};
-use tidemark_core::status::TransferStatus;
 use tidemark_harness::cgroup::Cgroup;
 
 use super::harness::Harness;
-use super::loss::{avoiding, await_catch_up, kill, start};
-use super::nodes::{LONG_WAIT, NODES, Nodes};
+use super::loss::{avoiding, kill};
+use super::nodes::{NODES, Nodes};
 use super::usage::{Totals, dir_bytes};
 
-const GB: u64 = 1_000_000_000;
-const EVENT_SPACING: Duration = Duration::from_secs(3);
+pub(super) const GB: u64 = 1_000_000_000;
+pub(super) const EVENT_SPACING: Duration = Duration::from_secs(3);
 const RETAIN_S: f64 = 5.0;
 const MEMORY_LIMIT_MIB: u64 = 2048;
 /// An overload is this many times the usual rate.
@@ -28,15 +27,15 @@ const OVERLOAD: u64 = 6;
 /// keys would not be bounded, and would fill the disk.
 const FILLING_PERCENT: u64 = 250;
 
-fn size(harness: &Harness, default_bytes: u64) -> u64 {
+pub(super) fn size(harness: &Harness, default_bytes: u64) -> u64 {
     harness.args.size.map_or(default_bytes, |size| size.as_u64())
 }
 
-fn keys_in(harness: &Harness, bytes: u64) -> u64 {
+pub(super) fn keys_in(harness: &Harness, bytes: u64) -> u64 {
     (bytes as f64 / harness.workload.mean_bytes()) as u64
 }
 
-fn log_bytes(nodes: &Nodes, node: usize) -> u64 {
+pub(super) fn log_bytes(nodes: &Nodes, node: usize) -> u64 {
     dir_bytes(&nodes.cluster.nodes()[node].data_dir.join("log"))
 }
 
@@ -67,75 +66,6 @@ pub(super) fn trimming(harness: &mut Harness) -> Result<()> {
         disk_bytes[1] / disk_bytes[0],
         1.25,
     );
-    Ok(())
-}
-
-/// Waits until `node` has received this share of a checkpoint.
-fn received(nodes: &mut Nodes, node: usize, share: f64) -> Result<TransferStatus> {
-    let found = nodes.wait_for("a transfer to progress", LONG_WAIT, |nodes| {
-        let status = nodes.status(node)?;
-        let is_far = |it: &TransferStatus| it.bytes_done as f64 > share * it.bytes_total as f64;
-        let transfer = status.transfer.filter(is_far);
-        (transfer.is_some() || status.ready).then_some(transfer)
-    })?;
-    found.context("the transfer was over before it could be interrupted: raise --size")
-}
-
-pub(super) fn transfer(harness: &mut Harness) -> Result<()> {
-    harness.floor()?;
-    let mut nodes = harness.running_cluster(&harness.retaining(1.0))?;
-    let keys = keys_in(harness, size(harness, 4 * GB));
-    let flags = format!("{} --cold-keys {keys} --preload {keys}", harness.bounded_keys());
-    let (mut figures, mut refetched) = (Vec::new(), Vec::new());
-    let report = harness.measure(&mut nodes, "transfer", &flags, |nodes, load| {
-        let [leader, receiver, ..] = nodes.leader_first()?;
-        kill(nodes, load, receiver);
-        nodes.cluster.wipe(receiver)?;
-        nodes.sleep(3 * EVENT_SPACING)?;
-        figures
-            .push(("leader's log beside a dead node, MB", log_bytes(nodes, leader) as f64 / 1e6));
-        let began = load.elapsed();
-        start(nodes, load, receiver)?;
-
-        let before = received(nodes, receiver, 0.3)?;
-        kill(nodes, load, receiver);
-        start(nodes, load, receiver)?;
-        refetched.push(("receiver", before, received(nodes, receiver, 0.0)?));
-
-        let before = received(nodes, receiver, 0.6)?;
-        let is_sender =
-            |node: &usize| nodes.status(*node).is_some_and(|it| it.member_id == before.from);
-        let sender = (0..NODES).find(is_sender).context("the sender is no member")?;
-        figures.push(("the sender is the leader", f64::from(sender == leader)));
-        kill(nodes, load, sender);
-        // What was in the sockets drains first.
-        nodes.sleep(Duration::from_millis(200))?;
-        let stalled = nodes.status(receiver).and_then(|it| it.transfer);
-        start(nodes, load, sender)?;
-        let after = nodes.wait_for("the transfer to go on", LONG_WAIT, |nodes| {
-            let status = nodes.status(receiver)?;
-            let moved =
-                status.transfer.filter(|it| it.bytes_done > 0 && Some(it) != stalled.as_ref());
-            (moved.is_some() || status.ready).then_some(moved)
-        })?;
-        let after =
-            after.context("the transfer was over before it was seen again: raise --size")?;
-        refetched.push(("sender", before, after));
-
-        await_catch_up(nodes, load, receiver)?;
-        figures.push(("replaced after, s", load.elapsed().saturating_sub(began).as_secs_f64()));
-        await_catch_up(nodes, load, sender)?;
-        nodes.sleep(EVENT_SPACING)
-    })?;
-    for (name, value) in figures {
-        harness.results.note(name, value);
-    }
-    for (end, before, after) in refetched {
-        let lost = before.bytes_done.saturating_sub(after.bytes_done) as f64;
-        let name = format!("progress lost with the {end}, %");
-        harness.results.at_most(&name, 100.0 * lost / before.bytes_done as f64, 50.0);
-    }
-    harness.results.budget(&report);
     Ok(())
 }
 
