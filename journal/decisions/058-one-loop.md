@@ -65,3 +65,18 @@ time slices were set from outside the process. Latencies are p50/p99 in ms, with
 
 The limit for small writes is the leader's driver, which spends about 6.5 µs on each. Its profile is flat. The next design to try is to pass flat
 records through it, in place of decoded messages.
+
+## Floods that an outside check found
+
+The benchmark's hostile clients each use one connection. A checker used 300 on each of three followers, for 8 s, and timed single puts through
+the fourth. A budget for each connection's turn does not bound a round when there are 300 turns in it.
+
+| The flood | Before the single loop | At `7bcb26fd` | Now |
+|---|---|---|---|
+| HTTP/2 pings | 72 ms | 987 ms, and an election | 15 to 29 ms, for this and the next |
+| Ranges padded to 1.4 MB | 30 ms | 1,901 ms, and four elections | |
+| Transactions of 3,600 gets | 91 to 500 ms | 3,003 ms, and an election | 50 to 108 ms |
+
+These are the slowest puts, on a busy machine. Connections now leave the driver's thread when they take 60% of its time, however few calls they
+make. That fixed the first two rows. The third remained, also at the leader, because the driver walks each transaction to weigh it, and peers'
+messages waited in the same queue. New calls now have a queue of their own, which gets 1 ms of each round.

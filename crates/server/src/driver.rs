@@ -4,12 +4,13 @@
 //! each output to the thread that carries it out. It never waits for the disk. What to do about an
 //! event is the core's decision; the driver adds only timing, metrics and the check of certificates.
 
+use std::collections::VecDeque;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidemark_core::watchdog::Watchdog;
-use tidemark_core::{Core, Input, Output};
+use tidemark_core::{Core, Input, NewCall, Output};
 use tidemark_log::{Log, Mode, Notice, Op, Ticket};
 use tidemark_replica::{Stall, WatchLimit, WatchRefusal};
 use tidemark_store::StagedCheckpoint;
@@ -35,6 +36,9 @@ use crate::workers::throttle::LatencyFeedback;
 
 /// Under overload, the most events that one round takes before it sends what they caused.
 const EVENTS_PER_ROUND_MAX: usize = 1024;
+/// How long one round may spend on new calls. A transaction of thousands of operations takes a large
+/// part of this, and the peers' messages must not wait behind a flood of those.
+const NEW_CALLS_TIME_MAX: Duration = Duration::from_millis(1);
 
 pub(crate) struct Driver {
     pub core: Core<Caller>,
@@ -60,6 +64,8 @@ pub(crate) struct Driver {
     pub outputs: Vec<Output>,
     /// A checkpoint that has arrived, until the core says whether to install it.
     pub fetched: Option<StagedCheckpoint>,
+    /// The calls that have arrived, and that the core has yet to be given.
+    pub new_calls: VecDeque<NewCall<Caller>>,
     /// Dropped when the core has stepped down, which wakes whoever asked it to.
     pub stepped_down: Option<oneshot::Sender<()>>,
 }
@@ -82,6 +88,7 @@ impl Driver {
                 biased;
                 _ = ticks.tick() => true,
                 _ = inbox.recv_many(&mut events, EVENTS_PER_ROUND_MAX) => false,
+                () = std::future::ready(()), if !self.new_calls.is_empty() => false,
             };
             self.core.handle(Input::Clock(started.elapsed()));
             cpu.count_round();
@@ -92,7 +99,7 @@ impl Driver {
                 return ended;
             }
             // Let the sockets write what this round queued, and read what has arrived.
-            if !inbox.is_empty() {
+            if !(inbox.is_empty() && self.new_calls.is_empty()) {
                 tokio::task::yield_now().await;
             }
         }
@@ -103,6 +110,7 @@ impl Driver {
         for event in events.drain(..) {
             self.handle(event, now)?;
         }
+        self.take_new_calls();
         if ticked {
             self.tick(now);
         }
@@ -126,6 +134,16 @@ impl Driver {
         Continue(())
     }
 
+    fn take_new_calls(&mut self) {
+        let began = Instant::now();
+        while let Some(call) = self.new_calls.pop_front() {
+            self.core.handle(Input::Call(call));
+            if began.elapsed() > NEW_CALLS_TIME_MAX {
+                break;
+            }
+        }
+    }
+
     fn tick(&mut self, now: Instant) {
         let stall = self.space.is_exhausted().then_some(Stall::Exhausted).or(self.watchdog.tick());
         self.core.handle(Input::Health { space: self.space.latest().space, stall });
@@ -144,7 +162,7 @@ impl Driver {
 
     fn handle(&mut self, event: Event, now: Instant) -> Flow {
         match event {
-            Event::Call(call) => self.core.handle(Input::Call(call)),
+            Event::Call(call) => self.new_calls.push_back(call),
             Event::Peer(event) => self.handle_peer_event(event, now),
             Event::Log(notice) => self.handle_notice(notice, now)?,
             Event::State(report) => self.handle_report(report, now)?,

@@ -128,6 +128,7 @@ impl Node {
             watch_limit,
             outputs: Vec::new(),
             fetched: None,
+            new_calls: std::collections::VecDeque::new(),
             stepped_down: None,
         };
 
