@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rust_rocksdb::{
-    BottommostLevelCompaction, CompactOptions, DB, FlushOptions, Options, ReadOptions, WriteBatch,
-    WriteOptions,
+    BottommostLevelCompaction, CompactOptions, DB, ErrorKind, FlushOptions, Options, ReadOptions,
+    WriteBatch, WriteOptions,
 };
 use tidemark_kv::{Progress, ValueId};
 use tidemark_log::Index;
@@ -79,7 +79,7 @@ impl Rocks {
         self.write_without_wal(batch.as_write_batch()).map_err(|error| self.fail(error))
     }
 
-    /// Starts to flush the memtables.
+    /// Starts to flush the memtables. It waits for them only if writes have to wait too.
     pub fn start_flush(&self) -> Result<(), StoreError> {
         self.flush(false)
     }
@@ -198,7 +198,11 @@ impl Rocks {
         // Without this, even a flush that was told not to wait would wait for compaction to catch up.
         options.set_allow_write_stall(true);
         self.check()?;
-        self.db.flush_opt(&options).at(&self.path).map_err(|error| self.fail(error))
+        match self.db.flush_opt(&options) {
+            // While writes are stopped, RocksDB refuses a flush that does not wait. That is no failure.
+            Err(error) if !wait && error.kind() == ErrorKind::TryAgain => self.flush_and_wait(),
+            flushed => flushed.at(&self.path).map_err(|error| self.fail(error)),
+        }
     }
 
     fn write_without_wal(&self, batch: &WriteBatch) -> Result<(), StoreError> {

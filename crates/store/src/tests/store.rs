@@ -249,3 +249,27 @@ fn a_second_opener_is_turned_away_and_discards_nothing() {
     let second = Store::open_or_discard(dir.path(), StoreConfig::small(), Arc::new(|_| true));
     assert!(matches!(second, Err(StoreError::Busy { .. })));
 }
+
+/// A donor and the collector ask for snapshots too, however many are waiting for the log.
+#[test]
+fn a_snapshot_that_is_asked_for_while_every_memtable_waits_fails_nothing() {
+    let (dir, gate) = (tempfile::tempdir().unwrap(), Arc::new(parking_lot::RwLock::new(())));
+    let (closed, its_gate) = (gate.write(), gate.clone());
+    let guard = move |_| {
+        drop(its_gate.read());
+        true
+    };
+    let store = Store::open(dir.path(), StoreConfig::small(), Arc::new(guard)).unwrap();
+    let (mut model, mut rng) = (Serial::default(), fastrand::Rng::with_seed(1));
+    for _ in 0..crate::config::MEMTABLES_MAX {
+        store.apply(&model.fill(&mut rng, 1)).unwrap();
+        store.start_snapshot().unwrap();
+    }
+    std::thread::scope(|scope| {
+        let asking = scope.spawn(|| store.start_snapshot());
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        drop(closed);
+        asking.join().unwrap().unwrap();
+    });
+    assert_eq!(store.snapshot_and_wait().unwrap().index, model.next_index() - 1);
+}
