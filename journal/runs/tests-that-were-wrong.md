@@ -327,3 +327,44 @@ alarm 207 times.
 
 Each round now puts new keys, as do the two other tests that share this step. The checks are the same. The one that a sixth of the disk
 must have fitted is stricter, since it used to count overwrites too. Nobody but its author has checked this change yet.
+
+## Tests that went or changed with transfers by value
+
+Somebody who did not write that change (`c34d5fac`) read each of these, and wrote the replacements. A name without a file is in
+`store/src/tests/transfer/`, and `by_value.rs` is in `cli/tests/e2e/`.
+
+The tests in `server/src/peer/transfer/tests/` went with the protocol that they spoke.
+
+| The test | What replaces it |
+|---|---|
+| `a_donor_that_has_the_index_gives_its_state_…` | The test of the same name |
+| `a_transfer_finishes_though_both_ends_crash_again_and_again` | `a_change_of_donor_and_a_crash_of_both_ends_keep_what_has_arrived`. It also changes the donor, and counts the bytes |
+| `a_newer_checkpoint_costs_only_its_new_files` | `a_newer_checkpoint_costs_only_its_new_values_and_tables`, with the same bound |
+| `files_of_the_same_name_from_another_donor_are_not_reused` | `tables_of_the_same_name_from_another_donor_are_not_reused` |
+| `a_corrupted_file_is_not_installed_and_its_donor_learns_of_it` | `a_corrupt_table_is_not_installed_…`, `a_corrupt_value_or_slot_is_not_sent_…` and `no_value_is_given_up_that_its_only_donor_cannot_repair_yet` |
+| `what_a_dead_peer_leaves_behind_expires_on_both_ends` and `a_checkpoint_that_is_being_sent_does_not_expire_…` | `a_checkpoint_expires_a_minute_after_its_last_use`, and `what_a_transfer_has_left_goes_once_the_node_needs_none` in `by_value.rs` |
+| `a_silent_peer_is_given_up`, `a_donor_that_is_busy_…`, `a_donor_whose_disk_stalls_…`, `short_spells_of_work_add_up_to_a_wait` and `only_waits_in_a_row_mean_a_hung_disk` | The tests in `server/src/peer/state_call.rs`. Each call has its own count of waits. **No test checks that a donor hangs up on a silent receiver** |
+| `no_change_to_the_bytes_of_a_transfer_gets_a_wrong_state_installed` | `no_flipped_bit_in_a_reply_goes_unnoticed` in `state_call.rs` for the network, and `no_flipped_bit_in_a_reply_gets_a_wrong_state_installed` for bits that flip before the frame's checksum. For requests, `no_bytes_make_a_decoder_panic` and `receivers_that_die_leave_a_bounded_number_of_checkpoints` |
+| `a_transfer_finishes_though_no_connection_carries_a_whole_file` | `a_transfer_ends_although_no_connection_carries_a_whole_file` in `by_value.rs`. **It is weaker:** a connection must now carry a whole reply of about 1 MiB, and a restart costs the file that was being written |
+| `a_partial_file_that_was_corrupted_meanwhile_is_fetched_again` | No partial file is kept. The model corrupts, shortens and deletes the finished ones between two tries |
+| `a_donor_lets_go_of_the_files_that_the_receiver_has` | `a_donor_lets_go_of_the_tables_that_the_receiver_has` and `a_donor_keeps_the_values_of_its_checkpoint_until_the_tables_are_asked_for` |
+| `a_listing_of_a_million_files_arrives_whole` | `a_listing_of_a_million_files_is_encoded_whole` for backups. A listing that is sent has only tables, and must fit one frame. Values are listed in pieces: `more_values_than_one_list_holds_arrive_whole` |
+| `a_donor_reads_the_next_piece_while_it_sends` and `a_receiver_takes_the_next_piece_while_it_writes` | `several_requests_are_under_way_at_a_time` |
+| `a_receiver_whose_disk_stalls_is_not_taken_for_dead` | **Nothing, since it no longer holds.** A donor gives up its checkpoint after a minute without a request. The next try keeps the values and the finished tables |
+
+These tests changed.
+
+| The test | The change | Verdict |
+|---|---|---|
+| Three in `store/src/tests/checkpoint.rs` that took a checkpoint, and `a_directory_deleted_under_a_running_state_…` | They call `fetch` | As strict |
+| `a_crash_around_the_commit_point_…` and `files_that_are_not_what_was_announced_…` | They copy a backup in | They no longer reach a fetch. The power cuts cover its commit point, and `a_checkpoint_that_is_not_what_was_announced_is_never_staged` is new |
+| `a_blob_file_is_not_taken_for_one_with_the_same_name_size_and_crc` | It calls `fetch` | It can hardly fail, since no blob file is matched by name. The hazard is now a value of another cluster with the same id, length and checksum. Two new tests and one in `by_value.rs` cover that |
+| `a_checkpoint_outlives_a_restart_but_not_its_expiry` | A checkpoint ends with a restart | Right for the new design, but nothing tested the expiry. A new test does |
+| `a_disk_that_is_short_of_space_gives_up_a_checkpoint_only_for_the_files_that_it_alone_holds` | It gives one up when a quarter of its free space has gone | Right for the new rule. That rule is weaker, since it also fires when something else takes the space |
+| `has_found_bad_values` in `store/src/tests/corruption.rs` | It runs the collector in place of a checkpoint | It ignored the collector's error. Tightened |
+| `open_blobs` and `can_be_copied` in `store/src/blobs/tests` | They ask whether any file is damaged | As strict for files. That a damaged state is not passed on is now `no_value_is_given_up_that_its_only_donor_cannot_repair_yet` |
+| The power cuts in `faults/tests/state.rs` | They call `fetch` | As strict, and they still notice each of the five missing syncs. A fetch that prunes has a new test |
+| Three in `replica/src/fetch.rs` that kept or awaited a donor | A silent donor is replaced at once | Right. They protected what had arrived, and the test of a change of donor now counts that |
+| `a_transfer_that_the_log_has_overtaken_is_topped_up_and_not_repeated` | It counts the bytes, and not a log message | Stricter |
+| `a_removal_ends_a_state_transfer_and_allows_no_other` | The next request must fail | As strict, since a donor sends nothing unasked |
+| `a_full_node_keeps_the_only_sound_state` | The donors have corrupt tables, and not a corrupt value | As strict for the node. The backup may now fail for any reason |

@@ -132,6 +132,9 @@ impl StateDirectory {
     /// Moves the live database into a new `aside` directory, which is then a state directory of its
     /// own. `prepare` is called on that directory first. Returns the directory, or `None` if there is
     /// no database.
+    ///
+    /// `damaged/` goes with it. Otherwise a fetch from the node's next cluster would use its values, and
+    /// there the same id may name another value with the same length and checksum.
     pub fn set_aside(
         &self,
         prepare: impl FnOnce(&Path) -> Result<(), StoreError>,
@@ -152,6 +155,15 @@ impl StateDirectory {
         self.disk.create_dir_all(&aside).at(&aside)?;
         prepare(&aside)?;
         durable::sync_dir(&*self.disk, &self.root)?;
+        if self.exists(&self.damaged()) {
+            let kept = Self::on(self.disk.clone(), &aside).damaged();
+            // If a crash just after this step has left one there, that is older and holds more.
+            if self.exists(&kept) {
+                self.throw_away(&self.damaged())?;
+            } else {
+                durable::rename(&*self.disk, &self.damaged(), &kept)?;
+            }
+        }
         let name = live.path.file_name().expect("a generation is parsed from its name");
         durable::rename(&*self.disk, &live.path, &aside.join(name))?;
         Ok(Some(aside))

@@ -346,16 +346,21 @@ impl Store {
             StateRequest::Piece { checkpoint, file: place, offset } => {
                 let file = self.checkpoints.file(checkpoint, place).ok_or_else(given_up)?;
                 let piece = self.checkpoints.read((checkpoint, place as usize), &file, offset);
-                StateReply::Piece(piece.inspect_err(|_| self.check_file(file))?)
+                StateReply::Piece(piece.inspect_err(|_| self.check_file(checkpoint, file))?)
             }
             StateRequest::Release(id, suspect) => {
                 if let Some(file) = suspect.and_then(|place| self.checkpoints.file(id, place)) {
-                    self.check_file(file);
+                    self.check_file(id, file);
                 }
                 self.checkpoints.release(id)?;
                 StateReply::Released
             }
         })
+    }
+
+    #[cfg(test)]
+    pub(crate) fn expire_checkpoints_at(&self, now: Instant) {
+        self.checkpoints.expire(now, None).unwrap();
     }
 
     /// The live database, if it is sound and whole, and has applied `at_least` or does so in a moment.
@@ -383,8 +388,14 @@ impl Store {
 
     /// Verifies the state's own link to a table that a checkpoint could not give, if it still has one.
     /// [`Self::poll`] then reports a bad one.
-    fn check_file(&self, file: crate::FileInfo) {
-        let mut scrub = Scrub::of_files(&self.database(), vec![file]);
+    ///
+    /// If the state has been replaced since, its table of that name is another one, and would fail.
+    fn check_file(&self, checkpoint: u64, file: crate::FileInfo) {
+        let database = self.database();
+        if !self.checkpoints.is_of(checkpoint, database.source) {
+            return;
+        }
+        let mut scrub = Scrub::of_files(&database, vec![file]);
         while let Ok(Some(_)) = scrub.step() {}
     }
 }
@@ -560,7 +571,7 @@ impl Store {
     pub fn manage_space(&self) -> Result<(), StoreError> {
         let database = self.database();
         database.rocks.pause_compactions(!self.has_space_for(self.stats().compaction_space_bytes));
-        self.checkpoints.expire(self.factory.context.free_space.room_bytes())?;
+        self.checkpoints.expire(Instant::now(), self.factory.context.free_space.room_bytes())?;
         if !self.is_short_of_space() {
             return Ok(());
         }

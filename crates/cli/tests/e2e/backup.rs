@@ -45,12 +45,12 @@ async fn a_restored_cluster_has_the_data_a_new_identity_and_only_new_revisions()
 }
 
 /// Takes a backup with these flags, and returns how many bytes the node sent.
-async fn bytes_sent(cluster: &Cluster, to: &Path, flags: &str) -> usize {
+pub async fn bytes_sent(cluster: &Cluster, to: &Path, flags: &str) -> usize {
     let said = back_up(cluster, Path::new(&format!("{} {flags}", to.display()))).await.unwrap();
     said.split_once("The node sent ").unwrap().1.split(' ').next().unwrap().parse().unwrap()
 }
 
-async fn assert_restores(backup: &Path, old: &Cluster) {
+pub async fn assert_restores(backup: &Path, old: &Cluster) {
     let mut new = Cluster::plan(1, "127.0.0.1", "");
     new.nodes[0].restore(backup).await.unwrap();
     new.start_new("").await;

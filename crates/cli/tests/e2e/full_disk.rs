@@ -21,12 +21,12 @@ use crate::tools::flip_a_bit;
 
 const NO_SPACE: &str = "etcdserver: mvcc: database space exceeded";
 
-struct SmallDisk {
+pub struct SmallDisk {
     path: PathBuf,
 }
 
 impl SmallDisk {
-    fn mount(path: PathBuf, mebibytes: u64) -> Option<Self> {
+    pub fn mount(path: PathBuf, mebibytes: u64) -> Option<Self> {
         fs::create_dir(&path).unwrap();
         let mut mount = Command::new("mount");
         mount.args(["-t", "tmpfs", "-o", &format!("size={mebibytes}m"), "tidemark-test"]);

@@ -13,6 +13,7 @@ mod sales;
 
 mod backup;
 mod bad_input;
+mod by_value;
 mod catch_up;
 mod costly;
 mod differential;

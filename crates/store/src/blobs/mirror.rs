@@ -218,7 +218,8 @@ pub(crate) fn prune(
     let mut lister = Lister::new(source, &(Index(1)..=snapshot));
     let mut freed_bytes = 0;
     // Each handle is dropped in its turn, since a file is deleted only after its last one.
-    for file in catalog.files().to_vec().into_iter().filter(|file| file.last() <= snapshot) {
+    let files = catalog.files().to_vec();
+    for file in files.into_iter().filter(|file| file.last() <= snapshot) {
         lister.skip_through(file.first() - 1);
         let live = lister.peek_through(file.last())?;
         let (bytes, live_bytes) = (file.record().values.size, bytes_of(live));

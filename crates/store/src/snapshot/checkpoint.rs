@@ -143,6 +143,11 @@ impl Checkpoints {
         self.all.lock().get(&id)?.listing.files.get(usize::try_from(place).ok()?).cloned()
     }
 
+    /// Whether a checkpoint is of the database with this `source`.
+    pub fn is_of(&self, id: u64, source: u64) -> bool {
+        self.all.lock().get(&id).is_some_and(|checkpoint| checkpoint.listing.source == source)
+    }
+
     /// Reads a piece of `file`, which is at this `place` in the listing. The receiver now has the values
     /// and the earlier files, so the checkpoint lets go of those.
     pub fn read(
@@ -175,14 +180,14 @@ impl Checkpoints {
     /// A donor that kept what it has replaced until its transfer ended could fill its disk, and the
     /// receiver would then turn to the next donor and fill that one too. If it gave up as soon as space
     /// was short, a cluster of nearly full disks could never replace a node.
-    pub fn expire(&self, free_bytes: Option<u64>) -> Result<(), StoreError> {
+    pub fn expire(&self, now: Instant, free_bytes: Option<u64>) -> Result<(), StoreError> {
         let mut expired = Vec::new();
         for (id, checkpoint) in &mut *self.all.lock() {
             checkpoint.free_bytes_max = checkpoint.free_bytes_max.max(free_bytes.unwrap_or(0));
             if free_bytes.is_some_and(|free| free < checkpoint.free_bytes_max / 4 * 3) {
                 tracing::warn!("giving up a checkpoint that is being sent, to free its old files");
                 expired.push(*id);
-            } else if checkpoint.used_at.elapsed() > IDLE_MAX {
+            } else if now - checkpoint.used_at > IDLE_MAX {
                 expired.push(*id);
             }
         }

@@ -1,6 +1,7 @@
 //! The receiver's requests to its donors: which donor gets which, and how many are under way.
 
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::sync_channel;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -50,12 +51,14 @@ pub(super) struct Session<'a> {
     checkpoint: u64,
     /// When each donor last failed to reply, and why.
     failures: Mutex<Vec<Option<(Instant, String)>>>,
+    /// Counts the requests for values, which go to each donor in turn.
+    turns: AtomicUsize,
 }
 
 impl<'a> Session<'a> {
     pub fn new(donors: &'a dyn Donors) -> Self {
         let failures = Mutex::new(vec![None; donors.count()]);
-        Self { donors, checkpoint: fastrand::u64(1..), failures }
+        Self { donors, checkpoint: fastrand::u64(1..), failures, turns: 0.into() }
     }
 
     /// Asks the first donor.
@@ -95,7 +98,7 @@ impl<'a> Session<'a> {
         mut take: impl FnMut(&[u8]) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         let (checkpoint, place) = (self.checkpoint, place as u64);
-        let piece = |_, &offset: &u64| match self.ask(&StateRequest::Piece {
+        let piece = |&offset: &u64| match self.ask(&StateRequest::Piece {
             checkpoint,
             file: place,
             offset,
@@ -164,10 +167,10 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// Fetches values that fit in one request, from the donor whose `turn` it is if it has them.
-    fn fetch_batch(&self, turn: usize, slots: &[Slot]) -> Result<Vec<Holding<Bytes>>, StoreError> {
+    /// Fetches values that fit in one request, from the donor whose turn it is if it has them.
+    fn fetch_batch(&self, slots: &[Slot]) -> Result<Vec<Holding<Bytes>>, StoreError> {
         let mut values = vec![Holding::Lacking; slots.len()];
-        let count = self.donors.count();
+        let (count, turn) = (self.donors.count(), self.turns.fetch_add(1, Relaxed));
         for _ in 0..REPAIR_TRIES {
             for donor in (turn..turn + count).map(|donor| donor % count) {
                 match self.fetch_from(donor, slots, &mut values) {
@@ -221,7 +224,7 @@ impl ValueSource for LiveValues<'_> {
         };
         in_order(
             &std::iter::from_fn(batch).collect::<Vec<_>>(),
-            |turn, batch| self.session.fetch_batch(turn, batch),
+            |batch| self.session.fetch_batch(batch),
             |batch, values| batch.iter().zip(values).try_for_each(|(slot, it)| take(*slot, it)),
         )
     }
@@ -231,15 +234,15 @@ impl ValueSource for LiveValues<'_> {
 /// So neither a round trip nor one end's disk leaves the other end idle.
 fn in_order<J: Sync, T: Send>(
     jobs: &[J],
-    request: impl Fn(usize, &J) -> Result<T, StoreError> + Sync,
+    request: impl Fn(&J) -> Result<T, StoreError> + Sync,
     mut take: impl FnMut(&J, T) -> Result<(), StoreError>,
 ) -> Result<(), StoreError> {
     thread::scope(|scope| {
         let mut results = Vec::new();
         for first in 0..REQUESTS_MAX.min(jobs.len()) {
             let ((sender, receiver), request) = (sync_channel(0), &request);
-            let mut own = jobs.iter().enumerate().skip(first).step_by(REQUESTS_MAX);
-            let work = move || own.all(|(turn, job)| sender.send(request(turn, job)).is_ok());
+            let mut own = jobs.iter().skip(first).step_by(REQUESTS_MAX);
+            let work = move || own.all(|job| sender.send(request(job)).is_ok());
             let spawned = thread::Builder::new().name("transfer".into()).spawn_scoped(scope, work);
             spawned.map_err(StoreError::donor)?;
             results.push(receiver);

@@ -34,7 +34,7 @@ pub(super) fn back_up(store: &Store) -> (Backup, TempDir) {
 }
 
 /// Copies a backup in, as a restore does.
-fn receive(checkpoint: &Backup, store: &Store) -> StagedCheckpoint {
+pub(super) fn receive(checkpoint: &Backup, store: &Store) -> StagedCheckpoint {
     let incoming = store.receive(checkpoint.listing().clone()).unwrap();
     for &number in incoming.missing() {
         receive_file(checkpoint, &incoming, number);

@@ -34,9 +34,10 @@ fn scrub(store: &Store) -> Result<u64, StoreError> {
 /// Whether the store has reported a damaged blob file. It must have gone on working beside that.
 fn has_found_bad_values(store: &Store) -> bool {
     // What has been found is reported once the collector has tried to repair it.
-    let _ = store.collect_garbage_now();
+    let collected = store.collect_garbage_now();
     let has_found = store.damage().found_files > 0;
     if has_found {
+        collected.unwrap();
         store.poll().unwrap();
     }
     has_found

@@ -5,6 +5,7 @@ mod checkpoint;
 mod corruption;
 mod costs;
 mod store;
+mod transfer;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

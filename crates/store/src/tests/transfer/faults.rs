@@ -1,0 +1,359 @@
+//! Transfers that meet one fault each. Node 0 receives.
+
+use std::sync::atomic::AtomicUsize;
+
+use parking_lot::Condvar;
+use tidemark_kv::Progress;
+
+use super::*;
+use crate::{FileInfo, Listing, REQUESTS_MAX};
+
+const KEYS: usize = 300;
+
+fn is_for_values(request: &StateRequest) -> bool {
+    matches!(request, StateRequest::Values(_, ValueRequest::Values(_)))
+}
+
+#[test]
+fn a_donor_that_has_the_index_gives_its_state_and_one_that_lacks_it_declines() {
+    let cluster = Cluster::with_keys(KEYS, 1..2);
+    let plan = FetchPlan { at_least: Index(KEYS as u64 + 1), ..FetchPlan::default() };
+    let declined = cluster.nodes[0].store().fetch(&cluster.wire(&[1]), plan).unwrap_err();
+    assert!(declined.to_string().contains("it has applied 300 and 301 is needed"), "{declined}");
+
+    cluster.install(0, &cluster.wire(&[1]));
+    assert!(cluster.nodes[1].files("/outgoing", "").is_empty());
+    assert!(!cluster.nodes[0].dir.path().join("incoming").exists());
+}
+
+/// Once it has made its checkpoint, the donor replaces every value in it and collects all that it may.
+#[test]
+fn a_donor_keeps_the_values_of_its_checkpoint_until_the_tables_are_asked_for() {
+    let cluster = Cluster::with_keys(KEYS, 1..2);
+    let (step, donor) = (AtomicUsize::new(0), &cluster.nodes[1]);
+    let value_bytes = || donor.store().view().database().blobs.disk_bytes() / VALUE_BYTES;
+    let wire = cluster.wire(&[1]).before(|_, request, _| {
+        match (step.load(SeqCst), request) {
+            (0, StateRequest::Checkpoint(..)) | (1, _) => cluster.put(0..KEYS, 1..2),
+            (2, StateRequest::Release(..)) => {
+                cluster.settle(1).unwrap();
+                assert!(value_bytes() < KEYS as u64 * 3 / 2, "it has kept its garbage");
+            }
+            _ => return Ok(()),
+        }
+        step.fetch_add(1, SeqCst);
+        Ok(())
+    });
+    cluster.install(0, &wire);
+    assert_eq!((cluster.nodes[0].applied(), step.load(SeqCst)), (2 * KEYS, 3));
+}
+
+#[test]
+fn a_donor_that_has_collected_values_of_its_checkpoint_gets_nothing_staged() {
+    for is_listed_first in [false, true] {
+        let cluster = Cluster::with_keys(KEYS, 1..2);
+        let step = AtomicUsize::new(0);
+        let wire = cluster.wire(&[1]).before(|_, request, _| {
+            match (step.load(SeqCst), request) {
+                (0, StateRequest::Checkpoint(..)) => cluster.put(0..KEYS, 1..2),
+                (1, _) if is_for_values(request) == is_listed_first => {
+                    // This ends its pin, and leaves the tables to be had.
+                    let StateRequest::Values(checkpoint, _) = *request else { panic!() };
+                    let piece = StateRequest::Piece { checkpoint, file: 0, offset: 0 };
+                    cluster.nodes[1].store().answer(&piece);
+                    cluster.put((0..KEYS).filter(|number| number % 20 > 0), 1..2);
+                }
+                _ => return Ok(()),
+            }
+            step.fetch_add(1, SeqCst);
+            Ok(())
+        });
+        let failure = cluster.fetch(0, &wire).unwrap_err();
+        assert!(matches!(failure, StoreError::Donor { .. }), "{failure}");
+        cluster.install(0, &cluster.wire(&[1]));
+    }
+}
+
+#[test]
+fn a_further_donor_that_lies_is_silent_or_is_ahead_costs_no_value() {
+    let cluster = Cluster::with_keys(KEYS * 3, 1..NODES);
+    cluster.put(0..KEYS * 3, 3..4);
+    let lying = cluster.wire(&[1, 2, 3]).bending(|node, reply| {
+        if node == 2 {
+            falsify_a_value(reply);
+        }
+    });
+    assert!(cluster.install(0, &lying).value_bytes_from[2] > 0);
+
+    cluster.nodes[0].store().discard().unwrap();
+    let silent = |node, _: &_, _: &_| if node == 2 { Err(silence()) } else { Ok(()) };
+    cluster.install(0, &cluster.wire(&[1, 2, 3]).before(silent));
+}
+
+/// The values that arrived first lack those that are live at the second donor's index.
+#[test]
+fn a_donor_that_is_behind_the_one_before_it_still_gives_a_whole_state() {
+    let cluster = Cluster::with_keys(KEYS, 1..3);
+    cluster.put((0..KEYS).step_by(100), 1..2);
+    drop(cluster.fetch(0, &cluster.wire(&[1])).unwrap());
+    cluster.install(0, &cluster.wire(&[2]));
+    assert_eq!(cluster.nodes[0].applied(), KEYS);
+    cluster.assert_nothing_leaks(0..1);
+}
+
+#[test]
+fn a_corrupt_table_is_not_installed_and_its_donor_learns_of_it() {
+    for kind in [".sst", "MANIFEST"] {
+        let cluster = Cluster::with_keys(200, 1..2);
+        flip(&cluster.nodes[1].files("/db-", kind)[0], 60);
+        let refused = cluster.fetch(0, &cluster.wire(&[1])).unwrap_err();
+        assert!(matches!(refused, StoreError::Donor { .. }), "{kind}: {refused}");
+        assert!(cluster.nodes[1].store().poll().unwrap_err().is_damage(), "{kind}");
+        assert!(cluster.nodes[1].files("/outgoing", "").is_empty());
+    }
+}
+
+#[test]
+fn a_checkpoint_that_is_not_what_was_announced_is_never_staged() {
+    let cluster = Cluster::with_keys(100, 1..2);
+    let lies: [fn(&mut Listing); 4] = [
+        |listing| listing.progress.position.index.0 -= 1,
+        |listing| listing.progress.hash += 1,
+        |listing| drop(listing.files.pop()),
+        |listing| listing.files[0].name = "999.sst".into(),
+    ];
+    for (number, lie) in lies.into_iter().enumerate() {
+        let wire = cluster.wire(&[1]).bending(|_, reply| {
+            if let Some(StateReply::Checkpoint(mut listing)) = StateReply::decode(reply) {
+                lie(&mut listing);
+                *reply = StateReply::Checkpoint(listing).encode();
+            }
+        });
+        assert!(cluster.fetch(0, &wire).unwrap_err().is_damage(), "lie {number}");
+        assert!(cluster.nodes[0].files("/incoming", ".sst").is_empty());
+    }
+    cluster.install(0, &cluster.wire(&[1]));
+}
+
+/// Both of the donor's databases have a table of the same name.
+#[test]
+fn a_corrupt_table_of_a_donors_former_state_does_not_fail_its_present_one() {
+    let cluster = Cluster::with_keys(200, 1..2);
+    let store = cluster.nodes[1].store();
+    store.answer(&StateRequest::Checkpoint(1, Index(0)));
+    store.discard().unwrap();
+    cluster.put(0..10, 1..2);
+    store.answer(&StateRequest::Release(1, Some(0)));
+    store.poll().unwrap();
+}
+
+#[test]
+fn a_corrupt_value_or_slot_is_not_sent_and_its_donor_repairs_it() {
+    for kind in [".values", ".slots"] {
+        let cluster = Cluster::with_keys(200, 1..3);
+        let donor = &cluster.nodes[1];
+        flip(&donor.files("/db-", kind)[0], 60);
+        cluster.install(0, &cluster.wire(&[1]));
+        eventually("the report", || donor.store().damage().found_files == 1);
+        assert_eq!(cluster.unreadable(1), [], "{kind}");
+    }
+}
+
+#[test]
+fn no_value_is_given_up_that_its_only_donor_cannot_repair_yet() {
+    for kind in [".values", ".slots"] {
+        let cluster = Cluster::with_keys(20, 1..2);
+        let (donor, requests) = (&cluster.nodes[1], AtomicUsize::new(0));
+        donor.is_cut_off.store(true, SeqCst);
+        flip(&donor.files("/db-", kind)[0], 60);
+        // A whole fetch takes fewer requests than this.
+        let wire = cluster.wire(&[1]).before(|_, _, _| {
+            if requests.fetch_add(1, SeqCst) < 20 { Ok(()) } else { Err(silence()) }
+        });
+        let refused = cluster.fetch(0, &wire).unwrap_err();
+        assert!(matches!(refused, StoreError::Donor { .. }), "{kind}: {refused}");
+        eventually("the report", || donor.store().damage().damaged_files == 1);
+        donor.store().poll().unwrap();
+    }
+}
+
+#[test]
+fn a_value_that_every_node_has_lost_fails_alone_and_stays_on_record() {
+    let cluster = Cluster::with_keys(KEYS, 1..NODES);
+    cluster.nodes.iter().for_each(|node| node.corrupt(&cluster.value_of(7)));
+    let store = cluster.nodes[0].store();
+    assert_eq!(store.install(cluster.fetch(0, &cluster.wire(&[1, 2, 3])).unwrap()), Ok(true));
+    let damage = store.damage();
+    assert_eq!((damage.lost_values, damage.revisions), (1, vec![Index(8)]));
+    assert_eq!(get(&store.view(), &key(7).into()), Err(Refusal::ValueLost));
+    assert_eq!(cluster.unreadable(0).len(), 1);
+    cluster.assert_nothing_leaks(0..NODES);
+}
+
+/// Two clusters whose values have the same ids and lengths, and also the same checksums if they end
+/// with their own.
+fn twins() -> [Cluster; 2] {
+    [1, 2].map(|seed| {
+        let cluster = Cluster::new(seed);
+        cluster.put(0..KEYS, 1..2);
+        cluster
+    })
+}
+
+#[test]
+fn what_a_fetch_from_another_cluster_has_left_is_not_used() {
+    let [ours, theirs] = twins();
+    let plan = FetchPlan { history: 7, ..FetchPlan::default() };
+    drop(ours.nodes[0].store().fetch(&theirs.wire(&[1]), plan).unwrap());
+    ours.install(0, &ours.wire(&[1]));
+}
+
+#[test]
+fn a_damaged_state_is_not_used_after_the_node_has_left_its_cluster() {
+    let [ours, theirs] = twins();
+    theirs.stop(1);
+    let path = ours.nodes[0].dir.path();
+    ours.stop(0);
+    fs::remove_dir_all(path).unwrap();
+    crate::tests::copy(theirs.nodes[1].dir.path(), path);
+    ours.nodes[0].files("/db-", ".sst").iter().for_each(|table| fs::remove_file(table).unwrap());
+    assert!(!ours.start(0));
+    ours.stop(0);
+
+    let aside = Store::set_aside_unopened(path).unwrap().unwrap();
+    assert!(ours.start(0));
+    ours.install(0, &ours.wire(&[1]));
+    assert!(!files_named(&aside, ".values").is_empty(), "only an operator deletes them");
+}
+
+/// This should never happen within a cluster. If it does, the checksum tells.
+#[test]
+fn a_value_of_the_same_id_and_length_with_another_checksum_is_fetched_again() {
+    let [ours, theirs] = [1, 2].map(|byte| {
+        let cluster = Cluster::new(1);
+        cluster.ledger.lock().run(&put("key", vec![byte; 1000])).unwrap();
+        cluster.put([], 1..2);
+        cluster
+    });
+    drop(ours.fetch(0, &theirs.wire(&[1])).unwrap());
+    ours.install(0, &ours.wire(&[1]));
+}
+
+#[test]
+fn tables_of_the_same_name_from_another_donor_are_not_reused() {
+    let cluster = Cluster::with_keys(100, 1..2);
+    cluster.put(100..200, 2..3);
+    drop(cluster.fetch(0, &cluster.wire(&[1])).unwrap());
+    cluster.install(0, &cluster.wire(&[2]));
+}
+
+#[test]
+fn a_donor_lets_go_of_the_tables_that_the_receiver_has() {
+    let cluster = Cluster::with_keys(10, 1..2);
+    cluster.put(10..20, 1..2);
+    let counts = Mutex::new(Vec::new());
+    let wire = cluster.wire(&[1]).before(|_, request, _| {
+        if let StateRequest::Piece { .. } | StateRequest::Release(..) = request {
+            counts.lock().push(cluster.nodes[1].files("/outgoing", "").len());
+        }
+        Ok(())
+    });
+    cluster.install(0, &wire);
+    assert_eq!(*counts.lock(), [4, 4, 3, 2, 1]);
+}
+
+#[test]
+fn receivers_that_die_leave_a_bounded_number_of_checkpoints() {
+    let cluster = Cluster::with_keys(10, 1..2);
+    for id in 1..20 {
+        cluster.nodes[1].store().answer(&StateRequest::Checkpoint(id, Index(0)));
+    }
+    assert_eq!(cluster.nodes[1].files("/outgoing", "CURRENT").len(), 8);
+}
+
+/// The network has a checksum of its own, so this is a donor whose memory is bad.
+#[test]
+fn no_flipped_bit_in_a_reply_gets_a_wrong_state_installed() {
+    let cluster = Cluster::with_keys(5, 1..2);
+    let lengths = Mutex::new(Vec::new());
+    let counting = cluster.wire(&[1]).bending(|_, reply| lengths.lock().push(reply.len()));
+    cluster.install(0, &counting);
+    let mut rng = Rng::with_seed(1);
+    let lengths = lengths.lock();
+    for (number, len) in lengths.iter().enumerate() {
+        for _ in 0..6 {
+            cluster.nodes[0].store().discard().unwrap();
+            cluster.nodes[0].store().abandon_transfer().unwrap();
+            let (replies, bit) = (AtomicUsize::new(0), rng.usize(..8 * len));
+            let wire = cluster.wire(&[1]).bending(|_, reply| {
+                if replies.fetch_add(1, SeqCst) == number {
+                    let at = bit / 8 % reply.len();
+                    reply[at] ^= 1 << (bit % 8);
+                }
+            });
+            // A wrong list makes it ask for a value that nobody has, until it gives up.
+            let wire = wire.before(|_, _, _| {
+                if replies.load(SeqCst) < lengths.len() { Ok(()) } else { Err(silence()) }
+            });
+            if let Ok(staged) = cluster.fetch(0, &wire) {
+                assert_eq!(cluster.nodes[0].store().install(staged), Ok(true));
+                assert_eq!(cluster.unreadable(0), [], "reply {number}, bit {bit}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_checkpoint_expires_a_minute_after_its_last_use() {
+    let cluster = Cluster::with_keys(10, 1..2);
+    let (donor, store) = (&cluster.nodes[1], cluster.nodes[1].store());
+    let uses = [
+        StateRequest::Checkpoint(1, Index(0)),
+        StateRequest::Values(1, ValueRequest::Values(Vec::new())),
+        StateRequest::Piece { checkpoint: 1, file: 0, offset: 0 },
+    ];
+    for request in uses {
+        let before = Instant::now();
+        store.answer(&request);
+        store.expire_checkpoints_at(before + Duration::from_mins(1));
+        assert_eq!(donor.files("/outgoing", "CURRENT").len(), 1, "{request:?}");
+    }
+    store.expire_checkpoints_at(Instant::now() + Duration::from_secs(61));
+    assert!(donor.files("/outgoing", "").is_empty());
+}
+
+#[test]
+fn a_listing_of_a_million_files_is_encoded_whole() {
+    let file = |number| FileInfo { name: format!("{number}.values"), size: 64 << 20, crc: number };
+    let files = (0..1_000_000).map(file).collect();
+    let listing = Listing { id: 1, source: 2, progress: Progress::default(), files };
+    assert!(Listing::decode(&listing.encode(), Path::new("a test")) == Ok(listing));
+}
+
+/// A store whose requests for values are all held until this many are under way.
+struct Gate<'a>(&'a Store, Mutex<usize>, Condvar);
+
+impl Donors for Gate<'_> {
+    fn ask(&self, _: usize, request: &StateRequest) -> Result<StateReply, String> {
+        if is_for_values(request) {
+            let mut arrived = self.1.lock();
+            *arrived += 1;
+            self.2.notify_all();
+            let is_few = |arrived: &mut usize| *arrived < REQUESTS_MAX;
+            if self.2.wait_while_for(&mut arrived, is_few, Duration::from_mins(1)).timed_out() {
+                return Err("the receiver waits for each reply".to_owned());
+            }
+        }
+        Ok(self.0.answer(request))
+    }
+}
+
+/// So neither a round trip nor one end's disk leaves the other end idle.
+#[test]
+fn several_requests_are_under_way_at_a_time() {
+    let (cluster, work) = (Cluster::with_keys(2000, 1..2), tempfile::tempdir().unwrap());
+    let donor = cluster.nodes[1].store();
+    // A backup has blob files of full size, which take many requests each.
+    let gate = Gate(&donor, Mutex::new(0), Condvar::new());
+    Store::back_up(&gate, FetchPlan::default(), None, work.path()).unwrap();
+}
