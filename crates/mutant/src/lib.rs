@@ -94,6 +94,8 @@ declare_mutants! {
     NoVoidEntries,
     /// A state that is ahead of the log is not treated as a snapshot.
     IgnoreStateAhead,
+    /// A node drops the log that its fetch will cover, although no majority has a state that far.
+    FollowFetchTooFar,
     /// A node keeps committed entries that contradict the leader's log.
     KeepDiverged,
     /// A cluster is created although some initial members are missing.

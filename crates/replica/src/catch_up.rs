@@ -7,6 +7,7 @@
 //! corrupt log, and a follower that has fallen behind the start of the leader's log.
 
 use tidemark_log::{Index, Position};
+use tidemark_mutant::mutant;
 
 use crate::action::Action;
 use crate::config::ELECTION_TICKS;
@@ -223,6 +224,11 @@ impl StateTracker {
         {
             return;
         }
+        mutant!(FollowFetchTooFar => return cx.durability.truncate_prefix(
+            expected.min(cx.durable_commit()),
+            0,
+            &mut cx.actions
+        ));
         let Some(safe) = safe_to_skip(cx, self) else { return };
         let through = expected.min(safe.index).min(cx.durable_commit());
         if through > base {

@@ -4,6 +4,7 @@
 mod decoders;
 mod doubt;
 mod failover;
+mod fetch;
 mod health;
 mod last_write;
 mod membership;

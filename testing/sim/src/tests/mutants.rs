@@ -8,7 +8,7 @@ use tidemark_mutant::Mutant;
 use super::scenario::CAUGHT;
 use super::seeds::threads;
 use super::{
-    doubt, health, last_write, membership, outcomes, overload, reads, recovery, senders,
+    doubt, fetch, health, last_write, membership, outcomes, overload, reads, recovery, senders,
     slow_leader, three_hops,
 };
 use crate::soak::Soak;
@@ -63,6 +63,9 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         }
         Mutant::KeepDiverged => {
             doubt::a_learner_that_applied_lost_writes_starts_afresh
+        }
+        Mutant::FollowFetchTooFar => {
+            fetch::a_node_that_fetches_keeps_the_entries_that_only_its_donors_state_has_too
         }
         Mutant::InitWithMajority => {
             doubt::two_empty_disks_of_three_create_no_second_cluster

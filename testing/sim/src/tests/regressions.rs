@@ -19,20 +19,20 @@ use crate::violation::Checked;
 use crate::world::World;
 
 /// It snapshots its state at once, and keeps no log behind it.
-fn trimming(initial_members: usize) -> Plan {
+pub fn trimming(initial_members: usize) -> Plan {
     Plan { snapshot_entries: 1, retain_bytes: 0, ..Plan::plain(Strict, initial_members) }
 }
 
 impl World {
     /// Writes until the log of that machine starts after `index`.
-    fn write_until_trimmed(&mut self, leader: usize, index: Index) -> Checked {
+    pub fn write_until_trimmed(&mut self, leader: usize, index: Index) -> Checked {
         while self.node(leader).progress().trimmed <= index {
             self.write(leader, 1)?;
         }
         Ok(())
     }
 
-    fn base(&self, machine: usize) -> Index {
+    pub fn base(&self, machine: usize) -> Index {
         self.node(machine).progress().trimmed
     }
 }

@@ -1,0 +1,64 @@
+//! What a node drops from its log while it fetches a state.
+
+use tidemark_log::Index;
+use tidemark_mutant::Mutant;
+
+use super::regressions::trimming;
+use super::scenario::{A_WHILE, LONG, breaks, heals};
+use crate::agenda::TICK;
+use crate::disks::DiskFault;
+use crate::faults::{Fault, Stop};
+use crate::latency::LatencyProfile;
+use crate::violation::{Checked, Promise};
+use crate::world::World;
+
+/// Leaves `fetcher` without a state, in a fetch that does not end.
+fn lose_state(world: &mut World, leader: usize, fetcher: usize) -> Checked {
+    world.write_until_trimmed(leader, Index(10))?;
+    world.until("it trims its log", |it| it.base(fetcher) > Index(2))?;
+    world.latency.fetch.usual_max = LONG;
+    world.restart(&[fetcher], Stop::Kill, &[DiskFault::StateLost])?;
+    world.run_for(10 * TICK)
+}
+
+#[test]
+fn a_node_that_fetches_drops_the_entries_that_its_checkpoint_will_cover() {
+    heals(&trimming(3), |world| {
+        let [leader, fetcher, _] = world.leader_first();
+        lose_state(world, leader, fetcher)?;
+        let before = world.last(fetcher).index;
+        world.write_until_trimmed(leader, before)?;
+        world.run_for(10 * TICK)?;
+        // Only a new fetch tells the simulated node of a later checkpoint.
+        world.restart(&[fetcher], Stop::Kill, &[])?;
+        world.until("it drops them", |it| it.base(fetcher) > before)?;
+        assert!(!world.node(fetcher).has_complete_state());
+        world.latency = LatencyProfile::HEALTHY;
+        world.restart(&[fetcher], Stop::Kill, &[])
+    });
+}
+
+/// The leader and `fetcher` commit entries without `laggard`, and the leader trims them. It then loses
+/// its state before the fetch has ended, so they are left in the log of `fetcher` alone.
+#[test]
+pub fn a_node_that_fetches_keeps_the_entries_that_only_its_donors_state_has_too() {
+    let scenario = |world: &mut World| {
+        let [leader, fetcher, laggard] = world.leader_first();
+        lose_state(world, leader, fetcher)?;
+        world.isolate(&[laggard]);
+        world.write_until_trimmed(leader, world.last(laggard).index)?;
+        world.run_for(10 * TICK)?;
+        world.restart(&[fetcher], Stop::Kill, &[])?;
+        world.run_for(A_WHILE)?;
+        world.inject(Fault::CorruptState { machine: leader })?;
+        world.until("the corruption is found", |it| !it.node(leader).has_complete_state())?;
+        world.isolate_only(&[]);
+        world.run_for(A_WHILE)?;
+        world.latency = LatencyProfile::HEALTHY;
+        world.restart(&[fetcher], Stop::Kill, &[])?;
+        let is_whole = |it: &World| (0..3).all(|machine| it.node(machine).has_complete_state());
+        world.until("every node has a state again", is_whole)
+    };
+    heals(&trimming(3), scenario);
+    breaks(Promise::Liveness, Mutant::FollowFetchTooFar, &trimming(3), scenario);
+}
