@@ -41,6 +41,20 @@ const WRITE_BYTES_MAX: usize = 512 << 10;
 /// Small messages stay on the control connection for this long after the bulk one has been full.
 const RIDE_PAUSE: Duration = Duration::from_secs(1);
 
+/// An experiment: `TM_RIDE` is `none`, `acks` for acknowledgements and announcements, or unset for all.
+fn rides(message: &PeerMessage) -> bool {
+    use tidemark_replica::MessageKind::{AppendResponse, Synced};
+    static RIDE: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("TM_RIDE").unwrap_or_default());
+    match RIDE.as_str() {
+        "none" => false,
+        "acks" => {
+            matches!(message, PeerMessage::Replica(it) if matches!(it.kind(), AppendResponse | Synced))
+        }
+        _ => message.may_ride_along(),
+    }
+}
+
 /// The connections to every other member.
 pub(crate) struct Links {
     handshake: Handshake,
@@ -289,7 +303,7 @@ impl Connections {
             .ok_or_else(|| io::Error::other("it does not keep up with what is sent"))?;
         if bulk.unsent.is_empty() && !queues.bulk.messages.is_empty() {
             if bulk.full_at.is_none_or(|at| at.elapsed() > RIDE_PAUSE) {
-                queues.control.take_into(&mut bulk.batch, PeerMessage::may_ride_along);
+                queues.control.take_into(&mut bulk.batch, rides);
             }
             queues.bulk.take_into(&mut bulk.batch, |_| true);
         }
