@@ -154,6 +154,15 @@ pub(super) fn overload(harness: &mut Harness) -> Result<()> {
     results.at_most("elections", report.elections() as f64, 0.0);
     // Beyond this, the sender was the bottleneck and the figures above are its own.
     results.at_most("sender's lateness p99, ms", report.lateness.p99_ms, 20.0);
+
+    // A node refuses nothing during the first seconds of a backlog, which the figures above include.
+    drop(nodes);
+    let mut nodes = harness.running_cluster(&retention)?;
+    let flags = format!("{keys} --warm-up 8");
+    let report = harness.measure_without_faults(&mut nodes, "the same, after 8 s of it", &flags)?;
+    harness
+        .results
+        .note("p99 of admitted writes after 8 s, ms", report.writes.answered_latency.p99_ms);
     Ok(())
 }
 
