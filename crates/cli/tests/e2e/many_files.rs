@@ -1,4 +1,5 @@
-//! A state of over 400,000 files goes through a backup, a restore and a transfer, and is merged.
+//! A state of over 400,000 files is merged, while a backup fetches it as a member would. That
+//! backup is then restored and transferred.
 //!
 //! The collector no longer leaves so many, so the test cuts a stopped node's blob files into one
 //! for each value. `blobs/list.rs` and `blobs/slot.rs` in the store describe the formats.
@@ -10,13 +11,12 @@ use std::time::{Duration, Instant};
 use etcd_client::GetOptions;
 use futures_util::{StreamExt, stream};
 use prost::encoding::{decode_varint, encode_varint};
-use tidemark_store::{Backup, Listing};
 
 use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{TIDEMARK, command, eventually, init};
 
-/// The collector merges some of their 500,000 files before each checkpoint is taken.
+/// The collector merges some of their 500,000 files before the backup begins.
 const KEYS: usize = 250_000;
 const FILES_MIN: usize = 400_000;
 /// This only turns a hang into a failure.
@@ -118,9 +118,12 @@ async fn a_state_of_400_000_files_is_backed_up_restored_transferred_and_merged()
 
     let mut new = Cluster::plan(2, "127.0.0.1", "");
     let backup = new.dir.path().join("backup");
+    let files = fs::read_dir(database(&old.nodes[0])).unwrap().count();
+    assert!(files >= FILES_MIN, "the state has only {files} files");
     run_slowly(&format!("backup --endpoints {} {}", old.endpoints(), backup.display())).await;
-    let files = Backup::load(&backup).unwrap().listing().files.len();
-    assert!(files >= FILES_MIN, "the backup has only {files} files");
+    let is_merged = || fs::read_dir(database(&old.nodes[0])).unwrap().count() < 100;
+    wait_slowly("merging", async || is_merged().then_some(())).await;
+    assert_holds_every_key(&old.nodes[0]).await;
     drop(old);
 
     let flags = new.nodes[0].arguments().replace("serve --die-with-parent", "");
@@ -128,21 +131,10 @@ async fn a_state_of_400_000_files_is_backed_up_restored_transferred_and_merged()
     fs::remove_dir_all(&backup).unwrap();
     new.nodes.iter_mut().for_each(Node::start);
     let (endpoints, receiver) = (new.endpoints(), &new.nodes[1]);
-    let path = receiver.spec.data_dir.join("state/incoming/LISTING");
-    let listed = async || Listing::decode(&fs::read(&path).ok()?, &path).ok();
-    let listing = tokio::join!(init(&endpoints, ""), wait_slowly("the listing", listed)).1;
-    assert!(
-        listing.files.len() >= FILES_MIN,
-        "the transfer has only {} files",
-        listing.files.len()
-    );
+    init(&endpoints, "").await.unwrap();
     wait_slowly("the transfer", async || receiver.try_status().await.ok().filter(|it| it.ready))
         .await;
-    assert_holds_every_key(receiver).await;
-
     for node in &new.nodes {
-        let is_merged = || fs::read_dir(database(node)).unwrap().count() < 100;
-        wait_slowly("merging", async || is_merged().then_some(())).await;
         assert_holds_every_key(node).await;
     }
 }

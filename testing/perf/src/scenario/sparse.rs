@@ -20,6 +20,7 @@ use tidemark_store::{Store, StoreConfig};
 
 use super::generator::{Shape, link_state};
 use super::harness::Harness;
+use super::loss::{avoiding, await_catch_up, kill, start};
 use super::nodes::{NODES, Nodes, SHORT_WAIT};
 use super::probe::beside_probe;
 use super::usage::Totals;
@@ -124,6 +125,9 @@ fn measure_size(harness: &mut Harness, caches: &Caches, size: ByteSize) -> Resul
     if run.harness.selects("latency") {
         run.latencies()?;
     }
+    if run.harness.selects("return") {
+        run.comeback()?;
+    }
     let costs = Costs { gigabytes: shape.bytes as f64 / 1e9, ..run.costs };
     harness.clear()?;
     if harness.args.states.is_none() {
@@ -175,6 +179,29 @@ impl Run<'_> {
 
     fn empty_caches(&self) -> Result<()> {
         self.caches.empty(&self.harness.args.data_dir)
+    }
+
+    /// Lets a follower fall behind the log, and brings it back under load. It has to compare all of
+    /// its slots with a donor's, and to copy the tables, however little it has missed.
+    fn comeback(&mut self) -> Result<()> {
+        let mut nodes = self.stopped_cluster(NODES)?;
+        nodes.cluster.start_all()?;
+        nodes.wait_all_ready()?;
+        let [_, away, ..] = nodes.leader_first()?;
+        let flags = format!("{} {}", self.harness.bounded_keys(), avoiding(&nodes, away));
+        let (label, mut took_s) = (format!("{} return", self.name), 0.0);
+        self.harness.measure(&mut nodes, &label, &flags, |nodes, load| {
+            kill(nodes, load, away);
+            let (_, leader) = nodes.wait_for("a leader", SHORT_WAIT, Nodes::leader_now)?;
+            nodes.wait_trimmed_past(leader.written_index + 1)?;
+            start(nodes, load, away)?;
+            took_s = await_catch_up(nodes, load, away)?;
+            Ok(())
+        })?;
+        let fetched_bytes = nodes.status(away).context("the follower is silent")?.fetched_bytes;
+        self.harness.results.note("caught up after, s", took_s);
+        self.harness.results.note("fetched, MB", fetched_bytes as f64 / 1e6);
+        Ok(())
     }
 
     /// Kills a node under load, and restarts it with nothing cached. Two other nodes stay down, so
