@@ -242,7 +242,10 @@ async fn a_peer_that_lets_its_queue_fill_loses_the_connection_and_sees_no_gap() 
     pair.flood().await;
     peer.read(&pair.sent, 1).await.unwrap();
     pair.send(4 * FLOOD, LARGE_BYTES);
-    peer.read_to_end(&pair).await;
+    // Reading makes room in a queue that still exists, so one of these would arrive behind the gap.
+    while peer.read(&pair.sent, peer.next + 1).await.is_ok() {
+        pair.send(1, 1);
+    }
     pair.hear_down().await;
 
     let mut peer = pair.accept().await;
