@@ -223,10 +223,10 @@ mod tests {
     fn at_twice_the_capacity_writes_stay_quick_and_the_throughput_holds() {
         for capacity in [1, 8, 40] {
             let mut node = Node::new(capacity as f64, 2.0);
-            node.offer(2 * capacity, 4000);
+            node.offer(2 * capacity, 3000);
             let outcome = node.offer(2 * capacity, 10_000);
             assert!(outcome.slowest < 25 && outcome.served > capacity * 9500, "{outcome:?}");
-            node.offer(capacity / 2, 2000);
+            node.offer(capacity / 2, 1000);
             assert_eq!(node.limit.overloaded, None);
         }
     }
