@@ -159,6 +159,11 @@ fn a_read_error_in_one_copy_is_survived_and_in_the_only_copy_is_not_taken_for_it
         assert_eq!((found.meta, found.verdict), (crate::rig::vote(9), Verdict::Clean));
     }
     rig.disk.delete(&rig.path("meta.b")).unwrap();
+    rig.disk.fail_after(Fault::Read, 0);
+    match rig.examine() {
+        Ok(found) => assert_eq!((found.meta, found.verdict), (crate::rig::vote(9), Verdict::Clean)),
+        Err(error) => assert!(matches!(error, Error::Io { .. }), "{error}"),
+    }
     rig.disk.spoil_sector(&rig.path("meta.a"), 0).unwrap();
     assert!(matches!(rig.examine(), Err(Error::Io { .. })));
 }
