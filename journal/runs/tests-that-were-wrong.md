@@ -259,7 +259,7 @@ one election. The old tests were not wrong, and only the unit tests of deleted c
 
 ## Tests that expected one bad value to fail the whole state
 
-[A bad value is now fetched from a peer](../decisions/064-repair-by-value.md), and fails nothing else. Nobody but their author has checked these changes yet.
+[A bad value is now fetched from a peer](../decisions/064-repair-by-value.md), and fails nothing else.
 
 | The test | It required | It requires now |
 |---|---|---|
@@ -270,17 +270,31 @@ one election. The old tests were not wrong, and only the unit tests of deleted c
 | `a_full_node_keeps_the_only_sound_state` | Both donors have a flipped bit at one offset, and a backup fails | Both have it in the same value, since they would otherwise repair each other. The backup must also say that the file is unrepaired |
 | The crash tests in `store/src/blobs/tests/mod.rs` | Opening fails if a listed file is missing or short | Opening now tolerates that, so the tests themselves fail if it finds such a file |
 
+**Verdict of [the outside check](check-of-the-hot-path.md).** The old tests were wrong, because they required the behaviour that was replaced. It read them as of `5fecf0e3`.
+
+| Row | Verdict |
+|---|---|
+| The helper `after`, and the short passes | As strict. Every read is still compared with the model, and a bad blob file must now also leave the store working |
+| The corrupted file and its donor | As strict. It was [later removed](#tests-that-went-or-changed-with-transfers-by-value) |
+| The damaged state that a checkpoint replaces | As strict. It needs a failed state, and only a table still gives one |
+| The corruption that no read would touch | Stricter, since it now requires both kinds to be found |
+| The only sound state | As strict, with one more condition on the refusal |
+| The crash tests | As strict. The added call fails on any listed file that the open has noted as damaged |
+
 ## A mutant that gained a second defence
 
 With [three hops](../decisions/060-three-hops.md), the scenario `a_learner_and_a_deposed_leader_are_no_majority_of_three` no longer
 caught the mutant `LearnerConfirms` in strict mode. A strict learner that has no voter's answer has no ceiling either, so it serves no
 read even with the mutant. The scenario still runs unchanged in strict mode, and must keep every promise there. It now runs in relaxed
-mode as well, where there is no ceiling to wait for, and must catch the mutant there. Nobody but its author has checked this change yet.
+mode as well, where there is no ceiling to wait for, and must catch the mutant there.
+
+**Verdict of [the outside check](check-of-the-hot-path.md).** As strict. The strict scenario is unchanged, and the rule that the mutant breaks is the same code in both modes.
+The mutant is caught in relaxed mode.
 
 ## Tests that changed with the hot path
 
 These changed with decisions [57](../decisions/057-recent-rows.md), [58](../decisions/058-one-loop.md), [59](../decisions/059-one-point-of-admission.md) and
-[61](../decisions/061-smaller-changes-to-the-hot-path.md). The list was made from the diffs. **None of these changes has been checked yet** for whether it is as strict.
+[61](../decisions/061-smaller-changes-to-the-hot-path.md). The list was made from the diffs.
 
 | The test | Before | Now | Commit |
 |---|---|---|---|
@@ -298,6 +312,21 @@ These changed with decisions [57](../decisions/057-recent-rows.md), [58](../deci
 | `a_peer_that_closes_either_lane_is_dialled_again_and_sent_nothing_old` | It also waited until the sender thread had no task left | It does not, since the peer's task now stays on that thread | `6c80c4e7` |
 | `a_pass_over_the_state_counts_the_bytes_that_it_reads` | It wrote 400 entries with four snapshots | It writes 300 with three, because [the collector would merge](../decisions/063-merging-blob-files.md) four blob files while they are counted. The count must still be exact | `7bcb26fd` |
 
+**Verdict of [the outside check](check-of-the-hot-path.md).** Two changes were weaker than they needed to be, and were tightened.
+
+| Row | Verdict |
+|---|---|
+| The simulator's clients, plans, scenarios and network | No check or limit was touched, and each change adds a path that the server has. A seed has a fifth fewer writes for each call, and old seeds no longer replay. With the mutants compiled in, all 172 of the simulator's tests pass, so every mutant is still caught |
+| The unit tests of admission | As strict. The fourth case has a unit test too: `a_connection_has_two_costly_calls_at_a_time_…` requires an unknown outcome to reach the client. But no test, old or new, held a node to a call's `grpc-timeout`, and [it stopped keeping that](check-of-the-hot-path.md#findings) |
+| The unit tests of the load meter | They tested deleted code. The new rule missed a load that the old one handled, which is [finding 2](check-of-the-hot-path.md#findings) |
+| The late response | As strict about what it releases. The limit is the server's own constant, so a request that is lost on a live connection now costs its reads 2.4 s and not 0.3 s |
+| Twice the capacity | **It was weaker.** The old test was not wrong: the server now sheds later, on purpose. But the policy needs only 3 s to begin, and still ends within the old 1 s. The test now allows just that. It fails at 2.5 s |
+| The moving connection, and its old writer | Accepted. The code is gone |
+| Messages stay whole | As strict in effect. In one counted run the test's thread made 1,309 writes and the sender 1,070. Nothing requires that both write |
+| A queue that fills | **It was weaker.** A server that dropped the overflow, took later messages and closed 2 s afterwards passed 5 runs of 5. The test now sends a message after each that the peer reads, and that server fails 5 of 5 |
+| A peer that closes either lane | As strict. `a_removed_member_leaves_nothing_on_the_senders_thread` still waits for the task to end |
+| The pass over the state | As strict. The count is still exact |
+
 ## A test that waited for a race
 
 `the_collectors_debt_is_back_pressure`, in `store/src/tests/blobs.rs`, failed once with "never happened: a flush during a rewrite". It
@@ -305,18 +334,21 @@ wrote and took snapshots for up to 120 s, until one snapshot ended while the col
 collector that always finishes first has no debt, and is right to slow nobody.
 
 The test now holds the collector in the middle of a rewrite, with a corrupt value that a slow peer must supply. It requires no debt and
-no pressure before the next flush, the exact debt and full pressure after it, and neither once the peer has answered. Nobody but its
-author has checked this change yet.
+no pressure before the next flush, the exact debt and full pressure after it, and neither once the peer has answered.
+
+**Verdict of [the outside check](check-of-the-hot-path.md).** The old test was wrong. The new one is stricter, since it requires an exact debt, and none before the flush.
 
 ## Two tests that relied on one failed read failing the log's open
 
-The log now [reads again after an error](../../docs/log.md#a-bad-sector). Both tests are in `log/tests/promises`. Nobody but their author has
-checked these changes yet.
+The log now [reads again after an error](../../docs/log.md#a-bad-sector). Both tests are in `log/tests/promises`.
 
 | The test | It required | It requires now |
 |---|---|---|
 | `a_read_error_in_one_copy_is_survived_and_in_the_only_copy_is_not_taken_for_its_loss` | One failed read of the only copy fails the open | A bad sector there fails it. A bad sector in any one of the four copies is survived |
 | `opening_reads_no_more_of_a_long_log_than_of_a_short_one` | The open succeeds although its 17th read would fail | The same, and that failure must still be pending afterwards. Without this, the test could no longer fail |
+
+**Verdict of [the outside check](check-of-the-hot-path.md).** The second test is as strict. **The first was weaker:** it no longer tried one failed read of the
+only copy, which is the case in its name. That is back. The open must then either fail or find the vote.
 
 ## A test that overwrote the keys with which it meant to fill a disk
 
@@ -326,7 +358,9 @@ again. The state stayed between 6,127 and 8,540 rows, the collector freed what e
 alarm 207 times.
 
 Each round now puts new keys, as do the two other tests that share this step. The checks are the same. The one that a sixth of the disk
-must have fitted is stricter, since it used to count overwrites too. Nobody but its author has checked this change yet.
+must have fitted is stricter, since it used to count overwrites too.
+
+**Verdict of [the outside check](check-of-the-hot-path.md).** The old test was wrong, because a node that has freed its garbage has room. The new one is as strict.
 
 ## Tests that went or changed with transfers by value
 
