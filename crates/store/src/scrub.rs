@@ -13,7 +13,7 @@ use crate::config::StoreConfig;
 use crate::database::{Database, ReadOnlyDatabase};
 use crate::directory::{Generation, StateDirectory};
 use crate::error::StoreError;
-use crate::rocks::{ManifestRepair, TableFiles, options};
+use crate::rocks::{ManifestRepair, options, table_checksums};
 
 /// A pass over the files that were live when it began. It keeps no file from being deleted, so it
 /// may take days.
@@ -26,8 +26,8 @@ pub struct Scrub {
 impl Scrub {
     /// Checks the MANIFEST, and begins a pass over the other files.
     pub(crate) fn of_all_files(database: &Arc<Database>) -> Result<Self, StoreError> {
-        let tables = TableFiles::read(database.rocks.db(), database.path());
-        let mut files = tables.map_err(|error| database.fail_if_damage(error))?.tables;
+        let tables = table_checksums(database.rocks.db(), database.path());
+        let mut files = tables.map_err(|error| database.fail_if_damage(error))?;
         database.blobs.with_list(|list| files.extend(list.files()));
         // A restart begins a new pass. In a fixed order, the last files might never have their turn.
         fastrand::shuffle(&mut files);

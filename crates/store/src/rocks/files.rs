@@ -1,13 +1,11 @@
 //! Finds out what a database has on disk: the files and the position of its last snapshot.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use rust_rocksdb::{
-    DB, FileType, LiveFilesStorageInfo, LiveFilesStorageInfoOptions, ReadOptions, ReadTier,
-};
+use rust_rocksdb::{DB, FileType, LiveFilesStorageInfoOptions, ReadOptions, ReadTier};
 use tidemark_kv::Progress;
 
 use super::{layout, manifest};
@@ -23,14 +21,14 @@ pub(crate) struct TableFiles {
 }
 
 impl TableFiles {
-    /// Lists the files. Unless the caller keeps RocksDB from deleting any, some may be gone already.
+    /// Lists the files. The caller keeps RocksDB from deleting any meanwhile.
     ///
     /// This may wait for a flush to end, so the caller must hold no lock that a flush needs.
     pub fn read(db: &DB, directory: &Path) -> Result<Self, StoreError> {
-        read_live_files(db, directory, |files| Self::of(files, directory))
-    }
-
-    fn of(files: &LiveFilesStorageInfo, directory: &Path) -> Result<Self, StoreError> {
+        let mut options = LiveFilesStorageInfoOptions::new();
+        // This keeps it from causing a flush.
+        options.set_wal_size_for_flush(u64::MAX);
+        let files = db.get_livefiles_storage_info(&options).at(directory)?;
         let bad_manifest = || StoreError::damaged(directory, "the MANIFEST is unreadable");
         let descriptor = files.iter().find(|file| file.file_type() == FileType::DescriptorFile);
         let descriptor = descriptor.ok_or_else(bad_manifest)?;
@@ -41,7 +39,7 @@ impl TableFiles {
 
         let checksums = manifest::file_checksums(&manifest).ok_or_else(bad_manifest)?;
         let mut tables = Vec::new();
-        for file in files {
+        for file in &files {
             if file.file_type() == FileType::TableFile {
                 let crc = *checksums.get(&file.file_number()).ok_or_else(bad_manifest)?;
                 let name = file.relative_filename_lossy().into_owned();
@@ -52,11 +50,57 @@ impl TableFiles {
     }
 }
 
-/// Lists the live files, without causing a flush.
-fn live_files(db: &DB, path: &Path) -> Result<LiveFilesStorageInfo, StoreError> {
-    let mut options = LiveFilesStorageInfoOptions::new();
-    options.set_wal_size_for_flush(u64::MAX);
-    db.get_livefiles_storage_info(&options).at(path)
+/// Lists the present tables, and checks the MANIFEST. The tables may be deleted at any moment.
+///
+/// [`TableFiles::read`] makes RocksDB list its directory, blob files and all, under the mutex that
+/// applying needs. This does not.
+pub(crate) fn table_checksums(db: &DB, directory: &Path) -> Result<Vec<FileInfo>, StoreError> {
+    read_live_files(db, directory, |LiveFiles { tables, manifest }| {
+        let bad_manifest = || StoreError::damaged(directory, "the MANIFEST is unreadable");
+        let manifest = fs::read(manifest).at(manifest)?;
+        // RocksDB may be appending to it, but has finished with each table that is live.
+        let checksums = manifest::intact_len(&manifest)
+            .and_then(|len| manifest::file_checksums(&manifest[..len]))
+            .ok_or_else(bad_manifest)?;
+        let with_checksum = |(name, size): &(String, u64)| {
+            let crc = *checksums.get(&name.strip_suffix(".sst")?.parse().ok()?)?;
+            Some(FileInfo { name: name.clone(), size: *size, crc })
+        };
+        tables.iter().map(|table| with_checksum(table).ok_or_else(bad_manifest)).collect()
+    })
+}
+
+/// Checks that every table exists and has its full size. With a limit on open files, RocksDB would
+/// notice a missing table only when a read needs it.
+pub(crate) fn check_tables(db: &DB, directory: &Path) -> Result<(), StoreError> {
+    read_live_files(db, directory, |files| {
+        for (name, expected) in &files.tables {
+            let path = directory.join(name);
+            let found = fs::metadata(&path).at(&path)?.len();
+            if found != *expected {
+                return Err(StoreError::damaged(&path, format!("{found} of {expected} bytes")));
+            }
+        }
+        Ok(())
+    })
+}
+
+/// What a database consists of at one moment.
+struct LiveFiles {
+    /// The name and the size of each table.
+    tables: BTreeSet<(String, u64)>,
+    manifest: PathBuf,
+}
+
+impl LiveFiles {
+    fn list(db: &DB, directory: &Path) -> Result<Self, StoreError> {
+        let tables = db.live_files().at(directory)?.into_iter();
+        let tables = tables.map(|it| (it.name.trim_start_matches('/').to_owned(), it.size as u64));
+        let current = directory.join("CURRENT");
+        let current = fs::read(&current).at(&current)?;
+        let manifest = directory.join(String::from_utf8_lossy(&current).trim_end());
+        Ok(Self { tables: tables.collect(), manifest })
+    }
 }
 
 /// Runs `read` on the live files. If it fails and one of them has been replaced, it is run again.
@@ -65,34 +109,21 @@ fn live_files(db: &DB, path: &Path) -> Result<LiveFilesStorageInfo, StoreError> 
 /// the read. That must not be taken for damage, which would cost the node its state.
 fn read_live_files<T>(
     db: &DB,
-    path: &Path,
-    read: impl Fn(&LiveFilesStorageInfo) -> Result<T, StoreError>,
+    directory: &Path,
+    read: impl Fn(&LiveFiles) -> Result<T, StoreError>,
 ) -> Result<T, StoreError> {
-    let names = |files: &LiveFilesStorageInfo| -> HashSet<_> {
-        files.iter().map(|file| file.relative_filename_lossy().into_owned()).collect()
-    };
+    let mut files = LiveFiles::list(db, directory)?;
     loop {
-        let files = live_files(db, path)?;
-        let result = read(&files);
-        if result.is_ok() || names(&files).is_subset(&names(&live_files(db, path)?)) {
-            return result;
+        let error = match read(&files) {
+            Ok(result) => return Ok(result),
+            Err(error) => error,
+        };
+        let now = LiveFiles::list(db, directory)?;
+        if files.tables.is_subset(&now.tables) && files.manifest == now.manifest {
+            return Err(error);
         }
+        files = now;
     }
-}
-
-/// Checks that every table exists and has its full size. With a limit on open files, RocksDB would
-/// notice a missing table only when a read needs it.
-pub(crate) fn check_tables(db: &DB, path: &Path) -> Result<(), StoreError> {
-    read_live_files(db, path, |files| {
-        for file in files.iter().filter(|file| file.file_type() == FileType::TableFile) {
-            let path = path.join(&*file.relative_filename_lossy());
-            let (found, expected) = (fs::metadata(&path).at(&path)?.len(), file.size());
-            if found != expected {
-                return Err(StoreError::damaged(&path, format!("{found} of {expected} bytes")));
-            }
-        }
-        Ok(())
-    })
 }
 
 /// The progress that would survive a crash now.
@@ -111,6 +142,8 @@ pub(crate) fn snapshot_progress(db: &DB, path: &Path) -> Result<Progress, StoreE
 mod tests {
     use std::cell::Cell;
 
+    use rust_rocksdb::{BottommostLevelCompaction, CompactOptions};
+
     use super::*;
 
     #[test]
@@ -121,15 +154,15 @@ mod tests {
             db.put("key", value).and_then(|()| db.flush()).unwrap();
         }
         let reads = Cell::new(0);
-        let compact_then_read = |files: &LiveFilesStorageInfo| {
-            let tables = files.iter().filter(|file| file.file_type() == FileType::TableFile);
+        let compact_then_read = |files: &LiveFiles| {
             let paths: Vec<_> =
-                tables.map(|file| dir.path().join(&*file.relative_filename_lossy())).collect();
+                files.tables.iter().map(|(name, _)| dir.path().join(name)).collect();
             if reads.replace(reads.get() + 1) == 0 {
-                db.compact_range(None::<&[u8]>, None::<&[u8]>);
-                while paths[0].exists() {
-                    std::thread::yield_now();
-                }
+                let mut options = CompactOptions::default();
+                options.set_bottommost_level_compaction(BottommostLevelCompaction::Force);
+                db.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
+                // RocksDB may put this off until its next job.
+                let _ = fs::remove_file(&paths[0]);
             }
             paths.into_iter().map(|path| fs::metadata(&path).at(&path).map(|_| path)).collect()
         };

@@ -13,6 +13,6 @@ mod manifest;
 pub(crate) mod options;
 mod repair;
 
-pub(crate) use self::files::{TableFiles, check_tables, snapshot_progress};
+pub(crate) use self::files::{TableFiles, check_tables, snapshot_progress, table_checksums};
 pub(crate) use self::instance::Rocks;
 pub(crate) use self::repair::ManifestRepair;
