@@ -12,6 +12,7 @@
 //! Each scenario leaves `results.json`, a plot for each measurement and the nodes' logs in a
 //! directory of its own under `--out`.
 
+mod applying;
 mod generator;
 mod harness;
 mod hostile;

@@ -116,17 +116,14 @@ impl Results {
         if let Some(last) = self.measurements.last() {
             check = check.measured_by(&last.report);
         }
-        self.record(check);
-    }
-
-    /// Like [`Self::at_most`], for a figure that holds even if the load's sender was late.
-    pub(super) fn at_most_anyway(&mut self, name: &str, value: f64, limit: f64) {
-        self.record(Check::at_most(name, value, limit));
-    }
-
-    fn record(&mut self, mut check: Check) {
         println!("{check}");
-        check.name = self.labelled(&check.name);
+        self.checks.push(Check { name: self.labelled(name), ..check });
+    }
+
+    /// Like [`Self::at_most`], for a figure that belongs to no load, and so to no late sender.
+    pub(super) fn at_most_anyway(&mut self, name: &str, value: f64, limit: f64) {
+        let check = Check::at_most(name, value, limit);
+        println!("{check}");
         self.checks.push(check);
     }
 

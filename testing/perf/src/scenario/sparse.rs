@@ -18,6 +18,7 @@ use tidemark_harness::cgroup::Cgroup;
 use tidemark_log::{Position, Term};
 use tidemark_store::{Store, StoreConfig};
 
+use super::applying::{HoldUps, median};
 use super::generator::{Shape, link_state};
 use super::harness::Harness;
 use super::loss::{avoiding, await_catch_up, kill, start};
@@ -52,6 +53,7 @@ struct Costs {
     peak: Latency,
     peak_on_old_keys: Latency,
     stalls: Stalls,
+    hold_ups: HoldUps,
 }
 
 /// The latency of writes, and that of bare fsyncs at the same time.
@@ -119,6 +121,9 @@ fn measure_size(harness: &mut Harness, caches: &Caches, size: ByteSize) -> Resul
         println!("generated in {:.0?}", began.elapsed());
     }
     let mut run = Run { harness, caches, shape, name, state: &state, costs: Costs::default() };
+    if run.harness.selects("applying") {
+        run.hold_ups()?;
+    }
     if run.harness.selects("cold start") {
         run.cold_starts()?;
     }
@@ -204,6 +209,20 @@ impl Run<'_> {
         Ok(())
     }
 
+    fn hold_ups(&mut self) -> Result<()> {
+        let path = self.harness.dir().join("state");
+        link_state(self.state, &path)?;
+        self.costs.hold_ups = HoldUps::measure(&path)?;
+        let HoldUps { snapshot, scrub_begins, checkpoint } = self.costs.hold_ups;
+        for (cause, ms) in
+            [("a snapshot", snapshot), ("the scrub", scrub_begins), ("a checkpoint", checkpoint)]
+        {
+            let name = format!("{}: applying waits for {cause}, ms", self.name);
+            self.harness.results.at_most_anyway(&name, ms, STALL_MS);
+        }
+        Ok(fs::remove_dir_all(path)?)
+    }
+
     /// Kills a node under load, and restarts it with nothing cached. Two other nodes stay down, so
     /// no write is acknowledged until it votes and syncs again.
     fn cold_starts(&mut self) -> Result<()> {
@@ -242,14 +261,19 @@ impl Run<'_> {
             );
             starts.push((vote_s, serve_s));
         }
-        let median = |mut times: Vec<f64>| {
-            times.sort_by(f64::total_cmp);
-            times[times.len() / 2]
-        };
+        let name = &self.name;
         let (votes, serves) = starts.into_iter().unzip();
         (self.costs.vote_s, self.costs.serve_s) = (median(votes), median(serves));
-        self.harness.results.at_most_anyway("voting after, s", self.costs.vote_s, VOTE_S);
-        self.harness.results.at_most_anyway("serving after, s", self.costs.serve_s, SERVE_S);
+        self.harness.results.at_most_anyway(
+            &format!("{name}: voting after, s"),
+            self.costs.vote_s,
+            VOTE_S,
+        );
+        self.harness.results.at_most_anyway(
+            &format!("{name}: serving after, s"),
+            self.costs.serve_s,
+            SERVE_S,
+        );
         Ok(())
     }
 
@@ -299,7 +323,8 @@ impl Run<'_> {
         self.costs.peak_mib = memory_mib(&nodes)?;
         let results = &mut self.harness.results;
         results.note("memory after the start, MiB", self.costs.started_mib);
-        results.at_most_anyway("peak memory, MiB", self.costs.peak_mib, MEMORY_LIMIT_MIB);
+        let name = format!("{}: peak memory, MiB", self.name);
+        results.at_most_anyway(&name, self.costs.peak_mib, MEMORY_LIMIT_MIB);
         Ok(())
     }
 
@@ -381,6 +406,11 @@ fn plot(costs: &[Costs]) -> Chart {
         line("otherwise", |it| it.stalls.otherwise),
         line("bare fsync", |it| it.peak.probe.max_ms),
     ];
+    let hold_ups = vec![
+        line("snapshot", |it| it.hold_ups.snapshot),
+        line("scrub", |it| it.hold_ups.scrub_begins),
+        line("checkpoint", |it| it.hold_ups.checkpoint),
+    ];
     let memory = vec![line("peak", |it| it.peak_mib), line("after the start", |it| it.started_mib)];
     Chart {
         title: "What grows with the state".into(),
@@ -391,6 +421,7 @@ fn plot(costs: &[Costs]) -> Chart {
         panels: vec![
             panel(Axis::log("p99 of writes, ms"), p99s, BUDGET_P99_MS),
             panel(Axis::linear("longest stall, ms"), stalls, STALL_MS),
+            panel(Axis::linear("applying waits, ms"), hold_ups, STALL_MS),
             panel(
                 Axis::linear("cold start, s"),
                 vec![line("until it votes", |it| it.vote_s)],
