@@ -37,6 +37,8 @@ and 25 ms, so **it missed both.** No such figure survives for the final rule, or
   the followers. Around a change of leader, shedding now begins after 3.6 s.
 - **Successful writes still fell to zero on slow links,** for three reasons. Only a success counted as evidence of a backlog, and now the age of the oldest
   write does too. The limit counted writes of any size alike, and is now in units. A won trial lifted the limit, and now only postpones it.
+- **An overload did not end.** It lasted until nothing had been refused for a second. On a busy disk, the low limit refused a few writes at each slow
+  fsync, so one bad second was followed by 45 s in which a few writes in a hundred were refused. It now ends once less than a tenth are.
 - **Large puts took all the room for requests.** The last eighth is now kept for small ones.
 - **Calls that waited for a costly turn kept their connection's share** from its cheap calls. They now give it back.
 

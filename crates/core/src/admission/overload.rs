@@ -29,8 +29,11 @@ const PERIODS_TO_BEGIN: u8 = 12;
 /// It takes so many around a change of leader. A successor that is no better gives way only once its
 /// writes are overdue, which a lower limit would prevent.
 const PERIODS_TO_BEGIN_IN_FAILOVER: u8 = 36;
-/// For so many periods in a row nothing must be refused before it no longer is.
+/// For so many periods in a row little must be refused before it no longer is.
 const PERIODS_TO_END: u8 = 10;
+/// That is at most one write for this many units served. The low limit refuses a few writes at each slow
+/// fsync, so a node that waited for none to be refused could stay overloaded for good.
+const SERVED_PER_REFUSAL: usize = 10;
 /// A write with fewer units than this beside it is always admitted, and counts as undisturbed.
 const UNITS_MIN: usize = 8;
 /// By how much a period with an undisturbed write can raise the estimate of such a write's latency. It
@@ -48,7 +51,7 @@ struct Period {
     served: usize,
     fastest: Option<Duration>,
     has_undisturbed: bool,
-    has_refused: bool,
+    refused: usize,
 }
 
 pub(super) struct WriteLimit {
@@ -93,7 +96,7 @@ impl WriteLimit {
         // A connection with nothing open gets a little more room, so that busy ones cannot starve it.
         let is_below = |limit: usize| units < if own == 0 { limit + limit / 4 } else { limit };
         let admits = open + own < writes_max && self.overloaded.is_none_or(is_below);
-        self.period.has_refused |= !admits;
+        self.period.refused += usize::from(!admits);
         admits
     }
 
@@ -127,9 +130,9 @@ impl WriteLimit {
             period.fastest.unwrap_or(oldest).saturating_sub(self.base.unwrap_or_default());
         let earlier = std::mem::replace(&mut self.backlog, backlog);
         let calls_for_change = if self.overloaded.is_some() {
-            !period.has_refused
+            period.refused * SERVED_PER_REFUSAL <= period.served
         } else {
-            let grows = backlog > earlier.mul_f64(1.1) || period.has_refused;
+            let grows = backlog > earlier.mul_f64(1.1) || period.refused > 0;
             backlog > if grows { BACKLOG_TIME } else { LONG_BACKLOG_TIME }
         };
         self.streak = if calls_for_change { self.streak + 1 } else { 0 };
@@ -241,6 +244,18 @@ mod tests {
         assert_eq!(node.offer(8, 2000).refused, 0);
         node.travel = 100.0;
         assert_eq!(node.offer(8, 5000).refused, 0);
+    }
+
+    #[test]
+    fn an_overload_ends_although_the_disk_stalls_for_a_moment_now_and_then() {
+        let mut node = Node::new(16.0, 2.0);
+        node.offer(32, 4000);
+        let mut refused = 0;
+        for _ in 0..10 {
+            node.busy_until += 15.0;
+            refused = node.offer(8, 500).refused;
+        }
+        assert_eq!((refused, node.limit.overloaded), (0, None));
     }
 
     #[test]
