@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use rust_rocksdb::ErrorKind;
 use rustix::io::Errno;
+use tidemark_disk::{Disk, OpenMode, RealDisk};
 use tidemark_formats::UnknownFormat;
 use tidemark_kv::UnreadableEffects;
 
@@ -72,7 +73,8 @@ impl StoreError {
 
     /// The error of a read. A sector that the disk cannot read is damage, like one that is wrong.
     pub(crate) fn unread(path: &Path, error: &io::Error) -> Self {
-        if is_bad_data(error) { Self::damaged(path, error) } else { Self::io(path, error) }
+        let is_damage = is_bad_data(error) && path.parent().is_some_and(disk_answers);
+        if is_damage { Self::damaged(path, error) } else { Self::io(path, error) }
     }
 
     pub(crate) fn io(path: &Path, error: &io::Error) -> Self {
@@ -96,7 +98,10 @@ impl StoreError {
             | ErrorKind::InvalidArgument
             | ErrorKind::NotSupported => Self::Damaged { path, detail },
             _ if says("No such file or directory") => Self::Damaged { path, detail },
-            _ if says("Input/output error") && (says("While pread") || says("While reading")) => {
+            _ if says("Input/output error")
+                && (says("While pread") || says("While reading"))
+                && disk_answers(&path) =>
+            {
                 Self::Damaged { path, detail }
             }
             _ if says("No space left") || says("quota exceeded") => Self::Full { path, detail },
@@ -106,6 +111,15 @@ impl StoreError {
             _ => Self::Io { path, detail },
         }
     }
+}
+
+/// Whether the disk of the database in `directory` can still read, so that a failed read was of a bad sector.
+///
+/// The storage that all five nodes share gives `EIO` for a minute. If each took its tables for corrupt,
+/// none would have a state to give, although all are intact. A node whose disk fails stops instead.
+fn disk_answers(directory: &Path) -> bool {
+    let file = RealDisk.open(&directory.join("CURRENT"), OpenMode::Read);
+    file.and_then(|file| file.evict().and_then(|()| file.read_at(0, &mut [0]))).is_ok()
 }
 
 /// Whether a read failed because of that file: it is missing or short, or the disk or the file system

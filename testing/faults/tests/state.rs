@@ -458,3 +458,33 @@ fn a_failing_or_full_disk_is_not_taken_for_damage_and_a_restart_recovers() {
     let failures = (0..120).filter(|&step| fail_and_restart(&fixture, step)).count();
     assert!(failures > 60, "{failures}");
 }
+
+/// If every node took such a minute for corruption, none would have a state to give.
+#[test]
+fn a_disk_that_cannot_read_at_all_is_not_taken_for_corrupt_tables() {
+    if !can_mount("a state on a faulty disk") {
+        return;
+    }
+    // These rows fill several blocks, so that opening does not cache them all.
+    let fixture = Fixture::of((0..ENTRIES).map(|key| (key, vec![1; 100])));
+    let (mount, dir) = &mounted(4);
+    let path = dir.path().join("state");
+    fixture.snapshot_through(&open(&path).unwrap(), ENTRIES).unwrap();
+    let store = open(&path).unwrap();
+    let mut scrub = store.scrub().unwrap();
+    mount.disk().set_failing(tidemark_disk::Fault::Read, true);
+    let scrubbed = std::iter::from_fn(|| scrub.step().transpose()).find_map(Result::err).unwrap();
+    assert!(!scrubbed.is_damage() && !store.poll().unwrap_err().is_damage(), "{scrubbed}");
+    mount.disk().set_failing(tidemark_disk::Fault::Read, false);
+    drop(store);
+
+    let store = open(&path).unwrap();
+    mount.disk().set_failing(tidemark_disk::Fault::Read, true);
+    let get = Request::Range(RangeRequest { key: "1".into(), ..RangeRequest::default() });
+    read(&store.view(), &get).unwrap_err();
+    let failure = store.poll().unwrap_err();
+    assert!(!failure.is_damage(), "{failure}");
+    mount.disk().set_failing(tidemark_disk::Fault::Read, false);
+    drop(store);
+    assert_eq!(fixture.verified_index(&open(&path).unwrap()), Ok(ENTRIES));
+}
