@@ -39,11 +39,11 @@ and 25 ms, so **it missed both.** No such figure survives for the final rule, or
   write does too. The limit counted writes of any size alike, and is now in units. A won trial lifted the limit, and now only postpones it.
 - **An overload did not end.** It lasted until nothing had been refused for a second. On a busy disk, the low limit refused a few writes at each slow
   fsync, so one bad second was followed by 45 s in which a few writes in a hundred were refused. It now ends once less than a tenth are.
+- **A call was no longer answered at its `grpc-timeout`,** which no test had required. An outside check noticed, and it is again.
 - **Large puts took all the room for requests.** The last eighth is now kept for small ones.
 - **Calls that waited for a costly turn kept their connection's share** from its cheap calls. They now give it back.
 
 ## What it does not do
 
 - A connection's share is of the calls under way. We had aimed at a share of the rate.
-- A call is no longer answered when its `grpc-timeout` passes. The deadline is looked at once a tick, and [ends the work only where that is safe](../../docs/etcd-api.md#deadlines-costly-calls-and-fairness).
 - Nothing bounds the latency during the first 1.2 s of an overload, or 3.6 s around a change of leader.

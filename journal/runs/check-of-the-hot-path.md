@@ -5,7 +5,7 @@ This is a check of what changed after `5937a4fa`: [recent rows](../decisions/057
 and [the repair of values](../decisions/064-repair-by-value.md). It ran at `7bcb26fd` unless a row says otherwise, mostly on virtual machines.
 
 No read was stale, no answer was wrong, and no write took effect twice or after "not applied". There are [five findings](#findings), one of which lost a value.
-That one and two others have been fixed. The two that are open concern watches and deadlines.
+That one and three others have been fixed. The fifth concerns watches, and is now documented.
 
 ## The promises, and how each was checked
 
@@ -87,7 +87,7 @@ The strict cluster kept all of its 143,993 writes. The relaxed one lost 35 of 13
    | Transactions of 3,600 reads | 91 to 496 ms, 0 | Over 3 s, 1 | 2.5 s to over 3 s, 0 to 3 | 308 and 454 ms, 0 |
 
 3. **A call no longer ends at its `grpc-timeout`.** With 100 ms and no majority, a put is answered after 5.1 s and a range after 0.6 s. At `5937a4fa` both took 0.14 s. Stock clients time out by
-   themselves, and do not notice. This is **open**.
+   themselves, and do not notice. It has been fixed since.
 4. **The only good copies of a value were thrown away.** A value was flipped on two nodes while the other three waited for a checkpoint. Those answered that they lacked it, because they had not applied it,
    and did not look in their logs. The value was recorded as lost, and they installed a state without it. A staged case on three nodes failed 4 times of 4. `e891fb22` fixed it, and that case passes.
 5. **A damaged `.slots` file was never repaired under load.** Reading its 40,000 or more slots took seconds, by when every peer had collected beyond the node's last snapshot, and refused to list them.

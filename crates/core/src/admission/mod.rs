@@ -239,15 +239,21 @@ impl<C: Client> Admission<C> {
             if self.now > call.deadline || (waited > 1 && client.has_left()) {
                 call.cancellation.cancel();
             }
-            match (call.stage, stall) {
+            let abandoned = if waited > CALL_TICKS_MAX {
+                // The router has answered by now, unless it waits for a thread that hangs on the disk.
+                stall
+            } else {
+                // The router has had a tick in which to say that the cancelled call was not applied.
+                (self.now - 1 > call.deadline).then_some("the deadline has passed")
+            };
+            match (call.stage, abandoned) {
                 (Stage::Waiting(_), _) if call.cancellation.is_cancelled() => {
                     given_up.push((handle, Refusal::Cancelled.into()));
                 }
                 (Stage::Waiting(kind), _) if kind != Kind::Costly && waited > CALL_TICKS_MAX => {
                     given_up.push((handle, Failure::Overloaded));
                 }
-                // The router cannot take a call back from a thread that hangs on the disk.
-                (Stage::Routed { .. }, Some(why)) if waited > CALL_TICKS_MAX => {
+                (Stage::Routed { .. }, Some(why)) => {
                     let is_read = call.kind == Kind::Read;
                     let failure =
                         if is_read { Failure::Unavailable } else { Failure::OutcomeUnknown };

@@ -148,3 +148,29 @@ fn a_call_that_hangs_on_the_disk_is_given_up_once() {
     assert_eq!(failures(&mut admission), [Failure::OutcomeUnknown("stalled".into())]);
     assert!(admission.calls.is_empty() && !admission.has_attempts());
 }
+
+#[test]
+fn a_call_is_answered_at_its_deadline_and_keeps_its_room() {
+    let mut admission = Admission::new(LIMITS);
+    for operation in [write(0).operation, read(0).operation] {
+        let (client, allowance) = (TestClient::default(), Allowance::default());
+        admission.receive(NewCall {
+            client,
+            connection: 1,
+            operation,
+            allowance,
+            timeout_ticks: 4,
+        });
+    }
+    let routed = attempts(&mut admission);
+    let mut failures_after = |ticks| {
+        (0..ticks).for_each(|_| admission.tick(false, None));
+        failures(&mut admission)
+    };
+    let why = || "the deadline has passed".to_owned();
+    assert_eq!(failures_after(5), []);
+    assert_eq!(failures_after(1), [Failure::OutcomeUnknown(why()), Failure::Unavailable(why())]);
+    assert_eq!(admission.routed, 2);
+    admission.finish(routed[0].handle, success());
+    assert_eq!(admission.drain_answers().count(), 0);
+}
