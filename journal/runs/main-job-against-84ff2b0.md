@@ -23,8 +23,13 @@ three runs in order. A † marks a run in which the load generator itself was la
 | `harbor`: at most 55% of the old CPU time for each write | 269 µs | 214 µs, or 80% | **Missed** |
 | `harbor`: writes no slower, p50 / p99 | 3.36 / 5.18 | 3.12 / 4.64 | Met |
 | `harbor`: reads no slower, p50 / p99 | 1.19 / 2.27 | 1.19 / 2.45 | Met for the p50. **Missed** for the p99, though the ranges overlap |
+| Twice the rate of small writes inside the budget, without reads | 42,044/s | 54,525/s, or 1.3 times | **Missed** |
+| The same with reads | 50,000/s | 45,850 and 50,000/s in two runs | **Missed** |
 | Members 1 ms apart: a p50 within twice the floor's 1.93 ms | 6.17 | 5.15, or 2.7 times | **Missed** |
 | Members 1 ms apart: a p99 of 5 ms, where the floor has 2.5 | 9.73 | 7.10, with a floor of 2.79 | **Missed** |
+| The whole budget in ten `main` runs of ten | p99 9.28 | p99 7.46 | **Missed** in three runs of three. Ten were not run |
+| The whole budget for 30 minutes | | | Not run |
+| Beside each of eight hostile clients, a p99 within 1.5 times the undisturbed one | 6.4 to 21 | 5.7 to 12.6 | **Missed.** Three attacks met it in every run, three in some, and the two floods in none |
 | Twice the CPU's capacity: throughput within 10% | 8% lost † | 11% lost † | **Missed** in two runs of three |
 | Twice the CPU's capacity: admitted writes have a p99 under 25 ms | 1,090 † | 745 † | **Missed** |
 | Twice the links' capacity: throughput within 10% | 15% lost | 17% lost | **Missed** |
@@ -36,7 +41,7 @@ three runs in order. A † marks a run in which the load generator itself was la
 | A quiet cluster is no slower, p50 / p99 | 1.57 / 2.45 | 1.61 / 2.43 | Met, within the noise |
 | An idle node takes under 1% of a core | 1.5% | 1.4% | **Missed** |
 
-The trials `hostile`, `main`, `small`, `small-no-reads`, `tls` and `untuned` have not been run yet.
+The trials `tls` and `untuned` have not been run yet.
 
 ## Every run
 
@@ -109,3 +114,61 @@ The steps that find the capacity last 4 s each. No write had an unknown outcome,
 
 At twice the CPU's capacity, most of the latency is the load generator's own lateness. The step before shows the miss without it: admitted
 writes had a p99 of 140 to 163 ms there. **On full links, reads have become three times slower.** We have not found out why.
+
+### `main`
+
+A follower is killed under load, and returns after 10 s. There was no election.
+
+| | `84ff2b0` | `7bcb26fd` |
+|---|---|---|
+| Write p50 (floor 0.82 to 0.87) | 5.05, 4.32, 4.03 | 3.81, 5.44, 3.57 |
+| Write p99 (floor 1.3 to 1.7) | 46.1, 9.28, 7.68 | 7.46, 110, 6.91 |
+| Write p99.9 | 111, 17.4, 12.0 | 11.6, 221, 11.7 |
+| p99 of the worst second | 2,007; 28.0; 17.0 | 16.0, 241, 15.0 |
+| Read p99 | 6.43, 4.00, 3.23 | 3.97, 27.0, 3.66 |
+| Longest gap between acknowledgements | 63.2, 22.3, 9.69 | 9.50, 108, 11.1 |
+| Failed writes, which include those that were on the killed node | 409, 329, 353 | 356, 385, 384 |
+| CPU for each write, µs | 286, 298, 290 | 236, 255, 229 |
+
+Each build had one very bad run, and we do not know why. In its other two runs, the new build missed only the write p99.
+
+### Hostile clients
+
+The cells give the p99 of the main job's writes. The attacks ran in two groups, each with its own undisturbed measurement. No write of the
+main job failed. The host was busy: the VM's cores waited 167 s for the host's in the first group, and 112 s in the second. That probably
+explains the old build's second and third runs of the first group, so that group does not show a gain.
+
+| | `84ff2b0` | `7bcb26fd` | New runs within 1.5 times |
+|---|---|---|---|
+| **No attack** (floor 1.8 to 2.9) | 5.31, 9.86, 10.5 | 5.54, 4.89, 5.50 | |
+| Sorts | 5.82, 11.1, 13.7 | 6.59, 5.76, 7.84 | 3 |
+| Refused deletes | 9.60, 11.8, 12.2 | 6.72, 4.96, 5.66 | 3 |
+| Tombstones | 5.70, 12.9, 6.37 | 5.09, 9.60, 5.79 | 2 |
+| Deep nesting | 6.37, 8.06, 5.98 | 9.47, 6.53, 5.95 | 2 |
+| **No attack** (floor 1.3 to 2.3) | 6.62, 4.70, 4.96 | 4.86, 5.09, 4.29 | |
+| Large replies | 19.2, 12.7, 13.2 | 6.33, 5.79, 6.01 | 3 |
+| Abandoned counts | 18.6 †, 9.41, 9.73 † | 9.28, 7.23, 8.89 | 1 |
+| Flood of small puts | 28.0, 20.5, 21.0 | 10.8, 8.96, 10.2 | 0 |
+| Flood of large puts | 12.5, 12.0, 11.8 | 12.6, 13.0, 10.6 | 0 |
+
+Beside the flood of large puts, the p99 of reads rose from 3.8 to 4.2 ms in the old build to 5.6 to 6.5 ms in the new one.
+
+### Small writes
+
+The highest rate is found by bisection. The p99 rises slowly with the rate, so a little noise moves the result by a step or two. The third
+run of the new build with reads was stopped because the time for these runs had ended.
+
+| | `84ff2b0` | `7bcb26fd` |
+|---|---|---|
+| **Without reads** (the floor's p99 at 100,000/s was 1.7 to 4.2) | | |
+| Highest rate inside the budget, writes/s | 42,044; 50,000; 42,044 | 54,525; 54,525; 54,525 |
+| Write p99 at 50,000/s | 5.05, 4.96, 5.57 | 4.67, 3.89, 4.25 |
+| Write p99 at 100,000/s | 9.54, 9.41, 8.83 | 8.38, 7.23, 6.66 |
+| CPU for each write at 100,000/s, µs | 136, 140, 137 | 136, 135, 136 |
+| **With reads** (1.9 to 2.8) | | |
+| Highest rate inside the budget, writes/s | 45,850; 50,000; 50,000 | 50,000; 45,850 |
+| Write p99 at 50,000/s | 5.28, 4.86, 4.93 | 4.70, 5.05 |
+| Write p99 at 100,000/s | 10.9, 10.6, 11.0 | 7.87, 10.8 |
+| CPU for each write at 100,000/s, µs | 163, 162, 163 | 152, 153 |
+
+At 100,000 small writes/s, the new build saves little CPU or none. The targets of 200,000 and 150,000 writes/s were set for an Intel VM, which we did not have.
