@@ -77,6 +77,7 @@ the next number.
 | 63 | [Small blob files are merged as garbage is collected](decisions/063-merging-blob-files.md) | A state has at most one blob file for each 16 MiB, and padding counts as garbage. |
 | 64 | [A bad value is fetched from a peer](decisions/064-repair-by-value.md) | The store repairs single values by id, and a key without a good copy fails alone. |
 | 65 | [A state is transferred by value](decisions/065-catch-up-by-value.md) | A node fetches only the values that it lacks, from several donors, and takes the tables last. Backups do the same. |
+| 67 | [Background I/O has a fixed rate](decisions/067-a-fixed-background-rate.md) | No run showed a gain from the throttle's feedback loop, so it was removed. |
 
 ## Run logs
 

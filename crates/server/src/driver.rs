@@ -32,7 +32,6 @@ use crate::workers::apply::{Applier, Report};
 use crate::workers::readers::{ReaderEvent, Readers};
 use crate::workers::snapshot_barrier::SnapshotBarrier;
 use crate::workers::space::{SpaceEvent, SpaceMonitor};
-use crate::workers::throttle::LatencyFeedback;
 
 /// Under overload, the most events that one round takes before it sends what they caused.
 const EVENTS_PER_ROUND_MAX: usize = 1024;
@@ -53,7 +52,6 @@ pub(crate) struct Driver {
     pub reporter: StatusReporter,
     pub stage_timer: StageTimer,
     pub write_trace: Option<WriteTrace>,
-    pub throttle_feedback: LatencyFeedback,
     pub watchdog: Watchdog,
     pub space: Arc<SpaceMonitor>,
     pub metrics: Arc<Metrics>,
@@ -245,7 +243,6 @@ impl Driver {
         | (Notice::Written { ticket }, Mode::Relaxed) = (&notice, self.log.config().mode)
         {
             self.stage_timer.appended(*ticket, now);
-            self.throttle_feedback.appended(*ticket, now);
         }
         if let Some(trace) = &mut self.write_trace {
             trace.note_notice(&notice);
@@ -310,7 +307,6 @@ impl Driver {
 
             Output::Apply { through, entries } => {
                 self.stage_timer.committed(through, now);
-                self.throttle_feedback.committed(through, now);
                 self.applier.apply(through, entries);
             }
             Output::Snapshot => self.applier.snapshot(),
@@ -351,7 +347,6 @@ impl Driver {
         if last_appended.is_some() {
             let proposed = last_appended.filter(|_| self.core.replica().is_leader());
             self.stage_timer.appending(ticket, proposed, now);
-            self.throttle_feedback.appending(ticket, proposed, now);
         }
         Continue(())
     }

@@ -32,7 +32,6 @@ use crate::runtime_thread::RuntimeThread;
 use crate::storage::Storage;
 use crate::workers::readers::Readers;
 use crate::workers::space::SpaceMonitor;
-use crate::workers::throttle::LatencyFeedback;
 
 /// Receives the driver's outcome when it ends. It is closed without one if the driver panics.
 type DriverOutcome = oneshot::Receiver<Result<Exit, NodeError>>;
@@ -120,7 +119,6 @@ impl Node {
             reporter,
             stage_timer: StageTimer::new(metrics.clone()),
             write_trace: config.trace_writes.map(WriteTrace::new),
-            throttle_feedback: LatencyFeedback::new(throttle),
             watchdog,
             space,
             metrics: metrics.clone(),

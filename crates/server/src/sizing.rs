@@ -168,14 +168,6 @@ impl Config {
     }
 
     pub(crate) fn throttle(&self) -> IoThrottle {
-        let (ceiling, default) = (self.background_bytes_per_second, ThrottleConfig::default());
-        if ceiling == 0 {
-            return IoThrottle::off();
-        }
-        IoThrottle::new(ThrottleConfig {
-            floor_bytes_per_sec: default.floor_bytes_per_sec.min(ceiling),
-            ceiling_bytes_per_sec: ceiling,
-            ..default
-        })
+        IoThrottle::new(ThrottleConfig { bytes_per_sec: self.background_bytes_per_second })
     }
 }

@@ -5,7 +5,7 @@
 //! - `readers` reads the state for clients' requests, on the threads of several `pool`s.
 //! - [`scrub`] rereads the log and the state to find corruption.
 //! - `space` watches the free disk space.
-//! - [`throttle`] slows background I/O down when commits become slow.
+//! - [`throttle`] limits the rate of background I/O.
 
 pub mod apply;
 mod pool;

@@ -260,7 +260,6 @@ impl<R: FnMut(Report)> Worker<R> {
         } else {
             stats.pressure = before.pressure;
         }
-        self.throttle.charge(stats.compacted_bytes.saturating_sub(before.compacted_bytes));
         self.stats = stats;
 
         // Only one snapshot runs at a time. A slow disk is not helped by a queue of small ones.
