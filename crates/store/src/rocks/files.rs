@@ -151,7 +151,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let db = DB::open_default(dir.path()).unwrap();
         for value in ["old", "new"] {
-            db.put("key", value).and_then(|()| db.flush()).unwrap();
+            // Tables of a single key do not overlap, so a compaction would only move them.
+            db.put("first", value).unwrap();
+            db.put("last", value).and_then(|()| db.flush()).unwrap();
         }
         let reads = Cell::new(0);
         let compact_then_read = |files: &LiveFiles| {
