@@ -101,6 +101,26 @@ fn a_donor_that_is_behind_the_one_before_it_still_gives_a_whole_state() {
     cluster.assert_nothing_leaks(0..1);
 }
 
+/// Between two tries, the log brings the old state further, and its collector merges four files. One
+/// of its files then covers some entries that a fetched file covers too.
+#[test]
+fn no_two_files_of_the_new_state_cover_the_same_entry() {
+    let cluster = Cluster::with_keys(10, 0..2);
+    cluster.put(10..40, 1..2);
+    drop(cluster.fetch(0, &cluster.wire(&[1])).unwrap());
+    for through in [15, 20, 25] {
+        cluster.apply(0, through).unwrap();
+        cluster.nodes[0].store().snapshot_and_wait().unwrap();
+    }
+    cluster.nodes[0].store().collect_garbage_now().unwrap();
+    assert_eq!(cluster.nodes[0].files("/db-", ".values").len(), 1);
+    assert_eq!(cluster.install(0, &cluster.wire(&[1])).value_bytes(), 0);
+
+    // A list of its values would have those entries twice.
+    cluster.install(2, &cluster.wire(&[0]));
+    cluster.assert_nothing_leaks(0..1);
+}
+
 #[test]
 fn a_corrupt_table_is_not_installed_and_its_donor_learns_of_it() {
     for kind in [".sst", "MANIFEST"] {
