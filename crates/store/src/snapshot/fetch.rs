@@ -46,7 +46,8 @@ pub struct FetchPlan {
     /// What an earlier fetch has left is used only if its plan had the same number here. It must
     /// change whenever the same id could name another value, as it does in another cluster.
     pub history: u64,
-    /// Old values are pruned to keep this much of the disk free. The fetch stops at a quarter of it.
+    /// Old values are pruned to keep this much of the disk free. The fetch stops at a quarter of it,
+    /// or at the size of two blob files if that is more.
     pub reserve_bytes: u64,
 }
 
@@ -214,10 +215,13 @@ impl Fetch<'_> {
         })
     }
 
-    /// A fetch leaves some room, so that the node can still follow the log.
+    /// A fetch leaves some room, so that the node can still follow the log. Pruning must be able to
+    /// rewrite a file in it, or a fetch that has filled the disk with garbage could never go on.
     fn require_room(&self, bytes: u64) -> Result<(), StoreError> {
-        let space = &self.factory.context.free_space;
-        let fits = space.fits(bytes.saturating_add(self.plan.reserve_bytes / 4));
+        let (context, reserve_bytes) = (&self.factory.context, self.plan.reserve_bytes);
+        let left_bytes =
+            (2 * context.config.blob_file_bytes_max()).clamp(reserve_bytes / 4, reserve_bytes);
+        let fits = context.free_space.fits(bytes.saturating_add(left_bytes));
         if fits { Ok(()) } else { Err(StoreError::NoRoom { bytes }) }
     }
 }

@@ -226,6 +226,27 @@ fn a_pruned_state_that_the_log_brings_up_to_date_is_whole_and_a_donor_again() {
     cluster.assert_nothing_leaks(0..3);
 }
 
+/// While the donor keeps its checkpoint, nothing can be pruned. The writes fill the disk meanwhile.
+#[test]
+fn a_fetch_that_runs_out_of_room_leaves_enough_to_prune_what_it_has_fetched() {
+    let cluster = Cluster::with_keys(KEYS, 1..2);
+    // These sizes differ by less than a file, so that some try ends just above the limit.
+    for spare_bytes in [0, 1, 2, 3].map(|quarters| 4 * FILE_BYTES + quarters * FILE_BYTES / 4) {
+        let capacity = cluster.nodes[0].used_bytes() + STATE_BYTES + spare_bytes;
+        let overwriting = cluster.wire(&[1]).before(|_, request, _| {
+            if let StateRequest::Checkpoint(..) = request {
+                cluster.put((0..KEYS).step_by(5), 1..2);
+            }
+            Ok(())
+        });
+        let failure = fetch_within(capacity, &cluster, &overwriting).unwrap_err();
+        assert!(matches!(failure, StoreError::NoRoom { .. }), "{failure}");
+        drop(fetch_within(capacity, &cluster, &cluster.wire(&[1])).unwrap());
+        cluster.nodes[0].store().abandon_transfer().unwrap();
+        eventually("its files go", || cluster.nodes[0].files("", ".values").is_empty());
+    }
+}
+
 #[test]
 fn nothing_is_pruned_for_a_donor_whose_tables_are_corrupt() {
     let (cluster, capacity) = lagging_on_a_tight_disk();
