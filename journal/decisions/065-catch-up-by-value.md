@@ -38,6 +38,59 @@ the donor's tables. That last rule costs a second copy of the tables' bytes.
 names one value, in relaxed mode too, since a lost index is never given to another write. The mirror is named after the node's disk id, which
 changes when a disk leaves its history, and a backup compares cluster ids.
 
+## How it was tested
+
+Somebody who did not write it wrote `crates/store/src/tests/transfer/`. It has a story for each cost and each fault, and a model in which four real
+stores take turns to fall behind and to fetch a state, under random faults. The model runs 24 seeds, and `TRANSFER_SEEDS=500` runs more.
+Reading the code and running those tests found six faults.
+
+| The fault | Found by |
+|---|---|
+| A node that left its cluster kept `damaged/`, and its next fetch took values from there. **With values that end in their own CRC, it installed wrong ones** | Reading, then a story |
+| Pruning held every old file until its last, so it freed nothing while it ran | Reading, then three stories |
+| The donors' turns began again with each file, so the first donor gave more than its share | A story |
+| A donor checked a suspect table against the state that had replaced it, and failed that sound state | The model |
+| A snapshot that was asked for while every memtable was full failed the state. This was older than the transfer | The model |
+| A fetch could leave less room than pruning needs to rewrite one file, and then never went on | The model, in 2 of 500 seeds |
+
+We then put 30 bugs into the code by hand, one at a time. The tests caught 28. One more needed a new story, and the last changes nothing.
+
+| The bug | Stories that fail | The model's 24 seeds | Other tests |
+|---|---|---|---|
+| A kept value's length and checksum are not compared | 1 | | |
+| A file is kept although it lacks a live value | 2 | | |
+| A file is kept although it is short | 1, added for it | Fail | |
+| A fetched file is not compared with the checkpoint's list | 1 | | |
+| A kept file's entries may overlap the next file's | 1, added for it | | |
+| Garbage in kept files gets no tombstones | 2 | Fail | |
+| Garbage in kept files is not counted | 3 | Fail | |
+| The record of lost values is not carried over | 1 | | |
+| The mirror's list is not saved | 3 | | |
+| The plan's history is ignored | 1 | | |
+| `damaged/` is not used | 1 | | |
+| A donor's value is not verified | 1 | Fail | |
+| A further donor is believed when it has collected a value | 1 | | |
+| The checkpoint's position is not checked | 1 | | |
+| The first step goes on although it does not gain on the writes | 1 | | |
+| A checkpoint pins no values | 2 | | |
+| A donor lists values although it has collected beyond the horizon | 1 | Fail | |
+| A donor leaves out the values that were replaced after the horizon | 1 | Fail | |
+| Pruning drops a live value | 3 | Fail | |
+| Pruning is not recorded at all | 3 | Fail | |
+| Pruning writes no `PRUNED` file | 1 | Fail | The power cuts |
+| Pruning deletes a file before it has saved the list | 1 | | The power cuts |
+| A pruned state is a donor | 1 | Fail | |
+| A node prunes although it has room | At least 1 | Fail | |
+| A node prunes before it has read the donor's tables | 1 | | |
+| A node prunes for a state that can never fit | 1 | | |
+| The new `MANIFEST` and `CURRENT` are not synced | Not run | Not run | The power cuts |
+| The directory is not synced after `PRUNED` is written | Not run | Not run | **None.** Saving the list syncs it again before anything depends on it |
+| A backup uses a base from another cluster | Not run | Not run | `by_value.rs` |
+| A node drops no log while it fetches | Not run | Not run | `by_value.rs` |
+
+The simulator has the mutant `FollowFetchTooFar`, which drops more log than is safe. Nothing checks a donor's list against its rows, so a donor
+that leaves a live value out of its list would make a receiver lack that value, or prune it.
+
 ## What it removed
 
 The streaming protocol and its choice of files, resumption within a file, checkpoints that outlive a restart, the counting of pinned bytes, the
