@@ -66,9 +66,9 @@ pub(crate) fn fetch(
 
     let target = &place.database;
     let assembled = fetch.session.with_checkpoint(plan.at_least, |listing| {
-        let incoming = receiver.begin(listing.clone(), base, place.claim.clone())?;
+        let incoming = receiver.begin(listing.clone(), place.claim.clone())?;
         fs::create_dir(target).at(target)?;
-        fetch.assemble(&incoming, target).map(|()| listing)
+        fetch.assemble(&incoming, base, target).map(|()| listing)
     });
     let checked = assembled.and_then(|listing| {
         let database = ReadOnlyDatabase::open(target, &factory.context.config, &factory.cache)?;
@@ -122,7 +122,12 @@ impl Fetch<'_> {
     }
 
     /// Steps 2 and 3. Puts the database together in `target`.
-    fn assemble(&self, incoming: &Incoming, target: &Path) -> Result<(), StoreError> {
+    fn assemble(
+        &self,
+        incoming: &Incoming,
+        base: Option<&Backup>,
+        target: &Path,
+    ) -> Result<(), StoreError> {
         let index = incoming.listing().progress.position.index;
         self.session.donors.note_progress(index, incoming.missing_bytes());
         let mut garbage = GarbageFile::create(target.join("GARBAGE"))?;
@@ -135,15 +140,22 @@ impl Fetch<'_> {
         )?;
 
         self.session.donors.note_progress(index, incoming.missing_bytes());
+        let in_base = incoming.listing().names_shared_with(base.map(Backup::listing));
         for &number in incoming.missing() {
             let info = &incoming.listing().files[number];
+            if in_base.contains(&*info.name) {
+                continue;
+            }
             self.require_room(info.size)?;
             let mut file = incoming.create(number)?;
             self.session.read_file((number, info), |piece| file.write(piece))?;
             file.finish()?;
         }
+        // A base on another file system is copied only now, since the checkpoint would expire meanwhile.
         for file in &incoming.listing().files {
-            let (from, to) = (incoming.path_of(file), target.join(&file.name));
+            let base = base.filter(|_| in_base.contains(&*file.name));
+            let from = base.map_or_else(|| incoming.path_of(file), |it| it.path().join(&file.name));
+            let to = target.join(&file.name);
             if is_table(&file.name) {
                 durable::link_or_copy(&RealDisk, &from, &to)?;
             } else {

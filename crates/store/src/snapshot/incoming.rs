@@ -25,7 +25,6 @@ use rustix::fs::{Advice, fadvise};
 use tidemark_disk::RealDisk;
 use tidemark_kv::Progress;
 
-use super::backup::Backup;
 use super::listing::{LISTING, Listing};
 use crate::checksum::{FileInfo, digest};
 use crate::database::DatabaseFactory;
@@ -131,14 +130,13 @@ impl StateReceiver {
 
     /// Starts to copy the files of `listing`, keeping those that are already here.
     pub fn receive(&self, listing: Listing) -> Result<Incoming, StoreError> {
-        self.begin(listing, None, self.claim()?)
+        self.begin(listing, self.claim()?)
     }
 
-    /// The same, but it also takes what it can from `base`.
+    /// The same, for a caller that has the claim already.
     pub(super) fn begin(
         &self,
         listing: Listing,
-        base: Option<&Backup>,
         claim: Arc<Claim>,
     ) -> Result<Incoming, StoreError> {
         let path = self.directory.incoming();
@@ -160,13 +158,6 @@ impl StateReceiver {
         durable::rename(&RealDisk, &part, &listing_path)?;
         durable::sync_dir(&RealDisk, self.directory.root())?;
 
-        if let Some(base) = base {
-            for name in &listing.names_shared_with(Some(base.listing())) - &kept {
-                durable::link_or_copy(&RealDisk, &base.path().join(name), &part)?;
-                fs::rename(&part, files.join(name)).at(&part)?;
-                kept.insert(name);
-            }
-        }
         let is_missing = |number: &usize| !kept.contains(&*listing.files[*number].name);
         let missing = (0..listing.files.len()).filter(is_missing).collect();
         Ok(Incoming { path, listing, missing, claim })
@@ -198,7 +189,7 @@ impl StateReceiver {
 
 impl Listing {
     /// The names of those of its files that `other` has too, with the same contents.
-    fn names_shared_with(&self, other: Option<&Self>) -> HashSet<&str> {
+    pub(super) fn names_shared_with(&self, other: Option<&Self>) -> HashSet<&str> {
         let others: HashSet<_> =
             other.iter().flat_map(|it| it.fingerprints()).map(|it| it.1).collect();
         let shared = self.fingerprints().filter(|(_, fingerprint)| others.contains(fingerprint));
