@@ -25,7 +25,10 @@ pub(crate) fn waiting(
         return Some(Waiting::Rejoining);
     }
     if !cx.has_cluster() {
-        return Some(stranger().unwrap_or_else(|| why_no_cluster(cx, exchange, state)));
+        return Some(match why_no_cluster(cx, exchange, state) {
+            Waiting::IncompleteSeed => Waiting::IncompleteSeed,
+            waiting => stranger().unwrap_or(waiting),
+        });
     }
     if !cx.has_seat_in(cx.membership()) {
         return Some(Waiting::Removed);
