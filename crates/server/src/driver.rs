@@ -120,6 +120,11 @@ impl Driver {
             self.perform(output, now)?;
         }
         self.outputs = outputs;
+        let committed = self.core.replica().committed().index;
+        self.stage_timer.committed(committed, now);
+        if let Some(trace) = &mut self.write_trace {
+            trace.note_committed(committed);
+        }
         self.readers.submit(now);
         self.links.flush();
         let answers = self.core.drain_answers().inspect(|(caller, answer)| {
@@ -306,7 +311,7 @@ impl Driver {
             Output::ReadLog { from, through } => self.catch_up.read_log(from, through),
 
             Output::Apply { through, entries } => {
-                self.stage_timer.committed(through, now);
+                self.stage_timer.applying(through, now);
                 self.applier.apply(through, entries);
             }
             Output::Snapshot => self.applier.snapshot(),

@@ -208,8 +208,7 @@ fn wait_briefly_until_ready(config: &Config, status: &SharedStatus) {
 fn spawn_driver(
     driver: impl Future<Output = Result<Exit, NodeError>> + Send + 'static,
 ) -> io::Result<(Handle, DriverOutcome)> {
-    // The only blocking work on this runtime is the resolution of peers' host names.
-    let runtime = Builder::new_current_thread().enable_all().thread_name("resolve").build()?;
+    let runtime = Builder::new_current_thread().enable_all().build()?;
     let handle = runtime.handle().clone();
     let (report, outcome) = oneshot::channel();
     let thread = BackgroundTask::<()>::spawn("driver", move |_| {

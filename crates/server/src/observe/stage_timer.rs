@@ -54,8 +54,11 @@ impl StageTimer {
     }
 
     pub fn committed(&mut self, index: Index, now: Instant) {
-        self.applies.start(index, now);
         self.proposals.complete(index, now, |took| self.metrics.stage(Stage::Commit, took));
+    }
+
+    pub fn applying(&mut self, index: Index, now: Instant) {
+        self.applies.start(index, now);
     }
 
     pub fn applied(&mut self, index: Index, now: Instant) {

@@ -73,9 +73,12 @@ impl WriteTrace {
                 }
                 self.reach("submitted", None, last.index);
             }
-            Output::Apply { through, .. } => self.reach("committed", None, *through),
             _ => {}
         }
+    }
+
+    pub fn note_committed(&mut self, index: Index) {
+        self.reach("committed", None, index);
     }
 
     /// The index of a forwarded write is known only from its answer, so both are logged then.
