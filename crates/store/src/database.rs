@@ -54,9 +54,17 @@ impl DatabaseFactory {
                 prepare_snapshot(&guard, blobs, index, &path)
             }
         };
-        let rocks = Rocks::open(path, options, Box::new(before_flush))?;
-        let snapshot = rocks.snapshot_progress()?.position.index;
-        let blobs = Arc::new(BlobStore::open(path, snapshot, self.context.clone())?);
+        // The node does not vote until both are done, and at 2 TB each takes some tenths of a second.
+        let disk = &**self.context.disk();
+        let (rocks, incomplete) = std::thread::scope(|scope| {
+            let checker = scope.spawn(|| BlobList::read(disk, path)?.incomplete_files(disk, path));
+            let rocks = Rocks::open(path, options, Box::new(before_flush));
+            (rocks, checker.join().expect("checking sizes does not panic"))
+        });
+        let (rocks, incomplete) = (rocks?, incomplete?);
+        let list = BlobList::load(disk, path, rocks.snapshot_progress()?.position.index)?;
+        let blobs =
+            Arc::new(BlobStore::open_checked(path, list, incomplete, self.context.clone())?);
         opened_blobs.get_or_init(|| blobs.clone());
         rocks.check_tables()?;
         let source = generation.source;

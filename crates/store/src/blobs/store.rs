@@ -42,20 +42,23 @@ pub(crate) struct BlobStore {
 }
 
 impl BlobStore {
-    /// Opens the blobs in `path` for the rows of `snapshot`. Files that those rows do not need, such
-    /// as one that a crash left half written, go to the trash. One that is missing or short is damaged.
-    pub fn open(
-        path: &Path,
-        snapshot: Index,
-        context: Arc<BlobContext>,
-    ) -> Result<Self, StoreError> {
-        Self::open_listed(path, BlobList::load(&**context.disk(), path, snapshot)?, context)
-    }
-
-    /// Like [`Self::open`], for the files of `list`, whether or not there are any rows.
+    /// Opens the blob files of `list` in `path`. Any others, such as one that a crash left half
+    /// written, go to the trash. One that is missing or short is damaged.
     pub fn open_listed(
         path: &Path,
+        list: BlobList,
+        context: Arc<BlobContext>,
+    ) -> Result<Self, StoreError> {
+        let incomplete = list.incomplete_files(&**context.disk(), path)?;
+        Self::open_checked(path, list, incomplete, context)
+    }
+
+    /// Like [`Self::open_listed`], for a caller that has found the `incomplete` files among these
+    /// and perhaps others.
+    pub fn open_checked(
+        path: &Path,
         mut list: BlobList,
+        incomplete: Vec<(u64, StoreError)>,
         context: Arc<BlobContext>,
     ) -> Result<Self, StoreError> {
         let disk = &**context.disk();
@@ -68,7 +71,8 @@ impl BlobStore {
         }
         let mut damage = KnownDamage::load(disk, path);
         damage.files.retain(|number| listed.contains(number));
-        for (number, error) in list.incomplete_files(disk, path)? {
+        for (number, error) in incomplete.into_iter().filter(|(number, _)| listed.contains(number))
+        {
             tracing::error!("{error}");
             damage.files.insert(number);
         }

@@ -123,7 +123,7 @@ pub struct Args {
     )]
     sizes: Vec<ByteSize>,
     /// The most rows in a sparse state, whose values are made longer if need be. A row takes about
-    /// 55 bytes of disk.
+    /// 53 bytes of disk.
     #[arg(long, default_value_t = 1_200_000_000, value_name = "N")]
     rows_max: u64,
     /// Keep the sparse states here, and use them again. It must be on the disk of --data-dir.

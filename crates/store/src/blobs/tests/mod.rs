@@ -104,7 +104,8 @@ fn open_blobs_in(
         committed: 0.into(),
         peers: OnceLock::new(),
     };
-    BlobStore::open(path, rows.applied().index, Arc::new(context))
+    let list = super::BlobList::load(&**context.disk(), path, rows.applied().index)?;
+    BlobStore::open_listed(path, list, Arc::new(context))
 }
 
 fn create_database(disk: &FaultDisk) {
