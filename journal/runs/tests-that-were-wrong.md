@@ -402,3 +402,10 @@ These tests changed.
 | `a_transfer_that_the_log_has_overtaken_is_topped_up_and_not_repeated` | It counts the bytes, and not a log message | Stricter |
 | `a_removal_ends_a_state_transfer_and_allows_no_other` | The next request must fail | As strict, since a donor sends nothing unasked |
 | `a_full_node_keeps_the_only_sound_state` | The donors have corrupt tables, and not a corrupt value | As strict for the node. The backup may now fail for any reason |
+
+These changed later, and have not been checked yet.
+
+| The test | The change | Verdict |
+|---|---|---|
+| `a_node_with_no_room_for_what_it_missed_keeps_its_state_…` in `full_disk.rs` | The node gets 16 MiB of free space, and not 48. With 48, it healed by itself in four runs of ten, once it had dropped 39 MiB of its own log. So the test did not always make the lack of room that it then waited for | |
+| `a_state_of_400_000_files_…` in `many_files.rs` | A copy now writes files of full size. So only the backup, which fetches as a member does, reads from 400,000 files. The restore and the transfer no longer do | |

@@ -422,7 +422,7 @@ async fn await_three_refusals_or_a_restart(node: &Node) {
     eventually("three tries", async || {
         (count("bytes still to come") >= refusals + 3 || count(" opened ") > starts + 1)
             .then_some(())
-            .ok_or(())
+            .ok_or_else(|| node.messages())
     })
     .await;
 }
@@ -490,7 +490,7 @@ async fn a_node_with_no_room_for_what_it_missed_keeps_its_state_until_it_gets_wh
         flushed = status.state_flushed_index;
         node.kill();
     };
-    let (behind, _) = leave_behind(rig, (0, 48), crash).await;
+    let (behind, _) = leave_behind(rig, (0, 16), crash).await;
     let Rig { disks, cluster } = rig;
 
     // At first it is part of a bare majority, in which only the leader has the present state.
