@@ -29,6 +29,7 @@ three runs in order. A † marks a run in which the load generator itself was la
 | Members 1 ms apart: a p99 of 5 ms, where the floor has 2.5 | 9.73 | 7.10, with a floor of 2.79 | **Missed** |
 | The whole budget in ten `main` runs of ten | p99 9.28 | p99 7.46 | **Missed** in three runs of three. Ten were not run |
 | The whole budget for 30 minutes | | | Not run |
+| The whole budget under each untuned load, or 1.25 times the prototype's p99 | | | Not measured |
 | Beside each of eight hostile clients, a p99 within 1.5 times the undisturbed one | 6.4 to 21 | 5.7 to 12.6 | **Missed.** Three attacks met it in every run, three in some, and the two floods in none |
 | Twice the CPU's capacity: throughput within 10% | 8% lost † | 11% lost † | **Missed** in two runs of three |
 | Twice the CPU's capacity: admitted writes have a p99 under 25 ms | 1,090 † | 745 † | **Missed** |
@@ -41,7 +42,17 @@ three runs in order. A † marks a run in which the load generator itself was la
 | A quiet cluster is no slower, p50 / p99 | 1.57 / 2.45 | 1.61 / 2.43 | Met, within the noise |
 | An idle node takes under 1% of a core | 1.5% | 1.4% | **Missed** |
 
-The trials `tls` and `untuned` have not been run yet.
+The old build misses most of these targets too. The clearest regression is in reads on full links,
+under [Overload](#overload).
+
+## What was not measured
+
+- **A third group of runs was lost.** It ran `tls`, `untuned`, the prototype, the steps of the rebuild, the rival with a thread for clients,
+  and `harbor` at `17df01cb`. A mistake in the script that collected the output discarded all of it, and it was not repeated. So nothing
+  here compares the rival designs, or says how the prototype does on this machine.
+- The rival beside a hostile client, ten runs of `main`, and the run of 30 minutes were not made.
+- **Commits after `7bcb26fd` have changed the hot path,** among them the end of an overload, the commit that a follower's reads wait for,
+  the thread that serves a connection, and the rate of background I/O. These runs say nothing about them.
 
 ## Every run
 
@@ -113,7 +124,7 @@ The steps that find the capacity last 4 s each. No write had an unknown outcome,
 | Read p99 at twice the capacity | 58.9, 58.6, 58.9 | 187, 164, 215 |
 
 At twice the CPU's capacity, most of the latency is the load generator's own lateness. The step before shows the miss without it: admitted
-writes had a p99 of 140 to 163 ms there. **On full links, reads have become three times slower.** We have not found out why.
+writes had a p99 of 140 to 163 ms there. **On full links, reads have become three times slower.** These runs do not show why.
 
 ### `main`
 
