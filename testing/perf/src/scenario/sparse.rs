@@ -50,8 +50,8 @@ struct Costs {
     started_mib: f64,
     peak_mib: f64,
     uncached: Latency,
-    peak: Latency,
-    peak_on_old_keys: Latency,
+    usual: Latency,
+    old_keys: Latency,
     stalls: Stalls,
     hold_ups: HoldUps,
 }
@@ -101,7 +101,7 @@ pub(super) fn sparse_state(harness: &mut Harness) -> Result<()> {
         let outcome = measure_size(harness, &caches, size);
         caches.empty(&harness.args.data_dir)?;
         costs.push(outcome?);
-        fs::write(harness.out().join("costs.svg"), plot(&costs).to_string())?;
+        fs::write(harness.out().join("costs.svg"), plot(&costs, harness.rate).to_string())?;
     }
     Ok(())
 }
@@ -301,14 +301,14 @@ impl Run<'_> {
         // The warm-up brings the filters into memory, as they would be after a minute of service.
         let flags = format!("{} --warm-up {}", self.harness.bounded_keys(), length.as_secs() / 3);
         let (mut snapshots, mut scrub_s) = (Vec::new(), 0.0);
-        let (report, peak) = self.measure(&mut nodes, "peak", &flags, |nodes, load| {
+        let (report, usual) = self.measure(&mut nodes, "usual load", &flags, |nodes, load| {
             scrub_s =
                 (load.elapsed() + scrub_at.saturating_duration_since(Instant::now())).as_secs_f64();
             snapshots = watch_snapshots(nodes, load, length)?;
             Ok(())
         })?;
         let stalls = Stalls::of(&report, &snapshots, scrub_s);
-        (self.costs.peak, self.costs.stalls) = (peak, stalls);
+        (self.costs.usual, self.costs.stalls) = (usual, stalls);
         let results = &mut self.harness.results;
         results.note("snapshots", snapshots.len() as f64);
         results.at_most("longest stall during a snapshot, ms", stalls.snapshots, STALL_MS);
@@ -316,10 +316,8 @@ impl Run<'_> {
         results.at_most("longest stall otherwise, ms", stalls.otherwise, STALL_MS);
 
         let flags = self.old_keys();
-        (_, self.costs.peak_on_old_keys) =
-            self.measure(&mut nodes, "peak on old keys", &flags, |nodes, _| {
-                nodes.sleep(length / 3)
-            })?;
+        (_, self.costs.old_keys) =
+            self.measure(&mut nodes, "old keys", &flags, |nodes, _| nodes.sleep(length / 3))?;
         self.costs.peak_mib = memory_mib(&nodes)?;
         let results = &mut self.harness.results;
         results.note("memory after the start, MiB", self.costs.started_mib);
@@ -388,23 +386,23 @@ impl Stalls {
     }
 }
 
-fn plot(costs: &[Costs]) -> Chart {
+fn plot(costs: &[Costs], rate: u64) -> Chart {
     let line = |name: &str, cost: fn(&Costs) -> f64| Line {
         name: name.into(),
         points: costs.iter().map(|costs| (costs.gigabytes, cost(costs))).collect(),
     };
     let panel = |y, lines, limit| Panel { y, lines, limit: Some(limit) };
     let p99s = vec![
-        line("peak", |it| it.peak.writes.p99_ms),
-        line("peak on old keys", |it| it.peak_on_old_keys.writes.p99_ms),
+        line("usual load", |it| it.usual.writes.p99_ms),
+        line("old keys", |it| it.old_keys.writes.p99_ms),
         line("uncached rows", |it| it.uncached.writes.p99_ms),
-        line("bare fsync at peak", |it| it.peak.probe.p99_ms),
+        line("bare fsync", |it| it.usual.probe.p99_ms),
     ];
     let stalls = vec![
-        line("during a snapshot", |it| it.stalls.snapshots),
-        line("as the scrub begins", |it| it.stalls.scrub_begins),
+        line("in a snapshot", |it| it.stalls.snapshots),
+        line("scrub's start", |it| it.stalls.scrub_begins),
         line("otherwise", |it| it.stalls.otherwise),
-        line("bare fsync", |it| it.peak.probe.max_ms),
+        line("bare fsync", |it| it.usual.probe.max_ms),
     ];
     let hold_ups = vec![
         line("snapshot", |it| it.hold_ups.snapshot),
@@ -414,9 +412,10 @@ fn plot(costs: &[Costs]) -> Chart {
     let memory = vec![line("peak", |it| it.peak_mib), line("after the start", |it| it.started_mib)];
     Chart {
         title: "What grows with the state".into(),
-        caption: "Real rows over sparse values. Starts are of one node in five. The rest is of a \
-                  cluster of one."
-            .into(),
+        caption: format!(
+            "Sparse values, {rate} writes/s (a twentieth on uncached rows). Starts are of one node \
+             in five, the rest of a lone node."
+        ),
         x: Axis::log("live values, GB"),
         panels: vec![
             panel(Axis::log("p99 of writes, ms"), p99s, BUDGET_P99_MS),
