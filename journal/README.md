@@ -77,6 +77,7 @@ the next number.
 | 63 | [Small blob files are merged as garbage is collected](decisions/063-merging-blob-files.md) | A state has at most one blob file for each 16 MiB, and padding counts as garbage. |
 | 64 | [A bad value is fetched from a peer](decisions/064-repair-by-value.md) | The store repairs single values by id, and a key without a good copy fails alone. |
 | 65 | [A state is transferred by value](decisions/065-catch-up-by-value.md) | A node fetches only the values that it lacks, from several donors, and takes the tables last. Backups do the same. |
+| 66 | [2 TB is tested on real rows over sparse values](decisions/066-testing-two-terabytes.md) | A generator builds such a state in 18 GB. It found a slow start and three kinds of stall. |
 | 67 | [Background I/O has a fixed rate](decisions/067-a-fixed-background-rate.md) | No run showed a gain from the throttle's feedback loop, so it was removed. |
 
 ## Run logs
@@ -104,3 +105,4 @@ These record measurements and test runs in the order in which they were made, th
 | [An outside check of recovery by seeds](runs/check-of-recovery-by-seeds.md) | No promise of the data was broken. `init` once reported a refusal after it had created a cluster. |
 | [An outside check of the hot path](runs/check-of-the-hot-path.md) | No answer was wrong. The repair of values lost one, and floods of clients stalled writes. Those are fixed, and two smaller findings are open. |
 | [The main job at `7bcb26fd`, against `84ff2b0`](runs/main-job-against-84ff2b0.md) | The rebuilt hot path takes less CPU, and misses most of its targets. |
+| [Sparse states of up to 2 TB](runs/sparse-state.md) | Starts and memory meet their targets. The machines were too noisy to judge stalls of 10 ms. |

@@ -52,7 +52,7 @@ took turns. Each entry is one run's p99, with the p99 of its worst second, in ms
 
 The p99 is the same, within the noise. **But three of the four runs in the last two rows had one or two stalls of 30 to 55 ms, and no run of the old
 collector had one.** We have not found their cause. The disk was shared with other work, and it is told of freed blocks, of which
-there are now more.
+there are now more. [Decision 66](066-testing-two-terabytes.md#what-it-found) later found a likely cause, measured the pauses, and lifted the deleter's ceiling.
 
 Five more runs were spoiled by other programs on the same cores, which made the load generator late: three of the present version,
 and one each of the old one and of that without pauses. Their p99 was 34 ms or more, and four of them refused writes.
