@@ -3,13 +3,22 @@
 This entry was written afterwards, from the commits and the code. **The detailed logs of the intermediate runs were lost.** The figures here are those of
 the commit messages and the comments, and [decision 58](058-one-loop.md#the-result) has those of the whole rebuild.
 
-## Small messages ride along
+## Small messages rode along, and no longer do
 
 A round wrote to both of a peer's connections. Acknowledgements, announcements, answers and the messages of a read now share the write to the bulk connection, if
 one is about to be made (`aa833da1`). They stay off it for a second after it has been full. Nothing that tells a node that another is alive, or measures it, rides
 along. The simulator lets such messages take either connection (`463721f5`).
 
-**This change was not timed alone,** so we do not know what it gains.
+We did not time this alone at first. It turned out to gain nothing that we could measure, and it made reads on full links four times slower. A socket's
+buffer holds a quarter of a second of such a link before it counts as full, and a read's messages waited in it. `21a06c48` has the switch that these runs used.
+
+| What rides along | CPU for each `harbor` write, µs, in four runs | Read p99 on full links of 500 Mbit/s, ms | p99 of admitted writes under lasting overload, ms |
+|---|---|---|---|
+| All of these messages | 183, 191, 190; 219 | 242 | 43.5 |
+| Acknowledgements and announcements | 192, 187, 190; 221 | 58 | 22.8 |
+| **Nothing** | 195, 192, 190; 221 | 57 | 23.6 |
+
+The fourth run was on another machine, and the last two columns are single runs on a busy one. The mechanism has been removed.
 
 ## Who writes to a peer
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidemark_log::{Position, Term};
-use tidemark_replica::{DiskId, Electorate, Message, MessageKind};
+use tidemark_replica::{DiskId, Electorate, Message};
 
 use crate::call::{Allowance, Answer, Operation, Reply};
 use crate::ping_message::PingMessage;
@@ -51,19 +51,6 @@ impl PeerMessage {
             Self::Replica(message) => message.is_bulk(),
             Self::Ping(message) => message.is_bulk(),
             Self::Forward { .. } | Self::Cancel { .. } => true,
-            _ => false,
-        }
-    }
-
-    /// Whether it may share a write with bulk messages, which may delay it a little. Nothing that
-    /// tells a node that another is alive, or measures it, may do so.
-    pub fn may_ride_along(&self) -> bool {
-        use MessageKind::{AppendResponse, Confirm, Confirmed, Synced};
-        match self {
-            Self::Replica(it) => matches!(it.kind(), AppendResponse | Synced | Confirm | Confirmed),
-            Self::Answer { .. }
-            | Self::ReadIndexRequest { .. }
-            | Self::ReadIndexResponse { .. } => true,
             _ => false,
         }
     }

@@ -32,11 +32,21 @@ pub enum Connection {
 }
 
 impl Connection {
-    /// The server puts some small messages on the bulk connection if it is about to write to that
-    /// anyway. Here that is left to chance.
+    /// Some small messages take the bulk connection by chance, although the server's never do. No rule
+    /// may depend on their order among the others.
     fn draw(message: &PeerMessage, rng: &mut Rng) -> Self {
-        let rides_along = message.may_ride_along() && rng.u8(..4) == 0;
-        if message.is_bulk() || rides_along { Self::Bulk } else { Self::Control }
+        use tidemark_replica::MessageKind::{AppendResponse, Confirm, Confirmed, Synced};
+        let may_stray = match message {
+            PeerMessage::Replica(it) => {
+                matches!(it.kind(), AppendResponse | Synced | Confirm | Confirmed)
+            }
+            PeerMessage::Answer { .. }
+            | PeerMessage::ReadIndexRequest { .. }
+            | PeerMessage::ReadIndexResponse { .. } => true,
+            _ => false,
+        };
+        let strays = may_stray && rng.u8(..4) == 0;
+        if message.is_bulk() || strays { Self::Bulk } else { Self::Control }
     }
 }
 
@@ -270,7 +280,7 @@ mod tests {
     }
 
     #[test]
-    fn a_message_that_may_ride_along_takes_either_connection() {
+    fn a_small_message_takes_either_connection() {
         let message = PeerMessage::ReadIndexResponse { id: 1, position: None };
         let rng = &mut Rng::with_seed(0);
         let taken = [(); 100].map(|()| Connection::draw(&message, rng));

@@ -1,8 +1,7 @@
 //! The connections that this node dials, and the bounded queue in front of each.
 //!
 //! Each peer has two. The *bulk* connection carries entries and forwarded requests, and the *control*
-//! connection carries everything that must not wait behind those. While the bulk connection keeps up,
-//! small messages share its write.
+//! connection carries everything that must not wait behind those.
 //!
 //! The *sender* thread dials, and notices when a connection breaks or has room again. The driver
 //! writes the messages of a round itself, which saves a hand-off, unless they are large. Copying every
@@ -14,7 +13,7 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
@@ -38,22 +37,6 @@ const KEPT_BYTES_MAX: usize = 2 << 20;
 const INLINE_BYTES_MAX: usize = 16 << 10;
 /// One write takes no more messages than make up this size, so that every peer gets its turn.
 const WRITE_BYTES_MAX: usize = 512 << 10;
-/// Small messages stay on the control connection for this long after the bulk one has been full.
-const RIDE_PAUSE: Duration = Duration::from_secs(1);
-
-/// An experiment: `TM_RIDE` is `none`, `acks` for acknowledgements and announcements, or unset for all.
-fn rides(message: &PeerMessage) -> bool {
-    use tidemark_replica::MessageKind::{AppendResponse, Synced};
-    static RIDE: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TM_RIDE").unwrap_or_default());
-    match RIDE.as_str() {
-        "none" => false,
-        "acks" => {
-            matches!(message, PeerMessage::Replica(it) if matches!(it.kind(), AppendResponse | Synced))
-        }
-        _ => message.may_ride_along(),
-    }
-}
 
 /// The connections to every other member.
 pub(crate) struct Links {
@@ -98,12 +81,10 @@ struct Queue {
 }
 
 impl Queue {
-    /// Moves the oldest messages to `batch`, for as long as they are `wanted` and fit in one write.
-    fn take_into(&mut self, batch: &mut Vec<PeerMessage>, wanted: impl Fn(&PeerMessage) -> bool) {
+    /// Moves the oldest messages to `batch`, for as long as they fit in one write.
+    fn take_into(&mut self, batch: &mut Vec<PeerMessage>) {
         let floor = self.bytes.saturating_sub(WRITE_BYTES_MAX);
-        while let Some((message, weight)) =
-            self.messages.pop_front_if(|(it, _)| self.bytes > floor && wanted(it))
-        {
+        while let Some((message, weight)) = self.messages.pop_front_if(|_| self.bytes > floor) {
             self.bytes -= weight;
             batch.push(message);
         }
@@ -301,14 +282,12 @@ impl Connections {
         let queues = guard
             .as_mut()
             .ok_or_else(|| io::Error::other("it does not keep up with what is sent"))?;
-        if bulk.unsent.is_empty() && !queues.bulk.messages.is_empty() {
-            if bulk.full_at.is_none_or(|at| at.elapsed() > RIDE_PAUSE) {
-                queues.control.take_into(&mut bulk.batch, rides);
+        for (connection, queue) in
+            [(&mut *control, &mut queues.control), (&mut *bulk, &mut queues.bulk)]
+        {
+            if connection.unsent.is_empty() {
+                queue.take_into(&mut connection.batch);
             }
-            queues.bulk.take_into(&mut bulk.batch, |_| true);
-        }
-        if control.unsent.is_empty() {
-            queues.control.take_into(&mut control.batch, |_| true);
         }
         let has_more = [&queues.control, &queues.bulk].map(|queue| !queue.messages.is_empty());
         drop(guard);
@@ -329,19 +308,11 @@ struct Connection {
     unsent: BytesMut,
     /// Whether TLS may still hold bytes that it has accepted.
     needs_flush: bool,
-    /// When it last could not take all that there was.
-    full_at: Option<Instant>,
 }
 
 impl Connection {
     fn new(stream: Stream) -> Self {
-        Self {
-            stream,
-            batch: Vec::new(),
-            unsent: BytesMut::new(),
-            needs_flush: false,
-            full_at: None,
-        }
+        Self { stream, batch: Vec::new(), unsent: BytesMut::new(), needs_flush: false }
     }
 
     /// The peer never writes here, so a read ends only when the connection does.
@@ -359,15 +330,6 @@ impl Connection {
         for message in self.batch.drain(..) {
             frame::put(&mut self.unsent, |out| message.encode(out));
         }
-        let sent = self.poll_send_all(cx);
-        // A new socket is not known to be writable until the runtime has looked, which is no backlog.
-        if sent.is_pending() && self.unsent.len() > INLINE_BYTES_MAX {
-            self.full_at = Some(Instant::now());
-        }
-        sent
-    }
-
-    fn poll_send_all(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         while !self.unsent.is_empty() {
             self.needs_flush = true;
             match ready!(Pin::new(&mut self.stream).poll_write(cx, &self.unsent))? {

@@ -158,37 +158,14 @@ impl Peer {
     }
 }
 
-/// Which of the peer's connections the next small message arrives on, when a round has sent it
-/// together with a request.
-async fn rides_along(pair: &mut Pair, peer: &mut Peer, message: PeerMessage) -> bool {
-    pair.links.send(&"peer".into(), message);
-    pair.send(1, 1);
-    let mut control = Frames::new(MESSAGE_BYTES_MAX);
-    soon(peer.frames.fill(&mut peer.bulk)).await.unwrap();
-    let first = PeerMessage::decode(peer.frames.take().unwrap().unwrap()).unwrap();
-    if first.is_bulk() {
-        peer.next += 1;
-        soon(control.fill(&mut peer.control)).await.unwrap();
-    }
-    peer.read_all(pair).await.unwrap();
-    !first.is_bulk()
-}
-
 #[tokio::test]
-async fn an_answer_shares_the_write_of_a_request_only_while_the_bulk_connection_keeps_up() {
+async fn an_answer_does_not_wait_behind_a_request_of_the_same_round() {
     let mut pair = Pair::new(usize::MAX);
     let mut peer = pair.accept().await;
-    let answer = || PeerMessage::ReadIndexResponse { id: 1, position: None };
-    assert!(!rides_along(&mut pair, &mut peer, PeerMessage::NotLeader { id: 1 }).await);
-    assert!(rides_along(&mut pair, &mut peer, answer()).await);
-    pair.flood().await;
+    pair.links.send(&"peer".into(), PeerMessage::ReadIndexResponse { id: 1, position: None });
+    pair.send(1, 1);
+    soon(Frames::new(MESSAGE_BYTES_MAX).fill(&mut peer.control)).await.unwrap();
     peer.read_all(&pair).await.unwrap();
-    if let Some(connections) = pair.links.by_name["peer"].shared.connections.lock().as_mut() {
-        // However long reading has taken, the pause is not over.
-        let full_at = connections.bulk.full_at.as_mut().expect("it has been full");
-        *full_at += PATIENCE;
-    }
-    assert!(!rides_along(&mut pair, &mut peer, answer()).await);
 }
 
 #[tokio::test]
