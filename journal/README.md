@@ -103,6 +103,6 @@ These record measurements and test runs in the order in which they were made, th
 | [An outside check of the work on speed and failover](runs/check-of-speed-and-failover.md) | No promise was broken. One bug in `recover` is open. |
 | [The main job at `94142aa`, against `47201f2`](runs/main-job-against-47201f2.md) | Reads and failover are faster, and writes are slower. |
 | [An outside check of recovery by seeds](runs/check-of-recovery-by-seeds.md) | No promise of the data was broken. `init` once reported a refusal after it had created a cluster. |
-| [An outside check of the hot path](runs/check-of-the-hot-path.md) | No answer was wrong. The repair of values lost one, and floods of clients stalled writes. Those are fixed, and two smaller findings are open. |
+| [An outside check of the hot path](runs/check-of-the-hot-path.md) | No answer was wrong. The repair of values lost one, and floods of clients stalled writes. Those are fixed. In the repeat, the fault runner failed in two ways on full machines, and both are open. |
 | [The main job at `7bcb26fd`, against `84ff2b0`](runs/main-job-against-84ff2b0.md) | The rebuilt hot path takes less CPU, and misses most of its targets. |
 | [Sparse states of up to 2 TB](runs/sparse-state.md) | Starts and memory meet their targets. The machines were too noisy to judge stalls of 10 ms. |

@@ -102,3 +102,38 @@ The review of [the replaced tests](tests-that-were-wrong.md#tests-that-expected-
 - The attacks used no TLS and no wrong clocks, and no unreadable sectors, which only the fault runner has.
 - The transfer by value (`c34d5fac`) came during the check. The later rows ran on it, but this check did not read it for attacks.
 - In relaxed mode, an answer whose revision lies within `possible_loss` is not compared with the model.
+
+## The repeat after the last fixes
+
+The check was repeated at `34989172`, on virtual machines and with new seeds. No answer was wrong, and no write was lost beyond what relaxed mode allows.
+**The fault runner failed in two ways on machines with little or no idle CPU, and both are open.**
+
+We compared the list of promises with the README, [the promises](../../docs/promises.md) and [the ledger](../../docs/ledger.md). It lacked that a transfer or an incremental backup
+gives every value although either end crashes, so that has a new attack. Finding 1 is now what the documents promise.
+
+| What ran | Seeds | Runs | Writes | Result |
+|---|---|---|---|---|
+| The six attacks. The sixth had 54 of the runs | From 8400, 12000 and 12100 | 80 | 1,052,984 | Passed, with finding 1 in 8 |
+| The fault runner: all scenarios, at 2,000 writes/s | From 840000 and 850000 | 12 | 2,121,167 | **850006 failed** (finding 6) |
+| Eight scenarios of transfers, corruption and collection, with churn | From 850200 | 20 | 994,743 | Passed |
+| All, with churn and four runs on eight cores, as in `make faults-churn` | From 840010 and 850100 | 12 | | One passed. **Five failed** (findings 6 and 7). We ended six before they had finished |
+| Four of the failed seeds on another machine, two at a time, to find the cause | From 850100 | 4 | 411,510 | Passed, which does not cancel the failures |
+
+The staged case of finding 4 passed. The three floods caused no error and no new term, and the slowest put took 399 ms. A call with a deadline of 100 ms was answered after 200 to 220 ms,
+which is a little later than the three ticks that [are promised](../../docs/etcd-api.md#deadlines-costly-calls-and-fairness).
+
+**Power cuts during transfers.** A strict and a relaxed cluster shared five machines, twice. Each held about 250 MB, which clients kept overwriting and deleting, and the background rate was 10 MiB/s.
+We cut the power of one machine at a time, 35 times, while one node was rebuilt from an empty disk or an old state. That node restarted 23 times with a part of a transfer on its disk, and installed 10 states.
+Meanwhile we took 26 backups with `--resume`, 22 of them with `--base`, and killed the command 20 times. We then compared the record of 191,806 writes with 2,001 pages that the rebuilt node had served, with every value
+on every node, and with every backup after restoring it. Nothing differed, no node had to repair a value, and `tidemark verify` passed on every node. The same comparison at a wrong revision failed, as it must.
+A backup whose node loses power can wait for its whole limit of 2 minutes before it fails.
+
+6. **A node that is shedding load refuses writes through a change of leader.** The scenario `leader-loss` allows no such error, and counted 40 in seed 850006 and 653 in 850103. In the first, the refusals began before the
+   leader was killed. A change of leader doubles the fixed limit on writes, but does not lift the limit of an overloaded node. Side by side on one full machine, the server failed 1 of 9 short runs (seed 850302), and a build
+   that never sheds failed none of 9. That is too few runs to prove the cause.
+7. **The scan of `rot-everywhere` is too slow under churn on a full machine.** In seeds 850100, 850101, 850102 and 850104, one page of 256 keys missed its 2 s on every try for 30 s. No node reported damage by then in the two runs that we read.
+   On another machine, three runs had been in that scan for 10 minutes when we ended them. A new connection to those nodes got a page of 3 MB in 0.02 to 0.24 s, so the delay seems to lie in the runner or in its loaded connections.
+   We did not find it. A build from before the transfer by value fails seed 850400 of that scenario in the same way.
+
+The repeat did not cover a transfer that prunes, a corrupt donor during a power cut, a power cut on the machine that takes a backup, or a base on another file system. It did not repeat the runs at 40,000 writes/s, the
+power cuts of all five machines, or the mutants. The list above still applies, except for the transfer by value.

@@ -180,6 +180,8 @@ differences since `47201f2` for weakened checks that nobody had listed, and foun
 | `the_leader_of_five_sends_an_entry_twice_and_its_followers_send_it_twice` | Nothing. It had no fault, and counted relayed appends |
 | `a_late_request_does_not_relay_the_entry_of_a_later_leader` | Nothing. The message that it delayed no longer exists |
 
+**Verdict of [the repeated check](check-of-the-hot-path.md#the-repeat-after-the-last-fixes).** As strict. The first scenario's steps are unchanged, line for line. The other two tested only deleted code.
+
 ## Tests of a node that deleted its state to make room
 
 [That feature was removed](../decisions/054-a-full-node-keeps-its-state.md), and its tests required it. The replacements are in
@@ -386,6 +388,16 @@ The tests in `server/src/peer/transfer/tests/` went with the protocol that they 
 | `a_donor_reads_the_next_piece_while_it_sends` and `a_receiver_takes_the_next_piece_while_it_writes` | `several_requests_are_under_way_at_a_time` |
 | `a_receiver_whose_disk_stalls_is_not_taken_for_dead` | **Nothing, since it no longer holds.** A donor gives up its checkpoint after a minute without a request. The next try keeps the values and the finished tables |
 
+**Verdict of [the repeated check](check-of-the-hot-path.md#the-repeat-after-the-last-fixes).** Every replacement that the table names exists. The check compared seven of the old tests with their
+replacements, and read six more of the new ones. It ran none against a broken server.
+
+| Row | Verdict |
+|---|---|
+| The donor that has the index, the crashes of both ends, the newer checkpoint and the tables of the same name | As strict. Each installation is compared with the model, with the node cut off from its peers. The first no longer compares the two ends' counts of bytes |
+| The corrupted file, and the donor that lets go | As strict. All four kinds of file are still flipped, and the count of the donor's files is exact |
+| The flipped bits | As strict about what is installed, but **it tries fewer places.** The old test changed each of the first 180 bytes and 70 others. The new ones flip every bit of one short frame, and 6 bits of each reply |
+| The three rows with words in bold | **Weaker,** as they say. Two follow from the new design. The donor's hanging up on a silent receiver is simply untested |
+
 These tests changed.
 
 | The test | The change | Verdict |
@@ -403,9 +415,13 @@ These tests changed.
 | `a_removal_ends_a_state_transfer_and_allows_no_other` | The next request must fail | As strict, since a donor sends nothing unasked |
 | `a_full_node_keeps_the_only_sound_state` | The donors have corrupt tables, and not a corrupt value | As strict for the node. The backup may now fail for any reason |
 
-These changed later, and have not been checked yet.
+These changed later, and have the verdicts of [the repeated check](check-of-the-hot-path.md#the-repeat-after-the-last-fixes). It found the last four in the diffs, and ran none of the six.
 
 | The test | The change | Verdict |
 |---|---|---|
-| `a_node_with_no_room_for_what_it_missed_keeps_its_state_…` in `full_disk.rs` | The node gets 16 MiB of free space, and not 48. With 48, it healed by itself in four runs of ten, once it had dropped 39 MiB of its own log. So the test did not always make the lack of room that it then waited for | |
-| `a_state_of_400_000_files_…` in `many_files.rs` | A copy now writes files of full size. So only the backup, which fetches as a member does, reads from 400,000 files. The restore and the transfer no longer do | |
+| `a_node_with_no_room_for_what_it_missed_keeps_its_state_…` in `full_disk.rs` | The node gets 16 MiB of free space, and not 48. With 48, it healed by itself in four runs of ten, once it had dropped 39 MiB of its own log. So the test did not always make the lack of room that it then waited for | The old test was wrong, because a node that has made its own room may heal. The new one is as strict. The fault is harsher, and no check or limit changed |
+| `a_state_of_400_000_files_…` in `many_files.rs` | A copy now writes files of full size. So only the backup, which fetches as a member does, reads from 400,000 files. The restore and the transfer no longer do | **Weaker.** A copy can no longer have that many files, so the old count had to go. But the files are now counted before the backup, while the collector merges them, so nothing shows how many the backup met. No member fetches from or into such a state |
+| `assert_holds` in `by_value.rs` (`ebb4733e`) | It waits until the node has applied the revision of a linearizable read | As strict about the values, and it now reads them from the store. It no longer requires a serializable read to show at once what a linearizable one has shown |
+| The test in `store/src/rocks/files.rs` that waits for a table to be deleted (`165674c6`) | Each table has two keys, and not one | The old test was wrong, and never ended. The checks are the same |
+| `an_answer_shares_the_write_of_a_request_only_while_…` in `peer/outbound/tests.rs` (`34989172`) | It requires the answer on the control connection | Right for the new rule, and the old server would fail it |
+| The simulator's network (`34989172`) | Some small messages still take the bulk connection, although the server's no longer do | As strict. The messages and the chance are the same, so no seed shifts |
