@@ -56,6 +56,9 @@ enum Command {
 
 fn main() {
     machine::tune_process();
+    // This thread draws the ids of disks, processes and clusters. By itself, fastrand is seeded from the
+    // clock alone, so two nodes that started at the same moment would get the same ids.
+    fastrand::seed(std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0));
     let command = Cli::parse().command;
     if !matches!(command, Command::Bench(_) | Command::Floor(_) | Command::Sweep(_)) {
         private::create_private_files();
