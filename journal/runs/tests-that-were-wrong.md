@@ -425,3 +425,13 @@ These changed later, and have the verdicts of [the repeated check](check-of-the-
 | The test in `store/src/rocks/files.rs` that waits for a table to be deleted (`165674c6`) | Each table has two keys, and not one | The old test was wrong, and never ended. The checks are the same |
 | `an_answer_shares_the_write_of_a_request_only_while_…` in `peer/outbound/tests.rs` (`34989172`) | It requires the answer on the control connection | Right for the new rule, and the old server would fail it |
 | The simulator's network (`34989172`) | Some small messages still take the bulk connection, although the server's no longer do | As strict. The messages and the chance are the same, so no seed shifts |
+
+These two failed in the round's last runs of `make test`.
+
+| The test | The change | Verdict |
+|---|---|---|
+| `a_node_with_no_room_for_what_it_missed_keeps_its_state_…`, once more | The nodes retain 4 MiB of log. The node had once dropped 72 MiB of its own, and so had room after all | |
+| `assert_witnesses_halt` in `rollback.rs` | It asks for the status until the node answers, and then requires the same words. That node had rightly restarted, as an old copy, at the moment of the one call | |
+
+`a_follower_that_missed_the_deletes_gets_its_space_back_from_peers_with_room` failed once too, on a heavily loaded machine, and **has not been changed**. The follower got
+the room that it asked for, filled it with the puts that it had missed, and asked again. The test gives room only once. The node does not know how much it has missed.

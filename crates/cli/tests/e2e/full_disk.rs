@@ -483,7 +483,7 @@ async fn a_full_node_keeps_the_only_sound_state() {
 
 #[tokio::test]
 async fn a_node_with_no_room_for_what_it_missed_keeps_its_state_until_it_gets_what_it_asks_for() {
-    let Some(rig) = &mut Rig::start(3, 384).await else { return };
+    let Some(rig) = &mut Rig::start_with(3, 384, "--log-retain 4MiB").await else { return };
     let mut flushed = 0;
     let crash = async |node: &mut Node| {
         let status = node.await_status("a snapshot", |it| it.state_flushed_index > 0).await;

@@ -82,8 +82,12 @@ async fn assert_witnesses_halt(mut cluster: Cluster) {
     let reason = "\"A node has halted\"";
     cluster.nodes[3..].iter().for_each(Node::thaw);
     join_all(cluster.nodes[3..].iter().map(|node| await_halt(node, reason))).await;
-    let status = tidemark(&format!("status --endpoints {}", cluster.nodes[0].client)).await;
-    assert_says(&status.unwrap(), "n5: this node has stopped serving");
+    // That node restarts if a witness has told it that its disk is an old copy.
+    let line = format!("status --endpoints {}", cluster.nodes[0].client);
+    assert_says(
+        &eventually("a status", async || tidemark(&line).await).await,
+        "n5: this node has stopped serving",
+    );
     cluster.nodes[3].kill();
     cluster.nodes[3].start();
     await_halt(&cluster.nodes[3], reason).await;
