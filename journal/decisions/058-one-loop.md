@@ -46,7 +46,7 @@ holds no timer itself (`cf6d2e26`). `a_leader_stops_without_a_panic_although_its
 
 ## The result
 
-These figures are for decisions 57 to 61 together, on a quiet AMD VM with 32 cores. The new build had three hops and batches of 200, and its short
+[The run log](../runs/main-job-against-84ff2b0.md) has the later and fuller runs. These figures are for decisions 57 to 61 together, on a quiet AMD VM with 32 cores. The new build had three hops and batches of 200, and its short
 time slices were set from outside the process. Latencies are p50/p99 in ms, with one figure for each run or else their range.
 
 | `harbor` at 40,000 writes/s | `84ff2b0` | The new build |

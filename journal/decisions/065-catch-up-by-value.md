@@ -91,6 +91,25 @@ We then put 30 bugs into the code by hand, one at a time. The tests caught 28. O
 The simulator has the mutant `FollowFetchTooFar`, which drops more log than is safe. Nothing checks a donor's list against its rows, so a donor
 that leaves a live value out of its list would make a receiver lack that value, or prune it.
 
+## Measurements
+
+These are single runs of five nodes that share one disk, at `34989172` on a 32-core AMD VM unless they say otherwise. No answer was wrong. Latencies are
+the p50 / p99 in ms of the writes that were answered.
+
+| The scenario | What was sent | Time | Latency meanwhile |
+|---|---|---|---|
+| `return`: a node with 2 GB of values was away for 15 s of 40,000 writes/s | 796 MB, for 727 MB of live values that it missed and 97 MB of tables and slots. Beyond those, that is 0.96 times what it missed, since lists are smaller than `.slots` files | 5.2 s | The load had stopped |
+| `catch-up` at 40,000 writes/s: one follower returns by log, and later by transfer while another starts on an empty disk | | 16 s for both transfers | 3.6 / 10.9, **a miss** |
+| The same without the throttle | | 16 s | 4.3 / 285 |
+| `transfer` at 40,000 writes/s over 2 GB of cold keys: the receiver crashes, and its first donor dies for good | 3.6 GB, or 0.91 times the size of the state. The receiver's log never exceeded 374 MB | 34 s | 9.9 / 187, **a miss**, and 0.1% of writes refused |
+| Three disks that are 85% full, and half of the values overwritten. This is the test in `by_value.rs` | 285.6 MB for 285.2 MB missed | | |
+| A return to 500 GB of sparse values with 80 million rows, at 10,000 writes/s on a very busy machine | 3.3 GB, nearly all of it tables and lists | 41 s | Not usable |
+| The same with 2 TB and 300 million rows, on a machine that also ran the test suite | 11.5 GB | 98 s | 1.7 / 25 |
+| The same at 40,000 writes/s, on the quiet VM | The run ended with an error after 120 s, whose text we did not keep. A full disk is our guess | | 5.2 / 375 |
+
+The latency under `transfer` is not the transfer's alone. The load of `return` is the same, and had 32 / 207 with no transfer running. Five nodes that
+overwrite cold keys, and so all collect garbage, probably need more than that one disk gives. We did not confirm that.
+
 ## What it removed
 
 The streaming protocol and its choice of files, resumption within a file, checkpoints that outlive a restart, the counting of pinned bytes, the

@@ -120,7 +120,7 @@ gives every value although either end crashes, so that has a new attack. Finding
 | Four of the failed seeds on another machine, two at a time, to find the cause | From 850100 | 4 | 411,510 | Passed, which does not cancel the failures |
 
 The staged case of finding 4 passed. The three floods caused no error and no new term, and the slowest put took 399 ms. A call with a deadline of 100 ms was answered after 200 to 220 ms,
-which is a little later than the three ticks that [are promised](../../docs/etcd-api.md#deadlines-costly-calls-and-fairness).
+which is a little later than the three ticks that [were promised](../../docs/etcd-api.md#deadlines-costly-calls-and-fairness).
 
 **Power cuts during transfers.** A strict and a relaxed cluster shared five machines, twice. Each held about 250 MB, which clients kept overwriting and deleting, and the background rate was 10 MiB/s.
 We cut the power of one machine at a time, 35 times, while one node was rebuilt from an empty disk or an old state. That node restarted 23 times with a part of a transfer on its disk, and installed 10 states.
@@ -137,3 +137,10 @@ A backup whose node loses power can wait for its whole limit of 2 minutes before
 
 The repeat did not cover a transfer that prunes, a corrupt donor during a power cut, a power cut on the machine that takes a backup, or a base on another file system. It did not repeat the runs at 40,000 writes/s, the
 power cuts of all five machines, or the mutants. The list above still applies, except for the transfer by value.
+
+## Two disks with one id
+
+After that repeat, `make test` failed once in `three_volumes_that_mount_after_a_recovery_halt_and_sell_nothing_again`. Two nodes that were started together had
+drawn the same disk id, because the random generator was seeded from the clock alone. One of them then took a new id, and its replacement removed both from the
+membership. The other waited for an operator. The process now seeds the generator from the system's random source. No test can make two processes read the
+same nanosecond, so none covers that line, and **the outside check was not repeated after it.**

@@ -52,7 +52,7 @@ under [Overload](#overload).
   here compares the rival designs, or says how the prototype does on this machine.
 - The rival beside a hostile client, ten runs of `main`, and the run of 30 minutes were not made.
 - **Commits after `7bcb26fd` have changed the hot path,** among them the end of an overload, the commit that a follower's reads wait for,
-  the thread that serves a connection, and the rate of background I/O. These runs say nothing about them.
+  the thread that serves a connection, and the rate of background I/O. Only [the last section](#repeated-at-34989172) is about them.
 
 ## Every run
 
@@ -183,3 +183,33 @@ run of the new build with reads was stopped because the time for these runs had 
 | CPU for each write at 100,000/s, µs | 163, 162, 163 | 152, 153 |
 
 At 100,000 small writes/s, the new build saves little CPU or none. The targets of 200,000 and 150,000 writes/s were set for an Intel VM, which we did not have.
+
+## Repeated at `34989172`
+
+This is the round's last change to the hot path. The machine was of the same kind. `harbor` and the members 1 ms apart ran three times in turn with
+`84ff2b0`, and the table gives medians with their ranges. Nothing has changed beyond the noise since `7bcb26fd`.
+
+| | `84ff2b0` | `34989172` |
+|---|---|---|
+| `harbor`: CPU for each write, µs | 273 (272 to 275) | 216 (214 to 218), or 79% |
+| Writes, p50 | 3.57 (3.55 to 3.74) | 3.29 (3.21 to 3.36) |
+| Writes, p99 (floor 1.63) | 5.70 (5.66 to 6.59) | 5.18 (4.74 to 5.38) |
+| Reads, p99 | 2.53 (2.32 to 3.10) | 2.64 (2.51 to 2.65) |
+| Members 1 ms apart: writes, p50 (floor 1.90) | 5.95 (5.82 to 6.11) | 5.25 (5.18 to 5.25) |
+| Writes, p99 (floor 2.67) | 9.41 (8.89 to 9.47) | 7.20 (7.10 to 7.46) |
+| Reads, p99 | 4.83 (4.67 to 4.99) | 4.09 (4.08 to 4.22) |
+
+The rest are single runs of the new build, as p50 / p99. No answer was wrong.
+
+| The load | Result |
+|---|---|
+| Contended claims; 4 connections; 2,000 connections | 2.81 / 4.32; 2.70 / 4.05; 3.23 / 4.89 |
+| Large entries ahead of small ones | 3.39 / 5.50, a miss |
+| Bursts †; many reads † | 3.77 / 34.3; 8.26 / 24.1, both misses |
+| Plain text, and then TLS | 3.10 / 4.67 at 212 µs a write; 3.82 / 5.92 at 222 µs |
+| Twice the capacity of links of 500 Mbit/s, from the second second on | Admitted writes 20.0 / 1,647, and 15% of the throughput lost |
+| The same from the eighth second on, when the nodes are refusing writes | Admitted writes 14.1 / 23.7, and 8,860 served a second, against a capacity of 8,522 |
+| `main` | Three tries gave no usable figure. The VM's cores waited 971 s for the host's, one run had a late load generator, and two ran out of time |
+
+So an overload of the links meets its targets once it has lasted, and misses them in [the first seconds](../decisions/059-one-point-of-admission.md#what-it-does-not-do).
+The slow reads on full links came from [a mechanism that has been removed](../decisions/061-smaller-changes-to-the-hot-path.md#small-messages-rode-along-and-no-longer-do).
