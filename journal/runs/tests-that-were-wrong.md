@@ -430,8 +430,8 @@ These two failed in the round's last runs of `make test`.
 
 | The test | The change | Verdict |
 |---|---|---|
-| `a_node_with_no_room_for_what_it_missed_keeps_its_state_…`, once more | The nodes retain 4 MiB of log. The node had once dropped 72 MiB of its own, and so had room after all | |
-| `assert_witnesses_halt` in `rollback.rs` | It asks for the status until the node answers, and then requires the same words. That node had rightly restarted, as an old copy, at the moment of the one call | |
+| `a_node_with_no_room_for_what_it_missed_keeps_its_state_…`, once more | The nodes retain 4 MiB of log. The node had once dropped 72 MiB of its own, and so had room after all | As strict, but the lack of room is only likelier, and not certain. If it fails again, wait for a snapshot that covers the puts |
+| `assert_witnesses_halt` in `rollback.rs` | It asks for the status until the node answers, and then requires the same words. That node had rightly restarted, as an old copy, at the moment of the one call | As strict about the halt, the data and the words. The call may now fail at first for any reason, and not only for that restart |
 
 `a_follower_that_missed_the_deletes_gets_its_space_back_from_peers_with_room` failed once too, on a heavily loaded machine, and **has not been changed**. The follower got
 the room that it asked for, filled it with the puts that it had missed, and asked again. The test gives room only once. The node does not know how much it has missed.
