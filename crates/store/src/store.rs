@@ -510,7 +510,9 @@ impl Store {
         let old = self.database();
         let opened = committed.and_then(|live| open_view(&self.factory, &live));
         let view = opened.inspect_err(|error| drop(old.rocks.fail(error.clone())))?;
-        *self.stats.lock() = StoreStats { snapshot: view.applied(), ..StoreStats::default() };
+        let cache_bytes = self.factory.cache.get_usage() as u64;
+        let stats = StoreStats::default().refreshed(view.database(), view.applied(), cache_bytes);
+        *self.stats.lock() = stats;
         self.deleter.link_tables(view.database().path(), view.database().table_names()?);
         self.publish(view);
         old.blobs.close();
