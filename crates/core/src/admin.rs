@@ -35,8 +35,7 @@ pub(crate) fn change_membership(leader: &mut Replica, change: Change) -> ChangeO
 
 /// Begins a transfer of leadership to the member with this public id.
 pub(crate) fn move_leader(leader: &mut Replica, successor: DiskId) -> Result<(), Failure> {
-    let members = &leader.identity().membership.members;
-    if !members.iter().any(|member| member.public_id() == successor) {
+    if !leader.identity().membership.seats().any(|(id, _)| id == successor) {
         return Err(Failure::NoSuchMember);
     }
     if is_led_by(leader, successor) || leader.hand_over(Some(successor)) {

@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidemark_log::Mode;
-use tidemark_replica::{Losses, Member, Replica, Role as MemberRole};
+use tidemark_replica::{Losses, Member, Membership, Replica, Role as MemberRole};
 
 /// One node's view of itself and its cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,10 +104,12 @@ impl Status {
         let membership = &identity.membership;
         let me = membership.member(identity.disk);
         let waiting = replica.waiting().map(|waiting| waiting.to_string());
-        let describe = |member| MemberStatus {
-            nospace_alarm: replica.space_of(member).is_some_and(|it| !it.has_room_for_puts()),
-            ..MemberStatus::of(member, replica.lag(member))
-        };
+        let mut members = MemberStatus::list(membership);
+        for (status, member) in members.iter_mut().zip(&membership.members) {
+            status.lag_entries = replica.lag(member);
+            status.nospace_alarm =
+                replica.space_of(member).is_some_and(|it| !it.has_room_for_puts());
+        }
         Self {
             member_id: me.map_or(identity.disk, Member::public_id).0,
             cluster_id: membership.cluster_id().unwrap_or(0),
@@ -122,7 +124,7 @@ impl Status {
             applied_index: progress.applied.0,
             tidemark_index: progress.tidemark.0,
             state_flushed_index: progress.snapshot.0,
-            members: membership.members.iter().map(describe).collect(),
+            members,
             doubt: identity.doubt.ack_mark().is_some(),
             possible_loss: PossibleLoss::of(&identity.losses),
             halted: identity.halt.is_some(),
@@ -204,17 +206,23 @@ pub struct MemberStatus {
 }
 
 impl MemberStatus {
-    /// Describes a member that has raised no alarm.
-    pub fn of(member: &Member, lag_entries: Option<u64>) -> Self {
-        Self {
+    /// Describes the members in their order, and then the vacant seats, without lags or alarms.
+    pub fn list(membership: &Membership) -> Vec<Self> {
+        let members = membership.members.iter().map(|member| Self {
             id: member.public_id().0,
             name: member.name.to_string(),
             peer_address: member.peer_address.clone(),
             client_address: member.client_address.clone(),
             learner: member.role != MemberRole::Voter,
-            lag_entries,
-            nospace_alarm: false,
-        }
+            ..Self::default()
+        });
+        let vacancies = membership.vacancies.iter().map(|vacancy| Self {
+            id: vacancy.id.0,
+            peer_address: vacancy.peer_address.clone(),
+            learner: true,
+            ..Self::default()
+        });
+        members.chain(vacancies).collect()
     }
 }
 

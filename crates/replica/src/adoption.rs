@@ -17,6 +17,7 @@ pub(crate) fn adopt(cx: &mut Context, membership: Membership) {
     assert!(membership.cluster.is_some(), "only a cluster has members");
     let members: Vec<String> = (membership.members.iter())
         .map(|member| format!("{}={}/{:?}", member.name, member.disk, member.role))
+        .chain(membership.vacancies.iter().map(|it| format!("{}/Vacant", it.id)))
         .collect();
     tracing::info!(index = membership.position.index.0, "members: {}", members.join(" "));
 

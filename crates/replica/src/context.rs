@@ -105,7 +105,7 @@ impl Context {
 
     /// Whether this node's name or address has a seat there, whichever disk is in it.
     pub fn has_seat_in(&self, membership: &Membership) -> bool {
-        membership.members.iter().any(|it| it.is_seat_of(&self.config.name, self.peer_address()))
+        membership.has_seat_for(&self.config.name, self.peer_address())
     }
 
     /// Where the log holds memberships that are not known to be committed.

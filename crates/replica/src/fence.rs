@@ -33,7 +33,7 @@ impl Fence {
     /// of them had reached the new cluster.
     pub fn has_dialled_all(&self, cx: &Context) -> bool {
         mutant!(ServeBeforeDialling => return true);
-        let needs_dialling = |it: &&Member| !it.name.is_empty() && it.name != cx.config.name;
+        let needs_dialling = |it: &&Member| it.name != cx.config.name;
         let mut members = cx.membership().members.iter().filter(needs_dialling);
         members.all(|member| self.dialled.contains_key(&member.name))
     }

@@ -12,7 +12,7 @@ use tidemark_mutant::mutant;
 use crate::catch_up::StateTracker;
 use crate::context::Context;
 use crate::ids::{DiskId, Name};
-use crate::membership::{Member, Membership, Role};
+use crate::membership::{Member, Membership, Role, Vacancy};
 use crate::status::PeerStatus;
 
 /// The identity, which holds the membership more than once, must fit beside the vote.
@@ -83,14 +83,19 @@ impl<'a> ChangePlanner<'a> {
         let mut next = self.cx.membership().clone();
         match change {
             Change::Add { peer_address, learner } => {
-                if next.members.iter().any(|member| member.peer_address == peer_address) {
+                if next.seats().any(|(_, address)| address == peer_address) {
                     return Err(ChangeError::AddressExists);
                 }
-                if next.members.len() >= MEMBERS_MAX {
+                if next.seats().count() >= MEMBERS_MAX {
                     return Err(ChangeError::TooMany);
                 }
                 let id = DiskId::random(rng);
-                next.members.push(Member::vacant(id, "".into(), peer_address, !learner));
+                next.vacancies.push(Vacancy { id, peer_address, promote: !learner });
+            }
+            Change::Promote(id) if self.is_vacant(id) => return Err(ChangeError::NotCaughtUp),
+            Change::Remove(id) if self.is_vacant(id) => {
+                next.vacancies.retain(|vacancy| vacancy.id != id);
+                self.check_majority_answers(&next)?;
             }
             Change::Promote(id) => {
                 let at = self.find(id)?;
@@ -108,9 +113,7 @@ impl<'a> ChangePlanner<'a> {
                 if removed.role == Role::Voter {
                     next.members.retain(|member| member.name != removed.name);
                 }
-                if next.voters().filter(|voter| self.cx.is_up(voter)).count() < next.majority() {
-                    return Err(ChangeError::WouldLoseMajority);
-                }
+                self.check_majority_answers(&next)?;
                 if removed.role == Role::Voter {
                     self.check_state_remains(&next, state)?;
                 }
@@ -123,7 +126,8 @@ impl<'a> ChangePlanner<'a> {
     pub fn next_automatic_change(&self) -> Option<Membership> {
         let current = self.cx.membership();
         let next = (0..current.members.len())
-            .find_map(|at| self.updated_seat(at).filter(|next| next != current));
+            .find_map(|at| self.updated_seat(at).filter(|next| next != current))
+            .or_else(|| current.vacancies.iter().find_map(|vacancy| self.filled(vacancy)));
         // The first membership goes into the log too, and so does each loss. So a state, or a backup
         // of it, names its cluster and says what that has lost.
         next.or_else(|| {
@@ -131,6 +135,11 @@ impl<'a> ChangePlanner<'a> {
             let has_new_loss = next.losses.merge(&self.cx.identity.losses);
             (has_new_loss || current.position == Position::default()).then_some(next)
         })
+    }
+
+    fn check_majority_answers(&self, next: &Membership) -> Result<(), ChangeError> {
+        let answering = next.voters().filter(|voter| self.cx.is_up(voter)).count();
+        if answering < next.majority() { Err(ChangeError::WouldLoseMajority) } else { Ok(()) }
     }
 
     /// Some voter that remains must have the state, since only voters give it to others.
@@ -170,8 +179,7 @@ impl<'a> ChangePlanner<'a> {
             next.members.remove(at);
             return Some(next);
         }
-        let (name, status) = (cx.peers.occupants(cx.now))
-            .find(|(name, status)| member.is_seat_of(name, &status.peer_address))?;
+        let status = cx.occupant(&member.name)?;
         if status.stamp.disk == member.disk {
             if member.promote && self.has_caught_up(member) {
                 match self.voter_in_seat_of(member) {
@@ -185,9 +193,39 @@ impl<'a> ChangePlanner<'a> {
             // The seat's own disk is back, so its stand-in is not needed.
             next.members.retain(|it| it.disk != member.disk || it.role == Role::Voter);
         } else if status.wants_to_join {
-            admit_learner(&mut next, member, name, status);
+            // It takes the place of any other disk in that seat that is no voter.
+            next.members.retain(|it| it.role == Role::Voter || it.name != member.name);
+            let promote = member.promote || member.role == Role::Voter;
+            next.members
+                .push(Member { promote, ..learner(&member.name, &member.peer_address, status) });
         }
         Some(next)
+    }
+
+    /// The membership without that vacancy, if a disk that can take it answers at its address.
+    fn filled(&self, vacancy: &Vacancy) -> Option<Membership> {
+        let mut next = self.cx.membership().clone();
+        let (name, status) = (self.cx.peers.occupants(self.cx.now))
+            .find(|(_, status)| status.peer_address == vacancy.peer_address)?;
+        next.vacancies.retain(|it| it != vacancy);
+        if next.member(status.stamp.disk).is_some() {
+            // That disk has a seat already.
+            return Some(next);
+        }
+        if !status.wants_to_join || next.has_name(name) {
+            return None;
+        }
+        let (alias, promote) = (Some(vacancy.id), vacancy.promote);
+        next.members.push(Member {
+            alias,
+            promote,
+            ..learner(name, &vacancy.peer_address, status)
+        });
+        Some(next)
+    }
+
+    fn is_vacant(&self, id: DiskId) -> bool {
+        self.cx.membership().vacancies.iter().any(|vacancy| vacancy.id == id)
     }
 
     fn find(&self, id: DiskId) -> Result<usize, ChangeError> {
@@ -221,22 +259,13 @@ fn has_committed_in_own_term(cx: &Context, opening: Index) -> bool {
     cx.raft.commit_index() >= opening
 }
 
-/// Makes the disk that answers at `seat` a learner there, in place of any other that is no voter.
-fn admit_learner(next: &mut Membership, seat: &Member, name: &Name, status: &PeerStatus) {
-    let has_name = |member: &Member| member.name == *name;
-    if seat.name.is_empty() && next.members.iter().any(has_name) {
-        return;
-    }
-    next.members.retain(|it| it.role == Role::Voter || !(has_name(it) || it.disk == seat.disk));
-    next.members.push(Member {
-        disk: status.stamp.disk,
-        alias: (seat.role == Role::Vacant).then_some(seat.disk),
-        name: name.clone(),
-        peer_address: seat.peer_address.clone(),
+/// The disk that sent this status, as a learner in the seat with that name and address.
+fn learner(name: &Name, peer_address: &str, status: &PeerStatus) -> Member {
+    Member {
         client_address: status.client_address.clone(),
         role: Role::Learner,
-        promote: seat.promote || seat.role == Role::Voter,
-    });
+        ..Member::voter(status.stamp.disk, name.clone(), peer_address.to_owned())
+    }
 }
 
 fn promote(membership: &mut Membership, at: usize) {

@@ -177,7 +177,7 @@ impl StatusExchange {
 }
 
 fn claims_seat(cx: &Context, from: &Name, status: &PeerStatus) -> bool {
-    cx.membership().members.iter().any(|seat| seat.is_seat_of(from, &status.peer_address))
+    cx.membership().has_seat_for(from, &status.peer_address)
 }
 
 /// An empty disk answers a caller that is not on its command line only at the address that the

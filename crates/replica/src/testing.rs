@@ -9,7 +9,7 @@ use tidemark_log::{Entry, Index, Mode, Position, Term, Terms};
 use crate::context::Context;
 use crate::message::RaftMessage;
 use crate::status::PeerStatus;
-use crate::{ClusterConfig, Config, DiskId, Identity, Member, Membership, Name, Role, adoption};
+use crate::{ClusterConfig, Config, DiskId, Identity, Member, Membership, Name, adoption};
 
 pub const ACK_WINDOW: u64 = 8;
 
@@ -18,7 +18,7 @@ pub fn at(term: u64, index: u64) -> Position {
 }
 
 pub fn name(node: u64) -> Name {
-    format!("n{node}").into()
+    format!("n{node}").parse().unwrap()
 }
 
 pub fn disk(node: u64) -> DiskId {
@@ -64,10 +64,7 @@ pub fn blank_context(nodes: u64) -> Context {
 
 /// A follower in term 1 that has just restarted. Its log ends at index 10.
 pub fn context(mode: Mode, voters: u64) -> Context {
-    let voter = |node| Member {
-        role: Role::Voter,
-        ..Member::vacant(disk(node), name(node), format!("n{node}:1"), false)
-    };
+    let voter = |node| Member::voter(disk(node), name(node), format!("n{node}:1"));
     let mut identity = Identity::blank(name(0), disk(0), true);
     identity.has_joined = true;
     identity.opens = 2;

@@ -84,7 +84,7 @@ pub(crate) fn may_be_claimed_by(cx: &Context, caller: &Name, status: &PeerStatus
     let hears_a_member = ours.members.iter().filter_map(|it| cx.occupant(&it.name)).any(is_member);
     let is_alone = cx.now >= cx.config.listen_ticks && !hears_a_member;
     let is_credible = match cx.me() {
-        Some(_) => ours.members.len() == 1 && !cx.identity.known_names.contains(caller),
+        Some(_) => ours.seats().count() == 1 && !cx.identity.known_names.contains(caller),
         None => is_alone,
     };
     has_seats_for_both && is_credible

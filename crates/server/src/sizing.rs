@@ -106,10 +106,11 @@ impl Config {
     }
 
     pub(crate) fn for_replica(&self, seed: u64) -> tidemark_replica::Config {
+        let name = |text: &str| text.parse().expect("the settings have been checked");
         let initial_cluster = (self.initial_cluster.iter())
-            .map(|member| (member.name.as_str().into(), member.peer_address.to_string()));
+            .map(|member| (name(&member.name), member.peer_address.to_string()));
         tidemark_replica::Config {
-            name: self.name.as_str().into(),
+            name: name(&self.name),
             initial_cluster: initial_cluster.collect(),
             client_address: self.advertise_client.to_string(),
             mode: self.durability.into(),

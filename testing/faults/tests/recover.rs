@@ -13,8 +13,8 @@ use tidemark_harness::mount::{Mount, can_mount};
 use tidemark_kv::{MemoryState, Outcome, Request, Response, Sequencer, View, kind, prefetch, read};
 use tidemark_log::{Entry, Found, Index, Log, Meta, Mode, Op, Position, RealDisk, Term};
 use tidemark_replica::{
-    Boot, ClusterConfig, DiskId, Identity, Lineage, Member, Membership, Replica, Role, Start,
-    StateFound, WINDOW_DEFAULT, Waiting, boot,
+    Boot, ClusterConfig, DiskId, Identity, Lineage, Member, Membership, Replica, Start, StateFound,
+    WINDOW_DEFAULT, Waiting, boot,
 };
 use tidemark_server::config::{Config, Settings};
 use tidemark_server::recover::restore::{refuse_if_unfinished, restore};
@@ -206,10 +206,8 @@ fn replica_config() -> tidemark_replica::Config {
 
 /// Three voters, of which the first has the disk `OWN`.
 fn membership(cluster_id: u64) -> Membership {
-    let voter = |id| Member {
-        role: Role::Voter,
-        ..Member::vacant(DiskId(id), format!("n{id}").into(), format!("n{id}:1"), false)
-    };
+    let name = |id| format!("n{id}").parse().unwrap();
+    let voter = |id| Member::voter(DiskId(id), name(id), format!("n{id}:1"));
     Membership {
         cluster: Some(ClusterConfig { cluster_id, mode: Mode::Strict, window: WINDOW_DEFAULT }),
         members: (1..=3).map(voter).collect(),

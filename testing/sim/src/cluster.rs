@@ -59,15 +59,19 @@ impl<'a> Cluster<'a> {
         let Some(membership) = self.history.membership() else { return false };
         // A state that has diverged is found out only by a majority of states that have not.
         let tolerates_divergence = !self.majority_is(|machine| !self.has_diverged(machine));
-        membership.members.iter().all(|member| {
-            let Some(process) = self.process(number_of(&member.peer_address)) else { return false };
-            let replica = process.core.replica();
-            (self.is_sound(process) || (tolerates_divergence && process.applier.state.has_diverged))
-                && replica.identity().disk == member.disk
-                && (member.role == Role::Voter || !member.promote)
-                && replica.applied() >= goal
-                && self.history.unreported_loss(&replica.identity().losses).is_none()
-        })
+        membership.vacancies.is_empty()
+            && membership.members.iter().all(|member| {
+                let Some(process) = self.process(number_of(&member.peer_address)) else {
+                    return false;
+                };
+                let replica = process.core.replica();
+                (self.is_sound(process)
+                    || (tolerates_divergence && process.applier.state.has_diverged))
+                    && replica.identity().disk == member.disk
+                    && (member.role == Role::Voter || !member.promote)
+                    && replica.applied() >= goal
+                    && self.history.unreported_loss(&replica.identity().losses).is_none()
+            })
     }
 
     /// Whether most voters have silently misapplied an entry, which nothing can detect.

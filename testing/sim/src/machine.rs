@@ -13,7 +13,7 @@ use crate::host::process::Process;
 pub const AMPLE_CPU: CpuShares = CpuShares { running: 100, waiting: 10, rounds_per_second: 4000 };
 
 pub fn name_of(machine: usize) -> Name {
-    format!("n{machine}").into()
+    format!("n{machine}").parse().expect("it is not empty")
 }
 
 pub fn address_of(machine: usize) -> String {

@@ -41,7 +41,7 @@ impl Operator {
     /// Lists the members of this moment on a spare's command line, as `etcdctl member add` prints
     /// them. Half of the time the operator forgets `--join`.
     pub fn configure_spare(&mut self, machine: usize, membership: &Membership, rng: &mut Rng) {
-        let members = membership.members.iter().map(|it| number_of(&it.peer_address));
+        let members = membership.seats().map(|(_, address)| number_of(address));
         let listed = MachineSet::of(members.chain([machine]));
         self.command_lines[machine] = CommandLine { listed, join: rng.bool() };
     }
@@ -95,8 +95,7 @@ impl Operator {
 
 /// The id that `etcdctl member list` shows for the member on this machine.
 pub fn member_id(membership: &Membership, machine: usize) -> Option<DiskId> {
-    let member = membership.members.iter().find(|it| it.peer_address == address_of(machine))?;
-    Some(member.public_id())
+    membership.seats().find(|(_, address)| *address == address_of(machine)).map(|(id, _)| id)
 }
 
 #[cfg(test)]

@@ -53,6 +53,15 @@ impl Opening {
         Self { hello, ..stranger }
     }
 
+    /// The same opening, but with this name and disk in its hello.
+    pub fn posing_as(mut self, name: &str, disk: u64) -> Self {
+        let mut hello: serde_json::Value =
+            serde_json::from_slice(&self.hello[FRAME_HEADER_BYTES..]).unwrap();
+        (hello["name"], hello["disk"]) = (name.into(), disk.into());
+        self.hello = frame(hello.to_string().as_bytes());
+        self
+    }
+
     /// The same opening, for a connection that asks for a copy of the state.
     pub fn for_transfer(mut self) -> Self {
         self.preface[PREFACE_BYTES - 1] = TRANSFER_PURPOSE;

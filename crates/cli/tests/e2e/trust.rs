@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use rcgen::{CertificateParams, CertifiedIssuer, KeyPair};
 use rustix::process::Signal;
 use tempfile::TempDir;
+use tidemark_core::status::Status;
 use tidemark_etcd::Tls;
 
 use crate::cluster::Cluster;
@@ -262,6 +263,36 @@ async fn a_member_cannot_send_raft_messages_as_another_members_disk() {
     heartbeat_from(sender, TERM).await;
     let status = target.await_status("the sender's term", |it| it.term >= TERM).await;
     assert!(status.term < 2 * TERM, "it believed a heartbeat in another member's name");
+}
+
+#[tokio::test]
+async fn nobody_speaks_for_a_member_that_was_added_and_has_not_started() {
+    const TERM: u64 = 1000;
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(1, 1000).await;
+    let seat = u64::from_str_radix(&add_member(&mut cluster, "").await, 16).unwrap();
+    let [target, member] = [0, 1].map(|number| &cluster.nodes[number]);
+    let (revision, value) = &cluster.acknowledged["key/000000"];
+    let is_current = |it: &Status| it.members.len() == 4 && it.applied_index >= *revision as u64;
+    let Status { cluster_id, member_id, .. } = target.await_status("the seat", is_current).await;
+
+    let stranger = Opening::record("stranger").await;
+    for name in ["", "stranger"] {
+        let opening = stranger.clone().posing_as(name, seat);
+        if let Ok(mut intruder) = Intruder::connect(target, &opening, None).await {
+            intruder.send_heartbeat(cluster_id, seat, member_id, 2 * TERM).await;
+            intruder.hang_up().await;
+        }
+        if let Ok(mut intruder) = Intruder::connect(target, &opening.for_values(), None).await {
+            intruder.fetch_value(*revision, value.len()).await.unwrap_err();
+        }
+    }
+    // Once a later heartbeat has had its effect, so would those have had.
+    let opening = Opening::steal(member, None).await;
+    let mut intruder = Intruder::connect(target, &opening, None).await.unwrap();
+    intruder.send_heartbeat(cluster_id, member.status().await.member_id, member_id, TERM).await;
+    let status = target.await_status("the member's term", |it| it.term >= TERM).await;
+    assert!(status.term < 2 * TERM, "it believed a heartbeat from a vacant seat");
 }
 
 /// Its seed becomes a cluster of one, which is a successor of theirs and answers at its old address.

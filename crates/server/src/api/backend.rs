@@ -38,7 +38,7 @@ impl Backend {
         let Reply::Members(membership) = self.call(change).await? else {
             return Err(mismatched_reply());
         };
-        Ok(membership.members.iter().map(|member| MemberStatus::of(member, None)).collect())
+        Ok(MemberStatus::list(&membership))
     }
 
     /// Makes a call on the node's own behalf. All such calls count as one connection.

@@ -175,7 +175,10 @@ mod tests {
     fn each_sampled_index_takes_each_step_once_for_each_peer() {
         let mut sampler = Sampler::new(NonZeroU64::new(10).unwrap());
         let mut send = |peer: &str, last| -> Vec<u64> {
-            sampler.advance("sent", Some(&peer.into()), Index(last)).map(|it| it.0).collect()
+            sampler
+                .advance("sent", Some(&peer.parse().unwrap()), Index(last))
+                .map(|it| it.0)
+                .collect()
         };
         assert_eq!(send("a", 9), [0; 0]);
         assert_eq!(send("a", 30), [30, 20, 10]);

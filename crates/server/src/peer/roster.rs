@@ -188,7 +188,7 @@ mod tests {
         params.distinguished_name.push(DnType::CommonName, common_name);
         let certificate = params.self_signed(&KeyPair::generate().unwrap()).unwrap();
         let certificate = PeerCertificate::new(vec![certificate.der().clone()]);
-        Peer::new(name.into(), DiskId(1), ProcessId::default(), certificate)
+        Peer::new(name.parse().unwrap(), DiskId(1), ProcessId::default(), certificate)
     }
 
     /// `n1` and `n2` share a host with `n4`, which was removed.

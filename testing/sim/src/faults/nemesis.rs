@@ -380,10 +380,10 @@ impl Nemesis {
     fn change_membership(&mut self, world: &mut World) {
         let Some(membership) = world.history.membership() else { return };
         let machine = self.rng.usize(..world.machines.len());
-        let seat = membership.members.iter().find(|it| number_of(&it.peer_address) == machine);
+        let seat = crate::operator::member_id(membership, machine);
         let fault = match seat {
             None => Fault::Add { machine, learner: self.rng.bool() },
-            Some(it) if !membership.is_voter(it.disk) && self.rng.bool() => {
+            Some(id) if membership.voters().all(|it| it.public_id() != id) && self.rng.bool() => {
                 Fault::Promote { machine }
             }
             Some(_) => Fault::Remove { machine },

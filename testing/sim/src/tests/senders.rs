@@ -164,7 +164,7 @@ fn a_removed_member_that_calls_under_many_names_does_not_keep_a_new_member_out()
             let core = &mut world.machines[leader].process.as_mut().expect("it runs").core;
             for number in 0..32 {
                 core.handle(Input::Message(
-                    &format!("n{removed}-alias{number}").into(),
+                    &format!("n{removed}-alias{number}").parse().unwrap(),
                     report.clone(),
                 ));
             }

@@ -19,7 +19,7 @@ const FLOOD: usize = 64;
 fn handshake(name: &str) -> Handshake {
     let (_, roster) = tokio::sync::watch::channel(Arc::default());
     Handshake {
-        name: name.into(),
+        name: name.parse().unwrap(),
         disk: DiskId(1),
         tls: PeerTls::default(),
         roster,

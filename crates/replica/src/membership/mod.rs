@@ -5,6 +5,9 @@
 //! - Two successive memberships differ by at most one voter, so their majorities overlap.
 //! - A node's membership is at most one change behind the latest in its log.
 //! - A seat has at most one voter and one member that is not a voter.
+//! - A seat that has never had a disk is a [`Vacancy`]. It is no member, so nobody can speak for it.
+
+mod stored;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -46,24 +49,22 @@ impl Lineage {
 }
 
 /// What a member does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     /// It votes, and counts towards a majority.
     Voter,
     /// It follows the log.
     Learner,
-    /// A seat that waits for a disk to answer at its address.
-    Vacant,
 }
 
 /// One disk in one seat.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Member {
-    /// The disk's id, or a made-up one for a vacant seat.
+    /// The disk's id.
     pub disk: DiskId,
     /// The id that the operator was given when adding the seat, before its disk was known.
     pub alias: Option<DiskId>,
-    /// Empty for a vacant seat whose name is not known yet.
+    /// The seat's name.
     pub name: Name,
     /// Where peers reach it.
     pub peer_address: String,
@@ -76,42 +77,48 @@ pub struct Member {
 }
 
 impl Member {
-    /// A seat that waits for a disk.
-    pub fn vacant(id: DiskId, name: Name, peer_address: String, promote: bool) -> Self {
-        let (client_address, role) = (String::new(), Role::Vacant);
-        Self { disk: id, alias: None, name, peer_address, client_address, role, promote }
+    /// A voter whose address for clients is not known.
+    pub fn voter(disk: DiskId, name: Name, peer_address: String) -> Self {
+        let (client_address, role) = (String::new(), Role::Voter);
+        Self { disk, alias: None, name, peer_address, client_address, role, promote: false }
     }
 
     /// The id that clients and operators see.
     pub fn public_id(&self) -> DiskId {
         self.alias.unwrap_or(self.disk)
     }
+}
 
-    /// Whether this is the seat of a node with that name and address.
-    pub(crate) fn is_seat_of(&self, name: &str, peer_address: &str) -> bool {
-        if self.name.is_empty() { self.peer_address == peer_address } else { *self.name == *name }
-    }
+/// A seat that the operator has added, and at whose address no disk has answered yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Vacancy {
+    /// The id that the operator was given. It becomes the [alias](Member::alias) of the first disk.
+    pub id: DiskId,
+    /// Where its node will answer.
+    pub peer_address: String,
+    /// Whether that node becomes a voter, unasked, once it has caught up.
+    pub promote: bool,
 }
 
 /// The members, as of one position in the log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "stored::StoredMembership", try_from = "stored::StoredMembership")]
 pub struct Membership {
     /// `None` until there is a cluster.
-    #[serde(rename = "charter")]
     pub cluster: Option<ClusterConfig>,
     /// Where this membership is in the log. For the first one that is zero, unless the cluster was
     /// made from a seed.
     pub position: Position,
     /// Present if the cluster was made from a seed.
-    #[serde(default)]
     pub seeded: Option<Lineage>,
     /// What was lost before such a cluster began. It is kept here so that a backup has it too.
-    #[serde(default)]
     pub losses: Losses,
     /// Such a cluster serves nothing until it has this many voters, and then this is zero.
     pub voters_min: usize,
-    /// The voters, the learners and the vacant seats.
+    /// The voters and the learners.
     pub members: Vec<Member>,
+    /// The seats that wait for their first disk.
+    pub vacancies: Vec<Vacancy>,
 }
 
 impl Membership {
@@ -130,15 +137,25 @@ impl Membership {
         self.voters().any(|member| member.disk == disk)
     }
 
-    /// The peer address of each seat that has a name.
-    pub(crate) fn addresses(&self) -> impl Iterator<Item = (Name, String)> {
-        let named = self.members.iter().filter(|member| !member.name.is_empty());
-        named.map(|member| (member.name.clone(), member.peer_address.clone()))
+    /// The public id and the peer address of each member and each vacancy.
+    pub fn seats(&self) -> impl Iterator<Item = (DiskId, &str)> {
+        let members = self.members.iter().map(|it| (it.public_id(), it.peer_address.as_str()));
+        members.chain(self.vacancies.iter().map(|it| (it.id, it.peer_address.as_str())))
     }
 
-    /// Whether a seat has this name.
+    /// The peer address of each member.
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = (Name, String)> {
+        self.members.iter().map(|member| (member.name.clone(), member.peer_address.clone()))
+    }
+
+    /// Whether a member has this name.
     pub(crate) fn has_name(&self, name: &str) -> bool {
-        !name.is_empty() && self.members.iter().any(|member| *member.name == *name)
+        self.members.iter().any(|member| *member.name == *name)
+    }
+
+    /// Whether there is a seat for a node with this name and address, whichever disk is in it.
+    pub(crate) fn has_seat_for(&self, name: &str, peer_address: &str) -> bool {
+        self.has_name(name) || self.vacancies.iter().any(|it| it.peer_address == peer_address)
     }
 
     /// How many voters make a majority.
