@@ -25,11 +25,17 @@
 //! # Limits
 //!
 //! - Only the strict mode.
+//! - An entry that would not read back as it is, such as one with a `Some(None)`, is refused. That is
+//!   an error of the storage, so openraft stops. Values that serde itself does not tell apart, such
+//!   as two variants of an untagged enum with the same contents, read back as the first of them.
 //! - The commit index is not saved, since that would cost two more syncs each time. With a state
 //!   machine that a restart sets back, call `Raft::wait_for_recovery` before serving reads.
 //! - openraft reads every unapplied entry before it starts, which the log's quick open cannot hide.
 
+mod codec;
 mod doubt;
+mod entry;
+mod fingerprint;
 mod health;
 mod reader;
 mod record;

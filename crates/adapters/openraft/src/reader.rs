@@ -9,11 +9,12 @@ use openraft::type_config::TypeConfigExt;
 use openraft::type_config::alias::VoteOf;
 use openraft::{OptionalSend, RaftLogReader, RaftTypeConfig};
 use parking_lot::Mutex;
-use tidemark_log::{Entry, Index};
+use tidemark_log::Index;
 use tidemark_log_member::View;
 
+use crate::Result;
+use crate::entry::decode;
 use crate::record::place;
-use crate::{Error, Result};
 
 /// What one message of replication carries at most, unless a single entry is larger.
 const BATCH_BYTES_MAX: usize = 4 << 20;
@@ -38,12 +39,6 @@ impl<C: RaftTypeConfig> LogReader<C> {
         };
         entries.iter().map(decode::<C>).collect::<Result<_>>().map_err(io::Error::other)
     }
-}
-
-pub(crate) fn decode<C: RaftTypeConfig>(entry: &Entry) -> Result<C::Entry> {
-    rmp_serde::from_slice(&entry.payload).map_err(|cause| Error::Undecodable {
-        what: format!("entry {} ({cause})", entry.index - 1),
-    })
 }
 
 impl<C: RaftTypeConfig> RaftLogReader<C> for LogReader<C> {

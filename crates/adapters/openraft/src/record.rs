@@ -8,7 +8,11 @@ use openraft::vote::{RaftLeaderId, RaftTerm, RaftVote};
 use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Meta, Position, Term};
 
-const MAGIC: &[u8] = b"openraft1";
+use crate::codec::{self, Encoding};
+
+const MAGIC: &[u8] = b"openraft2";
+/// Builds that wrote this stored the record and the entries by position. They refuse any other.
+const POSITIONAL_MAGIC: &[u8] = b"openraft1";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
@@ -22,15 +26,18 @@ pub(crate) struct Record<C: RaftTypeConfig> {
 
 impl<C: RaftTypeConfig> Record<C> {
     pub fn encode(&self) -> io::Result<Meta> {
-        let mut host = MAGIC.to_vec();
-        rmp_serde::encode::write(&mut host, self).map_err(io::Error::other)?;
+        let host = [MAGIC, &codec::encode(self)?].concat();
         // For `Log::inspect` alone.
         let term = self.vote.as_ref().and_then(|vote| vote.leader_id().term().as_u64());
         Ok(Meta { term: Term(term.unwrap_or(0)), vote: None, host: host.into() })
     }
 
     pub fn decode(meta: &Meta) -> Option<Self> {
-        rmp_serde::from_slice(meta.host.strip_prefix(MAGIC)?).ok()
+        match meta.host.split_at_checked(MAGIC.len())? {
+            (MAGIC, bytes) => codec::decode(bytes, Encoding::Named).ok(),
+            (POSITIONAL_MAGIC, bytes) => codec::decode(bytes, Encoding::Positional).ok(),
+            _ => None,
+        }
     }
 
     /// Takes note of a loss. `mark` is how far the log had reached, if that is known.

@@ -12,11 +12,11 @@ use openraft::type_config::alias::{LogIdOf, VoteOf};
 use openraft::vote::RaftVote;
 use openraft::{OptionalSend, RaftLogReader, RaftTypeConfig};
 use parking_lot::Mutex;
-use tidemark_log::{Config, Disk, Entry, Index, Position, Stats, Ticket, Verdict};
+use tidemark_log::{Config, Disk, Index, Stats, Ticket, Verdict};
 use tidemark_log_member::MemberLog;
 use tokio::sync::watch;
 
-use crate::reader::decode;
+use crate::entry::{decode, encode};
 use crate::record::{Record, place};
 use crate::{Doubt, Error, Health, LogReader, Result, Start};
 
@@ -147,9 +147,7 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
     {
         let (mut encoded, mut last_id) = (Vec::new(), None);
         for entry in entries {
-            let Position { term, index } = place(entry.index());
-            let payload = rmp_serde::to_vec(&entry).map_err(io::Error::other)?.into();
-            encoded.push(Entry { index, term, kind: 0, payload });
+            encoded.push(encode::<C>(&entry)?);
             last_id = Some(entry.log_id());
         }
         // A log that has never held anything may begin anywhere.
