@@ -23,15 +23,15 @@ pub struct Node {
     persisting: VecDeque<(Ticket, u64)>,
     /// Messages, each waiting for a ticket.
     held: Vec<(Ticket, Message)>,
-    /// How far the host has been told to apply.
+    /// How far the host has been told to apply, or will be by `withheld`.
     handed_out: u64,
     /// How far it has applied.
     applied: u64,
     applies_later: bool,
     /// A leader's snapshot that waits until the host has applied all that it was handed.
     deferred_snapshot: Option<Message>,
-    /// The state to start from, until the first poll.
-    restored: Option<Snapshot>,
+    /// What the host is to apply next, once that ticket is durable.
+    withheld: Option<(Ticket, Output)>,
 }
 
 /// What the host must do before it calls the node again, in the order of these fields.
@@ -42,6 +42,7 @@ pub struct Output {
     /// Send these.
     pub messages: Vec<Message>,
     /// Replace the state with this one, which comes from a leader or, at the start, from the disk.
+    /// The log already has it durably.
     pub snapshot: Option<Snapshot>,
     /// Apply these, and pass changes of membership to `RawNode::apply_conf_change`. After a
     /// restart, they begin again behind the latest snapshot, or behind the host's own state.
@@ -72,7 +73,9 @@ impl Node {
         let store = Store::open(disk, config, start, &settings, wake)?;
         let origin = store.origin.index;
         let applied = settings.persisted_state.as_ref().map_or(0, |state| state.index);
-        let restored = (applied < origin).then(|| store.record.snapshot.clone());
+        let snapshot = (applied < origin).then(|| store.record.snapshot.clone());
+        let withheld =
+            snapshot.is_some().then(|| (Ticket(0), Output { snapshot, ..Output::default() }));
         // A candidate that a node in doubt refuses cannot win. Without pre-vote it would raise the
         // term again and again, each time putting off the one member that can.
         let raft_config = raft::Config { applied: origin, pre_vote: true, ..settings.raft };
@@ -85,10 +88,10 @@ impl Node {
             persisting,
             held,
             handed_out: origin,
-            applied: if settings.applies_later { applied } else { origin },
+            applied,
             applies_later: settings.applies_later,
             deferred_snapshot: None,
-            restored,
+            withheld,
         })
     }
 
@@ -156,17 +159,17 @@ impl Node {
     ///
     /// An old entry that turns out to be corrupt is reported here, as the log's `Damaged` error.
     pub fn poll(&mut self) -> Result<Option<Output>> {
-        if let Some(snapshot) = self.restored.take() {
-            return Ok(Some(Output { snapshot: Some(snapshot), ..Output::default() }));
-        }
         self.raw.mut_store().check_reads()?;
+        self.durable = self.store().durable_ticket()?;
+        if let Some((_, output)) = self.withheld.take_if(|(ticket, _)| *ticket <= self.durable) {
+            return Ok(Some(self.hand_out(output)));
+        }
         if self.applied == self.handed_out
             && let Some(message) = self.deferred_snapshot.take()
         {
             // raft-rs refuses only proposals, local messages and responses.
             self.raw.step(message).expect("a snapshot is never refused");
         }
-        self.durable = self.store().durable_ticket()?;
         while let Some(&(ticket, number)) = self.persisting.front()
             && ticket <= self.durable
         {
@@ -260,11 +263,22 @@ impl Node {
         let installed = snapshot.as_ref().map(|snapshot| snapshot.get_metadata().index);
         self.handed_out =
             committed.last().map(|e| e.index).or(installed).unwrap_or(self.handed_out);
-        if !self.applies_later {
+        self.raw.advance_append_async(ready);
+        let output = Output { snapshot, committed, ..Output::default() };
+        // The host's state must never be ahead of the log. If it installed a snapshot that a kill
+        // kept from the log, the restart would drop the log for a state that may not be synced.
+        if output.snapshot.is_some() {
+            self.withheld = Some((submitted, output));
+            return Ok(Output { read_states, ..Output::default() });
+        }
+        Ok(Output { read_states, ..self.hand_out(output) })
+    }
+
+    fn hand_out(&mut self, output: Output) -> Output {
+        if !self.applies_later && self.withheld.is_none() {
             self.applied = self.handed_out;
         }
-        self.raw.advance_append_async(ready);
-        Ok(Output { snapshot, committed, read_states, ..Output::default() })
+        output
     }
 
     /// raft-rs takes a rejection of what was acknowledged for a stale one, and would never send

@@ -25,6 +25,10 @@ impl Settings {
     /// For a state machine on disk: the index and term of the last entry in it, and the membership
     /// at that entry. The host must store all three atomically with the state.
     ///
+    /// **Sync the state before passing it here.** A killed process leaves writes that are not yet
+    /// durable. If damage has left the log shorter than the state, the log starts again after the
+    /// state, and a power loss that then set the state back would leave a gap that cannot be filled.
+    ///
     /// The node then hands out only later entries. If its latest snapshot is further along, it
     /// hands that out first.
     pub fn resume_after(mut self, state: SnapshotMetadata) -> Self {

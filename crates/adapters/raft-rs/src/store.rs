@@ -90,7 +90,7 @@ impl Store {
         if applied.index < base {
             return Err(Error::StateBehindLog { applied: applied.index, base });
         }
-        // The host may have installed a snapshot whose term a crash kept from reaching the log.
+        // The host may have got its state from elsewhere, with a term that the log has not seen.
         if record.hard_state.term < origin.term {
             record.hard_state.term = origin.term;
             record.hard_state.vote = raft::INVALID_ID;
@@ -98,7 +98,9 @@ impl Store {
         // What was applied is committed. A log that lacks it starts again after it.
         let holds_applied = found.terms.term(applied.index) == Some(applied.term);
         let last = if holds_applied { found.terms.last() } else { applied };
-        record.hard_state.commit = record.hard_state.commit.clamp(origin.index, last.index.0);
+        // The saved commit index vouches for the log's own entries, so the state must not raise it.
+        // If a power loss undid the reset and took the state, replaced entries would be applied.
+        record.hard_state.commit = record.hard_state.commit.min(last.index.0);
         let verdict = found.verdict.clone();
         let mut log = MemberLog::accept(found, record.encode(), wake)?;
         let submitted = if holds_applied { Ticket(0) } else { log.reset(applied)? };
@@ -173,8 +175,9 @@ impl Store {
 
 impl raft::Storage for Store {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let conf_state = self.origin.get_conf_state();
-        Ok(RaftState::new(self.record.hard_state.clone(), conf_state.clone()))
+        let mut hard_state = self.record.hard_state.clone();
+        hard_state.commit = hard_state.commit.max(self.origin.index);
+        Ok(RaftState::new(hard_state, self.origin.get_conf_state().clone()))
     }
 
     fn entries(

@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use raft::eraftpb::ConfChangeType::{AddLearnerNode, RemoveNode};
-use raft::eraftpb::Snapshot;
+use raft::eraftpb::{Message, MessageType, Snapshot, SnapshotMetadata};
 use tidemark_log::{Disk, FaultDisk};
-use tidemark_log_raft_rs::{Error, Node, Start};
+use tidemark_log_raft_rs::{Error, Node, Result, Start};
 
 use crate::cluster::{Cluster, Machine, rot_tail, settings, try_open};
 
@@ -147,4 +147,73 @@ fn corrupt_entry_that_must_be_sent_is_an_error() {
     follower.become_probe();
     leader.raft.send_append(3);
     assert_reports_damage(cluster.node(0));
+}
+
+/// When a host installs a leader's snapshot.
+#[derive(Clone, Copy)]
+enum Host {
+    WaitsForTheNode,
+    /// It fetches the state by means of its own.
+    InstallsAtOnce,
+}
+
+/// Member 0 holds "stale" at indexes 3 to 8, which never commit. It has been sent the snapshot that
+/// replaces them, and is killed before its log has stored that. Returns its disk, what its state had
+/// on the medium, and what the state has in the page cache.
+fn killed_while_installing(host: Host) -> (FaultDisk, SnapshotMetadata, SnapshotMetadata) {
+    let mut cluster = cluster_with(b"a");
+    cluster.members[0].cut_off = true;
+    (0..6).for_each(|_| cluster.write(0, b"stale"));
+    let leader = cluster.wait().unwrap();
+    cluster.write(leader, b"sold");
+    cluster.compact(leader);
+    let mut snapshot = Snapshot { data: "asold".into(), ..Snapshot::default() };
+    snapshot.set_metadata(cluster.members[leader].position.clone());
+    let term = cluster.node(leader).raft.term;
+    let mut message = Message { from: leader as u64 + 1, to: 1, term, ..Message::default() };
+    message.set_msg_type(MessageType::MsgSnapshot);
+    message.set_snapshot(snapshot.clone());
+
+    let synced = cluster.members[0].position.clone();
+    // The log's threads get no further than this.
+    let killed = cluster.members[0].disk.fork();
+    cluster.node(0).step(message).unwrap();
+    let handed_out = cluster.node(0).poll().unwrap().and_then(|output| output.snapshot);
+    let too_soon = match host {
+        Host::WaitsForTheNode => handed_out.filter(|_| cluster.node(0).is_persisting()),
+        Host::InstallsAtOnce => Some(snapshot),
+    };
+    let cached = too_soon.map_or(synced.clone(), |it| it.get_metadata().clone());
+    killed.crash();
+    (killed, synced, cached)
+}
+
+/// Every point of the restart at which the power can fail. It takes the state's unsynced writes too.
+fn power_cuts_after_the_restart(host: Host) -> impl Iterator<Item = Result<Node>> {
+    let (disk, synced, cached) = killed_while_installing(host);
+    disk.record_forks(true);
+    drop(try_open(&disk, settings(0).resume_after(cached), Start::Restart).unwrap());
+    disk.take_forks().into_iter().map(move |disk| {
+        disk.power_loss();
+        try_open(&disk, settings(0).resume_after(synced.clone()), Start::Restart)
+    })
+}
+
+#[test]
+fn kill_during_an_install_and_then_a_power_cut_commit_no_stale_entry() {
+    let hosts = [Host::WaitsForTheNode, Host::InstallsAtOnce];
+    for mut node in hosts.into_iter().flat_map(power_cuts_after_the_restart).flatten() {
+        while let Some(output) = node.poll().unwrap() {
+            let stale: Vec<_> =
+                output.committed.iter().filter(|it| it.data[..] == *b"stale").collect();
+            assert!(stale.is_empty(), "handed out as committed: {stale:?}");
+        }
+    }
+}
+
+#[test]
+fn kill_during_an_install_and_then_a_power_cut_leave_a_member_that_starts() {
+    for opened in power_cuts_after_the_restart(Host::WaitsForTheNode) {
+        opened.map(drop).unwrap();
+    }
 }
