@@ -9,8 +9,8 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use raft::eraftpb::{Entry, Message, MessageType, Snapshot};
-use raft::{RawNode, ReadState, StateRole};
+use raft::eraftpb::{Entry, EntryType, Message, MessageType, Snapshot};
+use raft::{RawNode, ReadState, Ready, StateRole};
 use tidemark_log::{Config, Disk, Index, Position, Term, Ticket};
 
 use crate::{Result, Settings, Start, Store};
@@ -179,8 +179,7 @@ impl Node {
         let applied = self.applied.min(self.raft.raft_log.persisted);
         self.raw.advance_apply_to(applied.max(self.raft.raft_log.applied));
 
-        let may_persist = !self.store().is_backlogged();
-        let output = (may_persist && self.has_ready()).then(|| self.handle_ready()).transpose()?;
+        let output = self.take_ready().map(|ready| self.handle_ready(ready)).transpose()?;
         let free = self.held.extract_if(.., |(ticket, _)| *ticket <= self.durable);
         let messages: Vec<_> = free.map(|(_, message)| message).collect();
         let wants_snapshot = self.raw.mut_store().take_snapshot_request();
@@ -246,8 +245,22 @@ impl Node {
         self.doubt().is_none() && log.applied + 1 >= log.first_index()
     }
 
-    fn handle_ready(&mut self) -> Result<Output> {
-        let mut ready = self.raw.ready();
+    /// The next `Ready`, without committed entries while the host is not to get any.
+    fn take_ready(&mut self) -> Option<Ready> {
+        if self.store().is_backlogged() {
+            return None;
+        }
+        // raft-rs offers the committed entries up to its persisted index, and has no other limit.
+        let persisted = self.raft.raft_log.persisted;
+        if self.withheld.is_some() {
+            self.raw.raft.raft_log.persisted = 0;
+        }
+        let ready = self.has_ready().then(|| self.raw.ready());
+        self.raw.raft.raft_log.persisted = persisted;
+        ready
+    }
+
+    fn handle_ready(&mut self, mut ready: Ready) -> Result<Output> {
         self.raw.mut_store().check_reads()?;
         let commit = self.raft.raft_log.committed;
         self.raw.mut_store().persist(&ready, commit)?;
@@ -265,13 +278,27 @@ impl Node {
             committed.last().map(|e| e.index).or(installed).unwrap_or(self.handed_out);
         self.raw.advance_append_async(ready);
         let output = Output { snapshot, committed, ..Output::default() };
-        // The host's state must never be ahead of the log. If it installed a snapshot that a kill
-        // kept from the log, the restart would drop the log for a state that may not be synced.
-        if output.snapshot.is_some() {
-            self.withheld = Some((submitted, output));
+        if let Some(ticket) = self.prepare_to_hand_out(&output)? {
+            self.withheld = Some((ticket, output));
             return Ok(Output { read_states, ..Output::default() });
         }
         Ok(Output { read_states, ..self.hand_out(output) })
+    }
+
+    /// The host gets a snapshot or a change of membership only once a restart would give it that
+    /// again. Returns the ticket to wait for, if there is one.
+    ///
+    /// If the host installed a snapshot that a kill kept from the log, the restart would drop the
+    /// log for a state that may not be synced. If it removed members 2 and 3, and a restart forgot
+    /// that this was committed, the node would wait for their votes after they are gone for good.
+    fn prepare_to_hand_out(&mut self, output: &Output) -> Result<Option<Ticket>> {
+        let is_change = |entry: &&Entry| entry.get_entry_type() != EntryType::EntryNormal;
+        if let Some(change) = output.committed.iter().rfind(is_change) {
+            self.raw.mut_store().save_commit(change.index)?;
+        } else if output.snapshot.is_none() {
+            return Ok(None);
+        }
+        Ok(Some(self.store().submitted))
     }
 
     fn hand_out(&mut self, output: Output) -> Output {

@@ -156,6 +156,15 @@ impl Store {
         Ok(())
     }
 
+    /// Records that the entries up to `index`, which are durable, are committed.
+    pub(crate) fn save_commit(&mut self, index: u64) -> Result<()> {
+        if self.record.hard_state.commit >= index {
+            return Ok(());
+        }
+        self.record.hard_state.commit = index;
+        self.save()
+    }
+
     /// Makes `snapshot`, which is of this log, the latest, and prefix truncations all but `kept`
     /// entries under it.
     pub(crate) fn compact(&mut self, snapshot: Snapshot, kept: u64) -> Result<()> {

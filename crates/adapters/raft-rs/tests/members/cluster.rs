@@ -93,6 +93,11 @@ impl Member {
                     self.position.term = entry.term;
                     if entry.get_entry_type() == EntryType::EntryNormal {
                         self.state.extend(&entry.data);
+                    } else if entry.get_entry_type() == EntryType::EntryConfChangeV2 {
+                        let mut change = raft::eraftpb::ConfChangeV2::default();
+                        change.merge_from_bytes(&entry.data).unwrap();
+                        let members = self.node.raw_mut().apply_conf_change(&change).unwrap();
+                        self.position.set_conf_state(members);
                     } else {
                         let mut change = ConfChange::default();
                         change.merge_from_bytes(&entry.data).unwrap();
@@ -174,9 +179,13 @@ impl Cluster {
             let is_snapshot = message.get_msg_type() == MessageType::MsgSnapshot;
             if to < self.members.len() && !self.members[from].cut_off && !self.members[to].cut_off {
                 self.snapshots_sent += u32::from(is_snapshot);
-                // A proposal may be forwarded to a member that knows no leader any more.
+                // A proposal may be forwarded to a member that knows no leader any more, and a member
+                // may answer after it has been removed.
                 let stepped = self.node(to).step(message);
-                assert!(matches!(stepped, Ok(()) | Err(raft::Error::ProposalDropped)));
+                assert!(matches!(
+                    stepped,
+                    Ok(()) | Err(raft::Error::ProposalDropped | raft::Error::StepPeerNotFound)
+                ));
             }
             if is_snapshot {
                 self.node(from)

@@ -84,6 +84,63 @@ fn restarted_member_is_never_two_changes_of_membership_behind() {
     assert!(cluster.node(1).raft.prs().conf().learners().contains(&4));
 }
 
+/// Members 2 and 3 are replaced in one joint change, and are switched off once it is long complete.
+#[test]
+fn cluster_that_restarts_does_not_wait_for_members_that_it_has_replaced() {
+    let mut cluster = Cluster::new(1);
+    cluster.elect(0);
+    (8..10).for_each(|seed| cluster.start_new_member(seed));
+    let mut change = raft::eraftpb::ConfChangeV2::default();
+    for id in 2..=5 {
+        let mut single = raft::eraftpb::ConfChangeSingle { node_id: id, ..Default::default() };
+        let (add, remove) = (ConfChangeType::AddNode, ConfChangeType::RemoveNode);
+        single.set_change_type(if id > 3 { add } else { remove });
+        change.changes.push(single);
+    }
+    cluster.node(0).raw_mut().propose_conf_change(Vec::new(), change).unwrap();
+    cluster.wait();
+    (1..3).for_each(|member| cluster.members[member].cut_off = true);
+    cluster.write(0, b"sold");
+    assert!([0, 3, 4].iter().all(|&member| cluster.members[member].state == b"sold"));
+
+    for member in [0, 3, 4] {
+        cluster.restart(member, Start::Restart, |_| {});
+    }
+    let leader = cluster.wait();
+    assert!(leader.is_some(), "no leader among {:?}", cluster.node(0).raft.prs().conf());
+}
+
+#[test]
+fn last_voter_leads_after_a_restart() {
+    let mut cluster = Cluster::new(1);
+    cluster.elect(0);
+    for member in [2, 1] {
+        cluster.change_members(0, ConfChangeType::RemoveNode, member);
+        cluster.members[member].cut_off = true;
+    }
+    cluster.write(0, b"sold");
+    assert_eq!(cluster.members[0].state, b"sold");
+    cluster.restart(0, Start::Restart, |_| {});
+    assert_eq!(cluster.wait(), Some(0));
+}
+
+/// Once its host has seen a removal, the operator may switch the removed member off.
+#[test]
+fn change_of_membership_that_was_handed_out_survives_a_power_loss() {
+    let mut cluster = Cluster::new(1);
+    cluster.elect(0);
+    let mut removal = raft::eraftpb::ConfChange { node_id: 3, ..Default::default() };
+    removal.set_change_type(ConfChangeType::RemoveNode);
+    cluster.node(0).raw_mut().propose_conf_change(Vec::new(), removal).unwrap();
+    while cluster.node(0).raft.prs().get(3).is_some() {
+        cluster.turn();
+    }
+    cluster.members[0].cut_off = true;
+    cluster.restart(0, Start::Restart, FaultDisk::power_loss);
+    cluster.run_until_idle();
+    assert!(cluster.node(0).raft.prs().get(3).is_none());
+}
+
 /// Member 0 has committed "sold" with member 1 alone, which then lost it.
 fn lose_an_acknowledged_entry(harm: impl FnOnce(&FaultDisk)) -> Cluster {
     let mut cluster = Cluster::new(1);
