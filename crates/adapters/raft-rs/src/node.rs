@@ -110,6 +110,7 @@ impl Node {
 
     /// As `RawNode::tick`.
     pub fn tick(&mut self) {
+        self.step_down_unless_voter();
         if self.raft.state == StateRole::Leader || self.may_campaign() {
             self.raw.tick();
         } else {
@@ -118,13 +119,15 @@ impl Node {
         }
     }
 
-    /// As `RawNode::campaign`. In doubt it does nothing.
+    /// As `RawNode::campaign`. It does nothing while the node is in doubt, is no voter, or has
+    /// entries to persist. [`tick`](Self::tick) campaigns once that has passed.
     pub fn campaign(&mut self) -> raft::Result<()> {
         if self.may_campaign() { self.raw.campaign() } else { Ok(()) }
     }
 
     /// As `RawNode::step`.
     pub fn step(&mut self, mut message: Message) -> raft::Result<()> {
+        self.step_down_unless_voter();
         let last = self.raft.raft_log.last_index();
         match message.get_msg_type() {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote
@@ -159,6 +162,7 @@ impl Node {
     ///
     /// An old entry that turns out to be corrupt is reported here, as the log's `Damaged` error.
     pub fn poll(&mut self) -> Result<Option<Output>> {
+        self.step_down_unless_voter();
         self.raw.mut_store().check_reads()?;
         self.durable = self.store().durable_ticket()?;
         if let Some((_, output)) = self.withheld.take_if(|(ticket, _)| *ticket <= self.durable) {
@@ -240,9 +244,20 @@ impl Node {
     }
 
     fn may_campaign(&self) -> bool {
-        // raft-rs would panic, looking for the entries under a snapshot that is not yet durable.
         let log = &self.raft.raft_log;
-        self.doubt().is_none() && log.applied + 1 >= log.first_index()
+        // raft-rs would panic, looking for the entries under a snapshot that is not yet durable.
+        let has_snapshot = log.applied + 1 >= log.first_index();
+        // A sole voter wins at once, and raft-rs panics unless a new leader's log is persisted.
+        let is_persisted = log.persisted == log.last_index();
+        self.doubt().is_none() && self.raft.promotable() && has_snapshot && is_persisted
+    }
+
+    /// raft-rs leaves a leader in office after its own removal, and panics at its next commit.
+    fn step_down_unless_voter(&mut self) {
+        let raft = &mut self.raw.raft;
+        if raft.state != StateRole::Follower && !raft.promotable() {
+            raft.become_follower(raft.term, raft::INVALID_ID);
+        }
     }
 
     /// The next `Ready`, without committed entries while the host is not to get any.

@@ -52,3 +52,50 @@ fn member_with_a_lost_disk_is_replaced_and_its_successor_can_lead() {
         assert_eq!(cluster.members[3].state, b"abc");
     }
 }
+
+/// raft-rs 0.7 leaves a leader in office after it has applied its own removal. It then panics as soon
+/// as one more of its entries is persisted or committed.
+#[test]
+fn leader_is_removed_while_it_takes_writes() {
+    let mut cluster = compacted_cluster(Machine::InMemory);
+    let mut removal = raft::eraftpb::ConfChange { node_id: 1, ..Default::default() };
+    removal.set_change_type(RemoveNode);
+    cluster.node(0).raw_mut().propose_conf_change(Vec::new(), removal).unwrap();
+    while cluster.node(0).raft.prs().get(1).is_some() {
+        _ = cluster.node(0).raw_mut().propose(Vec::new(), b"c".into());
+        cluster.turn();
+    }
+    cluster.run_until_idle();
+    assert!(matches!(cluster.wait(), Some(1 | 2)), "the removed member still leads");
+}
+
+/// A sole voter wins at once, and raft-rs asserts that all of a new leader's log is persisted.
+#[test]
+fn member_that_is_left_as_the_sole_voter_campaigns_while_it_persists() {
+    let mut cluster = compacted_cluster(Machine::InMemory);
+    cluster.members[2].cut_off = true;
+    cluster.change_members(0, RemoveNode, 2);
+    cluster.change_members(0, RemoveNode, 0);
+    cluster.members[0].cut_off = true;
+    // An append of the old leader that was still on its way.
+    let (term, index) = (cluster.node(1).raft.term, cluster.node(1).raft.raft_log.last_index());
+    let mut append = raft::eraftpb::Message { from: 1, to: 2, term, index, ..Default::default() };
+    append.set_msg_type(raft::eraftpb::MessageType::MsgAppend);
+    append.log_term = term;
+    append.entries.push(raft::eraftpb::Entry { term, index: index + 1, ..Default::default() });
+    cluster.node(1).step(append).unwrap();
+    cluster.node(1).campaign().unwrap();
+    assert_eq!(cluster.wait(), Some(1));
+}
+
+/// raft-rs lets a member that is no voter campaign, and panics if it wins.
+#[test]
+fn member_that_was_removed_does_not_campaign() {
+    let mut cluster = compacted_cluster(Machine::InMemory);
+    cluster.change_members(0, RemoveNode, 0);
+    cluster.restart(0, Start::Restart, |_| {});
+    cluster.run_until_idle();
+    cluster.node(0).campaign().unwrap();
+    assert_eq!(cluster.node(0).raft.state, raft::StateRole::Follower);
+    assert!(matches!(cluster.wait(), Some(1 | 2)));
+}
