@@ -15,6 +15,11 @@ use tidemark_log::{Config, Disk, Index, Position, Term, Ticket};
 
 use crate::{Result, Settings, Start, Store};
 
+/// The most that one poll hands out, unless a single entry is larger.
+const COMMITTED_BYTES_MAX: u64 = 16 << 20;
+/// A host that has this much to apply is handed no more.
+const UNAPPLIED_BYTES_MAX: usize = 64 << 20;
+
 /// One member. It dereferences to its `RawNode`, for reading.
 pub struct Node {
     raw: RawNode<Store>,
@@ -28,6 +33,8 @@ pub struct Node {
     /// How far it has applied.
     applied: u64,
     applies_later: bool,
+    /// The last index and the size of each batch between the two.
+    unapplied: VecDeque<(u64, usize)>,
     /// A leader's snapshot that waits until the host has applied all that it was handed.
     deferred_snapshot: Option<Message>,
     /// What the host is to apply next, once that ticket is durable.
@@ -76,9 +83,15 @@ impl Node {
         let snapshot = (applied < origin).then(|| store.record.snapshot.clone());
         let withheld =
             snapshot.is_some().then(|| (Ticket(0), Output { snapshot, ..Output::default() }));
-        // A candidate that a node in doubt refuses cannot win. Without pre-vote it would raise the
-        // term again and again, each time putting off the one member that can.
-        let raft_config = raft::Config { applied: origin, pre_vote: true, ..settings.raft };
+        let committed_bytes_max = settings.raft.max_committed_size_per_ready;
+        let raft_config = raft::Config {
+            applied: origin,
+            // A candidate that a node in doubt refuses cannot win. Without pre-vote it would raise
+            // the term again and again, each time putting off the one member that can.
+            pre_vote: true,
+            max_committed_size_per_ready: committed_bytes_max.min(COMMITTED_BYTES_MAX),
+            ..settings.raft
+        };
         let raw =
             RawNode::new(&raft_config, store, logger).expect("the settings of raft-rs are valid");
         let (durable, persisting, held) = Default::default();
@@ -90,6 +103,7 @@ impl Node {
             handed_out: origin,
             applied,
             applies_later: settings.applies_later,
+            unapplied: VecDeque::new(),
             deferred_snapshot: None,
             withheld,
         })
@@ -119,8 +133,8 @@ impl Node {
         }
     }
 
-    /// As `RawNode::campaign`. It does nothing while the node is in doubt, is no voter, or has
-    /// entries to persist. [`tick`](Self::tick) campaigns once that has passed.
+    /// As `RawNode::campaign`. It does nothing while the node is in doubt, is no voter, has entries
+    /// to persist, or has old ones to apply. [`tick`](Self::tick) campaigns once that has passed.
     pub fn campaign(&mut self) -> raft::Result<()> {
         if self.may_campaign() { self.raw.campaign() } else { Ok(()) }
     }
@@ -128,6 +142,7 @@ impl Node {
     /// As `RawNode::step`.
     pub fn step(&mut self, mut message: Message) -> raft::Result<()> {
         self.step_down_unless_voter();
+        self.step_down_if_far_behind(&message);
         let last = self.raft.raft_log.last_index();
         match message.get_msg_type() {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote
@@ -193,12 +208,16 @@ impl Node {
 
     /// With [`Settings::apply_later`]: the host has applied the entries, or installed the snapshot,
     /// up to `index`, and has passed their changes of membership to `RawNode::apply_conf_change`.
+    /// Poll afterwards, since the node holds entries back while the host is 64 MiB behind.
     ///
     /// # Panics
     /// If `index` has not been handed out yet.
     pub fn applied_to(&mut self, index: u64) {
         assert!(index <= self.handed_out, "entry {index} has not been handed out");
         self.applied = self.applied.max(index);
+        while self.unapplied.front().is_some_and(|&(last, _)| last <= self.applied) {
+            self.unapplied.pop_front();
+        }
     }
 
     /// Records `data` as the state after everything applied so far, and lets the log under it go,
@@ -249,7 +268,31 @@ impl Node {
         let has_snapshot = log.applied + 1 >= log.first_index();
         // A sole voter wins at once, and raft-rs panics unless a new leader's log is persisted.
         let is_persisted = log.persisted == log.last_index();
-        self.doubt().is_none() && self.raft.promotable() && has_snapshot && is_persisted
+        let is_near = self.is_cheap_to_read(log.applied, log.committed);
+        self.doubt().is_none() && self.raft.promotable() && has_snapshot && is_persisted && is_near
+    }
+
+    /// Whether the entries behind `after`, up to `through`, are in memory.
+    ///
+    /// A candidate looks for changes of membership among all that is committed and not applied.
+    /// raft-rs reads those entries in one call, which after a restart can be the whole log.
+    fn is_cheap_to_read(&self, after: u64, through: u64) -> bool {
+        after >= through || self.store().has_in_memory(after + 1)
+    }
+
+    /// A candidate learns a commit index from the messages of an election. If raft-rs would have to
+    /// read old entries for that, the candidate becomes a follower and applies them first.
+    fn step_down_if_far_behind(&mut self, message: &Message) {
+        let is_candidate =
+            matches!(self.raft.state, StateRole::PreCandidate | StateRole::Candidate);
+        if is_candidate
+            && message.commit_term != 0
+            && !self.is_cheap_to_read(self.raft.raft_log.committed, message.commit)
+            && self.raw.raft.raft_log.maybe_commit(message.commit, message.commit_term)
+        {
+            let raft = &mut self.raw.raft;
+            raft.become_follower(raft.term, raft::INVALID_ID);
+        }
     }
 
     /// raft-rs leaves a leader in office after its own removal, and panics at its next commit.
@@ -267,7 +310,8 @@ impl Node {
         }
         // raft-rs offers the committed entries up to its persisted index, and has no other limit.
         let persisted = self.raft.raft_log.persisted;
-        if self.withheld.is_some() {
+        let unapplied_bytes: usize = self.unapplied.iter().map(|(_, bytes)| bytes).sum();
+        if self.withheld.is_some() || unapplied_bytes >= UNAPPLIED_BYTES_MAX {
             self.raw.raft.raft_log.persisted = 0;
         }
         let ready = self.has_ready().then(|| self.raw.ready());
@@ -319,6 +363,9 @@ impl Node {
     fn hand_out(&mut self, output: Output) -> Output {
         if !self.applies_later && self.withheld.is_none() {
             self.applied = self.handed_out;
+        } else if let Some(last) = output.committed.last() {
+            let size = |entry: &Entry| size_of::<Entry>() + entry.data.len() + entry.context.len();
+            self.unapplied.push_back((last.index, output.committed.iter().map(size).sum()));
         }
         output
     }

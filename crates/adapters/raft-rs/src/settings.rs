@@ -17,7 +17,8 @@ pub struct Settings {
 
 impl Settings {
     /// `founders` is the cluster's first configuration, also for a member that joins later.
-    /// Pre-vote is always on. In place of `raft.applied`, use [`resume_after`](Self::resume_after).
+    /// Pre-vote is always on, and `raft.max_committed_size_per_ready` is at most 16 MiB. In place of
+    /// `raft.applied`, use [`resume_after`](Self::resume_after).
     pub fn new(raft: raft::Config, founders: ConfState) -> Self {
         Self { raft, founders, persisted_state: None, applies_later: false }
     }

@@ -61,6 +61,11 @@ impl Store {
         Ok(self.log.handle().durable_ticket()?)
     }
 
+    /// Whether the entries from `from` on can be read without a file.
+    pub(crate) fn has_in_memory(&self, from: u64) -> bool {
+        self.log.view().in_memory(Index(from), Index(from), 0).is_some()
+    }
+
     pub(crate) fn open(
         disk: Arc<dyn Disk>,
         config: Config,

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod joining;
+mod long_log;
 mod machines;
 
 use std::sync::Arc;
