@@ -20,10 +20,16 @@ pub enum Error {
     Empty { dir: PathBuf },
     /// The directory looks like an old copy, which is as dangerous as an empty one.
     #[error(
-        "{dir} may have forgotten votes ({sign}): set the log aside and rejoin with a new id or, if \
-         it was moved on purpose while stopped, start it once as moved"
+        "{dir} may have forgotten votes ({sign}): set the log aside and rejoin with a new id or, {}",
+        match sign {
+            Copied::OtherFiles => "if it was moved on purpose while stopped, start it once as moved",
+            _ => "if the latest copy of the directory still exists, start on that",
+        }
     )]
     Copied { dir: PathBuf, sign: Copied },
+    /// The log is another member's, and knows nothing of this one's votes and acknowledgements.
+    #[error("{dir} holds the log of member {owner}, and this is member {id}: check the directory")]
+    OtherMember { dir: PathBuf, owner: String, id: String },
     /// A new member's directory holds a log.
     #[error("{dir} holds a log already: restart that member, or choose an empty directory")]
     Exists { dir: PathBuf },

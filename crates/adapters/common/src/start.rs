@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidemark_log::{Config, Disk, Found, Log, Mode};
+use tidemark_log::{Config, Copied, Disk, Found, Log, Mode};
 
 use crate::{Error, Result};
 
@@ -18,7 +18,8 @@ pub enum Start {
     New,
     /// Again, on its own directory. An empty or copied one is refused.
     Restart,
-    /// On a directory that was copied while the member was stopped, and has not run since.
+    /// On a directory that was copied while the member was stopped, and has not run since. One that
+    /// this machine knows to be out of date is refused.
     Moved,
     /// As `Restart`, and any doubt is forgotten. **Committed entries may be lost for good.** It is
     /// for a cluster that can elect nobody, because too many of its members are in doubt.
@@ -36,7 +37,9 @@ impl Start {
         let found = Log::examine(disk, config)?;
         match (self, found.fresh, found.copied) {
             (Self::New, false, _) => Err(Error::Exists { dir }),
-            (Self::New, true, _) | (Self::Moved, false, _) | (_, false, None) => Ok(found),
+            (Self::New, true, _)
+            | (Self::Moved, false, Some(Copied::OtherFiles))
+            | (_, false, None) => Ok(found),
             (_, true, _) => Err(Error::Empty { dir }),
             (_, false, Some(sign)) => Err(Error::Copied { dir, sign }),
         }
@@ -85,5 +88,21 @@ mod tests {
         }
         run(&disk, Start::Moved);
         run(&disk, Start::Restart);
+    }
+
+    /// The directory is copied to a new disk, the member runs once more on the old one and votes,
+    /// and the operator then switches to the copy. The machine knows that the copy is out of date.
+    #[test]
+    fn copy_that_is_known_to_be_old_is_refused_even_as_moved() {
+        let (disk, dir) = (FaultDisk::new(1), Path::new("/log"));
+        run(&disk, Start::New);
+        let copy = disk.copy_dir(dir).unwrap();
+        let vote = Meta { term: tidemark_log::Term(5), vote: Some(2), ..Meta::default() };
+        let found = examine(&disk, Start::Restart).unwrap();
+        found.accept_stepped(vote).unwrap().close().unwrap();
+        disk.restore_dir(dir, &copy, Restore::NewFiles).unwrap();
+        let refusal = examine(&disk, Start::Moved).unwrap_err();
+        assert!(matches!(refusal, Error::Copied { sign: Copied::RuntimeIsAhead, .. }));
+        assert!(!refusal.to_string().contains("as moved"), "{refusal}");
     }
 }

@@ -18,9 +18,9 @@
 //!
 //! # If the disk is empty or a copy
 //!
-//! [`LogStore::open`] refuses it, as it does a log with no readable vote. Remove that member from
+//! [`LogStore::open_as`] refuses it, as it does a log with no readable vote. Remove that member from
 //! the cluster, call [`Log::set_aside`](tidemark_log::Log::set_aside), empty the state machine, and
-//! add a [`Start::New`] member under a new id.
+//! add a [`Start::New`] member under a new id. It also refuses the log of another member.
 //!
 //! # Limits
 //!

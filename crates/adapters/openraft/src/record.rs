@@ -14,7 +14,7 @@ const MAGIC: &[u8] = b"openraft2";
 /// Builds that wrote this stored the record and the entries by position. They refuse any other.
 const POSITIONAL_MAGIC: &[u8] = b"openraft1";
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub(crate) struct Record<C: RaftTypeConfig> {
     pub vote: Option<VoteOf<C>>,
@@ -22,9 +22,16 @@ pub(crate) struct Record<C: RaftTypeConfig> {
     pub purged: Option<LogIdOf<C>>,
     /// In doubt: no entry that was acknowledged and then lost lies beyond this.
     pub floor: Option<LogIdOf<C>>,
+    /// Whose log this is, once a host has said so.
+    #[serde(default)]
+    pub member: Option<C::NodeId>,
 }
 
 impl<C: RaftTypeConfig> Record<C> {
+    pub fn empty() -> Self {
+        Self { vote: None, purged: None, floor: None, member: None }
+    }
+
     pub fn encode(&self) -> io::Result<Meta> {
         let host = [MAGIC, &codec::encode(self)?].concat();
         // For `Log::inspect` alone.

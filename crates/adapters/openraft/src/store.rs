@@ -20,7 +20,7 @@ use crate::entry::{decode, encode};
 use crate::record::{Record, place};
 use crate::{Doubt, Error, Health, LogReader, Result, Start};
 
-/// What [`LogStore::open`] found.
+/// What [`LogStore::open_as`] found.
 #[must_use]
 pub enum Opened<C: RaftTypeConfig> {
     /// The store has all that it ever acknowledged.
@@ -39,13 +39,40 @@ pub struct LogStore<C: RaftTypeConfig> {
 }
 
 impl<C: RaftTypeConfig> LogStore<C> {
-    /// Opens a member's log. It blocks, for as long as it takes to read the last segment.
+    /// Opens the log of the member `id`, and refuses that of another. It blocks, for as long as it
+    /// takes to read the last segment.
+    pub fn open_as(
+        id: C::NodeId,
+        disk: Arc<dyn Disk>,
+        config: Config,
+        start: Start,
+    ) -> Result<Opened<C>> {
+        Self::open_checking(Some(id), disk, config, start)
+    }
+
+    /// As [`open_as`](Self::open_as), for a host that checks itself whose directory this is.
     pub fn open(disk: Arc<dyn Disk>, config: Config, start: Start) -> Result<Opened<C>> {
+        Self::open_checking(None, disk, config, start)
+    }
+
+    fn open_checking(
+        id: Option<C::NodeId>,
+        disk: Arc<dyn Disk>,
+        config: Config,
+        start: Start,
+    ) -> Result<Opened<C>> {
+        let dir = config.dir.clone();
         let found = start.examine(disk, config)?;
         let undecodable = || Error::Undecodable { what: "the record with the vote".into() };
-        let record =
-            if found.fresh { Some(Record::default()) } else { Record::decode(&found.meta) };
+        let record = if found.fresh { Some(Record::empty()) } else { Record::decode(&found.meta) };
         let mut record: Record<C> = record.ok_or_else(undecodable)?;
+        if let Some(id) = id {
+            let owner = record.member.get_or_insert_with(|| id.clone());
+            if *owner != id {
+                let (owner, id) = (owner.to_string(), id.to_string());
+                return Err(Error::OtherMember { dir, owner, id });
+            }
+        }
         if let Verdict::PossiblyLost { exact_mark, .. } = found.verdict {
             record.doubt(exact_mark);
         }

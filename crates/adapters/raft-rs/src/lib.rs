@@ -18,7 +18,7 @@
 //!
 //! [`Node::open`] refuses it, as it does a log with no readable vote. Remove that member from the
 //! cluster, call [`Log::set_aside`](tidemark_log::Log::set_aside), and add a [`Start::New`] one
-//! under a new id.
+//! under a new id. It also refuses the log of another member.
 //!
 //! # Limits
 //!

@@ -1,18 +1,23 @@
 //! What is kept beside the term and vote.
 //!
 //! ```text
-//! "raft-rs1" | commit u64 | floor term u64 | floor index u64 | snapshot, as protobuf
+//! "raft-rs2" | member u64 | commit u64 | floor term u64 | floor index u64 | snapshot, as protobuf
 //! ```
+//!
+//! A record that begins with "raft-rs1" names no member, and is otherwise the same.
 
 use bytes::{Buf, BufMut};
 use protobuf::Message;
 use raft::eraftpb::{HardState, Snapshot};
 use tidemark_log::{Index, Meta, Position, Term};
 
-const MAGIC: &[u8] = b"raft-rs1";
+const MAGIC: &[u8] = b"raft-rs2";
+const MAGIC_WITHOUT_MEMBER: &[u8] = b"raft-rs1";
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Record {
+    /// The id of the member whose log this is.
+    pub member: u64,
     /// Its commit index lags, except where a change of membership needs it.
     pub hard_state: HardState,
     /// No entry that was acknowledged and then lost lies beyond this. It never falls.
@@ -30,7 +35,7 @@ impl Record {
     pub fn encode(&self) -> Meta {
         let HardState { term, vote, commit, .. } = self.hard_state;
         let mut host = MAGIC.to_vec();
-        for field in [commit, self.floor.term.0, self.floor.index.0] {
+        for field in [self.member, commit, self.floor.term.0, self.floor.index.0] {
             host.put_u64_le(field);
         }
         host.extend(self.snapshot.write_to_bytes().expect("a vector takes any message"));
@@ -38,11 +43,17 @@ impl Record {
         Meta { term: Term(term), vote, host: host.into() }
     }
 
-    pub fn decode(meta: &Meta) -> Option<Self> {
-        let mut bytes = meta.host.strip_prefix(MAGIC)?;
+    /// A record that names no member is taken to be that of `opener`.
+    pub fn decode(meta: &Meta, opener: u64) -> Option<Self> {
+        let (magic, mut bytes) = meta.host.split_at_checked(MAGIC.len())?;
         let mut field = || bytes.try_get_u64_le().ok();
         let (term, vote) = (meta.term.0, meta.vote.unwrap_or(raft::INVALID_ID));
-        let mut record = Self::default();
+        let member = match magic {
+            MAGIC => field()?,
+            MAGIC_WITHOUT_MEMBER => opener,
+            _ => return None,
+        };
+        let mut record = Self { member, ..Self::default() };
         record.hard_state.term = term;
         record.hard_state.vote = vote;
         record.hard_state.commit = field()?;

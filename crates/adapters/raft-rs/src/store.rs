@@ -73,12 +73,17 @@ impl Store {
         settings: &Settings,
         wake: impl Fn() + Send + 'static,
     ) -> Result<Self> {
+        let (dir, id) = (config.dir.clone(), settings.raft.id);
         let found = start.examine(disk, config)?;
-        let mut record = Record::default();
+        let mut record = Record { member: id, ..Record::default() };
         record.snapshot.mut_metadata().set_conf_state(settings.founders.clone());
         if !found.fresh {
             let undecodable = || Error::Undecodable { what: "the record beside the vote".into() };
-            record = Record::decode(&found.meta).ok_or_else(undecodable)?;
+            record = Record::decode(&found.meta, id).ok_or_else(undecodable)?;
+        }
+        if record.member != id {
+            let (owner, id) = (record.member.to_string(), id.to_string());
+            return Err(Error::OtherMember { dir, owner, id });
         }
         if start == Start::AcceptLoss {
             record.floor = Position::default();

@@ -22,7 +22,7 @@ pub enum Copied {
     /// Its meta files have other inode numbers or birth times than those that they were written to.
     OtherFiles,
     /// The runtime directory remembers a later save, open, suffix truncation or reset of this log
-    /// than the disk does.
+    /// than the disk does. This proves that the copy is old, so it is given if both signs are there.
     RuntimeIsAhead,
 }
 
@@ -117,10 +117,10 @@ impl Found {
         // A log that was still being created, or whose list is lost, has no epoch to compare.
         let has_list = record.epoch > 0 && survey.unreadable != Some(verdict::Loss::ListLost);
         let rolled_back = has_list && remembered_epoch > survey.list.epoch;
-        let copied = if meta_files.moved {
-            Some(Copied::OtherFiles)
+        let copied = if remembered_saves > meta_files.saves || rolled_back {
+            Some(Copied::RuntimeIsAhead)
         } else {
-            (remembered_saves > meta_files.saves || rolled_back).then_some(Copied::RuntimeIsAhead)
+            meta_files.moved.then_some(Copied::OtherFiles)
         };
         meta_files.saves = meta_files.saves.max(remembered_saves);
         let trusted = runtime.filter(|copy| {

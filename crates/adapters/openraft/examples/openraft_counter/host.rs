@@ -38,7 +38,7 @@ impl Cluster {
         (disk, config): (Arc<dyn Disk>, Config),
         start: Start,
     ) -> Result<Member, Box<dyn Error>> {
-        let (store, doubt) = match LogStore::open(disk, config, start)? {
+        let (store, doubt) = match LogStore::open_as(id, disk, config, start)? {
             Opened::Sound(store) => (store, None),
             Opened::InDoubt(store, doubt) => (store, Some(doubt)),
         };

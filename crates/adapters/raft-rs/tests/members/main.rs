@@ -10,8 +10,8 @@ use std::sync::Arc;
 use cluster::{Cluster, open, rot_tail};
 use raft::Storage;
 use raft::eraftpb::{ConfChangeType, MessageType};
-use tidemark_log::FaultDisk;
-use tidemark_log_raft_rs::{Node, Start};
+use tidemark_log::{Config, FaultDisk, Log, Meta, Term};
+use tidemark_log_raft_rs::{Error, Node, Start};
 
 #[test]
 fn nothing_applied_is_lost_to_kills_power_cuts_and_partitions() {
@@ -212,6 +212,39 @@ fn accepting_the_loss_lets_a_stuck_cluster_elect() {
     }
 }
 
+/// That directory knows nothing of this member's votes and acknowledgements.
+#[test]
+fn member_refuses_the_directory_of_another() {
+    let mut cluster = Cluster::new(1);
+    cluster.elect(0);
+    cluster.members[2].cut_off = true;
+    cluster.write(0, b"sold");
+    let disk = cluster.members[2].disk.fork();
+    disk.crash();
+    for start in [Start::Restart, Start::Moved, Start::AcceptLoss] {
+        let opened = cluster::try_open(&disk, cluster::settings(1), start);
+        assert!(matches!(opened, Err(Error::OtherMember { .. })));
+    }
+    open(&disk, 2, Start::Restart);
+}
+
+/// This is the record of builds that stored no id. Never change it.
+#[test]
+fn log_that_names_no_member_belongs_to_the_first_that_opens_it() {
+    let snapshot = b"\x12\x08\x0a\x06\x08\x01\x08\x02\x08\x03";
+    let host = [&b"raft-rs1"[..], &[0; 24], snapshot].concat().into();
+    let meta = Meta { term: Term(4), vote: Some(3), host };
+    let disk = FaultDisk::new(1);
+    let found = Log::examine(Arc::new(disk.clone()), Config::new("/log", "/run")).unwrap();
+    found.open(meta).unwrap().close().unwrap();
+
+    let node = open(&disk, 1, Start::Restart);
+    assert_eq!((node.raft.term, node.raft.vote, node.raft.promotable()), (4, 3, true));
+    drop(node);
+    let opened = cluster::try_open(&disk, cluster::settings(0), Start::Restart);
+    assert!(matches!(opened, Err(Error::OtherMember { .. })));
+}
+
 #[test]
 fn failed_sync_stops_the_node_and_acknowledges_nothing() {
     let mut cluster = Cluster::new(1);
@@ -228,7 +261,7 @@ fn failed_sync_stops_the_node_and_acknowledges_nothing() {
 
 #[test]
 fn node_waits_for_a_full_queue_instead_of_failing() {
-    let mut config = tidemark_log::Config::new("/log", "/run");
+    let mut config = Config::new("/log", "/run");
     config.queue_bytes_max = 1;
     let settings = (&raft::Config::new(1), raft::eraftpb::ConfState::from(([1], [])));
     let (disk, logger) = (FaultDisk::new(1), slog::Logger::root(slog::Discard, slog::o!()));
