@@ -34,6 +34,15 @@ pub(crate) struct Generation {
     pub path: PathBuf,
 }
 
+impl Generation {
+    /// The database in `path`, if that has the name of one.
+    fn at(path: PathBuf) -> Option<Self> {
+        let (number, source) = path.file_name()?.to_str()?.strip_prefix("db-")?.split_once('-')?;
+        let (number, source) = (number.parse().ok()?, u64::from_str_radix(source, 16).ok()?);
+        Some(Self { number, source, path })
+    }
+}
+
 /// The directory `DIR/state` of a node.
 #[derive(Clone, Debug)]
 pub(crate) struct StateDirectory {
@@ -105,16 +114,18 @@ impl StateDirectory {
         self.root.join("trash")
     }
 
+    /// Whether this is one of the names in the layout above, apart from what only an operator deletes.
+    pub fn is_own_name(name: &str) -> bool {
+        let fixed = ["FORMAT", "new", "incoming", "outgoing", "damaged", "held", "spent", "trash"];
+        fixed.contains(&name) || Generation::at(name.into()).is_some()
+    }
+
     /// Lists the databases, oldest first.
     pub fn generations(&self) -> Result<Vec<Generation>, StoreError> {
-        let parse = |path: PathBuf| {
-            let (number, source) =
-                path.file_name()?.to_str()?.strip_prefix("db-")?.split_once('-')?;
-            let (number, source) = (number.parse().ok()?, u64::from_str_radix(source, 16).ok()?);
-            Some(Generation { number, source, path })
-        };
-        let mut generations: Vec<_> =
-            durable::list(&*self.disk, &self.root)?.into_iter().filter_map(parse).collect();
+        let mut generations: Vec<_> = durable::list(&*self.disk, &self.root)?
+            .into_iter()
+            .filter_map(Generation::at)
+            .collect();
         generations.sort();
         Ok(generations)
     }

@@ -143,6 +143,16 @@ impl Store {
         StateDirectory::new(path).spent()
     }
 
+    /// Whether a store replaces or deletes what has this name in its directory.
+    pub fn is_own_name(name: &str) -> bool {
+        StateDirectory::is_own_name(name)
+    }
+
+    /// Whether the state in `path` keeps a database that failed to open, and has not been replaced yet.
+    pub fn keeps_damaged_state(path: &Path) -> bool {
+        StateDirectory::new(path).damaged().exists()
+    }
+
     /// Lets the state link sealed segments of `log` as blob files, instead of copying their values.
     pub fn share_segments_of(&self, log: Reader) {
         self.factory.context.log.get_or_init(|| log);

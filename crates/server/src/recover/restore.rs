@@ -2,10 +2,10 @@
 //!
 //! A half-restored directory looks like an empty or a damaged disk, which a node would heal by
 //! giving it up. So the file `DIR/RESTORING` is made durable before anything else is written, and
-//! is removed last. While it exists, the node refuses to start, and everything in `DIR/log` and
-//! `DIR/state` belongs to the restore, apart from what was set aside there. The file holds the
-//! listing of the backup, so running the restore again with the same backup keeps the files that
-//! were already copied.
+//! is removed last. While it exists, the node refuses to start, and the log and the state in `DIR`
+//! belong to the restore. It deletes no other file, and nothing that was set aside. The file holds
+//! the listing of the backup, so running the restore again with the same backup keeps the files
+//! that were already copied.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -32,13 +32,14 @@ pub fn restore(
     on_bytes: impl FnMut(usize),
 ) -> Result<(), NodeError> {
     formats::check_data_dir(&config.data_dir, Entries::Newest)?;
+    refuse_if_in_the_way(backup, config)?;
     let marker = Marker::place(config)?;
     let listing = backup.listing().encode();
     if marker.read()? != listing {
         marker.start_over(config, &listing)?;
     }
     // Only the state is worth keeping: the log holds nothing but the node's identity.
-    marker.empty_directory(&config.log_dir())?;
+    marker.delete_from(&config.log_dir(), |name| !name.starts_with("aside"))?;
 
     let store = match install(backup, &config.state_dir(), on_bytes) {
         Ok(store) => store,
@@ -68,6 +69,22 @@ pub fn refuse_if_unfinished(data_dir: &Path) -> Result<(), NodeError> {
             "a restore into {} has not finished: run `tidemark restore` again, or empty the \
              directory",
             data_dir.display()
+        )));
+    }
+    Ok(())
+}
+
+/// A backup must not lie among the files that the restore or the node replaces.
+fn refuse_if_in_the_way(backup: &Backup, config: &Config) -> Result<(), NodeError> {
+    let path = fs::canonicalize(backup.path()).map_err(|error| failed(&config.data_dir, &error))?;
+    let within = |directory| path.strip_prefix(fs::canonicalize(directory).ok()?).ok();
+    let is_the_states = |rest: &Path| {
+        rest.iter().next().is_none_or(|name| Store::is_own_name(&name.to_string_lossy()))
+    };
+    if within(config.log_dir()).is_some() || within(config.state_dir()).is_some_and(is_the_states) {
+        let path = path.display();
+        return Err(refused(&format!(
+            "the node needs {path} for its own files. Move it elsewhere"
         )));
     }
     Ok(())
@@ -110,7 +127,9 @@ fn counts_as_empty(config: &Config) -> Result<bool, NodeError> {
             return Ok(false);
         }
     }
-    Ok(verify_state(&config.state_dir(), |_| {}).is_ok_and(|it| it.position.index.0 == 0))
+    let state = config.state_dir();
+    let is_empty = verify_state(&state, |_| {}).is_ok_and(|it| it.position.index.0 == 0);
+    Ok(is_empty && !Store::keeps_damaged_state(&state))
 }
 
 /// The file that marks a restore as unfinished. It is locked, so that only one restore runs.
@@ -155,16 +174,16 @@ impl Marker {
     /// no backup in between, so a half-deleted state is never carried on with.
     fn start_over(&self, config: &Config, listing: &[u8]) -> Result<(), NodeError> {
         self.step(|| self.file.set_len(0).and_then(|()| self.file.sync_all()))?;
-        self.empty_directory(&config.state_dir())?;
+        self.delete_from(&config.state_dir(), Store::is_own_name)?;
         self.step(|| self.file.write_all_at(listing, 0).and_then(|()| self.file.sync_all()))
     }
 
-    fn empty_directory(&self, directory: &Path) -> Result<(), NodeError> {
+    fn delete_from(&self, directory: &Path, is_ours: fn(&str) -> bool) -> Result<(), NodeError> {
         self.step(|| {
             fs::create_dir_all(directory)?;
             for entry in fs::read_dir(directory)? {
                 let entry = entry?;
-                if entry.file_name().to_string_lossy().starts_with("aside") {
+                if !is_ours(&entry.file_name().to_string_lossy()) {
                     continue;
                 }
                 if entry.file_type()?.is_dir() {
