@@ -12,7 +12,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use tidemark_core::status::Role;
 use tidemark_etcd::Client;
 use tidemark_replica::Membership;
@@ -26,6 +26,10 @@ use crate::progress::Progress;
 /// How long the node may be silent. The longest wait is while it catches up and takes a snapshot.
 const SILENCE_MAX: Duration = Duration::from_mins(2);
 
+/// What to do if a node cannot even give a local backup.
+const RECOVER_INSTEAD: &str =
+    "If its state is damaged, stop the node: `tidemark recover` takes all that can be read of it";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The directory to create
@@ -33,6 +37,7 @@ pub struct Args {
     #[command(flatten)]
     endpoints: Endpoints,
     /// Without a majority: take a node's state as it is, though it may lack acknowledged writes
+    /// and damaged values
     #[arg(long)]
     local: bool,
     /// An earlier backup of this cluster, from any node. The values that it has are taken from it, as
@@ -100,9 +105,10 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
         sent_bytes: 0.into(),
         progress: Mutex::new(Progress::start("copying", None)),
     };
-    let taken =
-        Store::back_up(&node, FetchPlan { history, ..FetchPlan::default() }, base.as_ref(), work);
-    let taken = taken.with_context(|| format!("the backup from {} failed", client.address()))?;
+    let plan = FetchPlan { history, takes_what_there_is: args.local, ..FetchPlan::default() };
+    let advice = if args.local { format!(". {RECOVER_INSTEAD}") } else { String::new() };
+    let taken = Store::back_up(&node, plan, base.as_ref(), work)
+        .map_err(|why| anyhow!("the backup from {} failed: {why}{advice}", client.address()))?;
     Ok((taken, node.sent_bytes.into_inner()))
 }
 
@@ -172,12 +178,16 @@ async fn choose(
         let status = answer.inspect_err(|why| eprintln!("{}: {why}", client.address())).ok()?;
         let is_source = !local && Some(status.state_id) == source;
         let spare = !local && status.role != Role::Leader;
-        (status.ready || (local && status.role != Role::Joining))
+        (status.ready || (local && status.applied_index > 0))
             .then_some(((client, status.cluster_id), (is_source, spare, status.applied_index)))
     });
     let best = usable.max_by_key(|(_, merit)| *merit);
-    let advice = if local { "" } else { ", or add --local" };
-    Ok(best.with_context(|| format!("no node is ready: see `tidemark status`{advice}"))?.0)
+    let refusal = if local {
+        format!("no node that answers has a state: see `tidemark status`. {RECOVER_INSTEAD}")
+    } else {
+        "no node is ready: see `tidemark status`, or add --local".to_owned()
+    };
+    Ok(best.context(refusal)?.0)
 }
 
 /// Reads every byte of a backup against its checksum, opens it, and returns its revision.

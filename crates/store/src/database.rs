@@ -12,6 +12,7 @@ use tidemark_log::Index;
 
 use crate::blobs::{
     BlobContext, BlobList, BlobStore, BlobTombstones, DAMAGE_FILE, LIST_FILE, PRUNED_FILE,
+    check_rows_have_values,
 };
 use crate::checksum::{FileInfo, crc32c};
 use crate::config::StoreConfig;
@@ -264,6 +265,11 @@ impl<'a> ReadOnlyDatabase<'a> {
     /// Its blob files and tables, which never change.
     pub fn data_files(&self) -> Result<Vec<FileInfo>, StoreError> {
         Ok(self.blob_list.files().chain(TableFiles::read(&self.db, self.path)?.tables).collect())
+    }
+
+    /// Fails unless the blob files have a slot for the value of every row. It reads all rows and slots.
+    pub fn check_rows_have_values(&self) -> Result<(), StoreError> {
+        check_rows_have_values(&self.db, &self.blob_list, self.path)
     }
 
     /// All the files that it consists of.

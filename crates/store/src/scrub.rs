@@ -97,5 +97,6 @@ pub fn verify_state(path: &Path, mut on_bytes: impl FnMut(usize)) -> Result<Prog
             on_bytes(piece.len());
         }
     }
+    database.check_rows_have_values()?;
     Ok(database.progress)
 }

@@ -178,6 +178,48 @@ async fn without_a_majority_a_backup_must_be_asked_for_as_local() {
 }
 
 #[tokio::test]
+async fn a_node_that_was_restarted_without_a_majority_gives_a_local_backup() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(5, 1000).await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.nodes[1..].iter_mut().for_each(Node::kill);
+    cluster.nodes[0].stop().await;
+    cluster.nodes[0].start();
+    cluster.nodes[0].status().await;
+    let backup = cluster.dir.path().join("backup");
+    back_up(&cluster, Path::new(&format!("{} --local", backup.display()))).await.unwrap();
+    assert_restores(&backup, &cluster).await;
+}
+
+#[tokio::test]
+async fn a_restore_deletes_neither_its_backup_nor_any_other_file_in_the_states_directory() {
+    let mut old = Cluster::start(1, "").await;
+    old.write(5, 1000).await;
+    let mut new = Cluster::plan(1, "127.0.0.1", "");
+    let state = new.nodes[0].data_dir.join("state");
+    let (backup, notes) = (state.join("monday"), state.join("notes.txt"));
+    back_up(&old, &backup).await.unwrap();
+    fs::write(&notes, "the operator's").unwrap();
+    let before = contents(&backup);
+
+    new.nodes[0].restore(&backup).await.unwrap();
+    new.start_new("").await;
+    new.acknowledged = old.acknowledged.clone();
+    new.assert_nothing_is_lost().await;
+    assert!(notes.exists() && contents(&backup) == before);
+
+    // A restore fills these directories itself, and a node empties some of them.
+    for place in ["state", "state/incoming", "state/trash/monday", "state/damaged", "log/monday"] {
+        let new = Cluster::plan(1, "127.0.0.1", "");
+        let backup = new.nodes[0].data_dir.join(place);
+        back_up(&old, &backup).await.unwrap();
+        let before = contents(&backup);
+        assert_says(&new.nodes[0].restore(&backup).await.unwrap_err(), "Move it");
+        assert!(contents(&backup) == before, "{place}");
+    }
+}
+
+#[tokio::test]
 async fn a_damaged_backup_is_not_restored() {
     let mut old = Cluster::start(1, "").await;
     old.write(10, 50_000).await;

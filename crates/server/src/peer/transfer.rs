@@ -125,7 +125,7 @@ impl Transfer {
 
         // A disk that leaves its cluster's history gets a new id.
         let (history, reserve_bytes) = (self.handshake.disk.0, self.reserve_bytes.load(Relaxed));
-        let plan = FetchPlan { at_least, history, reserve_bytes };
+        let plan = FetchPlan { at_least, history, reserve_bytes, takes_what_there_is: false };
         let began = Instant::now();
         let members = Members { transfer: self.clone(), links, expect, began };
         let fetched =

@@ -13,6 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -30,7 +31,7 @@ use crate::varint::{numbers, put};
 
 pub(crate) const DAMAGE_FILE: &str = "DAMAGE";
 /// No more missing values than this are recorded. The files of any others stay damaged.
-const MISSING_MAX: usize = 4096;
+const MISSING_MAX: usize = 1 << 20;
 /// A report names the revisions of this many missing values.
 const REVISIONS_MAX: usize = 16;
 /// A repair that could not finish is tried again after this long, and takes at most a tenth of the time.
@@ -160,6 +161,11 @@ impl Damage {
 
     pub fn fate(&self, id: ValueId) -> Option<Fate> {
         self.state.lock().known.missing.get(&id).map(|(_, fate)| *fate)
+    }
+
+    /// The missing values that have these ids.
+    pub fn missing_among(&self, ids: RangeInclusive<ValueId>) -> Vec<(ValueId, (u32, Fate))> {
+        self.state.lock().known.missing.range(ids).map(|(id, it)| (*id, *it)).collect()
     }
 
     /// Notes that the blob file with this number, whose values are at `path`, has to be rewritten.

@@ -126,7 +126,8 @@ impl Mirror {
             if live.is_empty() {
                 continue;
             }
-            if let Some(garbage) = candidate.surplus_over(live) {
+            let surplus = candidate.surplus_over(live);
+            if let Some(garbage) = surplus.filter(|_| !candidate.would_keep_a_hole(live)) {
                 assembly.link(&candidate, live)?;
                 garbage.into_iter().try_for_each(&mut *note_garbage)?;
                 lister.skip_through(candidate.last);
@@ -169,9 +170,13 @@ impl Mirror {
     ) -> Result<Option<Arc<BlobFile>>, StoreError> {
         let catalog = self.catalog();
         let entries = (slots[0].id.index, slots[slots.len() - 1].id.index);
+        let mut arrived = Vec::new();
         let record = write_file(catalog, entries, |writer| {
             source.fetch(slots, &mut |slot, holding| match holding {
-                Holding::Intact(value) => writer.copy_as(slot, &value),
+                Holding::Intact(value) => {
+                    arrived.push(slot.id);
+                    writer.copy_as(slot, &value)
+                }
                 // Zeroes fail its checksum, so a read of it fails here as it does on the donor.
                 Holding::Lost
                     if catalog.damage().note_missing(slot.id, slot.len, Fate::Lost)
@@ -186,6 +191,10 @@ impl Mirror {
             })
         })?;
         let Some(record) = record else { return Ok(None) };
+        // An earlier try may have found these missing.
+        for id in arrived {
+            catalog.damage().forget_value(id);
+        }
         catalog.save_damage()?;
         let at = catalog.files().partition_point(|file| file.last() < record.first);
         catalog.replace_files(at..at, Index(0), || Some(record));
@@ -309,6 +318,17 @@ struct Candidate<'a> {
 }
 
 impl Candidate<'_> {
+    /// A node repairs a missing value later, from its peers. A backup has none, so it fetches the values
+    /// of such a file again.
+    ///
+    /// A disk gives `EIO` while Monday's backup is taken, so that holds zeroes for one value. If each later
+    /// backup linked that file, none would ever have the value, although the cluster serves it.
+    fn would_keep_a_hole(&self, live: &[Slot]) -> bool {
+        let missing = self.catalog.damage().missing_among(self.file.ids());
+        self.catalog.context().peers.get().is_none()
+            && missing.iter().any(|(id, _)| live.binary_search_by_key(id, |slot| slot.id).is_ok())
+    }
+
     /// The ids of the values that it has beyond the `live` ones, unless it lacks one of those.
     fn surplus_over(&self, live: &[Slot]) -> Option<Vec<ValueId>> {
         let stat = self.catalog.context().disk().stat(self.file.values_path()).ok()?;
@@ -346,9 +366,9 @@ impl<'a> Assembly<'a> {
         self.list.records.push(BlobRecord { number, last: *last, dead_bytes, ..record });
         self.list.next_number += 1;
         // What a list says of a value outlasts its file, so only live values are carried over.
-        let known = catalog.damage().known().missing;
+        let known = catalog.damage().missing_among(file.ids());
         let is_live = |id: &ValueId| live.binary_search_by_key(id, |slot| slot.id).is_ok();
-        self.damage.missing.extend(known.range(file.ids()).filter(|(id, _)| is_live(id)));
+        self.damage.missing.extend(known.into_iter().filter(|(id, _)| is_live(id)));
         Ok(())
     }
 

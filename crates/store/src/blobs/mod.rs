@@ -31,6 +31,7 @@
 
 mod buffer;
 mod catalog;
+mod census;
 mod collect;
 mod context;
 mod damage;
@@ -56,6 +57,7 @@ mod tombstones;
 mod writer;
 
 pub(crate) use self::buffer::{BlobBuffer, is_blob};
+pub(crate) use self::census::{Reference, Rows, Stream, check_rows_have_values};
 pub(crate) use self::context::BlobContext;
 pub(crate) use self::damage::DAMAGE_FILE;
 pub use self::damage::DamageReport;

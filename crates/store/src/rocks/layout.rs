@@ -21,7 +21,7 @@ use crate::blobs::is_blob;
 use crate::varint::numbers;
 
 pub(crate) const ROW: u8 = b'k';
-const BLOB_TOMBSTONE: u8 = b'd';
+pub(crate) const BLOB_TOMBSTONE: u8 = b'd';
 pub(crate) const PROGRESS_KEY: &[u8] = b"p";
 pub(crate) const MEMBERSHIP_KEY: &[u8] = b"m";
 

@@ -11,6 +11,7 @@ mod instance;
 pub(crate) mod layout;
 mod manifest;
 pub(crate) mod options;
+mod records;
 mod repair;
 
 pub(crate) use self::files::{TableFiles, check_tables, snapshot_progress, table_checksums};

@@ -9,7 +9,8 @@
 //!         | 3 bytes       | 4 | 5 reason
 //! ```
 //!
-//! Numbers are LEB128. The transport adds a checksum.
+//! Numbers are LEB128. The peer transport adds a checksum, but a backup's does not. So the receiver checks
+//! each value and each file, and at last that every row has its value.
 
 use std::path::Path;
 

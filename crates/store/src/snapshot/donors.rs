@@ -24,6 +24,8 @@ pub const REQUESTS_MAX: usize = 6;
 /// A donor repairs a value that it finds damaged. It is asked again this often, with this pause.
 const REPAIR_TRIES: usize = 50;
 const REPAIR_PAUSE: Duration = Duration::from_millis(200);
+/// A fetch that takes what there is asks only this often, since a whole file of values may be bad.
+const HASTY_REPAIR_TRIES: usize = 5;
 /// A donor that has failed to reply is left alone for this long.
 const REST_AFTER_FAILURE: Duration = Duration::from_mins(5);
 
@@ -53,12 +55,20 @@ pub(super) struct Session<'a> {
     failures: Mutex<Vec<Option<(Instant, String)>>>,
     /// Counts the requests for values, which go to each donor in turn.
     turns: AtomicUsize,
+    /// See [`FetchPlan::takes_what_there_is`](super::FetchPlan::takes_what_there_is).
+    takes_what_there_is: bool,
 }
 
 impl<'a> Session<'a> {
-    pub fn new(donors: &'a dyn Donors) -> Self {
+    pub fn new(donors: &'a dyn Donors, takes_what_there_is: bool) -> Self {
         let failures = Mutex::new(vec![None; donors.count()]);
-        Self { donors, checkpoint: fastrand::u64(1..), failures, turns: 0.into() }
+        Self {
+            donors,
+            checkpoint: fastrand::u64(1..),
+            failures,
+            turns: 0.into(),
+            takes_what_there_is,
+        }
     }
 
     /// Asks the first donor.
@@ -171,7 +181,7 @@ impl<'a> Session<'a> {
     fn fetch_batch(&self, slots: &[Slot]) -> Result<Vec<Holding<Bytes>>, StoreError> {
         let mut values = vec![Holding::Lacking; slots.len()];
         let (count, turn) = (self.donors.count(), self.turns.fetch_add(1, Relaxed));
-        for _ in 0..REPAIR_TRIES {
+        for tries in 1..=REPAIR_TRIES {
             for donor in (turn..turn + count).map(|donor| donor % count) {
                 match self.fetch_from(donor, slots, &mut values) {
                     Err(_) if donor > 0 => {}
@@ -180,6 +190,11 @@ impl<'a> Session<'a> {
             }
             if !values.contains(&Holding::Lacking) {
                 return Ok(values);
+            }
+            if self.takes_what_there_is && tries >= HASTY_REPAIR_TRIES {
+                let given_up =
+                    |value| if value == Holding::Lacking { Holding::Lost } else { value };
+                return Ok(values.into_iter().map(given_up).collect());
             }
             thread::sleep(REPAIR_PAUSE);
         }

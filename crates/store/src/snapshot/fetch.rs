@@ -24,7 +24,7 @@ use super::backup::Backup;
 use super::call::Summary;
 use super::donors::{Donors, LiveValues, Session};
 use super::incoming::{Incoming, StagedCheckpoint, StateReceiver};
-use super::listing::{Listing, is_table};
+use super::listing::{Listing, is_of_blobs, is_table};
 use crate::blobs::{BlobStore, Mirror, prune};
 use crate::database::{DatabaseFactory, ReadOnlyDatabase};
 use crate::durable;
@@ -49,6 +49,9 @@ pub struct FetchPlan {
     /// Old values are pruned to keep this much of the disk free. The fetch stops at a quarter of it,
     /// or at the size of two blob files if that is more.
     pub reserve_bytes: u64,
+    /// Whether a value that the donors cannot give is recorded as lost. Otherwise the fetch fails, unless
+    /// every member lacks that value.
+    pub takes_what_there_is: bool,
 }
 
 /// Fetches a state from `donors`. It uses the `held` values, and the tables of `base`, where it can.
@@ -60,12 +63,16 @@ pub(crate) fn fetch(
     factory: &DatabaseFactory,
 ) -> Result<StagedCheckpoint, StoreError> {
     let place = receiver.begin_fetch(plan.history)?;
-    let (session, mirror) = (Session::new(donors), Mirror::open(&place.values, &factory.context)?);
+    let (session, mirror) = (
+        Session::new(donors, plan.takes_what_there_is),
+        Mirror::open(&place.values, &factory.context)?,
+    );
     let fetch = Fetch { session, plan, factory, mirror, held, bytes_until_pruning: 0.into() };
     fetch.copy_values()?;
 
     let target = &place.database;
     let assembled = fetch.session.with_checkpoint(plan.at_least, |listing| {
+        refuse_names_of_blobs(&listing)?;
         let incoming = receiver.begin(listing.clone(), place.claim.clone())?;
         fs::create_dir(target).at(target)?;
         fetch.assemble(&incoming, base, target).map(|()| listing)
@@ -75,9 +82,21 @@ pub(crate) fn fetch(
         if database.progress != listing.progress {
             return Err(StoreError::damaged(target, "it is not at the position announced"));
         }
+        database.check_rows_have_values()?;
         Ok(Listing { files: database.all_files()?, ..listing })
     });
     receiver.end_fetch(place, checked)
+}
+
+/// A checkpoint brings the rows, and none of the files that the receiver makes for the values.
+///
+/// A hostile node lists `000000.values`. In the new database that name is a hard link to a file of the
+/// old state, or of every earlier backup. Writing the node's file there would destroy them all.
+fn refuse_names_of_blobs(checkpoint: &Listing) -> Result<(), StoreError> {
+    match checkpoint.files.iter().find(|file| is_of_blobs(&file.name)) {
+        Some(file) => Err(StoreError::donor(format!("its checkpoint lists {}", file.name))),
+        None => Ok(()),
+    }
 }
 
 /// One try to fetch a state.

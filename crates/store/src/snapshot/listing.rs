@@ -68,8 +68,8 @@ impl Listing {
         })
     }
 
-    /// Checks that the files in `path` open as a database, and as the one that is listed here. It
-    /// changes nothing, and does not read the tables or blob files through.
+    /// Checks that the files in `path` open as a database, and as the one that is listed here, and
+    /// that every row has its value. It changes nothing, and reads no value.
     pub(super) fn check_database(
         &self,
         path: &Path,
@@ -83,7 +83,7 @@ impl Listing {
         let listed: HashSet<_> = self.files.iter().collect();
         match database.data_files()?.iter().find(|file| !listed.contains(file)) {
             Some(file) => Err(StoreError::damaged(&path.join(&file.name), "it is not as listed")),
-            None => Ok(()),
+            None => database.check_rows_have_values(),
         }
     }
 
@@ -157,6 +157,13 @@ impl Listing {
 /// A table never changes, so it is shared by links.
 pub(super) fn is_table(name: &str) -> bool {
     Path::new(name).extension().is_some_and(|extension| extension == "sst")
+}
+
+/// Whether `name` is a blob file, or describes those.
+pub(super) fn is_of_blobs(name: &str) -> bool {
+    let extension = Path::new(name).extension();
+    [LIST_FILE, DAMAGE_FILE].contains(&name)
+        || extension.is_some_and(|it| it == "values" || it == "slots")
 }
 
 /// Whether `name` is one that a checkpoint holds. No such name leads out of its directory.

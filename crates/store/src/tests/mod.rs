@@ -1,5 +1,6 @@
 //! Tests of the store as a whole, against the serial model of `tidemark-kv`.
 
+mod backup;
 mod blobs;
 mod checkpoint;
 mod corruption;

@@ -207,7 +207,12 @@ impl Round<'_> {
         });
         let at_least = Index(self.node().applied() as u64 + 1);
         self.cluster.apply(donors[0], at_least.0 as usize).ok();
-        let plan = FetchPlan { at_least, history: 1, reserve_bytes: RESERVE_BYTES };
+        let plan = FetchPlan {
+            at_least,
+            history: 1,
+            reserve_bytes: RESERVE_BYTES,
+            ..FetchPlan::default()
+        };
         let fetch = || self.node().store().fetch(&wire, plan);
         let fetched = match self.capacity {
             Some(capacity) => self.node().on_disk_of(capacity, RESERVE_BYTES, fetch),

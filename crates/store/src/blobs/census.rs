@@ -1,0 +1,222 @@
+//! Compares the blobs that a database's rows refer to with those that its blob files hold.
+//!
+//! Checksums show that each file is as it was written. They cannot show that the files belong together:
+//! a list of values that lost some on its way to a backup leaves sound files, and rows without values.
+//!
+//! Rows are in the order of their keys, blobs in that of their ids, and a billion of either do not fit in
+//! memory. So one pass adds up, for each blob file, a hash of the blobs that the rows refer to. Only the
+//! files whose own sum differs are compared blob by blob, in further passes.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use tidemark_disk::RealDisk;
+use tidemark_kv::ValueId;
+use tidemark_log::Index;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::file::BlobFile;
+use super::list::BlobList;
+use crate::error::StoreError;
+
+/// One further pass compares files that the rows refer to about this often.
+const REFERENCES_PER_PASS: u64 = if cfg!(test) { 64 } else { 4 << 20 };
+
+/// A blob's id and length.
+pub(crate) type Reference = (ValueId, u32);
+
+/// Items that are read from a disk one after the other.
+pub(crate) type Stream<'a, T> = Box<dyn Iterator<Item = Result<T, StoreError>> + 'a>;
+
+/// The rows of a database that nobody is writing.
+pub(crate) trait Rows {
+    /// The blob of each row that has one, in any order.
+    fn references(&self) -> Stream<'_, Reference>;
+
+    /// The blobs that have tombstones, in order.
+    fn replaced(&self) -> Stream<'_, ValueId>;
+}
+
+/// A blob on which the rows and the blob files disagree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Difference {
+    /// A row refers to it, but no file holds it, or it has a tombstone.
+    Lacking(Reference),
+    /// A file holds it, but it has neither a row nor a tombstone.
+    Orphan(ValueId),
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Sum {
+    count: u64,
+    hash: u64,
+}
+
+impl Sum {
+    fn add(&mut self, (id, len): Reference) {
+        let bytes = [id.index.0, id.ordinal.into(), len.into()].map(u64::to_le_bytes);
+        self.count += 1;
+        self.hash = self.hash.wrapping_add(xxh3_64(bytes.as_flattened()));
+    }
+}
+
+/// Fails unless the blob files of `list`, which are in `path`, have a slot for the blob of each row. It
+/// reads no value.
+pub(crate) fn check_rows_have_values(
+    rows: &dyn Rows,
+    list: &BlobList,
+    path: &Path,
+) -> Result<(), StoreError> {
+    let ends: Vec<_> = list.records.iter().map(|record| record.last).collect();
+    let mut held = |place: usize| {
+        let file = BlobFile::new(Arc::new(RealDisk), path, list.records[place]);
+        let slots = file.slots()?.into_iter().filter(|slot| file.ids().contains(&slot.id));
+        Ok(slots.map(|slot| (slot.id, slot.len)).collect())
+    };
+    compare(rows, &ends, &mut held, &mut |difference| match difference {
+        Difference::Lacking((id, _)) => {
+            let detail = format!("a row of revision {} has no value", id.index);
+            Err(StoreError::damaged(path, detail))
+        }
+        Difference::Orphan(_) => Ok(()),
+    })
+}
+
+/// Passes each difference to `note`. `ends` has the last entry of each blob file, and `held` lists, in
+/// order, the blobs in the file at a place of `ends`.
+pub(super) fn compare(
+    rows: &dyn Rows,
+    ends: &[Index],
+    held: &mut dyn FnMut(usize) -> Result<Vec<Reference>, StoreError>,
+    note: &mut dyn FnMut(Difference) -> Result<(), StoreError>,
+) -> Result<(), StoreError> {
+    // The place after the last file stands for the entries beyond it, and holds nothing.
+    let place_of = |(id, _): Reference| ends.partition_point(|end| *end < id.index);
+    let mut held = |place| if place < ends.len() { held(place) } else { Ok(Vec::new()) };
+    let mut sums = vec![Sum::default(); ends.len() + 1];
+    for reference in rows.references() {
+        let reference = reference?;
+        sums[place_of(reference)].add(reference);
+    }
+
+    let mut tombstones = Tombstones::of(rows)?;
+    let mut differing = Vec::new();
+    for (place, referenced) in sums.iter().enumerate() {
+        let mut sum = Sum::default();
+        tombstones.without_replaced(held(place)?)?.into_iter().for_each(|blob| sum.add(blob));
+        if sum != *referenced {
+            differing.push(place);
+        }
+    }
+
+    let (mut tombstones, mut differing) = (Tombstones::of(rows)?, &differing[..]);
+    while !differing.is_empty() {
+        let mut count = 0;
+        let has_room = |place: &&usize| {
+            let before = count;
+            count += sums[**place].count;
+            before < REFERENCES_PER_PASS
+        };
+        let places;
+        (places, differing) = differing.split_at(differing.iter().take_while(has_room).count());
+        let mut referenced = vec![Vec::new(); places.len()];
+        for reference in rows.references() {
+            let reference = reference?;
+            if let Ok(at) = places.binary_search(&place_of(reference)) {
+                referenced[at].push(reference);
+            }
+        }
+        for (place, mut referenced) in places.iter().zip(referenced) {
+            referenced.sort_unstable();
+            let live = tombstones.without_replaced(held(*place)?)?;
+            let mut lacking = referenced.iter().filter(|it| live.binary_search(it).is_err());
+            lacking.try_for_each(|blob| note(Difference::Lacking(*blob)))?;
+            let has_row = |id| referenced.binary_search_by_key(id, |(id, _)| *id).is_ok();
+            let mut orphans = live.iter().filter(|(id, _)| !has_row(id));
+            orphans.try_for_each(|(id, _)| note(Difference::Orphan(*id)))?;
+        }
+    }
+    Ok(())
+}
+
+/// One pass over the tombstones.
+struct Tombstones<'a> {
+    next: Option<ValueId>,
+    rest: Stream<'a, ValueId>,
+}
+
+impl<'a> Tombstones<'a> {
+    fn of(rows: &'a dyn Rows) -> Result<Self, StoreError> {
+        let mut rest = rows.replaced();
+        Ok(Self { next: rest.next().transpose()?, rest })
+    }
+
+    /// Those of `blobs` that have no tombstone. They are in order, and follow those of the last call.
+    fn without_replaced(&mut self, blobs: Vec<Reference>) -> Result<Vec<Reference>, StoreError> {
+        let mut live = Vec::new();
+        for (id, len) in blobs {
+            while self.next.is_some_and(|next| next < id) {
+                self.next = self.rest.next().transpose()?;
+            }
+            if self.next != Some(id) {
+                live.push((id, len));
+            }
+        }
+        Ok(live)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Listed(Vec<Reference>, Vec<ValueId>);
+
+    impl Rows for Listed {
+        fn references(&self) -> Stream<'_, Reference> {
+            Box::new(self.0.iter().copied().map(Ok))
+        }
+
+        fn replaced(&self) -> Stream<'_, ValueId> {
+            Box::new(self.1.iter().copied().map(Ok))
+        }
+    }
+
+    #[test]
+    fn exactly_the_blobs_on_which_rows_files_and_tombstones_disagree_are_noted() {
+        for seed in 0..200 {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let (mut rows, mut files) = (Listed(Vec::new(), Vec::new()), vec![Vec::new(); 10]);
+            let mut expected = Vec::new();
+            for index in 1..550 {
+                let id = ValueId { index: Index(index), ordinal: 0 };
+                let mut has_row = index <= 500 && rng.bool();
+                let (mut is_held, mut is_replaced) = (has_row || rng.bool(), !has_row);
+                if rng.u32(..100) == 0 {
+                    (has_row, is_held, is_replaced) = (rng.bool(), rng.bool(), rng.bool());
+                }
+                is_held &= index <= 500;
+                rows.0.extend(has_row.then_some((id, 200)));
+                rows.1.extend(is_replaced.then_some(id));
+                if is_held {
+                    files[(index as usize - 1) / 50].push((id, 200));
+                }
+                match (has_row, is_held && !is_replaced) {
+                    (true, false) => expected.push(Difference::Lacking((id, 200))),
+                    (false, true) => expected.push(Difference::Orphan(id)),
+                    _ => {}
+                }
+            }
+            rng.shuffle(&mut rows.0);
+            let ends: Vec<_> = (1..=10).map(|file| Index(50 * file)).collect();
+            let mut noted = Vec::new();
+            let mut note = |difference| {
+                noted.push(difference);
+                Ok(())
+            };
+            compare(&rows, &ends, &mut |place| Ok(files[place].clone()), &mut note).unwrap();
+            assert_eq!(noted.len(), expected.len());
+            assert!(expected.iter().all(|it| noted.contains(it)));
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Reads all records of one kind from a database that nobody is writing.
+
+use std::path::Path;
+
+use rust_rocksdb::{DB, IteratorMode, ReadOptions};
+use tidemark_kv::{Row, ValueId};
+
+use super::layout::{BLOB_TOMBSTONE, ROW, decode_blob_tombstone, decode_row};
+use crate::blobs::{Reference, Rows, Stream};
+use crate::error::{At, StoreError};
+
+/// A key and its value, as [`layout`](super::layout) defines them.
+pub(crate) type Record = (Box<[u8]>, Box<[u8]>);
+
+/// The records of a database.
+pub(crate) trait Records {
+    /// Those whose keys begin with `prefix`, in order.
+    fn with_prefix(&self, prefix: u8) -> Stream<'_, Record>;
+
+    /// The database's directory.
+    fn path(&self) -> &Path;
+
+    /// Decodes a record that has the prefix [`ROW`].
+    fn row<'a>(&self, (key, bytes): &'a Record) -> Result<Row<'a>, StoreError> {
+        decode_row(&key[1..], bytes).ok_or_else(|| corrupt(self.path()))
+    }
+}
+
+impl<T: Records> Rows for T {
+    fn references(&self) -> Stream<'_, Reference> {
+        let reference = |record: Result<Record, _>| {
+            let record = record?;
+            let Row { meta, value, .. } = self.row(&record)?;
+            Ok(value.is_none().then(|| (meta.value_id(), meta.value_len as u32)))
+        };
+        Box::new(self.with_prefix(ROW).map(reference).filter_map(Result::transpose))
+    }
+
+    fn replaced(&self) -> Stream<'_, ValueId> {
+        Box::new(self.with_prefix(BLOB_TOMBSTONE).map(|record| {
+            let (key, bytes) = record?;
+            Ok(decode_blob_tombstone(&key, &bytes).ok_or_else(|| corrupt(self.path()))?.0)
+        }))
+    }
+}
+
+impl Records for DB {
+    fn with_prefix(&self, prefix: u8) -> Stream<'_, Record> {
+        let mut options = ReadOptions::default();
+        options.set_iterate_range(vec![prefix]..vec![prefix + 1]);
+        options.fill_cache(false);
+        let records = self.iterator_opt(IteratorMode::Start, options);
+        Box::new(records.map(|record| record.at(Records::path(self))))
+    }
+
+    fn path(&self) -> &Path {
+        DB::path(self)
+    }
+}
+
+fn corrupt(path: &Path) -> StoreError {
+    StoreError::damaged(path, "a record is corrupt or incomplete")
+}

@@ -1,0 +1,113 @@
+//! A backup has every value or says which it lacks, and harms no earlier one.
+
+use std::fs;
+
+use tempfile::TempDir;
+use tidemark_kv::ValueId;
+use tidemark_log::Index;
+
+use super::checkpoint::{back_up, receive};
+use super::{History, Serial, files, files_named, flip, open, put};
+use crate::checksum::crc32c;
+use crate::{
+    Backup, Donors, FetchPlan, FileInfo, StateReply, StateRequest, Store, StoreError, ValueRequest,
+};
+
+/// A store whose answers are replaced by those of a function.
+struct Answering<F>(F);
+
+impl<F: Fn(&StateRequest) -> StateReply + Sync> Donors for Answering<F> {
+    fn ask(&self, _donor: usize, request: &StateRequest) -> Result<StateReply, String> {
+        Ok(self.0(request))
+    }
+}
+
+/// A store with a snapshot of a hundred keys, whose values take 1,000 bytes each.
+fn filled() -> (Serial, Store, TempDir) {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    for number in 0..100 {
+        model.run(&put(format!("key{number:03}"), vec![number; 1000])).unwrap();
+    }
+    let store = open(dir.path());
+    store.apply(&model.log).unwrap();
+    store.snapshot_and_wait().unwrap();
+    (model, store, dir)
+}
+
+fn assert_restores(backup: &Backup, model: &Serial) {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    assert_eq!(store.install(receive(backup, &store)), Ok(true));
+    assert_eq!(model.assert_prefix(&store), model.log.len() as u64);
+}
+
+#[test]
+fn a_list_that_leaves_values_out_gives_neither_a_backup_nor_a_state() {
+    let (_, store, _dir) = filled();
+    let donor = Answering(|request: &StateRequest| match request.clone() {
+        StateRequest::Values(checkpoint, ValueRequest::Slots { ids, horizon }) => {
+            let ids = ValueId { index: Index(65), ordinal: 0 }.max(*ids.start())..=*ids.end();
+            store.answer(&StateRequest::Values(checkpoint, ValueRequest::Slots { ids, horizon }))
+        }
+        request => store.answer(&request),
+    });
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let backup = Store::back_up(&donor, FetchPlan::default(), None, dirs[0].path()).map(drop);
+    let state = open(dirs[1].path()).fetch(&donor, FetchPlan::default()).map(drop);
+    for refusal in [backup, state].map(Result::unwrap_err) {
+        assert!(refusal.to_string().contains("has no value"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_checkpoint_that_lists_a_blob_file_is_refused_and_harms_no_base() {
+    const JUNK: &[u8] = b"overwritten";
+    let (_, store, _dir) = filled();
+    let (base, _work) = back_up(&store);
+    let read_base = || files(base.path()).iter().map(|it| fs::read(it).unwrap()).collect();
+    let before: Vec<_> = read_base();
+    for name in ["000000.values", "000000.slots", "VALUES", "DAMAGE"] {
+        let donor = Answering(|request: &StateRequest| match (request, store.answer(request)) {
+            (_, StateReply::Checkpoint(mut listing)) => {
+                let (size, crc) = (JUNK.len() as u64, crc32c(JUNK));
+                listing.files.push(FileInfo { name: name.into(), size, crc });
+                StateReply::Checkpoint(listing)
+            }
+            (StateRequest::Piece { .. }, StateReply::Declined(_)) => StateReply::Piece(JUNK.into()),
+            (_, reply) => reply,
+        });
+        let work = tempfile::tempdir().unwrap();
+        let taken = Store::back_up(&donor, FetchPlan::default(), Some(&base), work.path());
+        assert!(read_base() == before, "{name} has overwritten the base");
+        assert!(matches!(taken, Err(StoreError::Donor { .. })), "{name}: {taken:?}");
+    }
+}
+
+#[test]
+fn a_value_that_a_base_or_an_earlier_try_lacks_is_fetched_once_the_node_has_it_again() {
+    let (model, store, dir) = filled();
+    let plan = FetchPlan { takes_what_there_is: true, ..FetchPlan::default() };
+    let works = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let values = &files_named(dir.path(), ".values")[0];
+    flip(values, 7500);
+    let [base, _] = [0, 1].map(|at| Store::back_up(&store, plan, None, works[at].path()).unwrap());
+    assert_eq!(base.damage().revisions, [Index(8)]);
+
+    flip(values, 7500);
+    for (base, work) in [(Some(&base), &works[2]), (None, &works[1])] {
+        let backup = Store::back_up(&store, FetchPlan::default(), base, work.path()).unwrap();
+        assert_eq!(backup.damage().missing_values, 0);
+        assert_restores(&backup, &model);
+    }
+}
+
+/// No peer answers, so the node cannot learn that the value is lost.
+#[test]
+fn a_backup_that_takes_what_there_is_lacks_only_the_bad_value() {
+    let (_, store, dir) = filled();
+    flip(&files_named(dir.path(), ".values")[0], 7500);
+    let plan = FetchPlan { takes_what_there_is: true, ..FetchPlan::default() };
+    let work = tempfile::tempdir().unwrap();
+    let damage = Store::back_up(&store, plan, None, work.path()).unwrap().damage();
+    assert_eq!((damage.lost_values, damage.revisions), (1, vec![Index(8)]));
+}
