@@ -39,3 +39,6 @@ before RocksDB takes its own, or a second process would cut a MANIFEST that the 
 
 **What stays.** Rot in the last flush's record looks like a tear, and gives the state before that flush. That is
 sound, and the node replays or fetches the rest.
+
+**Later.** The cut of a torn end was wrong: a torn sector can hold durable records too. Each edit now gets a new MANIFEST, and
+[the cut is gone](../bugs/a-torn-manifest-destroyed-snapshots.md).

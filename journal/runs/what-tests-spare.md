@@ -64,7 +64,6 @@ ahead. It now waits as soon as half of the marks exceed the winner's log.
 
 | Where | What it spares | Why it stays |
 |---|---|---|
-| Fault runner, state tests | When a majority loses power, no sector is filled with noise | RocksDB appends to its MANIFEST in place, so noise there can destroy synced records, and the node then needs a peer's state. Disks that write a sector atomically never do this. Closing it needs a copy or padding of the MANIFEST |
 | Fault runner | `accept-loss` lets the clients rest first, shuts the survivor down cleanly if its log has rot, and restarts the others | Its check is that *no* write is lost, which holds only then. End-to-end tests recover with a loss, with rot, and beside running nodes, but not under load |
 | Fault runner, fleet | No TLS, no learner that stays one, and never more than five members | The launcher has five fixed seats. The simulator and the end-to-end tests have these, but not under real load |
 | Fault runner | Every fault is lifted, and the cluster heals, between stories | A failure then names its story. `chaos` and the simulator overlap faults |

@@ -58,10 +58,7 @@ pub(crate) fn table_checksums(db: &DB, directory: &Path) -> Result<Vec<FileInfo>
     read_live_files(db, directory, |LiveFiles { tables, manifest }| {
         let bad_manifest = || StoreError::damaged(directory, "the MANIFEST is unreadable");
         let manifest = fs::read(manifest).at(manifest)?;
-        // RocksDB may be appending to it, but has finished with each table that is live.
-        let checksums = manifest::intact_len(&manifest)
-            .and_then(|len| manifest::file_checksums(&manifest[..len]))
-            .ok_or_else(bad_manifest)?;
+        let checksums = manifest::file_checksums(&manifest).ok_or_else(bad_manifest)?;
         let with_checksum = |(name, size): &(String, u64)| {
             let crc = *checksums.get(&name.strip_suffix(".sst")?.parse().ok()?)?;
             Some(FileInfo { name: name.clone(), size: *size, crc })

@@ -1,4 +1,4 @@
-//! Reads RocksDB's MANIFEST, to find a torn last write and the checksum of each table.
+//! Reads RocksDB's MANIFEST, to check it and to find the checksum of each table.
 //!
 //! RocksDB records a table's checksum when it writes the table. With that checksum, whoever streams
 //! the file can verify it, at their own pace and past the page cache. A checksum that was computed
@@ -19,28 +19,14 @@ use crate::varint::numbers;
 const BLOCK_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 7;
 
-/// A torn write is at most this long, and leaves at most this many whole records after the tear:
-/// a flush writes two, and a compaction's may share the write.
-const TORN_BYTES_MAX: usize = 1 << 20;
-const TORN_RECORDS_MAX: usize = 2;
-
 /// The CRC-32C of every table and blob file that `manifest` ever added, by file number.
+/// It is `None` if any byte of `manifest` is bad.
 pub(crate) fn file_checksums(manifest: &[u8]) -> Option<HashMap<u64, u32>> {
     let (mut checksums, mut offset) = (HashMap::new(), 0);
     while offset < manifest.len() {
         read_edit(&next_edit(manifest, &mut offset)?, &mut checksums)?;
     }
     Some(checksums)
-}
-
-/// How much of `manifest` comes before a torn last write: all of it, if there is none. Bad bytes
-/// further from the end are corruption, and give `None`.
-pub(crate) fn intact_len(manifest: &[u8]) -> Option<usize> {
-    let mut intact = 0;
-    while next_edit(manifest, &mut intact).is_some() {}
-    let rest = intact..manifest.len();
-    let later_edits = rest.clone().filter(|&at| fragment(manifest, at).is_some_and(ends_edit));
-    (rest.len() <= TORN_BYTES_MAX && later_edits.count() <= TORN_RECORDS_MAX).then_some(intact)
 }
 
 /// Joins the fragments of the edit at `offset`, and moves past it if it is whole.

@@ -61,7 +61,10 @@ pub(crate) fn write_options(
     // A flush at shutdown could make entries durable in the state that are not durable in the log.
     options.set_avoid_flush_during_shutdown(true);
     options.set_file_checksum_gen_factory(&FileChecksumGenFactory::crc32c());
-    options.set_max_manifest_file_size(4 * MIB);
+    // Each edit gets a new MANIFEST, which is synced before `CURRENT` names it. An append would share
+    // a sector with durable records, and a power cut can leave that whole sector as noise.
+    options.set_max_manifest_file_size(1);
+    options.set_max_manifest_space_amp_pct(0);
     options.set_allow_fallocate(false);
     Ok(options)
 }

@@ -1,18 +1,14 @@
 //! Checks the MANIFEST before RocksDB sees it, and undoes what a power cut left half done.
 //!
-//! RocksDB is too lenient in one way: it takes a zeroed record header for padding and skips the
-//! rest of that block silently, so that whole snapshots vanish. And it is too strict in two:
+//! A MANIFEST is complete and synced before `CURRENT` names it, and never changes afterwards. So any bad
+//! byte in it is damage. RocksDB is more lenient: it ignores a short last record, and takes a zeroed
+//! record header for padding. Whole snapshots would vanish, and RocksDB would delete their tables.
 //!
-//! - **A torn append to the MANIFEST** that kept its length and lost a sector. RocksDB forgives
-//!   only a MANIFEST that is short.
-//! - **A `CURRENT` that names no file.** RocksDB creates a MANIFEST and renames `CURRENT` under one
-//!   fsync of the directory, so the rename can survive alone.
-//!
-//! Either way nothing relied on the lost write yet, and the state before it is whole. Without
-//! this repair, one power cut could cost every node its state. The result is opened with all the usual
-//! checks, so a mistaken repair gives an older state or a damaged one, never a wrong one.
+//! A power cut can leave **a `CURRENT` that names no file**. RocksDB creates a MANIFEST and renames
+//! `CURRENT` under one fsync of the directory, so the rename can survive alone. Nothing relied on that
+//! MANIFEST yet, and the one before it is still there, so `CURRENT` is pointed back at that.
 
-use std::fs::{self, File};
+use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, absolute};
 
@@ -29,7 +25,6 @@ const CURRENT: &str = "CURRENT";
 /// The MANIFEST that a database should open with.
 pub(crate) struct ManifestRepair {
     name: String,
-    bytes: Vec<u8>,
 }
 
 impl ManifestRepair {
@@ -50,20 +45,15 @@ impl ManifestRepair {
             (newest, name) = manifests.max().ok_or_else(|| damaged("there is no MANIFEST"))?;
         }
 
-        let mut bytes = fs::read(database.join(&name)).at(database)?;
-        let intact =
-            manifest::intact_len(&bytes).ok_or_else(|| damaged("the MANIFEST is corrupt"))?;
-        let needed = newest != current || intact < bytes.len();
-        bytes.truncate(intact);
-        Ok(needed.then_some(Self { name, bytes }))
+        let bytes = fs::read(database.join(&name)).at(database)?;
+        manifest::file_checksums(&bytes).ok_or_else(|| damaged("the MANIFEST is corrupt"))?;
+        Ok((newest != current).then_some(Self { name }))
     }
 
     /// Repairs a database that nobody has open. After a crash in here, it is repaired again.
     pub fn carry_out(&self, database: &Path) -> Result<(), StoreError> {
         tracing::warn!(?database, "undoing a write to the state that a power cut interrupted");
-        let (manifest, next) = (database.join(&self.name), database.join("CURRENT.next"));
-        let file = File::options().write(true).open(&manifest).at(&manifest)?;
-        file.set_len(self.bytes.len() as u64).and_then(|()| file.sync_all()).at(&manifest)?;
+        let next = database.join("CURRENT.next");
         durable::write(&RealDisk, &next, format!("{}\n", self.name).as_bytes())?;
         durable::rename(&RealDisk, &next, &database.join(CURRENT))
     }
@@ -75,8 +65,6 @@ impl ManifestRepair {
             let link = preview.path().join(file.file_name().unwrap_or_default());
             if link.ends_with(CURRENT) {
                 fs::write(&link, format!("{}\n", self.name)).at(&link)?;
-            } else if link.ends_with(&self.name) {
-                fs::write(&link, &self.bytes).at(&link)?;
             } else {
                 absolute(file).and_then(|file| symlink(file, &link)).at(&link)?;
             }

@@ -48,11 +48,13 @@ fn after(model: &Serial, state: &Path, file: &Path, damage: impl FnOnce(&Path)) 
     let dir = tempfile::tempdir().unwrap();
     copy(state, dir.path());
     damage(&dir.path().join(file.strip_prefix(state).unwrap()));
+    let tables = files_named(dir.path(), ".sst").len();
     let (store, damage) =
         Store::open_or_discard(dir.path(), StoreConfig::small(), Arc::new(|_| true)).unwrap();
     if damage.is_some() {
         assert_eq!(model.assert_prefix(&store), 0);
         assert!(!files(&dir.path().join("damaged")).is_empty(), "the damaged files are kept");
+        assert_eq!(files_named(&dir.path().join("damaged"), ".sst").len(), tables);
         return None;
     }
     let is_blob_file = file.extension().is_some_and(|it| it == "values" || it == "slots");
@@ -138,35 +140,23 @@ fn a_missing_short_or_corrupt_file_is_reported() {
     }
 }
 
+/// RocksDB would open an older state, and delete the tables of the newer one.
 #[test]
-fn a_state_that_lost_its_newest_snapshots_is_intact_at_an_older_position() {
+fn a_manifest_that_is_cut_short_or_has_bad_bytes_costs_no_snapshot_or_table_unnoticed() {
     let (model, dir) = stopped_state();
     let [manifest] = &files_named(dir.path(), "MANIFEST")[..] else { panic!() };
-    let lengths = (0..manifest.metadata().unwrap().len()).step_by(13);
-    let mut outcomes: Vec<_> = lengths
-        .map(|length| after(&model, dir.path(), manifest, |file| cut(file, length)))
-        .collect();
-    outcomes.dedup();
-    // The last record is RocksDB's own bookkeeping, so a cut within it loses no snapshot.
-    assert_eq!(outcomes, [None, Some(0), Some(100), Some(200), Some(300)]);
-}
-
-#[test]
-fn a_lost_sector_in_the_manifests_last_write_costs_that_snapshot_and_an_earlier_one_is_damage() {
-    let (model, dir) = stopped_state();
-    let [manifest] = &files_named(dir.path(), "MANIFEST")[..] else { panic!() };
-    let length = manifest.metadata().unwrap().len() as usize;
-    let zero = |at: usize| {
-        after(&model, dir.path(), manifest, |file| {
+    let length = manifest.metadata().unwrap().len();
+    let cuts = (0..length).map(|at| after(&model, dir.path(), manifest, |file| cut(file, at)));
+    // The last record is RocksDB's own bookkeeping, so a cut just before it loses nothing.
+    assert_eq!(cuts.flatten().collect::<Vec<_>>(), [300]);
+    for at in (0..=length as usize - 50).rev().step_by(50) {
+        let zero = |file: &Path| {
             let mut bytes = fs::read(file).unwrap();
             bytes[at..at + 50].fill(0);
             fs::write(file, bytes).unwrap();
-        })
-    };
-    assert_eq!(
-        [zero(length - 50), zero(length - 150), zero(length / 4)],
-        [Some(200), Some(200), None]
-    );
+        };
+        assert_eq!(after(&model, dir.path(), manifest, zero), None, "zeroes at {at}");
+    }
 }
 
 #[test]
@@ -209,7 +199,6 @@ fn the_scrub_reads_every_byte_and_ignores_files_that_compaction_replaced() {
     let data = [".sst", ".values", ".slots"].map(|kind| files_named(dir.path(), kind)).concat();
     assert_eq!(scrub(&store), Ok(data.iter().map(|file| file.metadata().unwrap().len()).sum()));
 
-    // Enough snapshots for the MANIFEST's records to cross its 32 KiB blocks.
     let mut pass = store.scrub().unwrap();
     for _ in 0..250 {
         store.apply(&model.fill(&mut rng, 50)).unwrap();
@@ -218,8 +207,22 @@ fn the_scrub_reads_every_byte_and_ignores_files_that_compaction_replaced() {
     }
     assert!(data.iter().any(|file| !file.exists()));
     while pass.step().unwrap().is_some() {}
-    assert!(files_named(dir.path(), "MANIFEST")[0].metadata().unwrap().len() > 32 << 10);
     store.poll().unwrap();
+}
+
+/// The MANIFEST has the first key of each table, so a long key makes a long record.
+#[test]
+fn a_manifest_whose_records_cross_its_blocks_is_read() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    for at in 0..4 {
+        let store = open(dir.path());
+        model.run(&put("k".repeat((20 << 10) + at), "")).unwrap();
+        store.apply(&model.log[at..]).unwrap();
+        store.snapshot_and_wait().unwrap();
+        scrub(&store).unwrap();
+    }
+    assert_eq!(model.assert_prefix(&open(dir.path())), 4);
+    assert!(files_named(dir.path(), "MANIFEST")[0].metadata().unwrap().len() > 64 << 10);
 }
 
 #[test]

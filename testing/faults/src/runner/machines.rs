@@ -8,7 +8,7 @@ use tidemark_cluster::node_name;
 use tidemark_disk::Fault;
 use tidemark_harness::mount::Mount;
 
-use super::harness::{Harness, MAJORITY, ProcessState, SYNC_TIME, names};
+use super::harness::{Harness, ProcessState, SYNC_TIME, names};
 use crate::check::Promise;
 use crate::history::Blackout;
 use crate::run::SERVICE_LIMIT;
@@ -73,9 +73,7 @@ impl Harness {
             self.machines.cluster.clear_runtime_dir(node)?;
             if let Some(mount) = self.machines.mounts.get_mut(node) {
                 mount.disk().set_forgetting(forgets_all);
-                // The log tolerates noise in a sector that was being written. RocksDB does not, and
-                // needs a peer that kept its power.
-                mount.disk().set_garbling(nodes.len() < MAJORITY);
+                mount.disk().set_garbling(true);
                 mount.power_cycle()?;
                 self.inspections.note_all_is_durable(node);
             }
