@@ -79,6 +79,7 @@ the next number.
 | 65 | [A state is transferred by value](decisions/065-catch-up-by-value.md) | A node fetches only the values that it lacks, from several donors, and takes the tables last. Backups do the same. |
 | 66 | [2 TB is tested on real rows over sparse values](decisions/066-testing-two-terabytes.md) | A generator builds such a state in 18 GB. It found a slow start and three kinds of stall. |
 | 67 | [Background I/O has a fixed rate](decisions/067-a-fixed-background-rate.md) | No run showed a gain from the throttle's feedback loop, so it was removed. |
+| 68 | [One way to commit](decisions/068-one-way-to-commit.md) | Early commits are removed. A strict write commits only on a majority of ack marks. |
 
 ## Run logs
 

@@ -3,7 +3,7 @@
 SIM_SEED ?= 0
 SIM_SEEDS ?= 100000
 
-.PHONY: sim-soak sim-mutants sim-power-cuts
+.PHONY: sim-soak sim-mutants
 
 # About half an hour of one core.
 sim-soak: build
@@ -12,7 +12,3 @@ sim-soak: build
 # Activates each mutant in turn, and counts the seeds that notice.
 sim-mutants:
 	cargo run --release -p tidemark-sim --features mutants -- --each-mutant --seed $(SIM_SEED) --seeds 10000 --failures-max 20
-
-# Counts how often three of five nodes must wait for a fourth after all lose power under load.
-sim-power-cuts:
-	cargo test --release -p tidemark-sim --lib how_often_a_bare_majority_waits -- --ignored --nocapture

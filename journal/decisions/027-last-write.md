@@ -1,5 +1,7 @@
 # 27. A damaged last write
 
+[Decision 68](068-one-way-to-commit.md) has removed the early commits that were chosen here.
+
 ## The problem
 
 The mark on disk trailed the last fsync by up to 10 ms. If the power failed in that time and the last write

@@ -1,5 +1,7 @@
 # 60. A write takes three hops
 
+[Decision 68](068-one-way-to-commit.md) has undone this.
+
 ## The problem
 
 A write that arrived at a follower crossed the network four times: the forward, the append, the report that the entry is synced,
@@ -9,7 +11,7 @@ the follower only what the third hop could have told it too, since [the entry ho
 ## What we chose
 
 In strict mode each voter *announces* to the followers how far it has synced. A follower counts an [early commit](027-last-write.md)
-itself, and answers its client from the receipt. [Rule 11](../../docs/doubt.md#11-in-strict-mode-a-follower-counts-an-early-commit-as-the-leader-would)
+itself, and answers its client from the receipt. Rule 11
 lists what it must check first.
 
 A follower can now acknowledge a write before the leader knows that it has committed, so the leader's commit index is no longer a
@@ -69,7 +71,7 @@ requires that no empty append is sent while writes flow.
 
 ## How it was checked
 
-| The wrong rule | In the [simulator](../../docs/simulator.md#mutants) | In the [model](../../docs/model.md#commits-that-followers-count) |
+| The wrong rule | In the [simulator](../../docs/simulator.md#mutants) | In the model |
 |---|---|---|
 | A read goes by the leader's commit index | `ReadAtLeadersCommit`: random seeds, and a scenario with 3 to 7 voters | `ReadAtLeadersCommit` |
 | A restart lowers a voter's answer to a reader | `ForgetAnnouncements`: a scenario | `AnswerWithWhatIsHeld` |

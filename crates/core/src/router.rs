@@ -545,17 +545,17 @@ impl Router {
         resolution: Resolution,
         calls: Vec<Call>,
     ) {
-        let (index, committed) = match resolution {
-            Resolution::ReadIndex { index, committed }
-                if reads::is_worth_waiting_for(index, self.applying.shown()) =>
+        let committed = match resolution {
+            Resolution::ReadIndex(committed)
+                if reads::is_worth_waiting_for(committed.index, self.applying.shown()) =>
             {
-                (index, committed)
+                committed
             }
             _ => return calls.into_iter().for_each(|call| self.forward(replica, call)),
         };
         self.learn_commit(replica, committed);
         for call in calls {
-            self.await_state(index, call);
+            self.await_state(committed.index, call);
         }
     }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use self::announcement::Announcement;
 
 /// The messages between members, including those of a state transfer.
-pub const PEER: Format = Format::new("peer protocol", 6, 6);
+pub const PEER: Format = Format::new("peer protocol", 7, 7);
 /// The kinds of log entry, and the encoding of each kind's payload.
 pub const ENTRY: Format = Format::new("entry", 2, 3);
 /// The record that a node keeps beside its term and vote.

@@ -130,30 +130,8 @@ declare_mutants! {
     NoBackoff,
     /// After a change of leader that did not help, the leader stays even while writes time out.
     BackOffWhileWritesTimeOut,
-    /// An entry commits early when a bare majority has synced it.
-    EarlyCommitByMajority,
-    /// Entries commit early from a membership on, before that is adopted.
-    EarlyCommitPastMembership,
-    /// A follower counts an announcement of an earlier term for the entry that has that index now.
-    CountEarlierTerms,
-    /// A follower counts announcements with the voters of a membership that its log has not committed.
-    CountWithLaterVoters,
-    /// A follower counts entries from a membership on, although it has not adopted that membership.
-    CountPastMembership,
-    /// A voter announces entries while the membership that it has adopted is not yet on its disk.
-    AnnounceBeforeSave,
-    /// A read goes by the leader's commit index, although a follower may have counted a later commit.
-    ReadAtLeadersCommit,
-    /// A restarted voter tells a reader only of what its present process has announced.
-    ForgetAnnouncements,
-    /// A restart drops an intent.
-    ForgetIntent,
-    /// A log whose mark block is unreadable is taken to have had no later fsync.
-    IgnoreUnreadableMark,
-    /// A candidate wins although an entry that it lacks may have committed early.
-    IgnoreEarlyCommit,
-    /// A candidate waits for an entry that no voter can hold.
-    AwaitTornWrite,
+    /// In strict mode, an entry is acknowledged after its own fsync, before the ack mark covers it.
+    AckBeforeMark,
     /// A strict node sets its data aside when its committed entries are contradicted.
     WipeWhenContradicted,
     /// A node that hears no majority ignores the names on its command line.

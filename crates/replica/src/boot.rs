@@ -10,8 +10,6 @@
 //! | Has a log that is possibly lost | the same | yes |
 //! | Was in doubt when it stopped | the same | still |
 //! | Has a clean or torn log | the same | no |
-//!
-//! Whatever the row, an intent that the log does not reach is recorded too.
 
 use bytes::Bytes;
 use tidemark_log::{Copied, Found, Meta, Mode, Position, Term, Verdict};
@@ -163,7 +161,6 @@ fn note_verdict(config: &Config, found: &Found, identity: &mut Identity) {
     }
     let ack_mark = Doubt::ack_mark_for(found, config.mode);
     identity.doubt = identity.doubt.after_restart();
-    identity.doubt.note_intent(found.intent);
     // An id that has never been a member has acknowledged nothing, but the one before it may have.
     if identity.has_joined {
         identity.doubt.enter(ack_mark);

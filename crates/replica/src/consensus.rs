@@ -284,15 +284,6 @@ impl Consensus {
         is_held
     }
 
-    /// Commits an index that an early quorum has synced. As always in Raft, an entry commits by
-    /// being counted only if it is of the leader's own term.
-    pub fn commit_early(&mut self, index: Index) {
-        let term = self.raft.term;
-        if self.raft.raft_log.maybe_commit(index.0, term) && self.raft.should_bcast_commit() {
-            self.raft.bcast_append();
-        }
-    }
-
     pub fn commit_status(&self, position: Position) -> CommitStatus {
         let committed = self.committed();
         if position.index > committed.index {
@@ -452,28 +443,6 @@ impl Consensus {
             progress.become_probe();
             progress.next_idx = next_index.0;
             self.send_append(follower);
-        }
-    }
-
-    /// A follower has synced this log up to `index`, so more may be sent.
-    ///
-    /// That also ends a probe, which would otherwise wait for the follower's ack mark. A follower that
-    /// has acknowledged nothing yet does wait, because raft-rs falls back to what was acknowledged.
-    pub fn release_in_flight(&mut self, follower: DiskId, index: Index) {
-        let last = self.log().last().index;
-        let Some(progress) = self.raft.mut_prs().get_mut(follower.0) else { return };
-        if progress.state == ProgressState::Probe
-            && progress.matched > 0
-            && index.0 >= progress.next_idx
-        {
-            progress.become_replicate();
-            progress.next_idx = index.0 + 1;
-        }
-        if progress.state == ProgressState::Replicate {
-            progress.ins.free_to(index.0);
-            if progress.next_idx <= last.0 {
-                self.send_append(follower);
-            }
         }
     }
 }

@@ -4,10 +4,6 @@
 //! promise that, so it records how far it may have acknowledged, its *ack mark*, and is *in doubt*.
 //! It goes on following the leader, but its vote is limited until it has caught up again.
 //!
-//! An *intent* is a weaker record of the same kind. It is the end of the last fsync, if the log
-//! does not reach that far. The entries were either torn by a power loss, which is harmless, or
-//! synced and then damaged. [`crate::early_commit`] says how an election tells the two apart.
-//!
 //! This module holds the rules that concern one node. [`crate::election`] counts the votes.
 
 use serde::{Deserialize, Serialize};
@@ -24,24 +20,12 @@ pub(crate) fn end_of(term: Term) -> Position {
 pub struct Doubt {
     #[serde(rename = "doubt")]
     ack_mark: Option<Position>,
-    #[serde(default)]
-    intent: Option<Position>,
 }
 
 impl Doubt {
     /// The highest position that the node may have acknowledged, while it is in doubt.
     pub fn ack_mark(&self) -> Option<Position> {
         self.ack_mark
-    }
-
-    /// The end of an fsync whose entries were missing at a start, until the node has caught up.
-    pub fn intent(&self) -> Option<Position> {
-        self.intent
-    }
-
-    /// The furthest that the node may have synced entries which it has lost since.
-    pub fn furthest_lost(&self) -> Option<Position> {
-        self.ack_mark.max(self.intent)
     }
 
     /// The ack mark that a log calls for, if it may have lost entries.
@@ -65,7 +49,6 @@ impl Doubt {
     /// Records what an examination of the log found. Save the result before the log is repaired,
     /// because the repair removes the evidence.
     pub fn note_found(&mut self, found: &Found, mode: Mode) {
-        self.note_intent(found.intent);
         self.enter(Self::ack_mark_for(found, mode));
     }
 
@@ -75,13 +58,12 @@ impl Doubt {
         self.ack_mark = ack_mark;
     }
 
-    /// A doubt and an intent outlive a restart.
+    /// A doubt outlives a restart.
     ///
     /// C loses entry 10, repairs its log, and crashes before it has caught up. Its log now looks
     /// clean. If C took that at face value, it would vote for a log that lacks entry 10.
     pub(crate) fn after_restart(self) -> Self {
-        mutant!(ForgetDoubt => return Self { ack_mark: None, ..self });
-        mutant!(ForgetIntent => return Self { intent: None, ..self });
+        mutant!(ForgetDoubt => return Self::default());
         self
     }
 
@@ -100,12 +82,6 @@ impl Doubt {
     /// and with the old leader's acknowledgement that can be a majority.
     pub(crate) fn enter_for_corruption(&mut self, last: Position) {
         self.ack_mark = self.ack_mark.max(Some(last));
-    }
-
-    /// Records an intent that the log does not reach. A later one never lowers it.
-    pub(crate) fn note_intent(&mut self, intent: Option<Position>) {
-        mutant!(IgnoreUnreadableMark => if intent.is_some_and(|it| it == end_of(it.term)) { return });
-        self.intent = self.intent.max(intent);
     }
 
     /// In strict mode, never vote for a log that ends before our ack mark.
@@ -139,7 +115,7 @@ impl Doubt {
     }
 
     /// A doubt ends only when the log durably holds the leader's [target](CatchUpTarget). Returns
-    /// whether a doubt or an intent has ended.
+    /// whether it has ended.
     ///
     /// C lost entry 10 and hears from a leader, which dies before it has sent that entry again. If
     /// hearing from it had been enough, C would now vote for a log that lacks entry 10.
@@ -149,7 +125,7 @@ impl Doubt {
         log: &Terms,
         durable: Index,
     ) -> bool {
-        let ends = self.furthest_lost().is_some() && has_reached(target, log, durable);
+        let ends = self.ack_mark.is_some() && has_reached(target, log, durable);
         if ends {
             *self = Self::default();
         }
@@ -157,7 +133,6 @@ impl Doubt {
     }
 
     /// A disk that takes a new id has acknowledged nothing under it, so it gives up its ack mark.
-    /// The intent stays, because `recover --adopt` may give the old id back.
     pub(crate) fn give_up_ack_mark(&mut self) -> Option<Position> {
         self.ack_mark.take()
     }
@@ -219,14 +194,6 @@ mod tests {
     }
 
     #[test]
-    fn an_intent_alone_does_not_limit_the_vote() {
-        let mut doubt = Doubt::default();
-        doubt.note_intent(Some(at(2, 10)));
-        assert!(doubt.allows_vote_for(at(2, 9), Mode::Strict));
-        assert_eq!(doubt.furthest_lost(), Some(at(2, 10)));
-    }
-
-    #[test]
     fn a_second_loss_never_lowers_the_ack_mark() {
         let mut doubt = in_doubt(at(2, 10)).after_restart();
         doubt.enter(None);
@@ -247,7 +214,6 @@ mod tests {
     #[test]
     fn a_doubt_ends_only_when_the_target_is_held_and_durable() {
         let mut doubt = in_doubt(end_of(Term(2)));
-        doubt.note_intent(Some(at(2, 11)));
         let target = at(3, 12);
         assert!(!doubt.end_if_caught_up(target, &log_ending_at(at(3, 11)), Index(11)));
         assert!(!doubt.end_if_caught_up(target, &log_ending_at(at(2, 12)), Index(12)));

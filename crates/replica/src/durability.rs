@@ -6,12 +6,13 @@
 //! turns tickets into indexes. A truncation pulls those indexes back at once, because a notice
 //! about entries that have since been replaced must vouch for nothing.
 //!
-//! Every [`Action::Log`] is made here, so that no operation goes uncounted. So are [`Acknowledgeable`]
-//! and [`Synced`], without which nothing can be acknowledged or counted towards a commit.
+//! Every [`Action::Log`] is made here, so that no operation goes uncounted. So is
+//! [`Acknowledgeable`], without which nothing can be acknowledged or counted towards a commit.
 
 use std::collections::VecDeque;
 
 use tidemark_log::{Entry, Index, Meta, Op, Position, Term, Ticket};
+use tidemark_mutant::mutant;
 
 use crate::action::Action;
 
@@ -41,21 +42,6 @@ impl Acknowledgeable {
     }
 }
 
-/// Proof that the log has synced everything up to an index, which may count towards an early commit.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Synced(Index);
-
-impl Synced {
-    pub fn index(self) -> Index {
-        self.0
-    }
-
-    /// The proof for `index`, if this one covers it.
-    pub fn narrow_to(self, index: Index) -> Option<Self> {
-        (index <= self.0).then_some(Self(index))
-    }
-}
-
 /// An append or a reset that is not yet durable.
 struct Append {
     ticket: Ticket,
@@ -74,7 +60,6 @@ pub(crate) struct Durability {
     /// The end of the log once every operation so far has been carried out.
     submitted: Index,
     written: Index,
-    synced: Index,
     durable: Index,
     /// Oldest first.
     appends: VecDeque<Append>,
@@ -99,7 +84,6 @@ impl Durability {
             durable_ticket: Ticket(0),
             submitted: last,
             written: last,
-            synced: last,
             durable: last,
             appends: VecDeque::new(),
             unwritten_bytes: 0,
@@ -190,7 +174,6 @@ impl Durability {
     fn pull_back(&mut self, ticket: Ticket, kept: Index) {
         self.submitted = self.submitted.min(kept);
         self.written = self.written.min(kept);
-        self.synced = self.synced.min(kept);
         self.durable = self.durable.min(kept);
         for append in &mut self.appends {
             append.last = append.last.min(kept);
@@ -213,18 +196,19 @@ impl Durability {
         self.assert_order();
     }
 
+    /// An fsync has returned, which shows that the disk works. Its entries are not acknowledged yet.
+    ///
+    /// A, B and C sync entry 10, the power fails, and the entry is damaged on C. No ack mark covers
+    /// it, so C takes it for a torn write, and elects a leader with D and E.
     pub fn handle_synced(&mut self, ticket: Ticket) {
+        mutant!(AckBeforeMark => return self.handle_durable(ticket));
         self.handle_written(ticket);
-        let covered = self.appends.iter().take_while(|append| append.ticket <= ticket);
-        if let Some(append) = covered.last() {
-            self.synced = self.synced.max(append.last);
-        }
         self.stuck_ticks = 0;
-        self.assert_order();
     }
 
     pub fn handle_durable(&mut self, ticket: Ticket) {
-        self.handle_synced(ticket);
+        self.handle_written(ticket);
+        self.stuck_ticks = 0;
         while let Some(append) = self.appends.pop_front_if(|append| append.ticket <= ticket) {
             self.durable = append.last;
         }
@@ -238,8 +222,7 @@ impl Durability {
     }
 
     fn assert_order(&self) {
-        assert!(self.durable <= self.synced, "an entry is durable but not synced");
-        assert!(self.synced <= self.written, "an entry is synced but not written");
+        assert!(self.durable <= self.written, "an entry is durable but not written");
         assert!(self.written <= self.submitted, "an entry is written but was not submitted");
         assert!(self.durable_ticket <= self.written_ticket);
     }
@@ -260,10 +243,6 @@ impl Durability {
 
     pub fn written(&self) -> Index {
         self.written
-    }
-
-    pub fn synced(&self) -> Synced {
-        Synced(self.synced)
     }
 
     pub fn durable(&self) -> Index {
@@ -335,15 +314,11 @@ mod tests {
     }
 
     #[test]
-    fn a_synced_entry_is_not_yet_durable_and_a_truncation_takes_it_back() {
+    fn a_synced_entry_is_not_acknowledged_before_the_ack_mark_covers_it() {
         let mut durability = opened(0);
-        let (first, second) = (append(&mut durability, 12), append(&mut durability, 15));
-        durability.handle_synced(first);
-        assert_eq!((durability.synced().index(), acknowledgeable(&durability)), (Index(12), 10));
-        durability.truncate_suffix(Index(12), &mut Vec::new());
-        append(&mut durability, 15);
-        durability.handle_synced(second);
-        assert_eq!(durability.synced().index(), Index(11));
+        let ticket = append(&mut durability, 12);
+        durability.handle_synced(ticket);
+        assert_eq!(acknowledgeable(&durability), 10);
     }
 
     #[test]

@@ -274,7 +274,6 @@ mod tests {
             r#""tier":"strict","window":8},"position":{"term":0,"index":0},"seeded":null,"#,
             r#""losses":[],"voters_min":0,"members":[]},"pending":[],"#,
             r#""known_names":[],"doubt":{"term":4,"index":18446744073709551615},"#,
-            r#""intent":{"term":4,"index":9},"#,
             r#""witnessed":{"8":{"boot":1,"tick":5,"opens":2,"ballot":[3,true],"settled":4}},"#,
             r#""committed":{"term":1,"index":1},"losses":[{"from":2,"through":3}],"#,
             r#""seed":{"cluster_id":2,"last":{"term":1,"index":2},"first_lost":2,"root":3,"#,

@@ -21,8 +21,6 @@
 //! | `boot` | What a starting node makes of its disk |
 //! | `doubt` | What a node does when its log may have lost acknowledged entries |
 //! | `election` | When to campaign, and whose votes count |
-//! | `early_commit` | When an entry commits after one fsync, and how elections allow for that |
-//! | `tally` | When a follower counts such a commit itself, and how reads allow for that |
 //! | `consensus`, `log_view` | raft-rs, and the log as it sees it |
 //! | `log_writer` | In which order changes go to the log, and when it syncs |
 //! | `durability` | How far the log has got, and so what may be acknowledged |
@@ -54,7 +52,6 @@ mod context;
 mod diagnosis;
 mod doubt;
 mod durability;
-mod early_commit;
 mod election;
 mod fence;
 mod fetch;
@@ -78,7 +75,6 @@ mod seats;
 mod seed;
 mod status;
 mod status_exchange;
-mod tally;
 mod term_check;
 #[cfg(test)]
 mod testing;

@@ -11,7 +11,6 @@ use tidemark_mutant::mutant;
 use crate::action::Action;
 use crate::config::ELECTION_TICKS;
 use crate::context::{Context, Urgency};
-use crate::early_commit;
 use crate::loss::Loss;
 use crate::membership::Membership;
 
@@ -176,13 +175,10 @@ impl LogWriter {
         let last = entries[entries.len() - 1].position();
         assert!(last.term <= self.saved_term_and_vote.0, "a term is saved before its entries");
         let previous_term = cx.log().terms().term(entries[0].index - 1);
-        let needs_sync = match cx.mode() {
-            // A new leader sends a follower nothing more until its first append is durable there.
-            Mode::Strict => previous_term != Some(cx.raft.term()) || !early_commit::is_likely(cx),
-            Mode::Relaxed => {
-                add_barriers(cx, previous_term, &entries) || self.is_window_closing(cx, last.index)
-            }
-        };
+        // A strict log syncs every append unasked.
+        let needs_sync = cx.mode() == Mode::Relaxed
+            && (add_barriers(cx, previous_term, &entries)
+                || self.is_window_closing(cx, last.index));
         cx.durability.append(entries, &mut cx.actions);
         if needs_sync {
             self.sync(cx);

@@ -33,15 +33,12 @@ pub(crate) enum Body {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Content {
-    /// A vote comes with the sender's ack mark or intent, if it has one, whichever is further.
+    /// A vote comes with the sender's ack mark, if it is in doubt.
     Raft(RaftMessage, Option<Position>),
-    /// A member in `term` has synced the leader's log as far as `last`, which need not be durable yet.
-    Synced { term: Term, last: Position },
     /// The leader, or one of its followers, asks whether it still leads.
     Confirm { term: Term, round: u64 },
-    /// A voter answers that it has seen no later term, and how much it has
-    /// [announced](crate::tally) in this one.
-    Confirmed { term: Term, round: u64, announced: Option<Index> },
+    /// A voter answers that it has seen no later term.
+    Confirmed { term: Term, round: u64 },
 }
 
 /// What a message commits its sender to, for a simulator that holds the sender to it.
@@ -57,8 +54,6 @@ pub enum Pledge {
     Vote(Term, DiskId),
     /// That it is in this term, and holds the log up to there as its durability mode demands.
     Entries(Term, Position),
-    /// That it is in this term, and has synced the log up to there.
-    Synced(Term, Position),
 }
 
 /// What a message is, for a simulator that must exercise every kind.
@@ -75,7 +70,6 @@ pub enum MessageKind {
     Vote,
     VoteResponse,
     TimeoutNow,
-    Synced,
     Confirm,
     Confirmed,
 }
@@ -100,7 +94,6 @@ impl Message {
                 MessageType::MsgTimeoutNow => MessageKind::TimeoutNow,
                 other => unreachable!("{other:?} never crosses the wire"),
             },
-            Content::Synced { .. } => MessageKind::Synced,
             Content::Confirm { .. } => MessageKind::Confirm,
             Content::Confirmed { .. } => MessageKind::Confirmed,
         }
@@ -111,7 +104,6 @@ impl Message {
         let Body::Addressed { from, to, content, .. } = &self.0 else { return Pledge::Nothing };
         let raft = match content {
             Content::Raft(raft, _) => raft,
-            Content::Synced { term, last } => return Pledge::Synced(*term, *last),
             Content::Confirm { .. } | Content::Confirmed { .. } => {
                 return Pledge::Part;
             }
@@ -166,14 +158,12 @@ impl Message {
 /// One line, for a trace. A position is written `term/index`.
 impl fmt::Display for Message {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (raft, furthest_lost) = match &self.0 {
+        let (raft, ack_mark) = match &self.0 {
             Body::Status(status) => {
                 write!(f, "Status")?;
                 return status.directive.map_or(Ok(()), |it| write!(f, " with {it:?}"));
             }
-            Body::Addressed { content: Content::Raft(raft, furthest_lost), .. } => {
-                (raft, furthest_lost)
-            }
+            Body::Addressed { content: Content::Raft(raft, ack_mark), .. } => (raft, ack_mark),
             Body::Addressed { content, .. } => return write!(f, "{content:?}"),
         };
         write!(f, "{:?} in term {} at {}/{}", raft.msg_type, raft.term, raft.log_term, raft.index)?;
@@ -186,7 +176,6 @@ impl fmt::Display for Message {
         if raft.reject {
             write!(f, ", refused")?;
         }
-        furthest_lost
-            .map_or(Ok(()), |mark| write!(f, ", in doubt up to {}/{}", mark.term, mark.index))
+        ack_mark.map_or(Ok(()), |mark| write!(f, ", in doubt up to {}/{}", mark.term, mark.index))
     }
 }

@@ -5,12 +5,11 @@
 //!   disk does not look like a dead node.
 
 use raft::eraftpb::MessageType;
-use tidemark_log::{Index, Mode, Term};
+use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
 
 use crate::consensus::Outgoing;
 use crate::context::Context;
-use crate::early_commit;
 use crate::ids::DiskId;
 use crate::message::Content;
 
@@ -25,8 +24,6 @@ pub(crate) struct Outbox {
     ack_to: Option<(DiskId, Term)>,
     /// Indexes to acknowledge once the log has got that far.
     pending_acks: Vec<Index>,
-    /// The highest of them that the leader has been told is synced.
-    reported_synced: Index,
 }
 
 impl Outbox {
@@ -34,7 +31,6 @@ impl Outbox {
     pub fn queue_ack(&mut self, leader: DiskId, term: Term, index: Index) {
         if self.ack_to != Some((leader, term)) {
             self.ack_to = Some((leader, term));
-            self.reported_synced = Index(0);
             self.pending_acks.clear();
         }
         if self.pending_acks.last() != Some(&index) {
@@ -44,7 +40,7 @@ impl Outbox {
 
     /// Takes what raft-rs wants to send, and sends all that may go now.
     pub fn poll(&mut self, cx: &mut Context) {
-        let (term, furthest_lost) = (cx.raft.term(), cx.identity.doubt.furthest_lost());
+        let (term, ack_mark) = (cx.raft.term(), cx.identity.doubt.ack_mark());
         cx.raft.drain_messages(|outgoing| match outgoing {
             Outgoing::AckDue { leader, index } => self.queue_ack(leader, term, index),
             Outgoing::Message(message) => {
@@ -53,14 +49,13 @@ impl Outbox {
                     MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse
                 );
                 let to = DiskId(message.to);
-                self.hold(to, Content::Raft(message, furthest_lost.filter(|_| is_vote)));
+                self.hold(to, Content::Raft(message, ack_mark.filter(|_| is_vote)));
             }
         });
         // An acknowledgement of an earlier term may be about entries that have been replaced.
         match self.ack_to {
             Some((leader, ack_term)) if ack_term == term => {
                 self.acknowledge(cx, leader);
-                self.report_synced(cx, leader);
             }
             _ => self.pending_acks.clear(),
         }
@@ -81,22 +76,6 @@ impl Outbox {
         }
     }
 
-    /// Tells the leader of entries that are synced and not yet durable, so that it may commit early.
-    /// If the message is lost, the acknowledgement that follows makes up for it.
-    fn report_synced(&mut self, cx: &Context, leader: DiskId) {
-        let synced = cx.durability.synced();
-        if cx.mode() != Mode::Strict || synced.index() <= self.reported_synced {
-            return;
-        }
-        let unreported = self.reported_synced + 1..=early_commit::limit(cx);
-        let candidates = self.pending_acks.iter().filter(|index| unreported.contains(index));
-        let highest =
-            candidates.filter_map(|index| synced.narrow_to(*index)).max_by_key(|it| it.index());
-        let Some(last) = highest.and_then(|it| cx.log().position(it.index())) else { return };
-        self.reported_synced = last.index;
-        self.hold(leader, Content::Synced { term: cx.raft.term(), last });
-    }
-
     fn hold(&mut self, to: DiskId, content: Content) {
         if self.held.len() < HELD_MAX {
             self.held.push((to, content));
@@ -115,7 +94,7 @@ fn may_send(cx: &Context) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_log::{Notice, Ticket};
+    use tidemark_log::{Mode, Notice, Ticket};
 
     use super::*;
     use crate::Action;
@@ -149,16 +128,15 @@ mod tests {
     ];
 
     #[test]
-    fn an_entry_is_reported_when_it_is_synced_and_acknowledged_when_it_is_durable() {
+    fn an_entry_is_acknowledged_only_when_it_is_durable() {
         let append = RaftMessage {
             log_term: 1,
             index: 10,
             entries: vec![raft_entry(at(1, 11), 0, "".into())].into(),
             ..message_from(1, MessageType::MsgAppend, 1)
         };
-        let (synced, held) =
-            (Pledge::Synced(Term(1), at(1, 11)), Pledge::Entries(Term(1), at(1, 11)));
-        assert_eq!(sent(append, &STAGES), [vec![], vec![], vec![synced], vec![held]]);
+        let held = Pledge::Entries(Term(1), at(1, 11));
+        assert_eq!(sent(append, &STAGES), [vec![], vec![], vec![], vec![held]]);
     }
 
     #[test]

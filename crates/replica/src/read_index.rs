@@ -4,8 +4,7 @@
 //! can confirm only the round that it was given for. No clock is involved.
 //!
 //! There are two ways to confirm a round. For a read, the leader [asks the voters](crate::term_check)
-//! at once, which takes one round trip, and commits whatever their answers show that a follower
-//! [may have counted](crate::tally). A write that changed nothing has to wait for the commit of
+//! at once, which takes one round trip. A write that changed nothing has to wait for the commit of
 //! the entries before it anyway, so it uses a way that costs no message: an entry that is first sent
 //! after the round began can commit only if a majority was still in this term afterwards.
 
@@ -15,8 +14,7 @@ use tidemark_log::Index;
 
 use crate::context::Context;
 use crate::ids::DiskId;
-use crate::tally::Tally;
-use crate::term_check::{Answer, Recipients, Round, Survey, is_worth_a_round};
+use crate::term_check::{Recipients, Round, Survey, is_worth_a_round};
 
 /// The rounds of one leader's term.
 #[derive(Default)]
@@ -54,16 +52,15 @@ impl ReadIndex {
         self.confirmed
     }
 
-    pub fn handle_answer(&mut self, from: DiskId, answer: Answer) {
-        let round = answer.round.min(self.survey.asked());
-        self.survey.note_answer(from, Answer { round, ..answer });
+    pub fn handle_answer(&mut self, from: DiskId, round: Round) {
+        self.survey.note_answer(from, round.min(self.survey.asked()));
         self.has_news = true;
     }
 
     /// `has_new_entries` says that the end of the log is about to be sent for the first time.
-    pub fn poll(&mut self, cx: &mut Context, has_new_entries: bool, tally: &Tally) {
+    pub fn poll(&mut self, cx: &mut Context, has_new_entries: bool) {
         let (committed, last) = (cx.raft.commit_index(), cx.last().index);
-        self.count_answers(cx, tally);
+        self.count_answers(cx);
         assert!(self.confirmed <= self.begun, "a round is confirmed before it has begun");
         while self.in_flight.pop_front_if(|(round, _)| *round <= self.confirmed).is_some() {}
         if self.confirmed == self.wanted {
@@ -73,13 +70,13 @@ impl ReadIndex {
         let has_unbegun_round = self.begun < self.wanted;
         if has_unbegun_round && has_new_entries {
             self.begun = self.wanted;
-            self.await_commit(last, self.begun);
+            self.awaiting_commit.push_back((last, self.begun));
         }
         let reads_in_flight = self.in_flight.iter().map(|(_, reads)| reads).sum();
         let is_idle = committed == last && self.in_flight.is_empty();
         if is_worth_a_round(self.unasked_reads, reads_in_flight) || (has_unbegun_round && is_idle) {
             self.ask_voters(cx, Recipients::Enough);
-            self.count_answers(cx, tally);
+            self.count_answers(cx);
         }
     }
 
@@ -99,44 +96,27 @@ impl ReadIndex {
         self.has_news = true;
     }
 
-    fn count_answers(&mut self, cx: &Context, tally: &Tally) {
+    fn count_answers(&mut self, cx: &Context) {
         if std::mem::take(&mut self.has_news) {
-            let round = self.survey.confirmed(cx, cx.disk());
-            let ceiling = self.survey.ceiling(cx, round, tally.announced_in(cx.raft.term()));
-            self.await_commit(ceiling.unwrap_or(cx.last().index), round);
+            self.confirmed = self.confirmed.max(self.survey.confirmed(cx, cx.disk()));
         }
         let committed = cx.raft.commit_index();
         while let Some((_, round)) = self.awaiting_commit.pop_front_if(|it| it.0 <= committed) {
             self.confirmed = self.confirmed.max(round);
         }
     }
-
-    /// Keeps only the pairs that confirm something sooner than any other does.
-    fn await_commit(&mut self, index: Index, round: Round) {
-        let waits = &mut self.awaiting_commit;
-        if round > self.confirmed && !waits.iter().any(|it| it.0 <= index && it.1 >= round) {
-            waits.retain(|it| it.0 < index || it.1 > round);
-            waits.insert(waits.partition_point(|it| it.0 < index), (index, round));
-        }
-    }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidemark_log::{Mode, Term};
+    use tidemark_log::Mode;
 
     use super::*;
     use crate::testing::{at, context, disk};
 
-    /// Polls a node that has announced nothing itself.
-    fn poll(rounds: &mut ReadIndex, cx: &mut Context, has_new_entries: bool) {
-        rounds.poll(cx, has_new_entries, &Tally::new(Term(0)));
-    }
-
-    /// A voter answers that it has announced the entries up to `announced`.
-    fn answer(rounds: &mut ReadIndex, cx: &mut Context, node: u64, round: Round, announced: u64) {
-        rounds.handle_answer(disk(node), Answer { round, announced: Some(Index(announced)) });
-        poll(rounds, cx, false);
+    fn answer(rounds: &mut ReadIndex, cx: &mut Context, node: u64, round: Round) {
+        rounds.handle_answer(disk(node), round);
+        rounds.poll(cx, false);
     }
 
     #[test]
@@ -146,10 +126,10 @@ mod tests {
         let first = rounds.request();
         rounds.tick(&mut cx);
         let second = rounds.request_with_next_commit();
-        answer(&mut rounds, &mut cx, 1, second, 0);
-        answer(&mut rounds, &mut cx, 1, second, 0);
+        answer(&mut rounds, &mut cx, 1, second);
+        answer(&mut rounds, &mut cx, 1, second);
         assert!(rounds.confirmed() < first);
-        answer(&mut rounds, &mut cx, 2, second, 0);
+        answer(&mut rounds, &mut cx, 2, second);
         assert_eq!(rounds.confirmed(), first);
     }
 
@@ -158,57 +138,11 @@ mod tests {
         let mut cx = context(Mode::Strict, 5);
         let mut rounds = ReadIndex::default();
         let round = rounds.request();
-        poll(&mut rounds, &mut cx, true);
+        rounds.poll(&mut cx, true);
         assert_eq!(cx.actions.len(), 3, "two voters are needed, and one is spare");
-        answer(&mut rounds, &mut cx, 1, round, 0);
-        answer(&mut rounds, &mut cx, 3, round, 0);
+        answer(&mut rounds, &mut cx, 1, round);
+        answer(&mut rounds, &mut cx, 3, round);
         assert_eq!(rounds.confirmed(), round);
-    }
-
-    #[test]
-    fn a_read_waits_for_the_commit_of_what_a_follower_may_have_counted() {
-        let mut cx = context(Mode::Strict, 5);
-        let mut rounds = ReadIndex::default();
-        let round = rounds.request();
-        poll(&mut rounds, &mut cx, false);
-        answer(&mut rounds, &mut cx, 1, round, 9);
-        answer(&mut rounds, &mut cx, 2, round, 8);
-        cx.raft.commit_if_held(at(1, 7));
-        poll(&mut rounds, &mut cx, false);
-        assert!(rounds.confirmed() < round, "those two and the silent two may have synced entry 8");
-        answer(&mut rounds, &mut cx, 3, round, 7);
-        assert_eq!(rounds.confirmed(), round, "a third answer has lowered the ceiling");
-    }
-
-    #[test]
-    fn without_a_ceiling_a_read_waits_for_the_whole_log() {
-        let mut cx = context(Mode::Strict, 5);
-        let mut rounds = ReadIndex::default();
-        let round = rounds.request();
-        poll(&mut rounds, &mut cx, false);
-        (1..=2)
-            .for_each(|node| rounds.handle_answer(disk(node), Answer { round, announced: None }));
-        for (committed, is_confirmed) in [(9, false), (10, true)] {
-            cx.raft.commit_if_held(at(1, committed));
-            poll(&mut rounds, &mut cx, false);
-            assert_eq!(rounds.confirmed() == round, is_confirmed);
-        }
-    }
-
-    #[test]
-    fn a_wait_is_kept_only_if_no_other_confirms_as_much_as_soon() {
-        let kept = |waits: &[(u64, u64)]| {
-            let mut rounds = ReadIndex { confirmed: Round(1), ..ReadIndex::default() };
-            for &(index, round) in waits {
-                rounds.await_commit(Index(index), Round(round));
-            }
-            let kept = rounds.awaiting_commit.iter();
-            kept.map(|(index, round)| (index.0, round.0)).collect::<Vec<_>>()
-        };
-        assert_eq!(kept(&[(5, 1)]), []);
-        assert_eq!(kept(&[(9, 4), (5, 2), (7, 3)]), [(5, 2), (7, 3), (9, 4)]);
-        assert_eq!(kept(&[(5, 3), (5, 3), (6, 3), (5, 2)]), [(5, 3)]);
-        assert_eq!(kept(&[(4, 2), (5, 3), (7, 4), (9, 5), (5, 4)]), [(4, 2), (5, 4), (9, 5)]);
     }
 
     #[test]
@@ -216,12 +150,12 @@ mod tests {
         let mut cx = context(Mode::Strict, 3);
         let mut rounds = ReadIndex::default();
         let [first, ..] = [(); 100].map(|()| rounds.request());
-        poll(&mut rounds, &mut cx, false);
+        rounds.poll(&mut cx, false);
         cx.actions.clear();
         rounds.request();
-        poll(&mut rounds, &mut cx, true);
+        rounds.poll(&mut cx, true);
         assert_eq!(cx.actions.len(), 0);
-        answer(&mut rounds, &mut cx, 1, first, 0);
+        answer(&mut rounds, &mut cx, 1, first);
         assert_eq!((rounds.confirmed(), cx.actions.len()), (first, 2));
     }
 
@@ -230,12 +164,12 @@ mod tests {
         let mut cx = context(Mode::Strict, 3);
         let mut rounds = ReadIndex::default();
         let round = rounds.request_with_next_commit();
-        poll(&mut rounds, &mut cx, true);
+        rounds.poll(&mut cx, true);
         cx.raft.commit_if_held(at(1, 9));
-        poll(&mut rounds, &mut cx, false);
+        rounds.poll(&mut cx, false);
         assert!(rounds.confirmed() < round);
         cx.raft.commit_if_held(at(1, 10));
-        poll(&mut rounds, &mut cx, false);
+        rounds.poll(&mut cx, false);
         assert_eq!((rounds.confirmed(), cx.actions.len()), (round, 0));
     }
 }

@@ -1,5 +1,5 @@
 //! What only a leader does: it proposes entries, sends them to each follower, reads old ones back
-//! for those that lag, counts early commits, and chooses a successor.
+//! for those that lag, and chooses a successor.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -14,13 +14,11 @@ use crate::catch_up::{StateTracker, safe_to_skip};
 use crate::config::ELECTION_TICKS;
 use crate::consensus::{FollowerProgress, RaftRole};
 use crate::context::Context;
-use crate::early_commit;
 use crate::fitness::Fitness;
 use crate::ids::DiskId;
 use crate::membership::Member;
 use crate::read_index::ReadIndex;
 use crate::status::LeaderDirective;
-use crate::tally::Tally;
 
 /// How many appends of old entries one follower may have yet to acknowledge. They are large.
 const OLD_APPENDS_IN_FLIGHT_MAX: usize = 4;
@@ -43,12 +41,8 @@ struct Follower {
     reading: Option<Index>,
     /// What it had acknowledged when it was last checked for a stall.
     matched_before: Index,
-    /// How far it has said that it has synced.
-    synced: Index,
     /// How often it has been asked to take over, and has not.
     offers: u32,
-    /// Whether its reads may be waiting for a commit that it has not been told of.
-    awaits_commit: bool,
 }
 
 /// The state of a leader. It is dropped with the term.
@@ -135,7 +129,7 @@ impl Leadership {
     }
 
     /// Sends whatever is new. `floor` is the index after which the log can be read.
-    pub fn poll(&mut self, cx: &mut Context, floor: Index, tally: &Tally) {
+    pub fn poll(&mut self, cx: &mut Context, floor: Index) {
         let (last, committed) = (cx.last().index, cx.raft.commit_index());
         assert!(self.announced <= last, "a leader's log only grows");
         while let Some((_, bytes)) = self.uncommitted.pop_front_if(|it| it.0 <= committed) {
@@ -144,12 +138,9 @@ impl Leadership {
         let has_new_entries = self.announced < last;
         self.announced = last;
         if has_new_entries {
-            self.send_new_entries(cx);
+            send_new_entries(cx);
         }
-        if committed == last {
-            self.release_waiting_reads(cx);
-        }
-        self.read_index.poll(cx, has_new_entries, tally);
+        self.read_index.poll(cx, has_new_entries);
         self.read_old_entries(cx, floor);
     }
 
@@ -157,48 +148,6 @@ impl Leadership {
         self.read_index.tick(cx);
         if cx.now.is_multiple_of(ELECTION_TICKS) {
             self.probe_stalled_followers(cx);
-        }
-    }
-
-    /// Sends new entries to every follower that is due an append. Any of them may turn out to be
-    /// the one that completes the quorum, so none is preferred.
-    fn send_new_entries(&self, cx: &mut Context) {
-        let last = cx.last().index;
-        let followers: Vec<(DiskId, FollowerProgress)> = cx.raft.followers().collect();
-        for (disk, progress) in followers {
-            if is_append_due(progress, self.synced_on(cx, disk), last) {
-                cx.raft.send_all_that_fits(disk);
-            }
-        }
-    }
-
-    /// Hurries the reads of a follower that has just been given the commit index for them.
-    ///
-    /// It is sent any committed entries that were being saved up for a larger batch, which would
-    /// otherwise wait for its fsync. In strict mode the reads may also wait for the commit of later
-    /// entries, up to the [ceiling](crate::tally::ceiling).
-    pub fn hurry_reads(&mut self, cx: &mut Context, name: &str) {
-        let (own, committed) = (cx.disk(), cx.raft.commit_index());
-        let may_wait = cx.mode() == Mode::Strict && committed < cx.last().index;
-        let members = cx.identity.membership.members.iter();
-        for member in members.filter(|it| *it.name == *name && it.disk != own) {
-            self.followers.entry(member.disk).or_default().awaits_commit |= may_wait;
-            if cx.raft.progress(member.disk).is_some_and(|it| it.next <= committed) {
-                cx.raft.send_append(member.disk);
-            }
-        }
-    }
-
-    /// Tells the followers whose reads may be waiting that the whole log has committed. While writes
-    /// flow that never happens, and the next append carries the commit index instead.
-    ///
-    /// D and E are down, and a read on B waits for entry 10. Three announcements do not let B count
-    /// that commit. If no write followed, B would hear of it only with the next heartbeat.
-    fn release_waiting_reads(&mut self, cx: &mut Context) {
-        for (disk, follower) in &mut self.followers {
-            if std::mem::take(&mut follower.awaits_commit) && cx.raft.progress(*disk).is_some() {
-                cx.raft.send_append(*disk);
-            }
         }
     }
 
@@ -259,39 +208,6 @@ impl Leadership {
         });
         entry.index <= cx.raft.commit_index()
             || (is_confirmed && (cx.mode() == Mode::Strict || !can_commit))
-    }
-
-    // Early commits. raft-rs hears only of durable entries, so whatever it commits itself is safe.
-
-    /// A follower has synced the log as far as `last`.
-    pub fn handle_synced(&mut self, cx: &mut Context, from: DiskId, last: Position) {
-        if !cx.log().holds(last) {
-            return;
-        }
-        let follower = self.followers.entry(from).or_default();
-        follower.synced = follower.synced.max(last.index);
-        self.commit_early(cx);
-        cx.raft.release_in_flight(from, last.index);
-    }
-
-    /// Commits what enough voters have synced.
-    pub fn commit_early(&self, cx: &mut Context) {
-        if cx.mode() != Mode::Strict {
-            return;
-        }
-        let synced = cx.membership().voters().map(|voter| self.synced_on(cx, voter.disk)).collect();
-        if let Some(index) = early_commit::synced_by_quorum(synced) {
-            let limit = early_commit::limit(cx);
-            cx.raft.commit_early(index.min(limit));
-        }
-    }
-
-    fn synced_on(&self, cx: &Context, disk: DiskId) -> Index {
-        if disk == cx.disk() {
-            return cx.durability.synced().index();
-        }
-        let synced = self.followers.get(&disk).map(|follower| follower.synced);
-        synced.max(cx.raft.matched(disk)).unwrap_or_default()
     }
 
     // Entries that are no longer in memory.
@@ -390,20 +306,6 @@ impl Leadership {
         }
     }
 
-    /// Asks the fit successor with the longest log to campaign, without waiting for it to catch up.
-    pub fn abdicate(&self, cx: &mut Context, fitness: &Fitness, successors: &[DiskId]) {
-        let rank = |voter: &Member| {
-            let status = cx.status_of(voter)?;
-            let last = self.synced_on(cx, voter.disk).max(status.last.index);
-            let is_fit = status.is_intact() && fitness.can_take_over(cx, status.health);
-            let is_eligible = is_fit && successors.contains(&voter.disk);
-            is_eligible.then_some((status.last.term, last, voter.disk))
-        };
-        if let Some((.., successor)) = cx.membership().voters().filter_map(rank).max() {
-            cx.raft.transfer_leadership_now(successor);
-        }
-    }
-
     /// Whether the state has applied everything from before this term.
     pub fn may_evaluate(&self, cx: &Context, state: &StateTracker) -> bool {
         state.applied() >= self.opening && state.is_complete(cx)
@@ -440,31 +342,72 @@ impl Leadership {
     }
 }
 
-/// Paces the appends to a follower that has synced the log up to `synced`, without using a clock.
+/// Asks the fit successor with the longest log to campaign, without waiting for it to catch up.
+pub(crate) fn abdicate(cx: &mut Context, fitness: &Fitness, successors: &[DiskId]) {
+    let rank = |voter: &Member| {
+        let status = cx.status_of(voter)?;
+        let last = cx.raft.matched(voter.disk)?.max(status.last.index);
+        let is_fit = status.is_intact() && fitness.can_take_over(cx, status.health);
+        let is_eligible = is_fit && successors.contains(&voter.disk);
+        is_eligible.then_some((status.last.term, last, voter.disk))
+    };
+    if let Some((.., successor)) = cx.membership().voters().filter_map(rank).max() {
+        cx.raft.transfer_leadership_now(successor);
+    }
+}
+
+/// Sends new entries to every follower that is due an append. Any of them may turn out to be the one
+/// that completes the quorum, so none is preferred.
+fn send_new_entries(cx: &mut Context) {
+    let last = cx.last().index;
+    let followers: Vec<(DiskId, FollowerProgress)> = cx.raft.followers().collect();
+    for (disk, progress) in followers {
+        if is_append_due(progress, last) {
+            cx.raft.send_all_that_fits(disk);
+        }
+    }
+}
+
+/// Hurries the reads of a follower that has just been given the commit index for them.
+///
+/// It is sent any committed entries that were being saved up for a larger batch, which would
+/// otherwise wait for its fsync.
+pub(crate) fn hurry_reads(cx: &mut Context, name: &str) {
+    let (own, committed) = (cx.disk(), cx.raft.commit_index());
+    let members = cx.identity.membership.members.iter();
+    for member in members.filter(|it| *it.name == *name && it.disk != own) {
+        if cx.raft.progress(member.disk).is_some_and(|it| it.next <= committed) {
+            cx.raft.send_append(member.disk);
+        }
+    }
+}
+
+/// Paces the appends to a follower, without using a clock.
 ///
 /// An append for every poll would cost too many system calls at a high rate. A small limit on the
 /// appends in flight would be used up just after each acknowledgement, and later entries would
 /// wait for the next one. So entries wait until they amount to a fixed share of those in flight,
 /// which takes that share of a round trip. If no more come, the next acknowledgement sends them.
-fn is_append_due(progress: FollowerProgress, synced: Index, last: Index) -> bool {
+fn is_append_due(progress: FollowerProgress, last: Index) -> bool {
     let sent = progress.next.0.saturating_sub(1);
-    let (unsent, unsynced) = (last.0.saturating_sub(sent), sent.saturating_sub(synced.0));
-    progress.in_flight < UNPACED_APPENDS || unsent * APPENDS_PER_ROUND_TRIP >= unsynced
+    let (unsent, unacknowledged) =
+        (last.0.saturating_sub(sent), sent.saturating_sub(progress.matched.0));
+    progress.in_flight < UNPACED_APPENDS || unsent * APPENDS_PER_ROUND_TRIP >= unacknowledged
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::log_writer::{LogWriter, NewEntries};
+    use crate::log_writer::NewEntries;
     use crate::testing::{ACK_WINDOW, at, disk, hear, leader_context, store_new_entries};
 
     #[test]
     fn entries_wait_only_until_they_are_a_small_share_of_those_in_flight() {
-        let is_due = |in_flight, unsynced: u64, unsent: u64| {
-            let (matched, next) = (Index(0), Index(1001));
+        let is_due = |in_flight, unacknowledged: u64, unsent: u64| {
+            let (matched, next) = (Index(1000 - unacknowledged), Index(1001));
             let progress =
                 FollowerProgress { matched, next, in_flight, is_probing: false, is_paused: false };
-            is_append_due(progress, Index(1000 - unsynced), Index(1000 + unsent))
+            is_append_due(progress, Index(1000 + unsent))
         };
         assert!(is_due(UNPACED_APPENDS - 1, 800, 1), "a lone write follows a burst at once");
         assert!(is_due(6, 6, 1), "at a low rate nothing waits");
@@ -480,23 +423,6 @@ mod tests {
         assert_eq!((leadership.opening(), cx.raft.next_index()), (through, through + 1));
         let _ = NewEntries::take(&mut cx);
         assert_eq!(cx.identity.losses, crate::Loss { from: Index(11), through }.into());
-    }
-
-    #[test]
-    fn what_a_follower_synced_before_it_restarted_does_not_count() {
-        let mut cx = leader_context(Mode::Strict, 3);
-        let mut leadership = Leadership::begin(&mut cx, false);
-        let entries = NewEntries::take(&mut cx);
-        LogWriter::new(&cx).write(&mut cx, entries);
-        cx.durability.handle_synced(tidemark_log::Ticket(1));
-
-        leadership.handle_synced(&mut cx, disk(1), at(2, 11));
-        leadership.rewind(&mut cx, disk(1));
-        leadership.handle_synced(&mut cx, disk(2), at(2, 11));
-        leadership.handle_synced(&mut cx, disk(1), at(1, 11));
-        assert_eq!(cx.raft.commit_index(), Index(0));
-        leadership.handle_synced(&mut cx, disk(1), at(2, 11));
-        assert_eq!(cx.raft.commit_index(), Index(11));
     }
 
     #[test]

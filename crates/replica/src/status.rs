@@ -84,7 +84,6 @@ pub(crate) struct PeerStatus {
     pub base: Position,
     pub last: Position,
     pub ack_mark: Option<Position>,
-    pub intent: Option<Position>,
     /// Zero if its state is damaged.
     pub applied: Index,
     /// Whether its log takes up where its state ends.
@@ -126,7 +125,6 @@ impl PeerStatus {
             base: Position::default(),
             last: Position::default(),
             ack_mark: None,
-            intent: None,
             applied: Index(0),
             has_complete_state: false,
             health: Health::default(),

@@ -3,8 +3,7 @@
 //!
 //! If a majority has seen no term after `T` at some moment after a read arrived, then no later
 //! leader had been elected when the read arrived. Every write that was acknowledged by then is
-//! therefore committed on the leader of `T`, or has been [counted by a follower](crate::tally), which
-//! the same answers bound. It does not matter who asks the voters. So a follower asks them
+//! therefore committed on the leader of `T`. It does not matter who asks the voters. So a follower asks them
 //! itself, while it asks the leader for its commit index, and a read takes one round trip there too.
 //!
 //! A voter answers from memory, so no fsync is involved, and no clock either. That is safe because
@@ -14,13 +13,12 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidemark_log::{Index, Position, Term};
+use tidemark_log::{Position, Term};
 use tidemark_mutant::mutant;
 
 use crate::context::Context;
 use crate::ids::DiskId;
 use crate::message::Content;
-use crate::tally::{self, Tally};
 
 /// About how many rounds a busy node begins in one round trip.
 const ROUNDS_PER_ROUND_TRIP: usize = 4;
@@ -56,22 +54,14 @@ pub(crate) enum Recipients {
     All,
 }
 
-/// A voter's answer to a round.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Answer {
-    pub round: Round,
-    /// The most that the voter had [announced](Tally::announced_in) by then.
-    pub announced: Option<Index>,
-}
-
 /// The questions and answers about one term. The leader and this node are never asked: the caller
 /// knows their terms by other means.
 #[derive(Default)]
 pub(crate) struct Survey {
     /// The last round that was sent.
     asked: Round,
-    /// Each voter's answer to the latest round. It serves all earlier rounds too.
-    answered: BTreeMap<DiskId, Answer>,
+    /// The latest round that each voter has answered. That answer serves all earlier rounds too.
+    answered: BTreeMap<DiskId, Round>,
 }
 
 impl Survey {
@@ -95,22 +85,14 @@ impl Survey {
         }
     }
 
-    pub fn note_answer(&mut self, from: DiskId, answer: Answer) {
-        assert!(answer.round <= self.asked, "no answer counts for a round that is yet to be sent");
-        if self.last_answered(from) <= Some(answer.round) {
-            self.answered.insert(from, answer);
-        }
+    pub fn note_answer(&mut self, from: DiskId, round: Round) {
+        assert!(round <= self.asked, "no answer counts for a round that is yet to be sent");
+        let answered = self.answered.entry(from).or_default();
+        *answered = round.max(*answered);
     }
 
     fn last_answered(&self, voter: DiskId) -> Option<Round> {
-        self.answered.get(&voter).map(|answer| answer.round)
-    }
-
-    /// The [ceiling](tally::ceiling) as of the start of `round`, or of some later moment. `own` is
-    /// what this node had announced then.
-    pub fn ceiling(&self, cx: &Context, round: Round, own: Option<Index>) -> Option<Index> {
-        let said = |disk| self.answered.get(&disk).filter(|it| it.round >= round)?.announced;
-        tally::ceiling(cx, |disk| if disk == cx.disk() { own } else { said(disk) })
+        self.answered.get(&voter).copied()
     }
 
     /// The last round that a majority of the voters has confirmed. A learner is no part of that
@@ -157,8 +139,6 @@ impl Electorate {
 pub struct TermCheck {
     electorate: Electorate,
     round: Round,
-    /// What this node had announced when the round began.
-    announced: Option<Index>,
 }
 
 impl TermCheck {
@@ -172,9 +152,8 @@ impl TermCheck {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TermCheckStatus {
     /// The voters that have answered are a majority, together with the leader. The check stands once
-    /// the leader has answered a request that was sent no sooner than the check began. A read must see
-    /// this index as well as the leader's.
-    Confirmed(Index),
+    /// the leader has answered a request that was sent no sooner than the check began.
+    Confirmed,
     /// Too few voters have answered so far.
     Pending,
     /// The term or the membership has changed, so it will never be confirmed.
@@ -203,7 +182,7 @@ impl FollowerChecks {
     }
 
     /// Begins a round, unless no leader is known or too few voters are in reach.
-    pub fn begin(&mut self, cx: &mut Context, tally: &Tally) -> Option<TermCheck> {
+    pub fn begin(&mut self, cx: &mut Context) -> Option<TermCheck> {
         let leader = cx.leader()?.disk;
         let in_reach = cx.membership().voters().filter(|it| it.disk == leader || cx.is_up(it));
         if in_reach.count() < cx.membership().majority() {
@@ -219,15 +198,15 @@ impl FollowerChecks {
             survey: Survey::default(),
         });
         series.survey.ask(cx, leader, round, Recipients::Enough);
-        Some(TermCheck { electorate, round, announced: tally.announced_in(electorate.term) })
+        Some(TermCheck { electorate, round })
     }
 
-    pub fn handle_answer(&mut self, from: DiskId, term: Term, answer: Answer) {
+    pub fn handle_answer(&mut self, from: DiskId, term: Term, round: Round) {
         if let Some(series) = &mut self.current
             && series.electorate.term == term
-            && (series.first..=self.last).contains(&answer.round)
+            && (series.first..=self.last).contains(&round)
         {
-            series.survey.note_answer(from, answer);
+            series.survey.note_answer(from, round);
         }
     }
 
@@ -247,14 +226,13 @@ impl FollowerChecks {
     /// A and B are cut off from C, D and E, which elect C. A still believes that it leads, and its
     /// commit index lacks every sale that C has made.
     pub fn status(&self, cx: &Context, check: TermCheck) -> TermCheckStatus {
-        mutant!(TrustLeaderAlone => return TermCheckStatus::Confirmed(Index(0)));
+        mutant!(TrustLeaderAlone => return TermCheckStatus::Confirmed);
         let is_current =
             |it: &&Series| it.electorate == check.electorate && it.electorate == Electorate::of(cx);
         match self.current.as_ref().filter(is_current) {
             None => TermCheckStatus::Obsolete,
             Some(series) if series.survey.confirmed(cx, series.leader) >= check.round => {
-                let ceiling = series.survey.ceiling(cx, check.round, check.announced);
-                ceiling.map_or(TermCheckStatus::Pending, TermCheckStatus::Confirmed)
+                TermCheckStatus::Confirmed
             }
             Some(_) => TermCheckStatus::Pending,
         }
@@ -288,17 +266,6 @@ mod tests {
         (cx, FollowerChecks::new(1000))
     }
 
-    /// Begins a round on a node that has announced at most entry 7.
-    fn begin(checks: &mut FollowerChecks, cx: &mut Context) -> Option<TermCheck> {
-        let mut tally = Tally::new(Term(1));
-        tally.note_target(at(1, 7));
-        checks.begin(cx, &tally)
-    }
-
-    fn answer(round: Round, announced: u64) -> Answer {
-        Answer { round, announced: Some(Index(announced)) }
-    }
-
     fn asked(cx: &mut Context) -> Vec<Name> {
         let recipient = |it| if let Action::Send(name, _) = it { Some(name) } else { None };
         cx.actions.drain(..).filter_map(recipient).collect()
@@ -307,50 +274,38 @@ mod tests {
     #[test]
     fn of_three_voters_the_leader_and_the_follower_are_enough() {
         let (mut cx, mut checks) = follower(3);
-        let check = begin(&mut checks, &mut cx).unwrap();
-        assert_eq!((checks.status(&cx, check), asked(&mut cx)), (Confirmed(Index(7)), vec![]));
+        let check = checks.begin(&mut cx).unwrap();
+        assert_eq!((checks.status(&cx, check), asked(&mut cx)), (Confirmed, vec![]));
     }
 
     #[test]
     fn of_five_voters_one_more_must_answer_this_very_round_or_a_later_one() {
         let (mut cx, mut checks) = follower(5);
-        let [first, second, third] = [(); 3].map(|()| begin(&mut checks, &mut cx).unwrap());
-        checks.handle_answer(disk(2), Term(1), answer(Round(third.round.0 + 1), 9));
-        checks.handle_answer(disk(2), Term(2), answer(third.round, 9));
+        let [first, second, third] = [(); 3].map(|()| checks.begin(&mut cx).unwrap());
+        checks.handle_answer(disk(2), Term(1), Round(third.round.0 + 1));
+        checks.handle_answer(disk(2), Term(2), third.round);
         assert_eq!(checks.status(&cx, first), Pending);
-        checks.handle_answer(disk(2), Term(1), answer(second.round, 9));
+        checks.handle_answer(disk(2), Term(1), second.round);
         let statuses = [first, second, third].map(|check| checks.status(&cx, check));
-        assert_eq!(statuses, [Confirmed(Index(9)), Confirmed(Index(9)), Pending]);
-    }
-
-    #[test]
-    fn the_ceiling_needs_answers_to_this_round_from_voters_that_know_what_they_announced() {
-        let (mut cx, mut checks) = follower(5);
-        let [first, second] = [(); 2].map(|()| begin(&mut checks, &mut cx).unwrap());
-        checks.handle_answer(disk(2), Term(1), answer(first.round, 5));
-        checks.handle_answer(disk(3), Term(1), Answer { round: second.round, announced: None });
-        assert_eq!(checks.status(&cx, second), Pending);
-        checks.handle_answer(disk(4), Term(1), answer(second.round, 9));
-        assert_eq!(checks.status(&cx, second), Confirmed(Index(9)));
-        assert_eq!(checks.status(&cx, first), Confirmed(Index(7)));
+        assert_eq!(statuses, [Confirmed, Confirmed, Pending]);
     }
 
     #[test]
     fn voters_that_do_not_answer_are_replaced_after_a_tick() {
         let (mut cx, mut checks) = follower(5);
-        let check = begin(&mut checks, &mut cx).unwrap();
+        let check = checks.begin(&mut cx).unwrap();
         assert_eq!(asked(&mut cx), [name(2), name(3)]);
         checks.tick(&mut cx);
         assert_eq!(asked(&mut cx), [name(2), name(3), name(4)]);
-        checks.handle_answer(disk(4), Term(1), answer(check.round, 9));
-        begin(&mut checks, &mut cx);
+        checks.handle_answer(disk(4), Term(1), check.round);
+        checks.begin(&mut cx);
         assert_eq!(asked(&mut cx), [name(4), name(2)]);
     }
 
     #[test]
     fn a_change_of_membership_ends_a_check() {
         let (mut cx, mut checks) = follower(3);
-        let check = begin(&mut checks, &mut cx).unwrap();
+        let check = checks.begin(&mut cx).unwrap();
         cx.identity.membership.position = at(1, 9);
         assert_eq!(checks.status(&cx, check), Obsolete);
         assert!(!check.electorate().is_current(&cx));
@@ -360,7 +315,7 @@ mod tests {
     fn a_follower_that_hears_only_the_leader_begins_no_round() {
         let mut cx = context(Mode::Strict, 5);
         cx.raft.step(message_from(1, MessageType::MsgHeartbeat, 1));
-        assert!(begin(&mut FollowerChecks::new(0), &mut cx).is_none());
+        assert!(FollowerChecks::new(0).begin(&mut cx).is_none());
     }
 
     #[test]

@@ -59,8 +59,7 @@ enum Header {
 enum ContentHeader {
     Raft(RaftHeader),
     Confirm { term: Term, round: u64 },
-    Confirmed { term: Term, round: u64, announced: Option<Index> },
-    Synced { term: Term, last: Position },
+    Confirmed { term: Term, round: u64 },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,7 +72,7 @@ struct RaftHeader {
     commit_term: u64,
     reject_hint: Option<u64>,
     transfer: bool,
-    furthest_lost: Option<Position>,
+    ack_mark: Option<Position>,
 }
 
 impl Message {
@@ -86,14 +85,11 @@ impl Message {
             }
         };
         let content = match *content {
-            Content::Raft(ref raft, furthest_lost) => {
-                ContentHeader::Raft(RaftHeader::of(raft, furthest_lost))
+            Content::Raft(ref raft, ack_mark) => {
+                ContentHeader::Raft(RaftHeader::of(raft, ack_mark))
             }
-            Content::Synced { term, last } => ContentHeader::Synced { term, last },
             Content::Confirm { term, round } => ContentHeader::Confirm { term, round },
-            Content::Confirmed { term, round, announced } => {
-                ContentHeader::Confirmed { term, round, announced }
-            }
+            Content::Confirmed { term, round } => ContentHeader::Confirmed { term, round },
         };
         MessageHeader(Header::Addressed { cluster_id, from, opens, to, content })
     }
@@ -120,20 +116,17 @@ impl Message {
         };
         let content = match content {
             ContentHeader::Raft(header) => {
-                Content::Raft(header.message(from, to, entries)?, header.furthest_lost)
+                Content::Raft(header.message(from, to, entries)?, header.ack_mark)
             }
-            ContentHeader::Synced { term, last } => Content::Synced { term, last },
             ContentHeader::Confirm { term, round } => Content::Confirm { term, round },
-            ContentHeader::Confirmed { term, round, announced } => {
-                Content::Confirmed { term, round, announced }
-            }
+            ContentHeader::Confirmed { term, round } => Content::Confirmed { term, round },
         };
         Ok(Self(Body::Addressed { cluster_id, from, opens, to, content }))
     }
 }
 
 impl RaftHeader {
-    fn of(raft: &RaftMessage, furthest_lost: Option<Position>) -> Self {
+    fn of(raft: &RaftMessage, ack_mark: Option<Position>) -> Self {
         let raft_type = RAFT_TYPES.iter().position(|known| *known == raft.msg_type);
         Self {
             raft_type: raft_type.expect("the replica gives raft-rs no cause to send any other"),
@@ -144,7 +137,7 @@ impl RaftHeader {
             commit_term: raft.commit_term,
             reject_hint: raft.reject.then_some(raft.reject_hint),
             transfer: !raft.context.is_empty(),
-            furthest_lost,
+            ack_mark,
         }
     }
 

@@ -244,7 +244,7 @@ impl Driver {
         if let Notice::Failed(error) = notice {
             return self.handle_failure(error.into());
         }
-        if let (Notice::Synced { ticket } | Notice::Durable { ticket }, Mode::Strict)
+        if let (Notice::Durable { ticket }, Mode::Strict)
         | (Notice::Written { ticket }, Mode::Relaxed) = (&notice, self.log.config().mode)
         {
             self.stage_timer.appended(*ticket, now);

@@ -81,9 +81,6 @@ impl Config {
         config.prepare_bytes_per_second = 32 * MIB as u64;
         config.spent_dir =
             self.state_shares_the_log_disk().then(|| Store::spent_dir(&self.state_dir()));
-        // Entries usually commit before they are marked, and an fsync for the mark alone would
-        // hold up the next batch. The replica asks for one at once when a commit needs it.
-        config.mark_delay = std::time::Duration::from_millis(2);
         config
     }
 

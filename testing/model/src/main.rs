@@ -14,11 +14,6 @@ fn main() -> ExitCode {
     for scenario in recovery::Scenario::QUICK.into_iter().chain(recovery::Scenario::LONG) {
         run.expect_safe(scenario.name, || recovery::search(scenario, None));
     }
-    // This mutant takes too long to catch for the tests, which have all the others.
-    let scenario = disks::Scenario::TAILS_WHILE_MEMBERS_CHANGE;
-    let mutant = disks::Mutant::CommitMembershipUnmarked;
-    let name = format!("{}, with {mutant:?}", scenario.name);
-    run.expect_broken(&name, || disks::search(scenario, Some(mutant)));
     if run.has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS }
 }
 
@@ -36,16 +31,6 @@ impl Run {
             for step in steps {
                 println!("        {step:?}");
             }
-            self.has_failed = true;
-        }
-    }
-
-    fn expect_broken<V: Debug, S>(&mut self, name: &str, search: impl Fn() -> Search<V, S>) {
-        let Some(found) = self.timed(name, search) else { return };
-        if let Some((violation, _)) = found.violation {
-            println!("    found {violation:?}, as it must");
-        } else {
-            println!("    NOT CAUGHT");
             self.has_failed = true;
         }
     }

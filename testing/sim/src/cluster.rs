@@ -47,7 +47,7 @@ impl<'a> Cluster<'a> {
             || applier.state.has_diverged
             || applier.will_misapply;
         !has_latent_fault
-            && identity.doubt.furthest_lost().is_none()
+            && identity.doubt.ack_mark().is_none()
             && !self.disks[process.machine].is_saved_in_doubt()
             && replica.waiting().is_none()
             && self.history.is_committed(applier.state.position())
@@ -113,7 +113,6 @@ impl<'a> Cluster<'a> {
                 disk.is_damaged().then(|| "damaged".to_owned()),
                 disk.log_may_be_corrupt().then(|| "possibly corrupt".to_owned()),
                 identity.doubt.ack_mark().map(|mark| format!("in doubt up to {}", At(mark))),
-                identity.doubt.intent().map(|intent| format!("intended {}", At(intent))),
                 replica.waiting().map(|waiting| format!("{waiting:?}")),
             ];
             for note in notes.into_iter().flatten() {

@@ -7,7 +7,7 @@ use std::sync::Once;
 use tidemark_mutant::Mutant;
 
 use crate::checks::healing::heal;
-use crate::coverage::{Coverage, CoverageMark};
+use crate::coverage::Coverage;
 use crate::faults::nemesis::Nemesis;
 use crate::plan::Plan;
 use crate::recovery::recover_after;
@@ -48,9 +48,7 @@ pub fn simulate(seed: u64, mutant: Option<Mutant>) -> Run {
         world.coverage.add(end);
         recover_after(&mut world, end)
     })
-    .err()
-    // A run that destroys every copy of an early commit has met a documented limit. It is counted.
-    .filter(|_| world.coverage.count(CoverageMark::EveryCopyDestroyed) == 0);
+    .err();
     Run {
         violation,
         steps: world.steps(),

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_log::{Index, Position};
+use tidemark_log::Position;
 use tidemark_replica::{ELECTION_TICKS, Name, TermCheck, TermCheckStatus, is_worth_a_round};
 
 use crate::call::Call;
@@ -43,8 +43,8 @@ struct Response {
 /// How a request has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Resolution {
-    /// Its reads may be served from a state that has applied `index`. The leader has `committed` so much.
-    ReadIndex { index: Index, committed: Position },
+    /// Its reads may be served from a state that has applied this committed entry.
+    ReadIndex(Position),
     /// This node could not get a confirmed read index, so the leader should serve the reads.
     Failed,
 }
@@ -57,9 +57,7 @@ impl Request {
     ) -> Option<Resolution> {
         let Response { read_index, received_at } = self.response?;
         match (read_index, status_of(self.check)) {
-            (Some(committed), TermCheckStatus::Confirmed(ceiling)) => {
-                Some(Resolution::ReadIndex { index: ceiling.max(committed.index), committed })
-            }
+            (Some(committed), TermCheckStatus::Confirmed) => Some(Resolution::ReadIndex(committed)),
             (Some(_), TermCheckStatus::Pending) if now < received_at + VOTERS_TICKS_MAX => None,
             _ => Some(Resolution::Failed),
         }
@@ -154,19 +152,11 @@ mod tests {
         let mut requests = with_one_request();
         requests.push(read(3));
         requests.note_response(&"n2".into(), 7, Some(at(1, 5)), 0);
-        assert!(requests.pop_resolved(0, |_| Confirmed(Index(0))).is_none());
+        assert!(requests.pop_resolved(0, |_| Confirmed).is_none());
         requests.note_response(&"n1".into(), 7, Some(at(1, 5)), 0);
-        let (resolution, reads) = requests.pop_resolved(0, |_| Confirmed(Index(0))).unwrap();
-        assert_eq!(resolution, Resolution::ReadIndex { index: Index(5), committed: at(1, 5) });
+        let (resolution, reads) = requests.pop_resolved(0, |_| Confirmed).unwrap();
+        assert_eq!(resolution, Resolution::ReadIndex(at(1, 5)));
         assert_eq!((clients(reads), clients(requests.take_unsent())), (vec![1, 2], vec![3]));
-    }
-
-    #[test]
-    fn a_ceiling_raises_the_read_index_but_is_not_taken_for_committed() {
-        let mut requests = with_one_request();
-        requests.note_response(&"n1".into(), 7, Some(at(1, 5)), 0);
-        let (resolution, _) = requests.pop_resolved(0, |_| Confirmed(Index(8))).unwrap();
-        assert_eq!(resolution, Resolution::ReadIndex { index: Index(8), committed: at(1, 5) });
     }
 
     #[test]
@@ -189,7 +179,7 @@ mod tests {
         assert!(requests.is_overdue(REQUEST_TICKS_MAX));
         assert_eq!(clients(requests.take_sent()), [1, 2]);
         requests.note_response(&"n1".into(), 7, Some(at(1, 5)), 0);
-        assert!(requests.pop_resolved(0, |_| Confirmed(Index(0))).is_none());
+        assert!(requests.pop_resolved(0, |_| Confirmed).is_none());
     }
 
     #[test]

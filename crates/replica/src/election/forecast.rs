@@ -1,12 +1,10 @@
 //! Predicts an election from the voters' statuses, to tell the operator why there is no leader.
 
-use tidemark_log::{Mode, Position};
+use tidemark_log::Position;
 
 use super::tally::{Ballot, Outcome, judge};
 use crate::context::Context;
-use crate::early_commit::{self, Testimony};
 use crate::ids::Name;
-use crate::membership::Member;
 use crate::waiting::Waiting;
 
 /// How the voters that answer would vote for the one among them with the longest log.
@@ -52,9 +50,7 @@ impl Forecast {
         let Self { ballots, longest, silent, gone } = self;
         let majority = cx.membership().majority();
         let disks_left = ballots.len() - gone.len();
-        if judge(cx.mode(), longest, &ballots) != Outcome::NotWon
-            && !may_lack_early_commit(cx, longest)
-        {
+        if judge(cx.mode(), longest, &ballots) != Outcome::NotWon {
             Waiting::Election
         } else if disks_left < majority {
             Waiting::DisksGone { gone }
@@ -68,21 +64,10 @@ impl Forecast {
     }
 }
 
-/// Whether the voters' intents would hold up a candidate whose log ends at `longest`.
-fn may_lack_early_commit(cx: &Context, longest: Position) -> bool {
-    let testimony = |voter: &Member| match cx.status_of(voter) {
-        Some(status) => Testimony::of(status.ack_mark.max(status.intent), longest),
-        None if voter.disk == cx.disk() => {
-            Testimony::of(cx.identity.doubt.furthest_lost(), longest)
-        }
-        None => Testimony::without_vote(cx, voter, longest),
-    };
-    let testimonies: Vec<Testimony> = cx.membership().voters().map(testimony).collect();
-    cx.mode() == Mode::Strict && early_commit::must_wait(&testimonies)
-}
-
 #[cfg(test)]
 mod tests {
+    use tidemark_log::Mode;
+
     use super::*;
     use crate::testing::{at, context, hear, name};
 

@@ -29,7 +29,6 @@ use self::tally::{Ballot, Outcome, judge};
 use crate::config::ELECTION_TICKS;
 use crate::consensus::RaftRole;
 use crate::context::Context;
-use crate::early_commit::{self, Testimony};
 use crate::ids::DiskId;
 use crate::membership::Member;
 use crate::message::{RaftMessage, position};
@@ -47,8 +46,8 @@ const EXTRA_DELAY_TICKS: u64 = 2 * ELECTION_TICKS;
 /// A vote for this node that raft-rs has not seen yet.
 struct Grant {
     message: RaftMessage,
-    /// The furthest that the voter may have synced entries which it has lost since.
-    furthest_lost: Option<Position>,
+    /// The voter's ack mark, if it is in doubt.
+    ack_mark: Option<Position>,
 }
 
 pub(crate) struct Election {
@@ -205,7 +204,7 @@ impl Election {
         &mut self,
         cx: &mut Context,
         message: RaftMessage,
-        furthest_lost: Option<Position>,
+        ack_mark: Option<Position>,
     ) {
         if message.reject {
             return cx.raft.step(message);
@@ -223,7 +222,7 @@ impl Election {
             self.campaign = (role, term);
             self.grants.clear();
         }
-        self.grants.insert(DiskId(message.from), Grant { message, furthest_lost });
+        self.grants.insert(DiskId(message.from), Grant { message, ack_mark });
 
         let outcome = self.tally(cx);
         if outcome == Outcome::NotWon {
@@ -276,16 +275,13 @@ impl Election {
     }
 
     fn tally(&self, cx: &Context) -> Outcome {
-        if cx.mode() == Mode::Strict && self.may_lack_early_commit(cx) {
-            return Outcome::NotWon;
-        }
         let ballots: Vec<Ballot> =
             cx.membership().voters().map(|voter| self.ballot_of(cx, voter)).collect();
         judge(cx.mode(), cx.last(), &ballots)
     }
 
     fn ballot_of(&self, cx: &Context, voter: &Member) -> Ballot {
-        match self.grants.get(&voter.disk).map(|grant| grant.furthest_lost) {
+        match self.grants.get(&voter.disk).map(|grant| grant.ack_mark) {
             Some(Some(_)) if !has_heard_since_restart(cx, voter) => Ballot::Missing,
             // A strict voter has itself compared our log with its ack mark.
             Some(_) if cx.mode() == Mode::Strict => Ballot::Sure,
@@ -296,19 +292,6 @@ impl Election {
             None if is_gone(cx, voter) => Ballot::Gone,
             None => Ballot::Missing,
         }
-    }
-
-    /// Whether the votes so far leave open that an entry beyond our log was committed early.
-    fn may_lack_early_commit(&self, cx: &Context) -> bool {
-        let last = cx.last();
-        let testimony = |voter: &Member| match self.grants.get(&voter.disk) {
-            Some(grant) => Testimony::of(grant.furthest_lost, last),
-            None if voter.disk == cx.disk() => {
-                Testimony::of(cx.identity.doubt.furthest_lost(), last)
-            }
-            None => Testimony::without_vote(cx, voter, last),
-        };
-        early_commit::must_wait(&cx.membership().voters().map(testimony).collect::<Vec<_>>())
     }
 }
 

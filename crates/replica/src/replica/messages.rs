@@ -12,7 +12,7 @@ use crate::context::{Context, Urgency};
 use crate::doubt::CatchUpTarget;
 use crate::message::{Body, Content, RaftMessage, position};
 use crate::status::{LeaderDirective, PeerStatus, Stamp};
-use crate::term_check::{Answer, Round, may_confirm};
+use crate::term_check::{Round, may_confirm};
 use crate::{
     Action, DiskId, Halt, InitRequest, Lineage, Membership, Message, Name, Rejoin, adoption,
     bootstrap, rollback, trust,
@@ -95,32 +95,22 @@ impl Replica {
 
     fn handle_addressed(&mut self, from: DiskId, content: Content) {
         match content {
-            Content::Raft(message, furthest_lost) => self.handle_raft(message, furthest_lost),
+            Content::Raft(message, ack_mark) => self.handle_raft(message, ack_mark),
             Content::Confirm { term, round } if may_confirm(&self.cx, term) => {
-                let announced = self.tally.announced_in(term);
-                self.cx.send(from, Content::Confirmed { term, round, announced });
+                self.cx.send(from, Content::Confirmed { term, round });
             }
-            Content::Confirmed { term, round, announced } if term == self.term() => {
-                let answer = Answer { round: Round(round), announced };
+            Content::Confirmed { term, round } if term == self.term() => {
                 if let Some(leadership) = &mut self.leadership {
-                    leadership.read_index_mut().handle_answer(from, answer);
+                    leadership.read_index_mut().handle_answer(from, Round(round));
                 } else {
-                    self.term_checks.handle_answer(from, term, answer);
+                    self.term_checks.handle_answer(from, term, Round(round));
                 }
             }
-            Content::Synced { term, last } if term == self.term() => {
-                self.reconcile();
-                if let Some(leadership) = &mut self.leadership {
-                    leadership.handle_synced(&mut self.cx, from, last);
-                } else {
-                    self.tally.note_announcement(from, last);
-                }
-            }
-            Content::Confirm { .. } | Content::Confirmed { .. } | Content::Synced { .. } => {}
+            Content::Confirm { .. } | Content::Confirmed { .. } => {}
         }
     }
 
-    fn handle_raft(&mut self, message: RaftMessage, furthest_lost: Option<Position>) {
+    fn handle_raft(&mut self, message: RaftMessage, ack_mark: Option<Position>) {
         match message.msg_type {
             MessageType::MsgAppend if !message.entries.is_empty() && !self.takes_entries() => {}
             MessageType::MsgAppendResponse => self.handle_append_response(message),
@@ -128,7 +118,7 @@ impl Replica {
                 self.election.handle_request(&mut self.cx, message);
             }
             MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
-                self.election.handle_response(&mut self.cx, message, furthest_lost);
+                self.election.handle_response(&mut self.cx, message, ack_mark);
             }
             MessageType::MsgTimeoutNow => self.election.handle_transfer(&mut self.cx, message),
             _ => self.cx.raft.step(message),
@@ -149,9 +139,6 @@ impl Replica {
             return;
         }
         self.cx.raft.step(response);
-        if let Some(leadership) = &self.leadership {
-            leadership.commit_early(&mut self.cx);
-        }
     }
 
     /// A follower acknowledges what it holds as committed without comparing terms, so we compare.
@@ -221,7 +208,6 @@ impl Replica {
             base: cx.log().base(),
             last: cx.last(),
             ack_mark: cx.identity.doubt.ack_mark(),
-            intent: cx.identity.doubt.intent(),
             applied: state.offered(),
             has_complete_state: state.is_complete(cx),
             health: self.fitness.health(cx.now),
@@ -343,7 +329,6 @@ impl Replica {
             return self.handle_contradiction(how);
         }
         self.target = Some(CatchUpTarget::new(self.term(), directive.target));
-        self.tally.note_target(directive.target);
         self.end_doubt_if_caught_up();
         match directive.behind {
             Some(floor) => self.handle_behind(floor, directive.skip_to),

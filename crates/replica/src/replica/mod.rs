@@ -28,12 +28,11 @@ use crate::fetch::Fetch;
 use crate::fitness::Fitness;
 use crate::log_writer::{LogWriter, NewEntries};
 use crate::outbox::Outbox;
-use crate::replication::Leadership;
+use crate::replication::{self, Leadership};
 use crate::rollback::RollbackDetector;
 use crate::seats::ChangePlanner;
 use crate::status::InitRequest;
 use crate::status_exchange::StatusExchange;
-use crate::tally::Tally;
 use crate::term_check::{Electorate, FollowerChecks, TermCheck, TermCheckStatus};
 use crate::{
     Action, Change, ChangeError, CommitStatus, Config, DiskId, Halt, Identity, Member, Membership,
@@ -52,7 +51,6 @@ pub struct Replica {
     leadership: Option<Leadership>,
     /// The last target that a leader has named for this process.
     target: Option<CatchUpTarget>,
-    tally: Tally,
     term_checks: FollowerChecks,
     exchange: StatusExchange,
     rollback: RollbackDetector,
@@ -80,7 +78,6 @@ impl Replica {
             election,
             leadership: None,
             target: None,
-            tally: Tally::new(term),
             term_checks: FollowerChecks::new(process),
             exchange: StatusExchange::default(),
             rollback: RollbackDetector::new(&cx, process),
@@ -131,12 +128,9 @@ impl Replica {
                 self.send_status(name, None);
             }
         }
-        if self.takes_part() {
-            self.tally.poll(&mut self.cx);
-        }
         if let Some(leadership) = &mut self.leadership {
             let floor = self.state.readable_floor(&self.cx).index;
-            leadership.poll(&mut self.cx, floor, &self.tally);
+            leadership.poll(&mut self.cx, floor);
         }
         self.outbox.poll(&mut self.cx);
         self.state.poll(&mut self.cx, self.target);
@@ -246,7 +240,7 @@ impl Replica {
         self.rollback.is_verified() && !self.cx.has_withdrawn() && self.cx.me().is_some()
     }
 
-    /// [`Durability`](crate::durability::Durability) asserts the order of durable, synced and written.
+    /// [`Durability`](crate::durability::Durability) asserts the order of durable and written.
     fn assert_invariants(&self) {
         let cx = &self.cx;
         let (committed, last) = (cx.raft.commit_index(), cx.last());
@@ -309,11 +303,11 @@ impl Replica {
         Some(self.leadership.as_mut()?.read_index_mut().request_with_next_commit())
     }
 
-    /// An index that a follower's reads must see. Its [`TermCheck`] may yield a higher one.
+    /// The index that a follower's reads must see, once its [`TermCheck`] is confirmed.
     pub fn read_index_for(&mut self, follower: &Name, electorate: Electorate) -> Option<Position> {
         self.reconcile();
         let committed = self.latest_commit().filter(|_| electorate.is_current(&self.cx))?;
-        self.leadership.as_mut()?.hurry_reads(&mut self.cx, follower);
+        replication::hurry_reads(&mut self.cx, follower);
         Some(committed)
     }
 
@@ -329,7 +323,7 @@ impl Replica {
     /// part yet, or too few voters are in its reach.
     pub fn begin_term_check(&mut self) -> Option<TermCheck> {
         let is_follower = self.takes_part() && !self.is_leader();
-        is_follower.then(|| self.term_checks.begin(&mut self.cx, &self.tally))?
+        is_follower.then(|| self.term_checks.begin(&mut self.cx))?
     }
 
     /// What has become of a check.
@@ -357,9 +351,9 @@ impl Replica {
     /// Asks whichever of these disks has the longest log to campaign at once, without catching up.
     /// This is as safe as any election, but the entries that have not committed may be overwritten.
     pub fn abdicate(&mut self, successors: &[DiskId]) {
-        if let Some(leadership) = &self.leadership {
+        if self.is_leader() {
             self.election.note_abdication();
-            leadership.abdicate(&mut self.cx, &self.fitness, successors);
+            replication::abdicate(&mut self.cx, &self.fitness, successors);
         }
         self.reconcile();
     }

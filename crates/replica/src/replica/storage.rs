@@ -19,9 +19,6 @@ impl Replica {
             return;
         }
         cx.raft.acknowledge_own_log(cx.durability.acknowledgeable());
-        if let Some(leadership) = &self.leadership {
-            leadership.commit_early(cx);
-        }
         cx.raft.evict(cx.durability.written(), cx.config.recent_bytes_max);
         self.end_doubt_if_caught_up();
         self.reconcile();

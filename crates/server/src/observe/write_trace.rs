@@ -40,7 +40,7 @@ impl WriteTrace {
     pub fn note_notice(&mut self, notice: &Notice) {
         let (step, ticket) = match *notice {
             Notice::Written { ticket } => ("written", ticket),
-            Notice::Synced { ticket } | Notice::Durable { ticket } => ("synced", ticket),
+            Notice::Durable { ticket } => ("synced", ticket),
             _ => return,
         };
         let done = self.appends.partition_point(|(append, _)| *append <= ticket);
@@ -89,7 +89,7 @@ impl WriteTrace {
                 if let Some(last) = message.last_entry() {
                     self.reach(append_step, Some(peer), last);
                 }
-                if let Pledge::Synced(_, last) | Pledge::Entries(_, last) = message.pledge() {
+                if let Pledge::Entries(_, last) = message.pledge() {
                     self.reach(ack_step, Some(peer), last.index);
                 }
             }

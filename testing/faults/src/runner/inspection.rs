@@ -21,18 +21,6 @@ pub struct LogSummary {
     /// silently spare every tail its damage.
     #[serde(deserialize_with = "Option::deserialize")]
     pub tail: Option<Tail>,
-    #[serde(default)]
-    last_term: u64,
-    last_index: u64,
-    /// The *intent*: the position at which an fsync was meant to end, if its entries are missing.
-    intent: Option<Position>,
-}
-
-/// Ordered as Raft orders logs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-struct Position {
-    term: u64,
-    index: u64,
 }
 
 /// Where a log ends.
@@ -137,32 +125,6 @@ impl Harness {
         inspect_log.map_err(|error| {
             self.report_violation(Promise::StaysUp, &format!("on {}, {error:#}", node_name(node)))
         })
-    }
-
-    /// How many of `returning`, in order, a strict cluster needs in order to serve after they have
-    /// lost power, while the nodes that are not listed run on.
-    ///
-    /// That is a bare majority, unless the disks show writes torn beyond the longest log among
-    /// them. The nodes with such writes and the absent ones must not outnumber a majority.
-    pub fn needed_after_power_cut(&mut self, returning: &[usize]) -> Result<usize> {
-        let bare = returning.len() - (NODES - MAJORITY);
-        if !self.is_tidemark() || !self.is_strict() {
-            return Ok(bare);
-        }
-        let summaries: Vec<_> =
-            returning.iter().map(|&it| self.inspect_log(it)).collect::<Result<_>>()?;
-        let suffices = |&count: &usize| {
-            let back = &summaries[..count];
-            let end = |it: &LogSummary| Position { term: it.last_term, index: it.last_index };
-            let longest = back.iter().map(end).max();
-            let torn = back.iter().filter(|it| it.intent > longest).count();
-            torn + (returning.len() - count) <= MAJORITY
-        };
-        let needed = (bare..returning.len()).find(suffices).unwrap_or(returning.len());
-        if needed > bare {
-            self.record("writes torn on several nodes at once", &returning[..needed], "");
-        }
-        Ok(needed)
     }
 
     /// A stopped node's disk must hold the term that it reported, and any vote that it held.

@@ -4,7 +4,6 @@
 //! |---|---|
 //! | `rules` | The rules under test, and their mutants |
 //! | `steps` | Raft, the faults and the operator |
-//! | `tally` | Commits that followers count, and reads |
 //! | `promises` | What clients have been told |
 //! | `scenario` | The bounds of each search |
 //! | `state` | The nodes, and the symmetry between them |
@@ -14,7 +13,6 @@ mod rules;
 mod scenario;
 mod state;
 mod steps;
-mod tally;
 
 use stateright::{Model, Property};
 
@@ -22,7 +20,7 @@ pub use self::promises::Violation;
 use self::rules::Rules;
 pub use self::rules::{Mode, Mutant};
 pub use self::scenario::{Budget, Scenario};
-use self::state::{Membership, Node, Position, State};
+use self::state::{Membership, Node, State};
 pub use self::steps::{Evidence, Reach, Step};
 use crate::search::{Search, Searchable};
 
@@ -63,8 +61,7 @@ struct Cluster {
 
 impl Cluster {
     fn new(scenario: Scenario, mutant: Option<Mutant>) -> Self {
-        let Scenario { mode, followers_count, .. } = scenario;
-        Self { scenario, rules: Rules { mode, followers_count, mutant } }
+        Self { scenario, rules: Rules { mode: scenario.mode, mutant } }
     }
 
     /// The latest membership of each history that some node belongs to.
@@ -78,6 +75,22 @@ impl Cluster {
     fn has_two_clusters(&self, state: &State) -> bool {
         let serves = |it: &Membership| self.rules.can_work(state, it);
         state.histories > 1 && Self::memberships(state).filter(serves).count() > 1
+    }
+
+    /// Whether some leader could give a read an index that is below an acknowledged write, because
+    /// enough voters have seen no later term.
+    fn has_stale_read(&self, state: &State) -> bool {
+        let is_stale = |leader: &Node| {
+            let (Some(leadership), Some(membership)) = (leader.leadership, leader.membership)
+            else {
+                return false;
+            };
+            let willing = state.present_voters(&membership).map(|seat| &state.nodes[seat]);
+            usize::from(leadership.committed) < state.promises.acknowledged().len()
+                && leader.position(leadership.committed).term == leader.term
+                && willing.filter(|it| it.term <= leader.term).count() >= membership.majority()
+        };
+        self.rules.mode == Mode::Strict && state.nodes.iter().any(is_stale)
     }
 
     /// Any number of power cuts, with disk faults on fewer than half of the nodes, must heal.
@@ -99,10 +112,8 @@ impl Searchable for Cluster {
             let reign = |node: &Node| (node.history(), node.term);
             leaders().any(|one| leaders().filter(|other| reign(one) == reign(other)).count() > 1)
         };
-        let has_stale_read =
-            || self.rules.followers_count && tally::has_stale_read(self.rules, state);
         (state.promises.broken())
-            .or_else(|| has_stale_read().then_some(Violation::StaleRead))
+            .or_else(|| self.has_stale_read(state).then_some(Violation::StaleRead))
             .or_else(|| has_two_leaders().then_some(Violation::TwoLeaders))
             .or_else(|| self.has_two_clusters(state).then_some(Violation::TwoClusters))
             .or_else(|| self.needs_operator(state).then_some(Violation::NeedsOperator))
@@ -119,7 +130,6 @@ impl Model for Cluster {
         vec![State {
             nodes: (0..seats).map(node).collect(),
             histories: 0,
-            announcements: Default::default(),
             copy: None,
             budget,
             promises: promises::Promises::default(),
@@ -144,26 +154,8 @@ impl Model for Cluster {
             Property::sometimes("a node in doubt leads", |_, state: &State| {
                 state.nodes.iter().any(|it| it.leadership.is_some() && it.doubt.is_some())
             }),
-            Property::sometimes("a node with a bad last write leads", |_, state: &State| {
-                state.nodes.iter().any(|it| it.leadership.is_some() && it.intent.is_some())
-            }),
             Property::sometimes("a replaced disk votes", |_, state: &State| {
                 Self::memberships(state).any(|it| it.voters.contains(&Some(1)))
-            }),
-            Property::sometimes(
-                "a node with an unreadable mark block leads",
-                |_, state: &State| {
-                    let is_unbounded = |intent: Position| intent == Position::end_of(intent.term);
-                    (state.nodes.iter())
-                        .any(|it| it.leadership.is_some() && it.intent.is_some_and(is_unbounded))
-                },
-            ),
-            Property::sometimes("a follower commits before its leader", |_, state: &State| {
-                let acknowledged = state.promises.acknowledged();
-                state.nodes.iter().any(|node| {
-                    node.leadership.is_some_and(|it| usize::from(it.committed) < acknowledged.len())
-                        && acknowledged.last().is_some_and(|entry| entry.term == node.term)
-                })
             }),
             Property::sometimes("a relaxed cluster loses a write", |_, state: &State| {
                 state.promises.has_lost_writes()

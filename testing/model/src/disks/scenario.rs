@@ -11,7 +11,7 @@ pub struct Budget {
     pub writes: u8,
     /// Voters that are added or removed.
     pub changes: u8,
-    /// Power cuts of one node each, which may tear a write.
+    /// Power cuts of one node each.
     pub power_cuts: u8,
     /// Logs that lose entries which were synced.
     pub damaged_tails: u8,
@@ -42,19 +42,13 @@ pub struct Scenario {
     pub seats: usize,
     /// How many of them the cluster is created on.
     pub founders: usize,
-    /// Whether followers count commits too, and reads are checked. This is only for strict mode.
-    pub followers_count: bool,
     /// What may happen.
     pub budget: Budget,
 }
 
 impl Scenario {
     const fn strict(name: &'static str, seats: usize, budget: Budget) -> Self {
-        Self { name, mode: Mode::Strict, seats, founders: seats, followers_count: false, budget }
-    }
-
-    const fn counted(name: &'static str, seats: usize, budget: Budget) -> Self {
-        Self { followers_count: true, ..Self::strict(name, seats, budget) }
+        Self { name, mode: Mode::Strict, seats, founders: seats, budget }
     }
 
     const fn relaxed(name: &'static str, seats: usize, budget: Budget) -> Self {
@@ -110,29 +104,8 @@ impl Scenario {
         )
     };
 
-    /// Followers of three nodes count commits, while tails are damaged.
-    pub const COUNTED_TAILS: Self =
-        Self::counted("counted tails", 3, Budget { elections: 2, damaged_tails: 2, ..NOTHING });
-
-    /// Followers count a second write, and reads must see it although a tail is damaged.
-    pub const COUNTED_READS: Self = Self::counted(
-        "counted reads",
-        3,
-        Budget { elections: 1, writes: 1, damaged_tails: 1, ..NOTHING },
-    );
-
-    /// Followers count commits while a voter is added or removed, and a write follows the change.
-    pub const COUNTED_CHANGE: Self = Self {
-        founders: 3,
-        ..Self::counted(
-            "counted change",
-            4,
-            Budget { elections: 1, writes: 1, changes: 1, ..NOTHING },
-        )
-    };
-
     /// The searches that take seconds, and run with the tests.
-    pub const QUICK: [Self; 10] = [
+    pub const QUICK: [Self; 7] = [
         Self::GROWTH,
         Self::TAILS,
         Self::TAILS_OF_FIVE,
@@ -140,13 +113,10 @@ impl Scenario {
         Self::OLD_COPY,
         Self::RELAXED,
         Self::RELAXED_TAILS,
-        Self::COUNTED_TAILS,
-        Self::COUNTED_READS,
-        Self::COUNTED_CHANGE,
     ];
 
     /// The searches that take minutes.
-    pub const LONG: [Self; 11] = [
+    pub const LONG: [Self; 5] = [
         Self::strict(
             "three damaged tails of five",
             5,
@@ -168,41 +138,5 @@ impl Scenario {
             3,
             Budget { elections: 3, writes: 1, power_cuts: 3, empty_disks: 1, ..NOTHING },
         ),
-        Self::counted(
-            "counted reads of five",
-            5,
-            Budget { elections: 1, writes: 1, damaged_tails: 1, ..NOTHING },
-        ),
-        Self::counted(
-            "counted reads over two terms",
-            3,
-            Budget { elections: 2, writes: 1, damaged_tails: 1, ..NOTHING },
-        ),
-        Self::counted(
-            "counted tail of five",
-            5,
-            Budget { elections: 2, damaged_tails: 1, ..NOTHING },
-        ),
-        Self {
-            name: "counted change over two terms",
-            budget: Budget { elections: 2, changes: 1, ..NOTHING },
-            ..Self::COUNTED_CHANGE
-        },
-        Self {
-            founders: 2,
-            ..Self::counted(
-                "counted tails while members change",
-                3,
-                Budget { elections: 2, changes: 1, damaged_tails: 2, ..NOTHING },
-            )
-        },
-        Self {
-            founders: 2,
-            ..Self::counted(
-                "counted reads while members change",
-                3,
-                Budget { elections: 2, writes: 1, changes: 1, damaged_tails: 1, ..NOTHING },
-            )
-        },
     ];
 }

@@ -4,12 +4,10 @@ use stateright::Representative;
 use tinyvec::ArrayVec;
 
 use super::promises::Promises;
-use super::rules::Rules;
 use super::scenario::Budget;
 
 pub(super) const SEATS_MAX: usize = 5;
 const ENTRIES_MAX: usize = 8;
-const TERMS_MAX: usize = 4;
 
 /// A place in the cluster, with a fixed address. Disks come and go in it.
 pub(super) type Seat = usize;
@@ -81,19 +79,11 @@ impl Membership {
     }
 }
 
-/// How much of the leader's log a node has acknowledged.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Ack {
-    /// Entries that it holds as its durability mode demands.
-    pub held: u8,
-    /// Entries that the ack mark on its disk covers as well.
-    pub marked: u8,
-}
-
 /// What only a leader has. It is lost in a crash.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Leadership {
-    pub acks: [Ack; SEATS_MAX],
+    /// How much of the leader's log each node has acknowledged.
+    pub acks: [u8; SEATS_MAX],
     pub committed: u8,
 }
 
@@ -112,16 +102,9 @@ pub(super) struct Node {
     pub marked: u8,
     /// While the node is in doubt, the highest position that it may have acknowledged.
     pub doubt: Option<Position>,
-    /// The end of a last write that was not all there after a power cut. It was either torn before
-    /// it was acknowledged, or damaged afterwards. It is the end of a term if that write's mark block
-    /// was unreadable.
-    pub intent: Option<Position>,
     /// How much of the current leader's log the node must hold to be sure of itself again.
     pub target: Option<u8>,
     pub leadership: Option<Leadership>,
-    /// The most that this disk can have announced. After a restart that is unknown, until a leader
-    /// names the end of its log or a later term begins.
-    pub announced_at_most: Option<Position>,
 }
 
 impl Node {
@@ -149,18 +132,16 @@ impl Node {
     }
 
     /// Moves to `term`. A target dies with the term of the leader that named it.
-    pub fn enter_term(&mut self, rules: Rules, term: u8) {
+    pub fn enter_term(&mut self, term: u8) {
         if term > self.term {
             self.term = term;
             self.forget_memory();
-            self.announced_at_most = rules.followers_count.then(Position::default);
         }
     }
 
     pub fn forget_memory(&mut self) {
         self.leadership = None;
         self.target = None;
-        self.announced_at_most = None;
     }
 
     /// An empty disk in the same machine.
@@ -175,9 +156,6 @@ pub(super) struct State {
     pub nodes: ArrayVec<[Node; SEATS_MAX]>,
     /// How many histories have been started.
     pub histories: History,
-    /// By term and then by seat, the highest index that has ever been announced to the followers. An
-    /// announcement may arrive at any later time, whatever has become of its sender.
-    pub announcements: [[u8; SEATS_MAX]; TERMS_MAX + 1],
     /// An earlier copy of one disk, which an operator may put back.
     pub copy: Option<(Seat, Node)>,
     /// What may still happen.
@@ -208,20 +186,16 @@ impl Representative for State {
         order.sort_by_key(|seat| {
             let node = &self.nodes[*seat];
             let acks = self.nodes.iter().filter_map(|it| it.leadership).map(|it| it.acks[*seat]);
-            let acked: u8 = acks.map(|ack| 8 * ack.held + ack.marked).sum();
+            let acked: u8 = acks.sum();
             let who = (node.is_founder, node.disk, node.history(), node.leadership.is_some());
             let log = (node.term, node.last(), node.durable, node.marked, acked);
-            let announced = (self.announcements.map(|it| it[*seat]), node.announced_at_most);
-            (who, log, node.doubt, node.intent, node.target, announced)
+            (who, log, node.doubt, node.target)
         });
         let new_seat = |old: Seat| order.iter().position(|it| *it == old).expect("a permutation");
 
         let mut state = self.clone();
         state.nodes = order.iter().map(|old| renumbered(self.nodes[*old], &order)).collect();
         state.copy = self.copy.map(|(seat, node)| (new_seat(seat), renumbered(node, &order)));
-        for announced in &mut state.announcements {
-            reorder(announced, &order);
-        }
         renumber_log(state.promises.acknowledged_mut(), &order);
         state
     }

@@ -6,9 +6,8 @@
 use super::promises::Violation;
 use super::rules::{Mode, Mutant, Outcome, Rules, WINDOW};
 use super::state::{
-    Ack, Entry, Kind, Leadership, Membership, Node, Position, SEATS_MAX, Seat, State, common_prefix,
+    Entry, Kind, Leadership, Membership, Node, Position, SEATS_MAX, Seat, State, common_prefix,
 };
-use super::tally;
 
 /// How far a write gets on its way to the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -17,14 +16,8 @@ pub enum Reach {
     Written,
     /// The disk.
     Synced,
-    /// The disk. The followers hear of that, and the leader does not.
-    Announced,
     /// The disk, and a further fsync has made the ack mark cover it.
     Marked,
-    /// The power fails during the fsync. The intent reaches the disk, and the entries do not.
-    Torn,
-    /// The power fails during the fsync, and leaves the mark block that it was writing unreadable.
-    TornMarkBlock,
 }
 
 /// What a node with a damaged tail still has, to tell how far its log went.
@@ -32,12 +25,9 @@ pub enum Reach {
 pub enum Evidence {
     /// Only the process was killed, so the exact mark is in the runtime directory.
     RuntimeMark,
-    /// The power failed. The ack mark and the intent on the disk are readable.
+    /// The power failed. The ack mark on the disk is readable.
     DiskMark,
-    /// The power failed. The mark block that the last fsync wrote is damaged, and the one before it
-    /// is readable. That one's intent is the ack mark.
-    OlderMarkBlock,
-    /// The power failed, and both mark blocks are damaged too.
+    /// The power failed, and the ack mark is damaged too.
     Nothing,
 }
 
@@ -55,8 +45,6 @@ pub enum Step {
     ChangeMembership { leader: Seat, seat: Seat },
     /// A node, which may be the leader itself, takes the leader's log up to the index `through`.
     Replicate { leader: Seat, to: Seat, through: u8, reach: Reach },
-    /// A node learns the leader's membership from a status, which brings neither entries nor a term.
-    LearnMembership { leader: Seat, to: Seat },
     /// A node loses what it has not synced.
     PowerCut { seat: Seat },
     /// A stopped node loses all but `kept` entries of its log.
@@ -115,23 +103,14 @@ fn possible_for_leader(rules: Rules, state: &State, leader: Seat, steps: &mut Ve
     }
 
     let reaches: &[Reach] = match rules.mode {
-        Mode::Strict if state.budget.power_cuts > 0 => {
-            &[Reach::Synced, Reach::Marked, Reach::Torn, Reach::TornMarkBlock]
-        }
         Mode::Strict => &[Reach::Synced, Reach::Marked],
         Mode::Relaxed => &[Reach::Written, Reach::Marked],
     };
     for to in state.present_voters(membership).filter(|it| state.nodes[*it].term <= node.term) {
         let matching = common_prefix(&node.log, &state.nodes[to].log);
         for through in matching.max(1)..=node.len() {
-            let announced = (rules.followers_count && to != leader).then_some(&Reach::Announced);
             let replicate = |&reach| Step::Replicate { leader, to, through, reach };
-            steps.extend(reaches.iter().chain(announced).map(replicate));
-        }
-        if rules.followers_count
-            && state.nodes[to].membership.map(|it| it.index) < Some(membership.index)
-        {
-            steps.push(Step::LearnMembership { leader, to });
+            steps.extend(reaches.iter().map(replicate));
         }
     }
 }
@@ -148,15 +127,6 @@ fn possible_faults(rules: Rules, state: &State, seat: Seat, steps: &mut Vec<Step
     for kept in (0..node.durable).filter(|_| may_damage) {
         let evidence = [Evidence::RuntimeMark, Evidence::DiskMark, Evidence::Nothing];
         steps.extend(evidence.map(|evidence| Step::DamageTail { seat, kept, evidence }));
-    }
-    // If the log ends below the ack mark as well, the node knows as little as with no mark at all.
-    if may_damage && rules.mode == Mode::Strict {
-        let evidence = Evidence::OlderMarkBlock;
-        steps.extend((node.marked..=node.durable).map(|kept| Step::DamageTail {
-            seat,
-            kept,
-            evidence,
-        }));
     }
     if budget.empty_disks > 0 {
         steps.push(Step::EmptyDisk { seat });
@@ -178,11 +148,7 @@ pub(super) fn take(rules: Rules, before: &State, step: Step) -> Option<State> {
         }
         Step::ChangeMembership { leader, seat } => change_membership(&mut state, leader, seat),
         Step::Replicate { leader, to, through, reach } => {
-            replicate(rules, &mut state, (leader, to), through, reach)?;
-        }
-        Step::LearnMembership { leader, to } => {
-            state.nodes[to].membership = state.nodes[leader].membership;
-            tally::announce(rules, &mut state, to);
+            replicate(rules, &mut state, (leader, to), through, reach);
         }
         Step::PowerCut { seat } => {
             state.budget.power_cuts -= 1;
@@ -202,9 +168,6 @@ pub(super) fn take(rules: Rules, before: &State, step: Step) -> Option<State> {
     }
     if rules.mode == Mode::Relaxed {
         note_what_is_synced(&mut state);
-    }
-    if rules.followers_count {
-        tally::count(rules, &mut state);
     }
     (state != *before).then_some(state)
 }
@@ -240,7 +203,7 @@ fn elect(rules: Rules, state: &mut State, candidate: Seat, heard: u8) -> Option<
     check_winner(rules, state, candidate, outcome);
 
     state.budget.elections -= 1;
-    seats().for_each(|seat| state.nodes[seat].enter_term(rules, term));
+    seats().for_each(|seat| state.nodes[seat].enter_term(term));
     let leader = &mut state.nodes[candidate];
     leader.leadership = Some(Leadership::default());
     if outcome == Outcome::WonInDoubt && !rules.has(Mutant::RelaxedNoVoids) {
@@ -292,18 +255,15 @@ fn replicate(
     (leader, to): (Seat, Seat),
     through: u8,
     reach: Reach,
-) -> Option<()> {
+) {
     let source = state.nodes[leader];
     let node = &mut state.nodes[to];
-    node.enter_term(rules, source.term);
-    if node.membership?.index < source.membership?.index {
+    node.enter_term(source.term);
+    if node.membership.map(|it| it.index) < source.membership.map(|it| it.index) {
         node.membership = source.membership;
     }
-    if node.doubt.is_some() || node.intent.is_some() {
+    if node.doubt.is_some() {
         node.target.get_or_insert(source.len());
-    }
-    if rules.followers_count {
-        node.announced_at_most.get_or_insert(source.last());
     }
     let matching = common_prefix(&node.log, &source.log);
     if matching < through {
@@ -319,46 +279,27 @@ fn replicate(
     let is_synced = node.durable == node.len();
     match reach {
         Reach::Written => {}
-        Reach::Synced | Reach::Announced if is_synced => {}
-        Reach::Synced | Reach::Announced => {
+        Reach::Synced if is_synced => {}
+        Reach::Synced => {
             (node.marked, node.durable) = (node.durable, node.len());
         }
         Reach::Marked => (node.marked, node.durable) = (node.len(), node.len()),
-        Reach::Torn if is_synced => return None,
-        Reach::TornMarkBlock if node.marked == node.len() => return None,
-        Reach::Torn | Reach::TornMarkBlock => {
-            if reach == Reach::Torn {
-                note_incomplete_write(rules, node, node.last());
-            } else {
-                node.truncate(node.durable);
-                note_unreadable_mark_block(rules, node);
-            }
-            cut_power(rules, node);
-            state.budget.power_cuts -= 1;
-            return Some(());
-        }
     }
     if rules.has_caught_up(node, through) {
-        (node.doubt, node.intent, node.target) = (None, None, None);
+        (node.doubt, node.target) = (None, None);
     }
     let ack = rules.ack(node, through);
-    if reach != Reach::Announced {
-        acknowledge(rules, state, leader, to, ack);
-    }
-    if rules.followers_count {
-        tally::announce(rules, state, to);
-    }
-    Some(())
+    acknowledge(state, leader, to, ack);
 }
 
 /// An acknowledgement stays with the leader even if its sender then forgets the entries.
-fn acknowledge(rules: Rules, state: &mut State, leader: Seat, from: Seat, ack: Ack) {
+fn acknowledge(state: &mut State, leader: Seat, from: Seat, ack: u8) {
     let node = &mut state.nodes[leader];
     let (Some(mut membership), Some(mut leadership)) = (node.membership, node.leadership) else {
         unreachable!("only a leader is acknowledged");
     };
     leadership.acks[from] = ack;
-    let reached = rules.commit_index(&membership, &leadership.acks);
+    let reached = Rules::commit_index(&membership, &leadership.acks);
     let has_committed = reached > leadership.committed && node.position(reached).term == node.term;
     if has_committed {
         leadership.committed = reached;
@@ -383,29 +324,11 @@ fn cut_power(rules: Rules, node: &mut Node) {
     }
 }
 
-fn note_incomplete_write(rules: Rules, node: &mut Node, end: Position) {
-    if !rules.has(Mutant::LastWriteIsAlwaysTorn) {
-        node.intent = node.intent.max(Some(end));
-    }
-}
-
-fn note_unreadable_mark_block(rules: Rules, node: &mut Node) {
-    if let Some(end) = rules.intent_without_mark_block(node) {
-        note_incomplete_write(rules, node, end);
-    }
-}
-
 fn damage_tail(rules: Rules, node: &mut Node, kept: u8, evidence: Evidence) {
     let mark = match evidence {
         Evidence::RuntimeMark => Some(node.last()),
         Evidence::DiskMark if rules.mode == Mode::Strict => {
-            note_incomplete_write(rules, node, node.position(node.durable));
             (kept < node.marked).then(|| node.position(node.marked))
-        }
-        Evidence::OlderMarkBlock => {
-            node.truncate(kept);
-            note_unreadable_mark_block(rules, node);
-            None
         }
         Evidence::DiskMark | Evidence::Nothing => Some(Position::end_of(node.term)),
     };

@@ -138,16 +138,6 @@ fn majority_may_wait(
     cluster.disks.iter().any(crate::disks::Disk::is_damaged)
         || cluster.history.membership() != Some(membership)
         || (mode == Mode::Relaxed && present.iter().any(is_in_doubt))
-        || may_lack_an_early_commit(cluster, present, membership.voters().count())
-}
-
-/// Whether these machines must wait for another voter. That is so if those whose last write was torn
-/// beyond the longest of their logs, together with the absent voters, are more than a majority.
-fn may_lack_an_early_commit(cluster: Cluster<'_>, present: &[usize], voters: usize) -> bool {
-    let processes = || present.iter().filter_map(|it| cluster.process(*it));
-    let longest = processes().map(|it| it.last).max();
-    let torn = processes().filter(|it| it.core.replica().identity().doubt.intent() > longest);
-    processes().count() == present.len() && torn.count() + (voters - present.len()) > voters / 2 + 1
 }
 
 /// Reads from every machine, and maybe writes, until `done`. Returns the mark of an excuse if the
@@ -210,14 +200,7 @@ fn is_beyond_repair(cluster: Cluster<'_>, mode: Mode, membership: &Membership) -
     let has_lost_every_copy = mode == Mode::Relaxed
         && sound < voters
         && rebuildable(cluster) < cluster.history.last_committed().index;
-    // Torn writes call for another vote, and the disks that could give it are gone.
-    let has_its_disk = |voter: &&Member| {
-        cluster.replica(number_of(&voter.name)).is_some_and(|it| it.identity().disk == voter.disk)
-    };
-    let left: Vec<usize> =
-        membership.voters().filter(has_its_disk).map(|it| number_of(&it.name)).collect();
-    let lacks_a_voter = left.len() < voters && may_lack_an_early_commit(cluster, &left, voters);
-    sound < membership.majority() || has_lost_every_copy || lacks_a_voter
+    sound < membership.majority() || has_lost_every_copy
 }
 
 /// Whether some node says that only an operator can help.

@@ -38,8 +38,6 @@ pub struct Record {
     created_at: Time,
     /// The disks to which it was ever written, if only to the page cache.
     written: Vec<DiskId>,
-    /// The disks on which it was ever synced.
-    pub synced: Vec<DiskId>,
     /// The disks on which it was ever synced and covered by the ack mark.
     durable: Vec<DiskId>,
 }
@@ -84,7 +82,6 @@ impl History {
             ever_committed: true,
             was_kept_uncommitted: false,
             created_at: 0,
-            synced: Vec::new(),
             written: Vec::new(),
             durable: Vec::new(),
         };
@@ -126,23 +123,6 @@ impl History {
     pub fn is_contested(&self, position: Position) -> bool {
         let mut later = self.records.range(position..).map(|(later, _)| later);
         later.any(|later| later.term > position.term && later.index <= position.index)
-    }
-
-    /// The first committed entry that a log which ends at `last` lacks.
-    pub fn first_missing(&self, mut last: Position) -> Option<&Record> {
-        while !self.is_committed(last) {
-            last = self.records.get(&last)?.parent;
-        }
-        self.committed.get(last.index.0 as usize + 1).map(|position| &self.records[position])
-    }
-
-    /// The voters that synced an entry, if it committed early and no majority ever marked it.
-    pub fn unmarked_copies(&self, record: &Record) -> Option<Vec<&Member>> {
-        let membership = self.membership()?;
-        let copies: Vec<_> =
-            membership.voters().filter(|voter| record.synced.contains(&voter.disk)).collect();
-        let is_early = copies.len() > membership.majority();
-        (is_early && !is_majority(membership, &record.durable)).then_some(copies)
     }
 
     #[cfg(test)]
@@ -207,7 +187,6 @@ impl History {
             ever_committed: false,
             was_kept_uncommitted: false,
             created_at: now,
-            synced: Vec::new(),
             written: Vec::new(),
             durable: Vec::new(),
         };
@@ -228,13 +207,7 @@ impl History {
     /// That disk's log is synced up to `last`, and its ack mark on disk says so.
     pub fn note_durable(&mut self, disk: DiskId, last: Position) {
         self.note_written(disk, last);
-        self.note_synced(disk, last);
         self.add_holder(disk, last, |record| &mut record.durable);
-    }
-
-    /// That disk's log is synced up to `last`, though its mark on disk may not say so.
-    pub fn note_synced(&mut self, disk: DiskId, last: Position) {
-        self.add_holder(disk, last, |record| &mut record.synced);
     }
 
     /// Adds the disk to one list of the entry at `last`, and of each ancestor that lacks it.
@@ -447,8 +420,7 @@ impl History {
     /// only a void or empty entry may take the index of a lost one.
     fn extend_committed(&mut self, position: Position, first_membership: usize) -> Checked {
         let record = &self.records[&position];
-        // How many of them must also have the mark shows only in whether an entry is ever lost.
-        let holders = if self.mode == Mode::Strict { &record.synced } else { &record.written };
+        let holders = self.holders(record);
         let backed = self.memberships[first_membership..].iter().any(|it| is_majority(it, holders));
         require!(backed, Majority, "{} was committed when only {holders:?} held it", At(position));
 

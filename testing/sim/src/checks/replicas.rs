@@ -12,9 +12,9 @@ use crate::cluster::Cluster;
 use crate::coverage::{Coverage, CoverageMark};
 use crate::disks::Disks;
 use crate::host::process::Process;
-use crate::machine::{Machine, number_of};
+use crate::machine::Machine;
 use crate::trace::{At, detail, note};
-use crate::violation::{Checked, broken, require};
+use crate::violation::{Checked, require};
 
 /// The parts of a replica whose changes the checks follow.
 #[derive(Clone, PartialEq, Eq)]
@@ -135,10 +135,6 @@ impl ReplicaChecker<'_> {
         let (machine, disk) = (leader.machine, leader.core.replica().identity().disk);
         self.votes.note_leader(term, (disk, self.machines[machine].incarnation))?;
         self.coverage.hit(machine, CoverageMark::Elected);
-        if !self.history.is_in_pending_recovery(term) && self.is_every_copy_destroyed(leader) {
-            self.coverage.hit(machine, CoverageMark::EveryCopyDestroyed);
-            return broken!(Durability, "every copy of an early commit was destroyed");
-        }
         Ok(())
     }
 
@@ -156,29 +152,6 @@ impl ReplicaChecker<'_> {
         }
         self.sample_tidemark(process);
         Ok(())
-    }
-
-    /// Whether this new leader lacks a committed entry in the one way that cannot be told from a
-    /// torn write: the entry committed early, and each voter that synced it was damaged and lost it.
-    fn is_every_copy_destroyed(&self, leader: &Process) -> bool {
-        let missing = self.history.first_missing(leader.last);
-        let Some(record) = missing.filter(|_| self.mode == Mode::Strict) else { return false };
-        let position = record.entry.position();
-        let has_lost_it = |voter: &&Member| {
-            let machine = number_of(&voter.name);
-            let process = if machine == leader.machine {
-                Some(leader)
-            } else {
-                self.cluster().process(machine)
-            };
-            // A voter that is down or gone may hold the entry, so a leader had to wait for it.
-            process.is_some_and(|process| {
-                let is_same_disk = process.core.replica().identity().disk == voter.disk;
-                let holds = self.history.ancestor(process.last, position.index) == position;
-                is_same_disk && self.disks[machine].is_damaged() && !holds
-            })
-        };
-        self.history.unmarked_copies(record).is_some_and(|copies| copies.iter().all(has_lost_it))
     }
 
     /// Giving up an id or a history costs the cluster a voter for a while, so it needs a cause.

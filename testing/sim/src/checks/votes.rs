@@ -43,11 +43,6 @@ impl VoteChecker {
                 require!(held, Majority, "n{machine} acknowledged {} too early", At(last));
                 term
             }
-            Pledge::Synced(term, last) => {
-                let held = history.record(last)?.synced.contains(&disk);
-                require!(held, Majority, "n{machine} called {} synced too early", At(last));
-                term
-            }
         };
         let highest = self.terms.entry(disk).or_default();
         *highest = term.max(*highest);

@@ -31,8 +31,6 @@ pub fn log_config(plan: &Plan) -> tidemark_log::Config {
     config.mode = plan.mode;
     config.segment_size = plan.segment_size;
     config.recycled_segments_max = 2;
-    // As in the server. The simulator keeps the time itself, so any delay will do.
-    config.mark_delay = std::time::Duration::from_millis(2);
     config
 }
 

@@ -546,10 +546,20 @@ impl Nemesis {
         self.next_at = self.next_at.max(world.now() + 2 * down + away);
     }
 
-    /// One machine is away for long enough to need a checkpoint.
+    /// One machine is away for long enough to need a checkpoint. Sometimes no entries reach it for a
+    /// while after that, so that it falls behind again while a slow transfer is under way.
     fn leave_behind(&mut self, world: &mut World) {
         let (side, lasts) = (MachineSet::of([self.victim(world)]), self.rng.u64(30..100) * TICK);
         world.inject_after(0, Fault::Isolate { side, lasts });
         self.next_at = self.next_at.max(world.now() + lasts);
+        if self.rng.bool() {
+            let (connection, again) = (Connection::Bulk, lasts / 2);
+            world.inject_after(
+                lasts,
+                Fault::CutOneConnection { to: side, connection, lasts: again },
+            );
+            world.latency.fetch.usual_max = 2 * lasts;
+            self.next_at += again;
+        }
     }
 }

@@ -204,7 +204,6 @@ impl World {
                 marks.extend(unmarked.then_some(CoverageMark::DoubtWithoutMark));
             }
         }
-        marks.extend(found.intent.map(|_| CoverageMark::Intent));
         marks.extend(found.copied.map(|_| CoverageMark::CopyFound));
         marks.extend((applied.index > terms.last().index).then_some(CoverageMark::StateAhead));
         for mark in marks {

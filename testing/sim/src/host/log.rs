@@ -115,7 +115,7 @@ impl World {
         for notice in process.log.step(step) {
             match &notice {
                 Notice::Written { ticket } => self.note_done(process, *ticket, false),
-                Notice::Synced { ticket } => self.note_synced(process, *ticket),
+                Notice::Synced { .. } => {}
                 Notice::Durable { ticket } => self.note_done(process, *ticket, true),
                 Notice::PrefixTruncated { base } => {
                     detail!("truncates its log through {}", At(*base));
@@ -153,16 +153,6 @@ impl World {
             self.history.note_possible_loss(machine, now);
         }
         Ok(Stop::Kill)
-    }
-
-    fn note_synced(&mut self, process: &Process, through: Ticket) {
-        let submitted = process.log_threads.submitted.iter();
-        for (_, done) in submitted.take_while(|(ticket, _)| *ticket <= through) {
-            if let Submitted::Entries(last) = done {
-                detail!("has {} synced", At(*last));
-                self.history.note_synced(process.core.replica().identity().disk, *last);
-            }
-        }
     }
 
     /// Tells the checks what is on the disk, whatever the replica believes.

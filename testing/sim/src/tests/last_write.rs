@@ -1,18 +1,15 @@
 //! The power fails just after a write is acknowledged, and that write is damaged as well.
 
-use tidemark_log::Index;
 use tidemark_log::Mode::Strict;
-use tidemark_mutant::Mutant;
 
-use super::doubt::catches;
-use super::scenario::{A_WHILE, LONG, Scenario, heals, is_append};
+use super::scenario::{A_WHILE, LONG, Scenario, ends_in, heals, is_append};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, Stop};
 use crate::plan::Plan;
-use crate::violation::{Checked, Promise};
+use crate::violation::Checked;
 use crate::world::World;
 
 fn five() -> Plan {
@@ -51,7 +48,7 @@ fn one_damaged_node_meets_two_behind(world: &mut World, damage: Damage, depth: u
 }
 
 #[test]
-pub fn a_write_that_only_a_bare_majority_holds_is_marked_before_it_is_acknowledged() {
+fn a_write_that_only_a_bare_majority_holds_is_marked_before_it_is_acknowledged() {
     let scenarios: [Scenario; 4] = [
         |world| one_damaged_node_meets_two_behind(world, Damage::Flipped, 1),
         |world| one_damaged_node_meets_two_behind(world, Damage::Zeroed, 16),
@@ -60,11 +57,11 @@ pub fn a_write_that_only_a_bare_majority_holds_is_marked_before_it_is_acknowledg
         |world| one_damaged_node_meets_two_behind(world, Damage::Zeroed, 4800),
     ];
     for scenario in scenarios {
-        catches(Mutant::EarlyCommitByMajority, Promise::Durability, &five(), scenario);
+        heals(&five(), scenario);
     }
 }
 
-/// Four nodes commit a write early. Two of them lose it, and meet the one that never had it.
+/// Four nodes hold a write. Two of them lose it, and meet the one that never had it.
 fn two_damaged_nodes_meet_one_behind(world: &mut World, restart_again: bool) -> Checked {
     let [leader, holder, damaged @ .., behind] = world.come_to_rest::<5>()?;
     world.isolate(&[behind]);
@@ -79,20 +76,20 @@ fn two_damaged_nodes_meet_one_behind(world: &mut World, restart_again: bool) -> 
 }
 
 #[test]
-pub fn two_intents_in_a_bare_majority_make_it_wait() {
+fn two_damaged_nodes_and_one_behind_do_not_lose_a_write() {
     let scenario: Scenario = |world| two_damaged_nodes_meet_one_behind(world, false);
-    catches(Mutant::IgnoreEarlyCommit, Promise::Durability, &five(), scenario);
+    heals(&five(), scenario);
 }
 
 #[test]
-pub fn an_intent_outlives_the_repair_of_the_log() {
+fn nor_do_they_after_their_logs_were_repaired() {
     let scenario: Scenario = |world| two_damaged_nodes_meet_one_behind(world, true);
-    catches(Mutant::ForgetIntent, Promise::Durability, &five(), scenario);
+    heals(&five(), scenario);
 }
 
 #[test]
-pub fn an_intent_outlives_damage_to_the_block_that_recorded_it() {
-    catches(Mutant::IgnoreUnreadableMark, Promise::Durability, &five(), |world| {
+fn a_write_outlives_damage_to_the_block_that_marked_it() {
+    heals(&five(), |world| {
         let [leader, holder, with_mark, damaged, behind] = world.come_to_rest::<5>()?;
         world.isolate(&[behind]);
         world.write(leader, 1)?;
@@ -106,11 +103,12 @@ pub fn an_intent_outlives_damage_to_the_block_that_recorded_it() {
 }
 
 #[test]
-fn disks_that_are_not_mounted_may_still_hold_an_early_commit() {
+fn disks_that_are_not_mounted_may_still_hold_a_write() {
     heals(&five(), |world| {
         let [leader, holder, damaged @ .., behind] = world.come_to_rest::<5>()?;
         world.isolate(&[behind]);
         world.write(leader, 1)?;
+        world.run_for(TICK)?;
         world.switch_off(&[leader, holder])?;
         world.damage_last_writes(&damaged)?;
         world.restart(&[leader, holder], Stop::PowerLoss, &[DiskFault::Unmounted])?;
@@ -121,64 +119,64 @@ fn disks_that_are_not_mounted_may_still_hold_an_early_commit() {
     });
 }
 
-/// Only these machines sync a write, and none of them tells the leader. Returns before any marks it.
-fn sync_without_committing(world: &mut World, leader: usize, machines: &[usize]) -> Checked {
+/// A write reaches only the leader and these machines, and is not acknowledged. Returns once it is in
+/// their logs' files. No ack mark covers it, because their fsyncs hang.
+fn begin_a_write(world: &mut World, leader: usize, machines: &[usize]) -> Checked {
     let reached = machines.to_vec();
-    world
-        .network
-        .drop_if(move |from, to, _| to == leader || (from == leader && !reached.contains(&to)));
-    let before = world.last(leader);
+    world.network.drop_if(move |from, to, _| from == leader && !reached.contains(&to));
+    world.hang_syncs(machines, 2 * TICK)?;
+    let before = world.last(leader).index;
     world.request(leader, RequestKind::Put);
-    world.until("they have synced it", |it| {
-        let entry = it.history.record(it.last(leader));
-        let has_synced = |&machine: &usize| {
-            entry
-                .as_ref()
-                .is_ok_and(|entry| entry.synced.contains(&it.node(machine).identity().disk))
-        };
-        it.last(leader) > before && machines.iter().all(has_synced)
+    world.until("they have written it", |it| {
+        machines.iter().all(|machine| it.node(*machine).progress().written > before)
     })?;
     world.network.remove_filter();
     Ok(())
 }
 
 #[test]
-fn one_intent_does_not_hold_up_a_bare_majority() {
+fn torn_writes_do_not_hold_up_a_bare_majority() {
     heals(&five(), |world| {
-        let [leader, absent, torn, ..] = world.come_to_rest::<5>()?;
-        sync_without_committing(world, leader, &[torn])?;
+        let [leader, absent, torn @ .., _] = world.come_to_rest::<5>()?;
+        begin_a_write(world, leader, &torn)?;
         world.switch_off(&[leader, absent])?;
-        world.damage_last_writes(&[torn])?;
-        assert!(world.node(torn).identity().doubt.intent() > Some(world.last(torn)));
+        world.damage_last_writes(&torn)?;
         world.until("the three elect a leader", |it| it.leader().is_some())
     });
 }
 
 #[test]
-pub fn a_write_that_was_torn_on_every_node_needs_no_operator() {
-    catches(Mutant::AwaitTornWrite, Promise::Liveness, &five(), |world| {
+fn three_torn_writes_do_not_hold_up_four_nodes() {
+    heals(&five(), |world| {
+        let [torn @ .., sound, dead] = world.come_to_rest::<5>()?;
+        begin_a_write(world, torn[0], &torn)?;
+        world.switch_off(&[dead])?;
+        world.damage_last_writes(&torn)?;
+        world.restart(&[sound], Stop::PowerLoss, &[])?;
+        world.until("the four elect a leader", |it| it.leader().is_some())
+    });
+}
+
+#[test]
+fn a_write_that_was_torn_on_every_node_needs_no_operator() {
+    heals(&five(), |world| {
         let all = world.come_to_rest::<5>()?;
-        sync_without_committing(world, all[0], &all)?;
+        begin_a_write(world, all[0], &all)?;
         world.damage_last_writes(&all)?;
         world.until("they elect a leader", |it| it.leader().is_some())
     });
 }
 
-/// The limit of early commit: on the disks, this is the same as the scenario above.
 #[test]
-fn an_early_commit_is_lost_if_every_copy_is_damaged_before_it_is_marked() {
-    let mut world = World::new(five());
-    world.clients.stop();
-    world.until("the cluster is created", |it| it.cluster().has_caught_up(Index(2))).unwrap();
-    let [four @ .., behind] = world.come_to_rest::<5>().unwrap();
-    world.isolate(&[behind]);
-    world.write(four[0], 1).unwrap();
-    world.damage_last_writes(&four).unwrap();
-    world.run_for(A_WHILE).unwrap();
-    assert_eq!(world.leader(), None, "the fifth node might hold the write");
-    world.isolate_only(&[]);
-    assert_eq!(world.run_for(A_WHILE).unwrap_err().promise, Promise::Durability);
-    assert_eq!(world.coverage.count(CoverageMark::EveryCopyDestroyed), 1);
+fn a_write_whose_every_copy_is_damaged_is_not_taken_for_a_torn_one() {
+    ends_in(CoverageMark::AwaitsOperator, &five(), |world| {
+        let [four @ .., behind] = world.come_to_rest::<5>()?;
+        world.isolate(&[behind]);
+        world.write(four[0], 1)?;
+        world.damage_last_writes(&four)?;
+        world.isolate_only(&[]);
+        world.run_for(A_WHILE)
+    });
 }
 
 /// The mark on disk is exact, so each damaged node can vote for a log that reaches it.
@@ -192,11 +190,9 @@ fn three_damaged_last_writes_need_no_operator_while_a_fourth_node_has_the_write(
     });
 }
 
-/// Had the removal committed early, two of its four copies would be among the four voters that are
-/// left, and one absent: too few for those voters to suspect an early commit.
 #[test]
-pub fn a_membership_commits_only_once_it_is_marked() {
-    catches(Mutant::EarlyCommitPastMembership, Promise::Durability, &five(), |world| {
+fn a_membership_commits_only_once_it_is_marked() {
+    heals(&five(), |world| {
         let [leader, removed, damaged @ .., behind] = world.come_to_rest::<5>()?;
         // `behind` hears of the new membership without its entry, and the others the reverse.
         world.network.drop_if(move |from, to, message| {
@@ -217,52 +213,4 @@ pub fn a_membership_commits_only_once_it_is_marked() {
         world.network.remove_filter();
         world.run_for(A_WHILE)
     });
-}
-
-/// Whether three of five nodes fail to elect a leader after all five lose power under load.
-/// `in_unison` waits for a moment at which all five are in the middle of an fsync.
-fn bare_majority_waits(seed: u64, tears: bool, in_unison: bool) -> Checked<bool> {
-    let mut world = World::new(Plan { seed, value_bytes_max: 3000, spares: 0, ..five() });
-    world.clients.stop();
-    world.until("the cluster is created", |it| it.history.last_committed().index.0 >= 2)?;
-    let is_syncing = |world: &World, machine: usize| {
-        world.machines[machine].process.as_ref().is_some_and(|it| it.log.sync_is_due())
-    };
-    let (leader, loaded_until) = (world.leader_first::<5>()[0], world.now() + TICK / 2);
-    let mut next_write = world.now();
-    while world.now() < loaded_until || (in_unison && !(0..5).all(|it| is_syncing(&world, it))) {
-        while next_write <= world.now() {
-            world.request(leader, RequestKind::Put);
-            next_write += 5;
-        }
-        world.step()?;
-    }
-    for disk in world.disks.iter() {
-        disk.files().set_forgetting(!tears);
-    }
-    let mut machines = [0, 1, 2, 3, 4];
-    world.rng.shuffle(&mut machines);
-    world.switch_off(&machines[3..])?;
-    world.restart(&machines[..3], Stop::PowerLoss, &[])?;
-    let deadline = world.now() + A_WHILE;
-    while world.leader().is_none() && world.now() < deadline {
-        world.step()?;
-    }
-    Ok(world.leader().is_none())
-}
-
-#[test]
-#[ignore = "a measurement: run it with `make sim-power-cuts`"]
-fn how_often_a_bare_majority_waits_after_a_power_cut() {
-    const TRIALS: u64 = 3000;
-    for (tears, in_unison) in [(false, false), (false, true), (true, false), (true, true)] {
-        let waits =
-            (0..TRIALS).filter(|&seed| bare_majority_waits(seed, tears, in_unison).unwrap());
-        println!(
-            "unsynced blocks {}, {}: {} of {TRIALS} wait",
-            if tears { "torn" } else { "dropped" },
-            if in_unison { "all five in an fsync" } else { "at any moment" },
-            waits.count()
-        );
-    }
 }

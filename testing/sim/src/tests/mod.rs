@@ -19,5 +19,4 @@ mod scenario;
 mod seeds;
 mod senders;
 mod slow_leader;
-mod three_hops;
 mod watchers;

@@ -8,8 +8,7 @@ use tidemark_mutant::Mutant;
 use super::scenario::CAUGHT;
 use super::seeds::threads;
 use super::{
-    doubt, fetch, health, last_write, membership, outcomes, overload, reads, recovery, senders,
-    slow_leader, three_hops,
+    doubt, fetch, health, membership, outcomes, overload, reads, recovery, senders, slow_leader,
 };
 use crate::soak::Soak;
 
@@ -95,38 +94,6 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
             slow_leader::no_back_off_keeps_a_leader_under_which_writes_time_out
         }
         Mutant::NoBackoff => slow_leader::a_change_of_leader_that_did_not_help_is_not_repeated,
-        Mutant::EarlyCommitByMajority => {
-            last_write::a_write_that_only_a_bare_majority_holds_is_marked_before_it_is_acknowledged
-        }
-        Mutant::IgnoreEarlyCommit => {
-            last_write::two_intents_in_a_bare_majority_make_it_wait
-        }
-        Mutant::IgnoreUnreadableMark => {
-            last_write::an_intent_outlives_damage_to_the_block_that_recorded_it
-        }
-        Mutant::ForgetIntent => {
-            last_write::an_intent_outlives_the_repair_of_the_log
-        }
-        Mutant::AwaitTornWrite => {
-            last_write::a_write_that_was_torn_on_every_node_needs_no_operator
-        }
-        Mutant::EarlyCommitPastMembership => {
-            last_write::a_membership_commits_only_once_it_is_marked
-        }
-        Mutant::ReadAtLeadersCommit => {
-            three_hops::a_read_shows_a_write_that_only_a_follower_knows_to_be_committed
-        }
-        Mutant::ForgetAnnouncements => {
-            three_hops::a_voter_that_has_lost_an_entry_still_answers_for_having_announced_it
-        }
-        Mutant::CountEarlierTerms => three_hops::announcements_do_not_count_for_the_next_leaders_entries,
-        Mutant::CountWithLaterVoters => {
-            three_hops::announcements_are_not_counted_with_the_voters_of_a_later_term
-        }
-        Mutant::CountPastMembership => {
-            three_hops::a_learner_that_has_missed_its_promotion_counts_nothing_after_it
-        }
-        Mutant::AnnounceBeforeSave => three_hops::a_voter_announces_nothing_under_an_unsaved_membership,
         Mutant::IgnoreSupersededMembership => {
             membership::a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both
         }

@@ -7,13 +7,13 @@ use std::rc::Rc;
 use tidemark_core::{Operation, PeerMessage, Reply};
 use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
-use tidemark_replica::{Pledge, Replica};
+use tidemark_replica::{MessageKind, Pledge, Replica};
 
 use super::scenario::{Scenario, breaks, heals, is_append, pledge};
 use crate::agenda::TICK;
 use crate::clients::RequestKind;
 use crate::faults::{Fault, Stop};
-use crate::network::Packet;
+use crate::network::{Packet, Uplink};
 use crate::plan::Plan;
 use crate::violation::{Checked, Promise, require};
 use crate::world::{Event, World};
@@ -113,11 +113,10 @@ pub fn a_learner_and_a_deposed_leader_are_no_majority_of_three() {
         depose(world, old, successor)?;
         read_for_a_while(world, learner)
     };
-    heals(&Plan::plain(Strict, 3), scenario);
-    // A strict learner has a second defence: without a voter's answer, its read has no ceiling.
-    let plan = Plan::plain(Relaxed, 3);
-    heals(&plan, scenario);
-    breaks(Promise::Linearizability, Mutant::LearnerConfirms, &plan, scenario);
+    for plan in [Plan::plain(Strict, 3), Plan::plain(Relaxed, 3)] {
+        heals(&plan, scenario);
+        breaks(Promise::Linearizability, Mutant::LearnerConfirms, &plan, scenario);
+    }
 }
 
 #[test]
@@ -197,6 +196,31 @@ fn a_serializable_read_shows_what_its_node_has_just_acknowledged() {
                 require!(shown >= written.0, Linearizability, "it shows {shown}, not {written}");
             }
         }
+        Ok(())
+    });
+}
+
+/// Writes overlap, because every append takes ten times as long as the gap between two of them.
+#[test]
+fn while_writes_flow_a_commit_costs_no_message_of_its_own() {
+    heals(&Plan { segment_size: 64 << 10, ..Plan::plain(Strict, 5) }, |world| {
+        let [leader, followers @ ..] = world.come_to_rest::<5>()?;
+        world.network.set_uplink(leader, Uplink { delay: TICK / 10, ..Uplink::default() });
+        world.network.drop_if(move |_, _, message| {
+            let has_entries =
+                matches!(message, PeerMessage::Replica(it) if it.last_entry().is_some());
+            assert!(has_entries || !is_append(message), "an append is empty");
+            // raft-rs answers these with an append, which may be empty.
+            matches!(message, PeerMessage::Replica(it) if it.kind() == MessageKind::HeartbeatResponse)
+        });
+        // Those that are on their way arrive first.
+        world.run_for(TICK)?;
+        for follower in followers.into_iter().cycle().take(200) {
+            world.request(leader, RequestKind::Put);
+            world.request(follower, RequestKind::Read);
+            world.run_for(TICK / 100)?;
+        }
+        world.network.remove_filter();
         Ok(())
     });
 }

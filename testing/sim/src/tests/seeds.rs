@@ -12,12 +12,7 @@ pub fn threads() -> usize {
 fn random_runs_keep_every_promise_and_reach_every_rare_branch() {
     let soak = Soak::run(0..3000, None, threads(), 1, |_| {});
     assert!(soak.failures.is_empty(), "replay with `tidemark-sim --seed`: {:#?}", soak.failures);
-    // Such a run loses a write and is excused, so it must stay as rare as the documents say. It takes
-    // tens of thousands of seeds, and a scenario in `last_write` reaches it.
-    assert!(soak.coverage.count(CoverageMark::EveryCopyDestroyed) <= 1);
-    for (mark, words) in
-        CoverageMark::ALL.iter().filter(|(it, _)| *it != CoverageMark::EveryCopyDestroyed)
-    {
+    for (mark, words) in CoverageMark::ALL {
         assert!(soak.coverage.count(*mark) > 0, "no run had any {words}");
     }
     let missing = soak.coverage.variants.missing();

@@ -282,7 +282,7 @@ fn forgetful_meets_two_behind(harness: &mut Harness, damage: Damage) -> Result<(
     harness.wait(2000..3000)
 }
 
-/// Four nodes commit writes after one fsync each, and lose power. The last write is damaged on two
+/// Four nodes commit writes, and lose power. The last write is damaged on two
 /// of them, which then meet the fifth node. These three must not carry on without it.
 pub(super) fn damaged_last_writes(harness: &mut Harness) -> Result<()> {
     if !harness.is_strict() {
@@ -291,8 +291,8 @@ pub(super) fn damaged_last_writes(harness: &mut Harness) -> Result<()> {
     let [leader, holder, damaged @ .., behind] = harness.leader_first();
     let four = [damaged[0], damaged[1], leader, holder];
     harness.kill(&[behind])?;
-    // With slow fsyncs, the power cut nearly always finds acknowledged writes that no ack mark
-    // covers yet.
+    // With slow fsyncs, the power cut nearly always finds synced writes that no ack mark covers
+    // yet.
     harness.slow_disks(&four, Duration::from_millis(30));
     harness.expect_service()?;
     harness.wait(600..900)?;

@@ -23,23 +23,19 @@ pub(super) fn minority(harness: &mut Harness) -> Result<()> {
     harness.expect_service()
 }
 
-/// Three or four lose power. A strict cluster serves as soon as a majority runs again, or one
-/// node more for each torn write beyond the first.
+/// Three or four lose power. A strict cluster serves as soon as a majority runs again.
 pub(super) fn majority(harness: &mut Harness) -> Result<()> {
     let (nodes, count) = (harness.shuffled_nodes(), harness.rng.usize(MAJORITY..=MAJORITY + 1));
     perhaps_slow_disks(harness, &nodes[..count])?;
     harness.cut_power(&nodes[..count])?;
     harness.declare_blackout();
     harness.wait(0..800)?;
-    // The first two come last, so a bare majority runs without them.
-    let returning: Vec<usize> = nodes[..count].iter().rev().copied().collect();
-    let needed = harness.needed_after_power_cut(&returning)?;
-    harness.start(&returning[..needed])?;
+    harness.start(&nodes[2..count])?;
     if harness.is_strict() { harness.expect_service() } else { harness.wait(0..1500) }
 }
 
-/// All lose power at once. A strict cluster serves again with any three, unless the writes of two
-/// of them were torn, and has lost nothing. A relaxed one may wait for all; it must report what it
+/// All lose power at once. A strict cluster serves again with any three, and has lost
+/// nothing. A relaxed one may wait for all; it must report what it
 /// lost, and never reuse an index.
 pub(super) fn all(harness: &mut Harness) -> Result<()> {
     perhaps_slow_disks(harness, &ALL)?;
@@ -48,8 +44,7 @@ pub(super) fn all(harness: &mut Harness) -> Result<()> {
     harness.inspect_election_votes()?;
     let mut nodes = ALL;
     harness.rng.shuffle(&mut nodes);
-    let needed = harness.needed_after_power_cut(&nodes)?;
-    harness.start(&nodes[..needed])?;
+    harness.start(&nodes[..MAJORITY])?;
     if harness.is_strict() { harness.expect_service() } else { harness.wait(0..1500) }
 }
 

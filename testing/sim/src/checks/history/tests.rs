@@ -11,13 +11,15 @@ use crate::violation::Promise;
 
 const LOSS: Loss = Loss { from: Index(1), through: Index(1) };
 
-/// Entry 1/1 is committed once disks 0 and 1 have synced it, and 2/1 is about to displace it.
+/// Entry 1/1 is committed once disks 0 and 1 have acknowledged it, and 2/1 is about to displace it.
 fn about_to_lose_an_entry(mode: Mode) -> History {
     let mut history = history_of_three(mode);
     append_empty(&mut history, at(0, 0), at(1, 1), &[]);
     for disk in [0, 1].map(DiskId) {
-        history.note_written(disk, at(1, 1));
-        history.note_synced(disk, at(1, 1));
+        match mode {
+            Strict => history.note_durable(disk, at(1, 1)),
+            Relaxed => history.note_written(disk, at(1, 1)),
+        }
     }
     history.note_commit(at(1, 1), at(0, 0)).unwrap();
     append_empty(&mut history, at(0, 0), at(2, 1), &[0, 1, 2]);
