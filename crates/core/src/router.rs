@@ -16,7 +16,7 @@ use tidemark_replica::{DiskId, ELECTION_TICKS, Name, Replica, Waiting};
 use crate::admin::{self, ChangeOutcome, LeaderTransfers};
 use crate::admission::Attempt;
 use crate::applying::Applying;
-use crate::call::{Answer, CALL_TICKS_MAX, Call, Operation, Origin};
+use crate::call::{Answer, CALL_TICKS_MAX, Call, Operation, Origin, Reply};
 use crate::failure::Failure;
 use crate::forwarding::{CostlyPeerCalls, FORWARDED_TICKS_MAX, Forwards, LostForward, RequestIds};
 use crate::message::PeerMessage;
@@ -49,7 +49,7 @@ pub(crate) struct Router {
     narrow_reads: ApplyWaits,
     wide_reads: ApplyWaits,
     /// The highest revision that the leader's answers have shown to this node's clients.
-    acknowledged: Index,
+    shown_by_leader: Index,
     forwards: Forwards,
     request_ids: RequestIds,
     costly_peer_calls: CostlyPeerCalls,
@@ -72,7 +72,7 @@ impl Router {
             applying: Applying::new(stored, limits),
             narrow_reads: ApplyWaits::new(),
             wide_reads: ApplyWaits::new(),
-            acknowledged: Index(0),
+            shown_by_leader: Index(0),
             forwards: Forwards::new(),
             request_ids: RequestIds::new(seed),
             costly_peer_calls: CostlyPeerCalls::default(),
@@ -140,8 +140,9 @@ impl Router {
             }
             PeerMessage::Answer { id, answer } => {
                 if let Some((origin, answer, committed)) = self.forwards.finish(from, id, answer) {
+                    let revision = answer.as_ref().ok().and_then(Reply::revision);
+                    self.shown_by_leader = self.shown_by_leader.max(revision.unwrap_or_default());
                     if let Some(position) = committed {
-                        self.acknowledged = self.acknowledged.max(position.index);
                         self.learn_commit(replica, position);
                     }
                     self.answer(origin, answer);
@@ -403,9 +404,7 @@ impl Router {
 
     fn route_read(&mut self, replica: &mut Replica, call: Call) {
         match reads::choose_path(replica, &call) {
-            ReadPath::Local => {
-                self.await_state(self.acknowledged.max(replica.committed().index), call);
-            }
+            ReadPath::Local => self.await_state(self.local_read_index(replica), call),
             ReadPath::ConfirmLeadership => {
                 match replica.round_for_read().filter(|_| replica.has_complete_state()) {
                     Some(round) => self.confirmations.push(round, Waiter::Read(call)),
@@ -415,6 +414,17 @@ impl Router {
             ReadPath::AskLeader => self.read_index_requests.push(call),
             ReadPath::Forward => self.forward(replica, call),
         }
+    }
+
+    /// A node never shows an older state than it has shown or acknowledged. Every answer that it has
+    /// given came from its own committed entries or from the leader, so a serializable read waits for both.
+    ///
+    /// A lagging follower passes a read to the leader, which shows a slot as sold at revision 50. The
+    /// follower's next read, served from its own state at 40, would show the slot as free again.
+    fn local_read_index(&self, replica: &Replica) -> Index {
+        mutant!(ForgetLeadersAnswers => return replica.committed().index);
+        mutant!(ReadStateAsItIs => return replica.applied());
+        self.shown_by_leader.max(replica.committed().index)
     }
 
     /// Holds a call that has not been written and has nowhere to go. A forwarded call goes back to
@@ -579,16 +589,14 @@ impl Router {
             self.abandon_read_index_requests(replica);
         }
         let waits = [&mut self.narrow_reads, &mut self.wide_reads];
-        let overdue = waits.map(|it| it.take_overdue(self.now, replica.is_leader()));
+        let is_best_here = |read: &Call| {
+            replica.is_leader() || matches!(reads::choose_path(replica, read), ReadPath::Local)
+        };
+        let overdue = waits.map(|it| it.take_overdue(self.now, is_best_here));
         for overdue in overdue.into_iter().flatten() {
             match overdue {
-                Overdue::Serializable(call) if reads::may_show_state(replica) => {
-                    self.serve(replica, call);
-                }
                 Overdue::Expired(call) => self.route(replica, call),
-                Overdue::Serializable(call) | Overdue::BetterOnLeader(call) => {
-                    self.forward(replica, call);
-                }
+                Overdue::BetterOnLeader(call) => self.forward(replica, call),
             }
         }
     }

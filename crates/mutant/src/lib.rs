@@ -90,6 +90,12 @@ declare_mutants! {
     NoAckWindow,
     /// In relaxed mode, a term's first entry or a membership is acknowledged before its fsync.
     NoSyncBarrier,
+    /// A serializable read is served from the state as it is, although the node has shown more.
+    ReadStateAsItIs,
+    /// A serializable read does not wait for what the leader has shown to this node's clients.
+    ForgetLeadersAnswers,
+    /// The leader serves a forwarded serializable read without asking a majority.
+    ForwardedReadMayBeStale,
     /// A leader that was elected with votes in doubt appends no void entries.
     NoVoidEntries,
     /// A state that is ahead of the log is not treated as a snapshot.

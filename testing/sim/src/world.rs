@@ -238,7 +238,7 @@ impl World {
 
     /// A client or the operator calls a node. A call to a machine that is down is never answered.
     pub fn call(&mut self, machine: usize, operation: Operation) -> CallId {
-        let id = self.calls.begin(operation, self.now());
+        let id = self.calls.begin(machine, operation, self.now());
         self.schedule(machine, 0, Work::Call(id));
         id
     }

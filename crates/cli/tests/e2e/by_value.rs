@@ -47,9 +47,7 @@ async fn put_all(node: &Node, keys: impl Iterator<Item = u64> + Clone, version: 
 /// Checks that the node's own state has each key at that version.
 async fn assert_holds(node: &Node, versions: impl Iterator<Item = (u64, u64)>) {
     let mut client = node.connect().await;
-    let got = eventually("a read", async || client.kv_client().get("any", None).await).await;
-    let latest = got.header().unwrap().revision().cast_unsigned();
-    node.await_status("the latest writes", |it| it.applied_index >= latest).await;
+    eventually("the latest writes", async || client.kv_client().get("any", None).await).await;
     for (number, version) in versions {
         let got = client.get(key(number), Some(GetOptions::new().with_serializable())).await;
         assert!(got.unwrap().kvs()[0].value() == value(number, version), "{}", key(number));

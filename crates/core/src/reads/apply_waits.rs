@@ -9,7 +9,7 @@ use crate::call::Call;
 
 /// A follower that would have to apply more entries than this first forwards the read instead.
 const WAIT_ENTRIES_MAX: u64 = 1024;
-/// A follower also forwards a read that has waited for this many ticks.
+/// A follower also forwards a linearizable read that has waited for this many ticks.
 const WAIT_TICKS_MAX: u64 = 2;
 
 /// Whether a follower is near enough to a read index to serve the read itself.
@@ -32,8 +32,6 @@ struct Wait {
 pub(crate) enum Overdue {
     /// Its deadline has passed.
     Expired(Call),
-    /// It is serializable, so a state that lags will do.
-    Serializable(Call),
     /// The leader would serve it sooner.
     BetterOnLeader(Call),
 }
@@ -57,15 +55,14 @@ impl ApplyWaits {
         self.waiting.pop_front_if(|wait| wait.read_index <= applied).map(|wait| wait.read)
     }
 
-    pub fn take_overdue(&mut self, now: u64, is_leader: bool) -> Vec<Overdue> {
+    /// Removes the reads that have waited too long. One that `is_best_here` waits until its deadline.
+    pub fn take_overdue(&mut self, now: u64, is_best_here: impl Fn(&Call) -> bool) -> Vec<Overdue> {
         let mut overdue = Vec::new();
         for wait in std::mem::take(&mut self.waiting) {
             let is_late = wait.since + WAIT_TICKS_MAX <= now;
             if wait.read.is_expired(now) {
                 overdue.push(Overdue::Expired(wait.read));
-            } else if is_late && wait.read.request().is_serializable() {
-                overdue.push(Overdue::Serializable(wait.read));
-            } else if is_late && !is_leader {
+            } else if is_late && !is_best_here(&wait.read) {
                 overdue.push(Overdue::BetterOnLeader(wait.read));
             } else {
                 self.waiting.push_back(wait);
@@ -92,12 +89,12 @@ mod tests {
     fn a_follower_soon_gives_a_read_up_but_the_leader_keeps_it_until_its_deadline() {
         let mut waits = ApplyWaits::new();
         waits.push(Index(5), read(1), 0);
-        assert!(waits.take_overdue(WAIT_TICKS_MAX - 1, false).is_empty());
-        let overdue = waits.take_overdue(WAIT_TICKS_MAX, false);
+        assert!(waits.take_overdue(WAIT_TICKS_MAX - 1, |_| false).is_empty());
+        let overdue = waits.take_overdue(WAIT_TICKS_MAX, |_| false);
         assert!(matches!(overdue[..], [Overdue::BetterOnLeader(_)]));
 
         waits.push(Index(5), read(2), 0);
-        assert!(waits.take_overdue(DEADLINE - 1, true).is_empty());
-        assert!(matches!(waits.take_overdue(DEADLINE, true)[..], [Overdue::Expired(_)]));
+        assert!(waits.take_overdue(DEADLINE - 1, |_| true).is_empty());
+        assert!(matches!(waits.take_overdue(DEADLINE, |_| true)[..], [Overdue::Expired(_)]));
     }
 }

@@ -21,6 +21,7 @@ use tidemark_kv::{
     Cancellation, Cost, EncodedResponse, Meter, Patch, Refusal, Request, View, read_within,
 };
 use tidemark_log::Index;
+use tidemark_mutant::mutant;
 use tidemark_replica::Replica;
 
 pub(crate) use self::apply_waits::{ApplyWaits, Overdue, is_worth_waiting_for};
@@ -45,7 +46,7 @@ pub(crate) enum ReadPath {
 pub(crate) fn choose_path(replica: &Replica, read: &Call) -> ReadPath {
     let is_following = replica.leader().is_some() && !replica.is_leader();
     let is_lagging = is_following && replica.is_far_behind();
-    if read.request().is_serializable() && may_show_state(replica) && !is_lagging {
+    if may_be_stale(read) && may_show_state(replica) && !is_lagging {
         ReadPath::Local
     } else if replica.is_leader() {
         ReadPath::ConfirmLeadership
@@ -56,12 +57,21 @@ pub(crate) fn choose_path(replica: &Replica, read: &Call) -> ReadPath {
     }
 }
 
+/// A serializable read that another node has forwarded is served as a linearizable one.
+///
+/// B has shown revision 50, and then falls behind and forwards a read to A. A has been deposed, and
+/// its state is at 40. Unless A asked a majority, B's client would see time go back.
+fn may_be_stale(read: &Call) -> bool {
+    mutant!(ForwardedReadMayBeStale => return read.request().is_serializable());
+    read.request().is_serializable() && matches!(read.origin, Origin::Client(_))
+}
+
 /// A serializable read may be stale, but it is served only from a complete state that has replayed
 /// its log, and not before a cluster that was made from a seed is established.
 ///
 /// A seed has applied entries that never committed, and its cluster may yet be abandoned. A read
 /// before then could show a sale that never happened.
-pub(crate) fn may_show_state(replica: &Replica) -> bool {
+fn may_show_state(replica: &Replica) -> bool {
     replica.has_complete_state()
         && replica.has_replayed()
         && replica.identity().membership.is_established()

@@ -3,7 +3,7 @@
 //! Every write carries its call's number, and every answer names a revision. So no search for a
 //! linearization is needed. The order is that of the committed entries, each answer must be what a
 //! serial evaluation gives at its revision, and no answer may be older than one that was given
-//! before its call began.
+//! before its call began. For a serializable read, only the answers of the same node count.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,6 +33,9 @@ pub struct Call {
     was_unreadable: bool,
     /// The latest write that any answer had shown when the call began.
     floor: Index,
+    /// The machine that was called, and the highest revision in its answers when the call began.
+    machine: usize,
+    local_floor: Index,
     /// The entry that it became, and the answer that goes with that.
     committed: Option<(Position, Response)>,
     /// Whether the client has been told that the call wrote nothing.
@@ -69,6 +72,8 @@ pub struct CallChecker {
     all: Vec<Call>,
     /// The latest write that any linearizable answer has shown.
     floor: Index,
+    /// For each machine, the highest revision in any answer of any of its processes.
+    local_floors: BTreeMap<usize, Index>,
     /// For each machine, when the latest linearizable call began that it has answered.
     served_at: BTreeMap<usize, Time>,
     majority_lacks_room: bool,
@@ -87,14 +92,17 @@ impl CallChecker {
         self.all.len()
     }
 
-    pub fn begin(&mut self, operation: Operation, now: Time) -> CallId {
+    pub fn begin(&mut self, machine: usize, operation: Operation, now: Time) -> CallId {
         let floor = self.floor;
+        let local_floor = self.local_floors.get(&machine).copied().unwrap_or_default();
         self.all.push(Call {
             operation,
             began: now,
             cancellation: Cancellation::default(),
             was_unreadable: false,
             floor,
+            machine,
+            local_floor,
             committed: None,
             denied: false,
             answer: None,
@@ -192,6 +200,8 @@ impl CallChecker {
                 if call.is_linearizable() {
                     self.floor = self.floor.max(shown);
                 }
+                let local_floor = self.local_floors.entry(call.machine).or_default();
+                *local_floor = Index(response.revision() as u64).max(*local_floor);
                 call.denied = call.committed.is_none();
                 match call.committed {
                     Some(_) => CoverageMark::WriteAnswered,
@@ -245,8 +255,9 @@ fn check_response(
     response: &Response,
     history: &History,
 ) -> Checked<Index> {
-    let (revision, floor) = (Index(response.revision() as u64), call.floor);
-    let fresh = revision >= floor || !call.is_linearizable();
+    let revision = Index(response.revision() as u64);
+    let floor = if call.is_linearizable() { call.floor } else { call.local_floor };
+    let fresh = revision >= floor;
     require!(fresh, Linearizability, "call {id} saw revision {revision} after {floor} was shown");
     if let Some((position, expected)) = &call.committed {
         let right = response == expected;

@@ -30,7 +30,7 @@ impl Fixture {
         let clients = Clients::new(&Plan { keys: 1, ..Plan::plain(Mode::Strict, 3) });
         let request =
             Arc::new(clients.draw_request(kind, self.calls.next_id(), &mut Rng::with_seed(0)));
-        (self.calls.begin(Operation::Kv(request.clone()), 0), request)
+        (self.calls.begin(0, Operation::Kv(request.clone()), 0), request)
     }
 
     /// Commits what the request makes of the state at `view`. Returns the answer and the checker's verdict.
