@@ -1,14 +1,14 @@
 //! Connects the parts of a node to each other, starts their threads, and stops them in order.
 
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{io, thread};
 
 use tidemark_core::watchdog::Watchdog;
-use tidemark_task::BackgroundTask;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::Signal;
 use tokio::sync::{oneshot, watch};
+use tokio::task::JoinHandle;
 
 use crate::api::backend::Backend;
 use crate::api::placement::Answers;
@@ -33,16 +33,15 @@ use crate::storage::Storage;
 use crate::workers::readers::Readers;
 use crate::workers::space::SpaceMonitor;
 
-/// Receives the driver's outcome when it ends. It is closed without one if the driver panics.
-type DriverOutcome = oneshot::Receiver<Result<Exit, NodeError>>;
-
 /// A node that has started and is serving.
 pub(crate) struct Node {
     api_server: ApiServer,
     peer_listener: RuntimeThread,
     reloader: Reloader,
     inbox: Inbox,
-    driver_outcome: DriverOutcome,
+    driver: JoinHandle<Result<Exit, NodeError>>,
+    /// The driver's thread and the client threads, which serve the clients' connections.
+    serving_threads: Vec<RuntimeThread>,
     storage: Storage,
     election_timeout: Duration,
 }
@@ -104,8 +103,12 @@ impl Node {
         );
         let links =
             Links::new(handshake, inbox.mailbox(Event::Peer), 2 * config.queue_bytes_max())?;
-        let answers = Answers::start(status.clone(), metrics.clone())?;
-        let placement = answers.placement();
+        // The threads that read the state are started from this one, and inherit its urgency.
+        let driver_thread = RuntimeThread::start_urgent("driver")?;
+        let driver_runtime = driver_thread.handle().clone();
+        let (answers, placement, mut serving_threads) =
+            Answers::start(&driver_runtime, status.clone(), metrics.clone())?;
+        serving_threads.push(driver_thread);
         let driver = Driver {
             core,
             answers,
@@ -130,27 +133,23 @@ impl Node {
             stepped_down: None,
         };
 
-        let (driver_runtime, driver_outcome) = spawn_driver(driver.run(events, config.tick()))?;
-        let peers = PeerListener::new(driver_runtime.clone(), inbox.mailbox(Event::Peer), catch_up);
+        let driver = driver_runtime.spawn(driver.run(events, config.tick()));
+        let peers = PeerListener::new(driver_runtime, inbox.mailbox(Event::Peer), catch_up);
         let peer_listener = RuntimeThread::start("peer-listener")?;
         peer_listener.serve(peer_socket, |socket| peers.run(socket))?;
 
         wait_briefly_until_ready(config, &status);
         let listeners = Listeners::bind(config)?;
         let reloader = Reloader::new(listeners.tls(), &tls, metrics.certificates.clone());
-        let api_server = ApiServer::start(
-            config,
-            listeners,
-            placement(driver_runtime),
-            Arc::new(backend),
-            metrics,
-        )?;
+        let api_server =
+            ApiServer::start(config, listeners, placement, Arc::new(backend), metrics)?;
         Ok(Self {
             api_server,
             peer_listener,
             reloader,
             inbox,
-            driver_outcome,
+            driver,
+            serving_threads,
             storage,
             election_timeout: config.election_timeout,
         })
@@ -169,18 +168,21 @@ impl Node {
         background.spawn(self.reloader.run(hangup));
         let outcome = background.block_on(async {
             tokio::select! {
-                outcome = &mut self.driver_outcome => return outcome,
+                outcome = &mut self.driver => return outcome,
                 () = stop => {}
             }
             tracing::info!("stopping");
             let (done, handed_over) = oneshot::channel();
             self.inbox.post(Event::StepDown(done));
             drop(tokio::time::timeout(2 * self.election_timeout, handed_over).await);
-            self.api_server.stop();
+            self.api_server.drain();
             self.inbox.post(Event::Stop);
-            self.driver_outcome.await
+            self.driver.await
         });
         drop(self.peer_listener);
+        // However the driver has ended, it has failed its open calls. Their clients must hear that.
+        self.api_server.drain();
+        drop(self.serving_threads);
         background.shutdown_background();
         let panicked = |_| Err(NodeError::Refused("the driver panicked".into()));
         self.storage.close(outcome.unwrap_or_else(panicked))
@@ -201,27 +203,4 @@ fn wait_briefly_until_ready(config: &Config, status: &SharedStatus) {
     while !status.is_ready() && Instant::now() < deadline {
         thread::sleep(Duration::from_millis(2));
     }
-}
-
-/// Starts the driver's thread, and returns its runtime, which also serves the sockets.
-/// The thread ends with the driver, and closes those sockets.
-fn spawn_driver(
-    driver: impl Future<Output = Result<Exit, NodeError>> + Send + 'static,
-) -> io::Result<(Handle, DriverOutcome)> {
-    let runtime = Builder::new_current_thread().enable_all().build()?;
-    let handle = runtime.handle().clone();
-    let (report, outcome) = oneshot::channel();
-    let thread = BackgroundTask::<()>::spawn("driver", move |_| {
-        // The threads that read the state are started from this one, and inherit this.
-        tidemark_task::prefer_short_time_slices();
-        // The driver is spawned as a task, because a socket can wake a task on its own thread
-        // without a system call.
-        let ended = runtime.block_on(runtime.spawn(driver));
-        runtime.shutdown_background();
-        if let Ok(outcome) = ended {
-            drop(report.send(outcome));
-        }
-    })?;
-    thread.detach();
-    Ok((handle, outcome))
 }

@@ -24,11 +24,21 @@ const CLOSE_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// The parts of a running node that write or scan its files.
 pub(crate) struct Storage {
+    /// This is dropped first, so that a start which fails halfway does not wait for a last snapshot.
+    _shut_on_drop: ShutOnDrop,
     pub log: Arc<Log>,
     pub applier: Arc<Applier>,
     pub barrier: Arc<SnapshotBarrier>,
     /// This is `None` with `--scrub-rate 0`.
     scrubber: Option<Scrubber>,
+}
+
+struct ShutOnDrop(Arc<SnapshotBarrier>);
+
+impl Drop for ShutOnDrop {
+    fn drop(&mut self) {
+        self.0.shut();
+    }
 }
 
 impl Storage {
@@ -61,7 +71,13 @@ impl Storage {
             Scrubber::start(store.clone(), log.reader(), throttle.clone(), scrub, report)
         };
         let scrubber = config.for_scrub().map(start_scrubber).transpose()?;
-        let storage = Self { log: Arc::new(log), applier: Arc::new(applier), barrier, scrubber };
+        let storage = Self {
+            _shut_on_drop: ShutOnDrop(barrier.clone()),
+            log: Arc::new(log),
+            applier: Arc::new(applier),
+            barrier,
+            scrubber,
+        };
         Ok((storage, store, core))
     }
 

@@ -28,13 +28,13 @@ fn noise(rng: &mut Rng, bytes: usize) -> Vec<u8> {
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
 
-fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+pub fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     let length = (payload.len() as u32).to_be_bytes();
     [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
 }
 
 /// POST, http and a literal path, in HPACK.
-fn headers(path: &str) -> Vec<u8> {
+pub fn headers(path: &str) -> Vec<u8> {
     [&[0x83, 0x86, 4, path.len() as u8], path.as_bytes()].concat()
 }
 

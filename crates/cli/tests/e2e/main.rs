@@ -40,4 +40,5 @@ mod stale_recovery;
 mod tls;
 mod tools;
 mod trust;
+mod unanswered;
 mod watch;

@@ -54,6 +54,6 @@ impl Backend {
             allowance: Allowance::default(),
             timeout_ticks: u64::MAX,
         });
-        answered.await.unwrap_or_else(|_| Err(failure("this node is stopping".to_owned())))
+        answered.await.unwrap_or_else(|_| Err(failure("this node is shutting down".to_owned())))
     }
 }

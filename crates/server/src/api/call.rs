@@ -1,6 +1,8 @@
 //! One gRPC call on an HTTP/2 stream: its messages in, and its messages and status out.
 //!
 //! Every byte that a call holds, in either direction, is charged to its connection's account.
+//!
+//! A call that is dropped unanswered still gets a status: see [`Unanswered`].
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -60,22 +62,75 @@ pub(super) struct Call {
 
 /// The means to answer a call.
 pub(super) struct Responder {
-    respond: SendResponse<Outgoing>,
+    respond: Unanswered,
     pub charge: Charge,
+}
+
+/// A stream on which nothing has been sent yet. Dropping it fails the call.
+///
+/// A node stops while a put waits for its commit. Left to itself, h2 would reset the stream with
+/// `CANCEL`. etcd's Go client sends even a write again after that, and so would apply the put twice.
+struct Unanswered {
+    stream: SendResponse<Outgoing>,
+    if_dropped: IfDropped,
+}
+
+#[derive(Clone, Copy)]
+enum IfDropped {
+    /// The call has had no effect, so its client may try elsewhere.
+    NotApplied,
+    OutcomeUnknown,
+    /// The answer has begun.
+    Nothing,
+}
+
+impl Unanswered {
+    /// Begins a successful answer. Returns `None` if the client has gone.
+    fn begin_answer(&mut self) -> Option<SendStream<Outgoing>> {
+        self.if_dropped = IfDropped::Nothing;
+        self.stream.send_response(response_head(), false).ok()
+    }
+
+    /// Sends a status with no headers before it, the only form that gRPC's retry policies act on.
+    fn fail(&mut self, why: &Failure) {
+        self.if_dropped = IfDropped::Nothing;
+        let mut response_head = response_head();
+        status(why).write_to(response_head.headers_mut());
+        let _ = self.stream.send_response(response_head, true);
+    }
+}
+
+impl Drop for Unanswered {
+    fn drop(&mut self) {
+        match self.if_dropped {
+            IfDropped::NotApplied => self.fail(&shutting_down()),
+            IfDropped::OutcomeUnknown => self.fail(&Failure::OutcomeUnknown(STOPPING.to_owned())),
+            IfDropped::Nothing => {}
+        }
+    }
+}
+
+const STOPPING: &str = "this node is shutting down";
+
+/// The failure of a call that has had no effect, on a node that is stopping.
+pub(super) fn shutting_down() -> Failure {
+    Failure::Unavailable(STOPPING.to_owned())
 }
 
 impl Call {
     /// Accepts a call, or refuses it if the connection's account cannot afford one.
     pub(super) fn admit(
         body: RecvStream,
-        mut respond: SendResponse<Outgoing>,
+        stream: SendResponse<Outgoing>,
         account: &Arc<Account>,
         metrics: &Metrics,
     ) -> Option<Self> {
-        let charge = account
-            .charge(CALL_BYTES)
-            .inspect_err(|why| send_failure(&mut respond, metrics, why))
-            .ok()?;
+        let mut respond = Unanswered { stream, if_dropped: IfDropped::NotApplied };
+        let refuse = |why: &Failure| {
+            metrics.failure(Cause::of(why));
+            respond.fail(why);
+        };
+        let charge = account.charge(CALL_BYTES).inspect_err(refuse).ok()?;
         let requests = Requests { body, deframer: Deframer::new(super::REQUEST_BYTES_MAX) };
         Some(Self { requests, first: None, responder: Responder { respond, charge } })
     }
@@ -93,6 +148,11 @@ impl Call {
         }
     }
 
+    /// Call this before anything is done that the call's client must not cause twice.
+    pub(super) fn note_may_take_effect(&mut self) {
+        self.responder.respond.if_dropped = IfDropped::OutcomeUnknown;
+    }
+
     pub(super) fn into_responder(self) -> Responder {
         self.responder
     }
@@ -101,8 +161,7 @@ impl Call {
     pub(super) fn answer(self, reply: &impl Message) {
         let Responder { mut respond, mut charge } = self.responder;
         charge.overdraw(reply.encoded_len());
-        // An error means that the client has gone, which leaves nothing to do.
-        let Ok(mut stream) = respond.send_response(response_head(), false) else { return };
+        let Some(mut stream) = respond.begin_answer() else { return };
         let outgoing = Outgoing { frames: grpc::encode(reply), _charge: charge, _permit: None };
         let _ = stream.send_data(outgoing, false);
         let _ = stream.send_trailers(trailers(&Status::OK));
@@ -116,7 +175,7 @@ impl Call {
     pub(super) fn into_stream(self) -> Option<(Requests, Replies)> {
         let Responder { mut respond, charge } = self.responder;
         let replies = Replies {
-            stream: respond.send_response(response_head(), false).ok()?,
+            stream: respond.begin_answer()?,
             batch_permits: Arc::new(Semaphore::new(BATCHES_UNSENT_MAX)),
             account: Arc::clone(charge.account()),
             _call: charge,
@@ -129,7 +188,7 @@ impl Call {
 impl Responder {
     /// Whether the client has cancelled the call, or closed its connection.
     pub(super) fn is_abandoned(&mut self) -> bool {
-        self.respond.poll_reset(&mut Context::from_waker(Waker::noop())).is_ready()
+        self.respond.stream.poll_reset(&mut Context::from_waker(Waker::noop())).is_ready()
     }
 
     /// Answers a call of the `KV` service. A read is refused if there is no memory for its answer.
@@ -149,7 +208,7 @@ impl Responder {
         {
             return self.fail(&why, metrics);
         }
-        let Ok(mut stream) = self.respond.send_response(response_head(), false) else { return };
+        let Some(mut stream) = self.respond.begin_answer() else { return };
         let (mut frames, rest) = frame(header, reply);
         // The charge goes with the last piece, since one buffer may be behind them all.
         for next in rest {
@@ -162,7 +221,8 @@ impl Responder {
     }
 
     pub(super) fn fail(mut self, why: &Failure, metrics: &Metrics) {
-        send_failure(&mut self.respond, metrics, why);
+        metrics.failure(Cause::of(why));
+        self.respond.fail(why);
     }
 }
 
@@ -268,14 +328,6 @@ fn frame(header: &ResponseHeader, mut reply: EncodedResponse) -> (Bytes, Vec<Byt
     (first.into(), reply.body)
 }
 
-/// Sends a status with no headers before it, the only form that gRPC's retry policies act on.
-fn send_failure(respond: &mut SendResponse<Outgoing>, metrics: &Metrics, why: &Failure) {
-    metrics.failure(Cause::of(why));
-    let mut response_head = response_head();
-    status(why).write_to(response_head.headers_mut());
-    let _ = respond.send_response(response_head, true);
-}
-
 fn status(failure: &Failure) -> Status {
     Status::new(failure.code(), failure.to_string())
 }
@@ -292,4 +344,45 @@ fn trailers(status: &Status) -> HeaderMap {
     let mut trailers = HeaderMap::new();
     status.write_to(&mut trailers);
     trailers
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::budget::Budget;
+
+    /// Gives a call to `end`, and returns the code that its client then gets.
+    async fn code_after(end: impl FnOnce(Call)) -> Code {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let (mut client, connection) = h2::client::handshake(near).await.unwrap();
+        tokio::spawn(connection);
+        let head = http::Request::post("http://node/").body(()).unwrap();
+        let (response, _body) = client.send_request(head, true).unwrap();
+
+        let mut server = h2::server::Builder::new().handshake(far).await.unwrap();
+        let (request, respond) = server.accept().await.unwrap().unwrap();
+        let (account, metrics) =
+            (Budget::new(0).open_account(), Metrics::new(std::sync::Weak::new()));
+        end(Call::admit(request.into_body(), respond, &account, &metrics).unwrap());
+        tokio::spawn(async move { server.accept().await.map(drop) });
+        let response = response.await.expect("the stream is not reset");
+        Code::from_number(response.headers()["grpc-status"].to_str().unwrap().parse().unwrap())
+    }
+
+    #[tokio::test]
+    async fn a_call_that_is_dropped_before_it_can_take_effect_is_not_applied() {
+        assert_eq!(code_after(drop).await, Code::Unavailable);
+    }
+
+    #[tokio::test]
+    async fn a_write_that_is_dropped_by_a_panic_has_an_unknown_outcome() {
+        let panic_while_holding = |mut call: Call| {
+            let holder = std::thread::spawn(move || {
+                call.note_may_take_effect();
+                panic!("the driver has a bug");
+            });
+            holder.join().unwrap_err();
+        };
+        assert_eq!(code_after(panic_while_holding).await, Code::Unknown);
+    }
 }

@@ -28,7 +28,10 @@ pub(crate) struct Stream {
 }
 
 impl Caller {
-    pub(super) fn of(call: Call, connection: u64, is_write: bool) -> Self {
+    pub(super) fn of(mut call: Call, connection: u64, is_write: bool) -> Self {
+        if is_write {
+            call.note_may_take_effect();
+        }
         let responder = call.into_responder();
         Self::Stream(Stream {
             responder,

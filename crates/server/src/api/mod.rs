@@ -79,7 +79,7 @@ impl Listeners {
     }
 }
 
-/// The running API server. Its connections end with the driver's thread.
+/// The running API server. Its connections end with the threads that serve them.
 pub(crate) struct ApiServer {
     /// Tells connections and streams to end. Each holds a receiver until it has ended.
     stopping: tokio::sync::watch::Sender<bool>,
@@ -116,8 +116,8 @@ impl ApiServer {
     }
 
     /// Tells clients to go elsewhere, and blocks until the calls under way are answered, or for
-    /// half a second. The backend should keep serving until this returns.
-    pub fn stop(self) {
+    /// half a second. It can be called again, to wait for answers that have been given since.
+    pub fn drain(&self) {
         self.stopping.send_replace(true);
         let started = Instant::now();
         while !self.stopping.is_closed() && started.elapsed() < DRAIN_TIME_MAX {

@@ -98,26 +98,28 @@ impl Demand {
 
 /// The driver's side, which says where the connections belong and passes answers on to them.
 pub(crate) struct Answers {
-    threads: Vec<RuntimeThread>,
+    threads: Arc<[Handle]>,
     demand: Demand,
     sink: Arc<(Arc<SharedStatus>, Arc<Metrics>)>,
 }
 
 impl Answers {
-    pub fn start(status: Arc<SharedStatus>, metrics: Arc<Metrics>) -> io::Result<Self> {
+    /// Also returns the connections' side, and the client threads. Those must outlive the driver,
+    /// because they send the answers to the calls that it leaves behind.
+    pub fn start(
+        driver: &Handle,
+        status: Arc<SharedStatus>,
+        metrics: Arc<Metrics>,
+    ) -> io::Result<(Self, Placement, Vec<RuntimeThread>)> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let start = |number| RuntimeThread::start_urgent(&format!("clients-{number}"));
-        let threads =
+        let started: Vec<_> =
             (0..(cores / 2).clamp(1, THREADS_MAX)).map(start).collect::<Result<_, _>>()?;
+        let threads: Arc<[Handle]> = started.iter().map(|it| it.handle().clone()).collect();
         let (demand, sink) = (Demand::new(Instant::now()), Arc::new((status, metrics)));
-        Ok(Self { threads, demand, sink })
-    }
-
-    /// Returns a function that makes the connections' side, given the driver's runtime.
-    pub fn placement(&self) -> impl FnOnce(Handle) -> Placement + use<> {
-        let threads = self.threads.iter().map(|thread| thread.handle().clone()).collect();
-        let shared = self.demand.shared.clone();
-        |driver| Placement { driver, threads, shared }
+        let shared = demand.shared.clone();
+        let placement = Placement { driver: driver.clone(), threads: threads.clone(), shared };
+        Ok((Self { threads, demand, sink }, placement, started))
     }
 
     /// Moves the connections, if the role or the rate of calls has changed.
@@ -139,7 +141,7 @@ impl Answers {
         }
         for (thread, batch) in self.threads.iter().zip(batches).filter(|it| !it.1.is_empty()) {
             let sink = self.sink.clone();
-            thread.handle().spawn(async move { answer_all(&sink, batch.into_iter()) });
+            thread.spawn(async move { answer_all(&sink, batch.into_iter()) });
         }
     }
 }

@@ -140,6 +140,23 @@ impl Kv {
 }
 
 impl Other {
+    fn changes_cluster(&self) -> bool {
+        match self {
+            Self::Init
+            | Self::MoveLeader
+            | Self::MemberAdd
+            | Self::MemberPromote
+            | Self::MemberRemove => true,
+            Self::Watch { .. }
+            | Self::Backup
+            | Self::Status
+            | Self::OwnStatus
+            | Self::Alarm
+            | Self::MemberList
+            | Self::Refused(_) => false,
+        }
+    }
+
     /// Serves the call on another thread than the driver's.
     pub(super) fn serve(self, service: &Arc<Service>, call: Call) {
         let moved = Arc::clone(service);
@@ -147,8 +164,11 @@ impl Other {
     }
 }
 
-async fn serve_other(service: &Arc<Service>, method: Other, call: Call) {
+async fn serve_other(service: &Arc<Service>, method: Other, mut call: Call) {
     let metrics = &service.metrics;
+    if method.changes_cluster() {
+        call.note_may_take_effect();
+    }
     match method {
         Other::Watch { needs_leader } => super::watch::start(service, call, needs_leader),
         Other::Backup => super::backup::start(service, call).await,

@@ -8,6 +8,7 @@ use tidemark_core::Failure;
 use tidemark_replica::{WatchLimit, WatchRefusal};
 use tokio::sync::watch;
 
+use super::call::shutting_down;
 use crate::api::backend::Backend;
 
 /// Under load, watchers get what came in this long in one response.
@@ -62,8 +63,4 @@ pub(super) fn access(limit: Result<WatchLimit, WatchRefusal>) -> Access {
         }
         WatchRefusal::Stalled => Failure::Unavailable("this node's disk is hung or full".into()),
     })
-}
-
-pub(super) fn shutting_down() -> Failure {
-    Failure::Unavailable("this node is shutting down".to_owned())
 }

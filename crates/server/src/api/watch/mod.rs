@@ -25,7 +25,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use self::progress::{Confirmations, Due};
 use super::budget::Charge;
-use super::call::{BatchPermit, Call, Replies, Requests};
+use super::call::{BatchPermit, Call, Replies, Requests, shutting_down};
 use super::service::{Service, header};
 use super::{decode, watch_relay};
 
@@ -56,7 +56,7 @@ pub(super) fn start(service: &Arc<Service>, call: Call, needs_leader: bool) {
     service.readers.spawn(async move {
         let outcome = tokio::select! {
             outcome = stream.run(requests) => outcome,
-            _ = stopping.wait_for(|stopping| *stopping) => Err(watch_relay::shutting_down()),
+            _ = stopping.wait_for(|stopping| *stopping) => Err(shutting_down()),
         };
         stream.replies.end(&outcome);
     });
