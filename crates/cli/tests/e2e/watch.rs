@@ -268,3 +268,14 @@ async fn a_node_without_a_majority_reports_no_progress_until_it_has_one_again() 
     ids.sort_unstable();
     assert_eq!(ids, [-1, 0], "the requested report and the periodic one");
 }
+
+#[tokio::test]
+async fn a_watch_from_now_is_refused_while_no_majority_can_say_when_now_is() {
+    let mut cluster = Cluster::start(3, "").await;
+    let mut client = cluster.nodes[0].connect().await;
+    cluster.nodes[1..].iter_mut().for_each(Node::kill);
+    let first = async { client.watch("slot", None).await?.message().await };
+    let refusal = within_limit("the refusal", first).await.unwrap_err();
+    let etcd_client::Error::GRpcStatus(status) = refusal else { panic!("{refusal}") };
+    assert_eq!(status.code() as i32, tidemark_etcd::Code::Unavailable as i32, "{status}");
+}

@@ -16,12 +16,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use tidemark_core::Failure;
 use tidemark_core::watch::{BATCH_BYTES, Watchers};
 use tidemark_etcd::pb;
 use tidemark_etcd::pb::watch_request::RequestUnion;
 use tidemark_replica::WatchLimit;
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use self::progress::{Confirmations, Due};
 use super::budget::Charge;
@@ -49,6 +50,7 @@ pub(super) fn start(service: &Arc<Service>, call: Call, needs_leader: bool) {
         header: header(&service.backend.status.latest()),
         watchers: Watchers::default(),
         confirmations: Confirmations::default(),
+        starting: None,
         replies,
         needs_leader,
     };
@@ -68,8 +70,31 @@ struct Stream {
     header: pb::ResponseHeader,
     watchers: Watchers<Charge>,
     confirmations: Confirmations,
+    /// Requests are answered in order, so no other is read while there is one of these.
+    starting: Option<StartingNow>,
     replies: Replies,
     needs_leader: bool,
+}
+
+/// A watch that starts "now" shows no earlier write, so it waits for a majority to say when that is.
+///
+/// A follower is cut off while a slot is freed and sold again. If a watch began at what that node has
+/// applied, it would show the slot being freed, as if that had happened after the watch began.
+struct StartingNow {
+    request: pb::WatchCreateRequest,
+    revision: BoxFuture<'static, Result<u64, Failure>>,
+}
+
+impl StartingNow {
+    fn new(request: pb::WatchCreateRequest, service: Arc<Service>) -> Self {
+        // Whatever the reason, the client should try again, and stock clients do on `UNAVAILABLE`.
+        let unavailable = |why| match why {
+            Failure::Unavailable(_) => why,
+            _ => Failure::Unavailable("this node cannot find the present revision".to_owned()),
+        };
+        let revision = async move { service.latest_revision().await.map_err(unavailable) };
+        Self { request, revision: Box::pin(revision) }
+    }
 }
 
 impl Stream {
@@ -91,12 +116,16 @@ impl Stream {
                 Some(batch_permit.await)
             };
             tokio::select! {
-                Some(request) = async { Some(requests.next(arriving.as_mut()?).await) } => {
+                Some(request) = async { Some(requests.next(arriving.as_mut()?).await) }, if self.starting.is_none() => {
                     arriving = None;
                     if let Some(request) = request? {
                         arriving = Some(self.replies.account.overdraw(0));
-                        self.handle(decode::small(request)?).await?;
+                        self.handle(decode::small(request)?)?;
                     }
+                }
+                Some(now) = async { Some(self.starting.as_mut()?.revision.as_mut().await) } => {
+                    let starting = self.starting.take().expect("it was polled just now");
+                    self.create(&starting.request, now?)?;
                 }
                 Some(batch_permit) = work => {
                     let limit = access.borrow().clone()?;
@@ -129,40 +158,33 @@ impl Stream {
         }
     }
 
-    async fn handle(&mut self, request: pb::WatchRequest) -> Result<(), Failure> {
-        let reply = match request.request_union {
+    fn handle(&mut self, request: pb::WatchRequest) -> Result<(), Failure> {
+        match request.request_union {
+            Some(RequestUnion::CreateRequest(create)) if create.start_revision == 0 => {
+                self.starting = Some(StartingNow::new(create, Arc::clone(&self.service)));
+            }
             Some(RequestUnion::CreateRequest(create)) => {
-                let now = Self::now(&self.service, create.start_revision == 0).await;
-                let header = pb::ResponseHeader { revision: now.cast_signed(), ..self.header };
-                let charge = |bytes| self.replies.account.charge(bytes);
-                Some(self.watchers.create(&create, header, charge))
+                let applied = *self.service.backend.applied.borrow();
+                self.create(&create, applied)?;
             }
             Some(RequestUnion::CancelRequest(cancel)) => {
-                self.watchers.cancel(cancel.watch_id, self.header)
+                if let Some(reply) = self.watchers.cancel(cancel.watch_id, self.header) {
+                    self.replies.send(&reply)?;
+                }
             }
             Some(RequestUnion::ProgressRequest(_)) => {
                 self.confirmations.add(Due { requested: true, periodic: false });
-                None
             }
-            None => None,
-        };
-        reply.map_or(Ok(()), |reply| self.replies.send(&reply))
+            None => {}
+        }
+        Ok(())
     }
 
-    /// Returns the revision after which a watch that starts "now" begins.
-    ///
-    /// A write is acknowledged before it is applied here, and such a watch should not show it. So
-    /// if `exact` is set, a majority is asked. Without a majority the applied revision is used,
-    /// which shows more events and skips none.
-    async fn now(service: &Service, exact: bool) -> u64 {
-        let applied = *service.backend.applied.borrow();
-        if !exact {
-            return applied;
-        }
-        match timeout(TICK, service.latest_revision()).await {
-            Ok(Ok(revision)) => applied.max(revision),
-            _ => applied,
-        }
+    fn create(&mut self, request: &pb::WatchCreateRequest, now: u64) -> Result<(), Failure> {
+        let header = pb::ResponseHeader { revision: now.cast_signed(), ..self.header };
+        let charge = |bytes| self.replies.account.charge(bytes);
+        let reply = self.watchers.create(request, header, charge);
+        self.replies.send(&reply)
     }
 
     /// Reads on from the watchers' cursors up to `limit`, and sends one batch of events.
