@@ -12,7 +12,9 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use crate::catch_up::{SHORT_LOG, trim_past};
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{assert_says, etcdctl, etcdctl_command, eventually, within_limit};
+use crate::program::{
+    assert_says, command, etcdctl, etcdctl_command, eventually, run, within_limit,
+};
 
 async fn next(stream: &mut WatchStream) -> WatchResponse {
     within_limit("a watch response", stream.message()).await.unwrap().unwrap()
@@ -107,12 +109,8 @@ async fn one_stream_carries_filters_cancellation_progress_and_refusals() {
     let mut client = cluster.nodes[0].connect().await;
     let deletes = WatchOptions::new().with_filters([WatchFilterType::NoPut]).with_watch_id(7);
     let mut stream = watch(&cluster.nodes[0], "a", deletes.clone()).await;
-    for (options, reason) in
-        [(deletes, "duplicate"), (WatchOptions::new().with_prev_key(), "prev_kv")]
-    {
-        stream.watch("a", Some(options)).await.unwrap();
-        assert_says(next(&mut stream).await.cancel_reason(), reason);
-    }
+    stream.watch("a", Some(deletes)).await.unwrap();
+    assert_says(next(&mut stream).await.cancel_reason(), "duplicate");
     client.put("a", "1", None).await.unwrap();
     client.put("ab", "1", None).await.unwrap();
     client.delete("ab", None).await.unwrap();
@@ -278,4 +276,22 @@ async fn a_watch_from_now_is_refused_while_no_majority_can_say_when_now_is() {
     let refusal = within_limit("the refusal", first).await.unwrap_err();
     let etcd_client::Error::GRpcStatus(status) = refusal else { panic!("{refusal}") };
     assert_eq!(status.code() as i32, tidemark_etcd::Code::Unavailable as i32, "{status}");
+}
+
+#[tokio::test]
+async fn a_watch_that_is_not_served_is_an_error_in_every_stock_client() {
+    const WHY: &str = "prev_kv is not served";
+    let cluster = Cluster::start(1, "").await;
+    let node = &cluster.nodes[0];
+    assert_says(&etcdctl(&node.client, "watch slot --prev-kv").await.unwrap_err(), WHY);
+
+    // Debian's Python, which is the one that has Debian's client.
+    let (host, port) = node.client.split_once(':').unwrap();
+    let script =
+        format!("import etcd3; etcd3.client('{host}', {port}).watch('slot', prev_kv=True)");
+    assert_says(&run(&mut command("/usr/bin/python3", "-"), &script).await.unwrap_err(), WHY);
+
+    let mut stream = watch(node, "slot", WatchOptions::new()).await;
+    stream.watch("slot", Some(WatchOptions::new().with_prev_key())).await.unwrap();
+    assert_says(&stream.message().await.unwrap_err().to_string(), WHY);
 }

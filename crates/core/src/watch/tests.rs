@@ -6,6 +6,7 @@ use tidemark_etcd::grpc::Deframer;
 use tidemark_etcd::pb;
 
 use super::*;
+use crate::Failure;
 
 /// Entry `index` changes the key `index % 3`, unless it is void.
 fn event(index: u64) -> Option<pb::Event> {
@@ -78,7 +79,7 @@ fn no_event_is_skipped_or_repeated_and_no_report_of_progress_lies() {
                         progress_notify: rng.bool(),
                         ..Default::default()
                     };
-                    watchers.create(&create, pb::ResponseHeader::default(), |_| Ok(()));
+                    watchers.create(&create, pb::ResponseHeader::default(), |_| Ok(())).unwrap();
                 }
                 _ if watchers.wanted_index() <= applied => {
                     let read = |from: u64| {
@@ -121,7 +122,7 @@ fn no_progress_is_reported_below_the_revision_that_a_majority_confirmed() {
     let header = pb::ResponseHeader { revision: 10, ..Default::default() };
     let create = pb::WatchCreateRequest { progress_notify: true, ..Default::default() };
     let mut watchers = Watchers::default();
-    watchers.create(&create, header, |_| Ok(()));
+    watchers.create(&create, header, |_| Ok(())).unwrap();
     watchers.schedule_progress(12);
     watchers.schedule_periodic_progress(12);
 
@@ -136,4 +137,17 @@ fn no_progress_is_reported_below_the_revision_that_a_majority_confirmed() {
         std::iter::from_fn(|| deframer.pop().unwrap()).count()
     };
     assert_eq!([10, 11, 12, 12].map(&mut reports_at), [0, 0, 2, 0]);
+}
+
+#[test]
+fn a_watcher_that_etcd_would_serve_and_we_cannot_ends_its_stream() {
+    let plain = pb::WatchCreateRequest { key: "slot".into(), ..Default::default() };
+    let create = |request: &pb::WatchCreateRequest, charge: Result<(), Failure>| {
+        Watchers::default().create(request, pb::ResponseHeader::default(), |_| charge)
+    };
+    let with_previous = pb::WatchCreateRequest { prev_kv: true, ..plain.clone() };
+    assert!(matches!(create(&with_previous, Ok(())), Err(Failure::NotServed(_))));
+    let negative = pb::WatchCreateRequest { start_revision: -1, ..plain.clone() };
+    assert!(matches!(create(&negative, Ok(())), Err(Failure::Invalid(_))));
+    assert_eq!(create(&plain, Err(Failure::Overloaded)), Err(Failure::Overloaded));
 }

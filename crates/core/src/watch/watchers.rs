@@ -98,37 +98,33 @@ impl<Charge> Default for Watchers<Charge> {
 impl<Charge> Watchers<Charge> {
     /// Answers a request for a watcher. The header's revision is the present one. `charge` is
     /// given the watcher's size in bytes, and may refuse it.
+    ///
+    /// A failure must end the stream. Python's client takes a response that is both `created` and
+    /// `canceled` for a success, and then waits for ever. So only etcd's own two refusals have that form.
     pub fn create(
         &mut self,
         request: &WatchCreateRequest,
         header: ResponseHeader,
         charge: impl FnOnce(usize) -> Result<Charge, Failure>,
-    ) -> WatchResponse {
-        let created = WatchResponse { header: Some(header), created: true, ..Default::default() };
-        match self.admit(request, header.revision, charge) {
-            Ok(watch_id) => WatchResponse { watch_id, ..created },
-            Err(cancel_reason) => {
-                WatchResponse { watch_id: NO_ID, canceled: true, cancel_reason, ..created }
-            }
-        }
-    }
-
-    fn admit(
-        &mut self,
-        request: &WatchCreateRequest,
-        now: i64,
-        charge: impl FnOnce(usize) -> Result<Charge, Failure>,
-    ) -> Result<i64, String> {
+    ) -> Result<WatchResponse, Failure> {
         if request.prev_kv {
-            return Err("tidemark: prev_kv is not served: the log holds no previous values".into());
+            let why = "a watch's prev_kv is not served: the log holds no previous values";
+            return Err(Failure::NotServed(why.into()));
         }
+        if request.start_revision < 0 || request.watch_id < 0 {
+            return Err(Failure::Invalid("a watch's revision and id cannot be negative".into()));
+        }
+        let created = WatchResponse { header: Some(header), created: true, ..Default::default() };
+        let refused = |reason: &str| WatchResponse {
+            watch_id: NO_ID,
+            canceled: true,
+            cancel_reason: reason.to_owned(),
+            ..created.clone()
+        };
         // etcd takes an empty key for the lowest one.
         let key = if request.key.is_empty() { &[0][..] } else { &request.key };
         if matches!(Span::new(key, &request.range_end), Span::Between(start, end) if start == end) {
-            return Err("mvcc: watcher range is empty".into());
-        }
-        if request.start_revision < 0 || request.watch_id < 0 {
-            return Err("tidemark: a watch's revision and id cannot be negative".into());
+            return Ok(refused("mvcc: watcher range is empty"));
         }
         let id = match request.watch_id {
             0 => {
@@ -139,12 +135,13 @@ impl<Charge> Watchers<Charge> {
                 self.next_id - 1
             }
             id if self.by_id.contains_key(&id) => {
-                return Err("mvcc: duplicate watch ID provided on the WatchStream".into());
+                return Ok(refused("mvcc: duplicate watch ID provided on the WatchStream"));
             }
             id => id,
         };
-        let charge = charge(WATCHER_BYTES + key.len() + request.range_end.len());
-        let floor = if request.start_revision == 0 { now } else { request.start_revision - 1 };
+        let charge = charge(WATCHER_BYTES + key.len() + request.range_end.len())?;
+        let floor =
+            if request.start_revision == 0 { header.revision } else { request.start_revision - 1 };
         let watcher = Watcher {
             // Copied, or each would keep a whole read buffer alive.
             key: Bytes::copy_from_slice(key),
@@ -154,10 +151,10 @@ impl<Charge> Watchers<Charge> {
             next: floor.cast_unsigned() + 1,
             floor: floor.cast_unsigned(),
             progress: if request.progress_notify { Progress::Quiet } else { Progress::Unwanted },
-            _charge: charge.map_err(|why| why.to_string())?,
+            _charge: charge,
         };
         self.by_id.insert(id, watcher);
-        Ok(id)
+        Ok(WatchResponse { watch_id: id, ..created })
     }
 
     /// As in etcd, an id that we do not know gets no answer.

@@ -139,7 +139,8 @@ fn open_stream(from: Index) -> Watchers<()> {
         ..WatchCreateRequest::default()
     };
     let mut stream = Watchers::default();
-    let created = stream.create(&every_key, ResponseHeader::default(), |_| Ok(()));
+    let created =
+        stream.create(&every_key, ResponseHeader::default(), |_| Ok(())).expect("it is served");
     assert!(!created.canceled, "{}", created.cancel_reason);
     stream
 }

@@ -183,7 +183,7 @@ impl Stream {
     fn create(&mut self, request: &pb::WatchCreateRequest, now: u64) -> Result<(), Failure> {
         let header = pb::ResponseHeader { revision: now.cast_signed(), ..self.header };
         let charge = |bytes| self.replies.account.charge(bytes);
-        let reply = self.watchers.create(request, header, charge);
+        let reply = self.watchers.create(request, header, charge)?;
         self.replies.send(&reply)
     }
 
