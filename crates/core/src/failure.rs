@@ -37,7 +37,7 @@ pub enum Failure {
     /// A change to the cluster names a member that it does not have.
     #[error("etcdserver: member not found")]
     NoSuchMember,
-    /// Ends a watch whose client asked to be told of this, in the words that it looks for.
+    /// Refuses a call, or ends a watch, whose client requires a leader, in the words that it looks for.
     #[error("etcdserver: no leader")]
     NoLeader,
     /// The request cannot be decoded, or asks for the impossible.

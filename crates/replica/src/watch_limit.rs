@@ -109,7 +109,7 @@ fn highest_known_commit(cx: &Context) -> Index {
 
 /// Heartbeats are not enough: they still reach a follower whose own messages are all lost, and the
 /// leader soon stops sending entries to such a follower.
-fn is_in_touch_with_leader(cx: &Context) -> bool {
+pub(crate) fn is_in_touch_with_leader(cx: &Context) -> bool {
     cx.leader().is_some_and(|leader| cx.status_of(leader).is_some())
 }
 

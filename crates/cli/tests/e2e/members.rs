@@ -1,8 +1,10 @@
 //! Changing the members with etcdctl.
 
+use tidemark_etcd::{Client, method, pb};
+
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{assert_says, etcdctl, eventually};
+use crate::program::{TIME_LIMIT, assert_says, etcdctl, eventually};
 
 /// Adds the next node as an operator would, from what etcdctl prints. It is not started.
 pub async fn add_member(cluster: &mut Cluster, flags: &str) -> String {
@@ -90,4 +92,29 @@ async fn a_change_that_would_lose_the_majority_is_refused() {
     etcdctl(&at, &format!("member remove {dead_id:x}")).await.unwrap();
     await_voters(&cluster, 2).await;
     cluster.write(4, 10).await;
+}
+
+#[tokio::test]
+async fn a_list_shows_the_change_that_its_node_has_acknowledged_and_a_linearizable_one_any() {
+    let cluster = Cluster::start(3, "").await;
+    let client =
+        |node: usize| Client::new(&cluster.nodes[node % 3].client).with_timeout(TIME_LIMIT);
+    let lists = async |client: &Client, linearizable, id| {
+        let request = pb::MemberListRequest { linearizable };
+        let list =
+            async || client.call::<pb::MemberListResponse>(method::MEMBER_LIST, &request).await;
+        eventually("a list", list).await.members.iter().any(|member| member.id == id)
+    };
+    for round in 0..6 {
+        let (same, other) = (client(round), client(round + 1));
+        let peer_urls = vec![format!("http://spare-{round}.invalid:2380")];
+        let add = pb::MemberAddRequest { peer_urls, is_learner: true };
+        let added: pb::MemberAddResponse = same.call(method::MEMBER_ADD, &add).await.unwrap();
+        let id = added.member.unwrap().id;
+        assert!(lists(&same, false, id).await && lists(&other, true, id).await);
+
+        let remove = pb::MemberRemoveRequest { id };
+        let _: pb::MemberRemoveResponse = same.call(method::MEMBER_REMOVE, &remove).await.unwrap();
+        assert!(!lists(&other, true, id).await && !lists(&same, false, id).await);
+    }
 }

@@ -3,7 +3,9 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use etcd_client::{Client, Compare, CompareOp, GetOptions, Txn, TxnOp, TxnOpResponse};
+use etcd_client::{
+    Client, Compare, CompareOp, ConnectOptions, GetOptions, Txn, TxnOp, TxnOpResponse,
+};
 use futures_util::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use tidemark_cluster::PortRange;
@@ -121,6 +123,29 @@ async fn a_minority_refuses_and_says_why_but_still_gives_status_and_local_reads(
     cluster.start_all().await;
     let got = eventually("a get", async || client.get("refused", None).await).await;
     assert_eq!(got.count(), 0, "a write that was `not applied` happened");
+}
+
+#[tokio::test]
+async fn a_call_that_requires_a_leader_is_refused_by_a_node_that_has_none() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(3, 10).await;
+    cluster.assert_nothing_is_lost().await;
+    let options = ConnectOptions::new().with_require_leader(true);
+    let client = Client::connect([&cluster.nodes[0].client], Some(options)).await.unwrap();
+    let local = Some(GetOptions::new().with_serializable());
+    let read = async || client.kv_client().get("key/000000", local.clone()).await;
+    eventually("a read while there is a leader", read).await;
+
+    cluster.nodes[1..].iter_mut().for_each(Node::kill);
+    cluster.nodes[0].await_status("no leader", |it| it.leader.is_none()).await;
+    let refusals = [
+        read().await.unwrap_err(),
+        client.kv_client().put("refused", "", None).await.unwrap_err(),
+        client.cluster_client().member_list().await.unwrap_err(),
+    ];
+    for refusal in refusals {
+        assert_says(&refusal.to_string(), "etcdserver: no leader");
+    }
 }
 
 #[tokio::test]

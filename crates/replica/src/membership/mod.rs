@@ -190,7 +190,7 @@ impl Membership {
     }
 
     /// Whether this one is of the same cluster as the other, and later.
-    pub(crate) fn supersedes(&self, other: &Self) -> bool {
+    pub fn supersedes(&self, other: &Self) -> bool {
         self.shares_history_with(other) && self.position.index > other.position.index
     }
 

@@ -437,6 +437,11 @@ impl Replica {
         self.leadership.is_some()
     }
 
+    /// Whether this node leads, or has heard back from its leader lately.
+    pub fn has_leader(&self) -> bool {
+        self.is_leader() || crate::watch_limit::is_in_touch_with_leader(&self.cx)
+    }
+
     /// Whether this node has no leader, or has missed two of its heartbeats.
     pub fn misses_leader(&self) -> bool {
         !self.is_leader()

@@ -38,6 +38,7 @@ impl Backend {
         let Reply::Members(membership) = self.call(change).await? else {
             return Err(mismatched_reply());
         };
+        self.status.note_membership(&membership);
         Ok(MemberStatus::list(&membership))
     }
 

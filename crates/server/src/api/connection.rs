@@ -227,7 +227,7 @@ impl Turns {
 
     fn begin(&mut self, mut call: Call, head: &Parts, receiving: &mut Receiving) {
         self.has_calls = true;
-        let method = match Method::of(head, self.service.range_count) {
+        let method = match Method::of(head, &self.service) {
             Method::Kv(method) => method,
             Method::Other(method) => return method.serve(&self.service, call),
         };

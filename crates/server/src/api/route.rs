@@ -19,6 +19,8 @@ use crate::observe::metrics::Metrics;
 
 /// The metadata with which a caller overrides `--range-count`.
 const RANGE_COUNT_KEY: &str = "tidemark-range-count";
+/// The metadata with which a caller asks not to be served by a node that has no leader.
+const REQUIRE_LEADER_KEY: &str = "hasleader";
 
 /// A transaction that is wide and larger than this is validated on another thread than the driver's.
 const QUICK_TXN_BYTES_MAX: usize = 2 << 10;
@@ -54,7 +56,14 @@ pub(super) enum Other {
 }
 
 impl Method {
-    pub(super) fn of(head: &Parts, default_count: RangeCount) -> Self {
+    pub(super) fn of(head: &Parts, service: &Service) -> Self {
+        let needs_leader =
+            head.headers.get(REQUIRE_LEADER_KEY).is_some_and(|value| value == "true");
+        // A watch has a check of its own, which goes on for as long as it is open.
+        if needs_leader && head.uri.path() != method::WATCH && !service.backend.status.has_leader()
+        {
+            return Self::Other(Other::Refused(Failure::NoLeader));
+        }
         let kv = |decode: Decode| {
             Self::Kv(Kv {
                 decode,
@@ -64,7 +73,7 @@ impl Method {
         Self::Other(match head.uri.path() {
             method::PUT => return kv(|bytes| decode::flat(bytes).map(Request::Put)),
             method::TXN => return kv(|bytes| decode::txn(bytes).map(Request::Txn)),
-            method::RANGE => match range_count(head, default_count) {
+            method::RANGE => match range_count(head, service.range_count) {
                 Ok(RangeCount::Exact) => {
                     return kv(|bytes| decode::flat(bytes).map(Request::Range));
                 }
@@ -74,9 +83,7 @@ impl Method {
             method::DELETE_RANGE => {
                 return kv(|bytes| decode::flat(bytes).map(Request::DeleteRange));
             }
-            method::WATCH => Other::Watch {
-                needs_leader: head.headers.get("hasleader").is_some_and(|value| value == "true"),
-            },
+            method::WATCH => Other::Watch { needs_leader },
             own::BACKUP => Other::Backup,
             method::STATUS => Other::Status,
             own::STATUS => Other::OwnStatus,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_core::status::{MemberStatus, Role, Status};
 use tidemark_core::watch::Feed;
-use tidemark_core::{Allowance, Failure, NewCall, Operation};
+use tidemark_core::{Allowance, CALL_TICKS_MAX, Failure, NewCall, Operation};
 use tidemark_etcd::pb;
 use tidemark_etcd::pb::alarm_request::AlarmAction;
 use tidemark_kv::Request;
@@ -175,14 +175,26 @@ impl Service {
         request: pb::MemberListRequest,
     ) -> Result<pb::MemberListResponse, Failure> {
         if request.linearizable {
-            self.latest_revision().await?;
+            let revision = self.latest_revision().await?;
+            self.await_status_at(revision).await?;
         }
-        let status = self.backend.status.latest();
-        if status.members.is_empty() {
+        let members = self.members(&MemberStatus::list(&self.backend.status.membership()));
+        if members.is_empty() {
             return Err(Failure::Unavailable("this node has not joined a cluster yet".to_owned()));
         }
-        let members = self.members(&status.members);
-        Ok(pb::MemberListResponse { header: Some(header(&status)), members })
+        Ok(pb::MemberListResponse { header: Some(self.header()), members })
+    }
+
+    /// Waits until the published status covers `revision`. The status is published once a tick, and
+    /// the leader may have served the read that returned that revision.
+    async fn await_status_at(&self, revision: u64) -> Result<(), Failure> {
+        for _ in 0..CALL_TICKS_MAX {
+            if self.backend.status.latest().applied_index >= revision {
+                return Ok(());
+            }
+            tokio::time::sleep(self.tick).await;
+        }
+        Err(Failure::Unavailable("this node has not caught up yet".to_owned()))
     }
 
     pub(super) async fn member_add(

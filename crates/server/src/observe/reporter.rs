@@ -151,6 +151,9 @@ impl StatusReporter {
         }
 
         let waiting = status.waiting.clone();
+        // Whoever sees this status must also see a membership that is as new.
+        self.status.note_membership(&replica.identity().membership);
+        self.status.set_has_leader(replica.has_leader());
         self.status.publish(status);
         waiting
     }

@@ -1,11 +1,12 @@
 //! The latest [`Status`], which the driver publishes and any thread may read.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use tidemark_core::status::Status;
 use tidemark_etcd::pb::ResponseHeader;
+use tidemark_replica::Membership;
 
 /// Holds the latest status. Reading it waits neither for the driver nor for other nodes.
 #[derive(Default)]
@@ -15,6 +16,8 @@ pub(crate) struct SharedStatus {
     cluster_id: AtomicU64,
     member_id: AtomicU64,
     term: AtomicU64,
+    has_leader: AtomicBool,
+    membership: Mutex<Membership>,
 }
 
 impl SharedStatus {
@@ -23,6 +26,31 @@ impl SharedStatus {
         self.member_id.store(status.member_id, Relaxed);
         self.term.store(status.term, Relaxed);
         *self.status.lock() = status;
+    }
+
+    pub fn set_has_leader(&self, has_leader: bool) {
+        self.has_leader.store(has_leader, Relaxed);
+    }
+
+    /// Whether the node leads, or has heard back from its leader lately.
+    pub fn has_leader(&self) -> bool {
+        self.has_leader.load(Relaxed)
+    }
+
+    /// Notes a committed membership, which is the replica's own or one that a client is about to be shown.
+    pub fn note_membership(&self, membership: &Membership) {
+        let mut latest = self.membership.lock();
+        if !latest.supersedes(membership) {
+            latest.clone_from(membership);
+        }
+    }
+
+    /// The latest membership that has been noted.
+    ///
+    /// The leader can acknowledge a change through a follower that has yet to adopt it. If that follower
+    /// listed its own membership, it would show an older one than it has just acknowledged.
+    pub fn membership(&self) -> Membership {
+        self.membership.lock().clone()
     }
 
     pub fn latest(&self) -> Status {
