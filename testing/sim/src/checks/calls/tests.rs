@@ -27,10 +27,14 @@ impl Fixture {
     }
 
     fn begin(&mut self, kind: RequestKind) -> (CallId, Arc<Request>) {
+        self.begin_at(0, kind)
+    }
+
+    fn begin_at(&mut self, machine: usize, kind: RequestKind) -> (CallId, Arc<Request>) {
         let clients = Clients::new(&Plan { keys: 1, ..Plan::plain(Mode::Strict, 3) });
         let request =
             Arc::new(clients.draw_request(kind, self.calls.next_id(), &mut Rng::with_seed(0)));
-        (self.calls.begin(0, Operation::Kv(request.clone()), 0), request)
+        (self.calls.begin(machine, Operation::Kv(request.clone()), 0), request)
     }
 
     /// Commits what the request makes of the state at `view`. Returns the answer and the checker's verdict.
@@ -68,13 +72,15 @@ fn a_second_sale_of_a_slot_is_noticed() {
 }
 
 #[test]
-fn only_a_local_read_may_miss_a_write_that_was_acknowledged_before_it_began() {
-    for (kind, expected) in
-        [(RequestKind::Read, Some(Promise::Linearizability)), (RequestKind::ReadLocally, None)]
-    {
+fn only_a_local_read_on_another_node_may_miss_a_write_that_was_acknowledged_before_it_began() {
+    for (machine, kind, expected) in [
+        (1, RequestKind::Read, Some(Promise::Linearizability)),
+        (0, RequestKind::ReadLocally, Some(Promise::Linearizability)),
+        (1, RequestKind::ReadLocally, None),
+    ] {
         let mut it = Fixture::new();
         it.sell_the_slot();
-        let (id, request) = it.begin(kind);
+        let (id, request) = it.begin_at(machine, kind);
         let stale = read(&it.history.record(at(0, 0)).unwrap().state, &request).unwrap();
         assert_eq!(it.answer(id, Ok(Reply::Kv(stale))), expected);
     }
