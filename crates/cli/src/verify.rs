@@ -42,7 +42,7 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
         (Err(why), _) => faults.push(why.to_string()),
     }
     let damage = tidemark_store::damage_in_state(&dir.join("state"));
-    let lacks_values = damage.lost_values > 0 || damage.pruned_through.is_some();
+    let lacks_values = damage.lost_values > 0;
     if let Some(warning) = damage.warning().filter(|_| lacks_values && faults.is_empty()) {
         bail!("this node is intact, except that {warning}");
     }

@@ -157,6 +157,10 @@ impl Driver {
         self.core.handle(Input::Tick);
         let has_caught_up = self.core.replica().has_caught_up();
         self.catch_up.transfer.update(self.space.latest().reserve_bytes, has_caught_up);
+        let replica = self.core.replica();
+        if let Some(leader) = replica.leader().filter(|_| replica.is_sitting_out()) {
+            self.catch_up.transfer.ask_what_is_missed(leader.disk);
+        }
         self.links.connect_to(self.core.replica().addresses());
         self.answers.tick(self.core.replica().is_leader(), now);
         self.reporter.tick(self.core.replica());

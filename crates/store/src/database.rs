@@ -11,7 +11,7 @@ use tidemark_kv::{Membership, Progress, ValueId};
 use tidemark_log::Index;
 
 use crate::blobs::{
-    BlobContext, BlobList, BlobStore, BlobTombstones, DAMAGE_FILE, LIST_FILE, PRUNED_FILE,
+    BlobContext, BlobList, BlobStore, BlobTombstones, DAMAGE_FILE, LIST_FILE,
     check_rows_have_values,
 };
 use crate::checksum::{FileInfo, crc32c};
@@ -24,6 +24,9 @@ use crate::rocks::{Rocks, TableFiles, check_tables, options, snapshot_progress};
 /// All tables are compacted once this share of their rows are RocksDB's tombstones.
 const TOMBSTONE_SHARE_MIN: f64 = 0.02;
 const TOMBSTONES_PER_WRITE: usize = 4096;
+/// Earlier builds dropped values to make room for a transfer, and marked such a state and every copy of
+/// it with this file. Its rows may or may not still refer to those values.
+pub(crate) const PRUNED_FILE: &str = "PRUNED";
 
 /// Is called before a snapshot makes the entries up to the given index durable in the state.
 ///
@@ -64,6 +67,11 @@ impl DatabaseFactory {
         });
         let (rocks, incomplete) = (rocks?, incomplete?);
         let list = BlobList::load(disk, path, rocks.snapshot_progress()?.position.index)?;
+        let pruned = path.join(PRUNED_FILE);
+        if pruned.exists() {
+            check_rows_have_values(rocks.db(), &list, path)?;
+            disk.remove_file(&pruned).at(&pruned)?;
+        }
         let blobs =
             Arc::new(BlobStore::open_checked(path, list, incomplete, self.context.clone())?);
         opened_blobs.get_or_init(|| blobs.clone());
@@ -276,7 +284,7 @@ impl<'a> ReadOnlyDatabase<'a> {
     pub fn all_files(&self) -> Result<Vec<FileInfo>, StoreError> {
         let TableFiles { tables, manifest_name, .. } = TableFiles::read(&self.db, self.path)?;
         let mut files: Vec<_> = self.blob_list.files().chain(tables).collect();
-        for name in [&manifest_name, "CURRENT", LIST_FILE, DAMAGE_FILE, PRUNED_FILE] {
+        for name in [&manifest_name, "CURRENT", LIST_FILE, DAMAGE_FILE] {
             let path = self.path.join(name);
             if path.exists() {
                 let bytes = std::fs::read(&path).at(&path)?;

@@ -28,7 +28,7 @@ pub enum StoreError {
     /// A fetch cannot go on with its donor. What has arrived is kept for the next try.
     #[error("{detail}")]
     Donor { detail: String },
-    /// The next step of a fetch would fill the disk. What has arrived is kept for the next try.
+    /// The rest of a fetch would fill the disk. What has arrived is kept for the next try.
     #[error("this disk has no room for the {bytes} bytes still to come: make room")]
     NoRoom { bytes: u64 },
     /// The disk is full. The last snapshot is intact.

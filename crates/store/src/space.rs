@@ -29,12 +29,7 @@ impl FreeSpace {
     }
 
     pub fn fits(&self, bytes: u64) -> bool {
-        self.shortfall(bytes) == 0
-    }
-
-    /// How much more must be free for `bytes` to fit.
-    pub fn shortfall(&self, bytes: u64) -> u64 {
-        bytes.saturating_add(SLACK_BYTES).saturating_sub(self.free_bytes.load(Relaxed))
+        bytes.saturating_add(SLACK_BYTES) <= self.free_bytes.load(Relaxed)
     }
 
     /// The most that [fits](Self::fits), if space is short.

@@ -347,6 +347,7 @@ impl Store {
                     value_bytes: database.blobs.live_bytes_after(Index(0)),
                     later_bytes: database.blobs.live_bytes_after(after),
                     table_bytes: database.rocks.property("rocksdb.live-sst-files-size"),
+                    log_bytes: self.factory.context.log_bytes_after(after),
                 })
             }
             StateRequest::Checkpoint(id, at_least) => {
@@ -373,7 +374,7 @@ impl Store {
         self.checkpoints.expire(now, None).unwrap();
     }
 
-    /// The live database, if it is sound and whole, and has applied `at_least` or does so in a moment.
+    /// The live database, if it is sound, and has applied `at_least` or does so in a moment.
     fn database_to_give(&self, at_least: Index) -> Result<Arc<Database>, StoreError> {
         let began = Instant::now();
         let mut view = self.view();
@@ -388,11 +389,6 @@ impl Store {
             view = self.view();
         }
         view.database().rocks.check()?;
-        if view.database().blobs.pruned_through().is_some_and(|it| it > view.applied().index) {
-            return Err(StoreError::donor(
-                "it has dropped old values to make room for a newer state",
-            ));
-        }
         Ok(view.database().clone())
     }
 
@@ -434,16 +430,7 @@ impl Store {
             list.and_then(|list| BlobStore::open_listed(&path, list, self.factory.context.clone()));
         let damaged = damaged.ok().filter(|it| it.flushed_through() > live.flushed_through());
         let held = (Some(damaged.as_ref().unwrap_or(&live)), None);
-        let fetched = snapshot::fetch(&self.receiver, donors, plan, held, &self.factory);
-        if let Err(StoreError::NoRoom { .. }) = fetched {
-            // Corrupt rows are of less use than the room that they take.
-            let is_useless = |file: &&PathBuf| {
-                damaged.is_none() || file.extension().is_some_and(|it| it == "sst")
-            };
-            let files = durable::list(&**self.directory.disk(), &path).unwrap_or_default();
-            files.iter().filter(is_useless).try_for_each(|file| self.deleter.unlink(file))?;
-        }
-        fetched
+        snapshot::fetch(&self.receiver, donors, plan, held, &self.factory)
     }
 
     /// Makes a backup of the state of `donors` somewhere under `work`, from where the caller moves it.

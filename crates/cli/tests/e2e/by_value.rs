@@ -13,7 +13,7 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::backup::{assert_restores, bytes_sent};
 use crate::catch_up::{SHORT_LOG, trim_past};
 use crate::cluster::Cluster;
-use crate::full_disk::SmallDisk;
+use crate::full_disk::{SmallDisk, await_room_asked};
 use crate::node::Node;
 use crate::program::{eventually, note_not_run, tidemark};
 use crate::repair::state_files;
@@ -61,12 +61,12 @@ fn count(node: &Node, words: &str) -> usize {
 }
 
 #[tokio::test]
-async fn a_lagging_node_heals_unaided_although_every_disk_is_85_percent_full() {
+async fn a_lagging_node_whose_disk_is_85_percent_full_asks_once_for_room_for_what_it_missed() {
     const DISK_MEBIBYTES: u64 = 640;
     const KEYS: u64 = (DISK_MEBIBYTES << 20) * 85 / 100 / VALUE_BYTES;
     let mut cluster = Cluster::plan(3, "127.0.0.1", SHORT_LOG);
     let mount = |node: &Node| SmallDisk::mount(node.data_dir.clone(), DISK_MEBIBYTES);
-    let Some(_disks) = cluster.nodes.iter().map(mount).collect::<Option<Vec<_>>>() else {
+    let Some(disks) = cluster.nodes.iter().map(mount).collect::<Option<Vec<_>>>() else {
         return note_not_run("full disks: a tmpfs cannot be mounted here");
     };
     cluster.start_new("").await;
@@ -78,12 +78,15 @@ async fn a_lagging_node_heals_unaided_although_every_disk_is_85_percent_full() {
     // Each of its files loses half of its values, so none can simply be deleted.
     put_all(&cluster.nodes[leader], (0..KEYS).step_by(2), 2).await;
 
-    cluster.start_all().await;
-    let node = &cluster.nodes[away];
+    cluster.nodes[away].start();
+    let (node, missed_bytes) = (&cluster.nodes[away], KEYS / 2 * VALUE_BYTES);
+    let asked_bytes = await_room_asked(node, missed_bytes * 5 / 4).await;
+    assert!(node.status().await.applied_index >= applied);
+    disks[away].resize((DISK_MEBIBYTES << 20) + asked_bytes);
+    cluster.leader().await;
     assert_holds(node, (0..KEYS).map(|number| (number, 2 - number % 2))).await;
-    let (fetched_bytes, missed_bytes) = (node.status().await.fetched_bytes, KEYS / 2 * VALUE_BYTES);
+    let fetched_bytes = node.status().await.fetched_bytes;
     assert!(fetched_bytes <= missed_bytes * 5 / 4, "{fetched_bytes} for {missed_bytes}");
-    assert!(count(node, "made room by dropping values") > 0, "the disk was not tight");
     assert_eq!(count(node, " opened "), 2);
     println!("fetched {fetched_bytes} bytes for {missed_bytes} that it missed");
 }

@@ -49,7 +49,7 @@ impl SmallDisk {
         filler.set_len(left_bytes.expect("the node asks for too much")).unwrap();
     }
 
-    fn resize(&self, bytes: u64) {
+    pub fn resize(&self, bytes: u64) {
         let mut mount = Command::new("mount");
         mount.args(["-o", &format!("remount,size={bytes}")]).arg(&self.path);
         assert!(mount.status().unwrap().success());
@@ -334,7 +334,7 @@ async fn put_bulk(node: &Node, count: usize) {
 
 /// Waits for the node to say, in `/readyz`, its status and its log, that it needs at most `bytes_max`
 /// more. Returns how many it asks for.
-async fn await_room_asked(node: &Node, bytes_max: u64) -> u64 {
+pub async fn await_room_asked(node: &Node, bytes_max: u64) -> u64 {
     node.await_message("more bytes").await;
     eventually("a request for room", async || match room_asked(node).await {
         Some(bytes) if bytes <= bytes_max && node.status().await.room_needed_bytes > 0 => Ok(bytes),
@@ -452,7 +452,7 @@ async fn a_node_with_room_only_for_what_it_missed_heals_and_supplies_what_both_d
     rig.cluster.assert_nothing_is_lost().await;
 }
 
-/// It could make room by dropping the values that have been overwritten, but no donor has rows to give.
+/// Its disk is tight, and no donor has rows to give.
 #[tokio::test]
 async fn a_full_node_keeps_the_only_sound_state() {
     let Some(rig) = &mut Rig::start_with(3, 512, "--scrub-rate 0").await else { return };
@@ -467,7 +467,13 @@ async fn a_full_node_keeps_the_only_sound_state() {
     let donor = rig.cluster.nodes[(behind + 1) % 3].client.clone();
     let node = &mut rig.cluster.nodes[behind];
     node.start();
-    node.await_message("cannot fetch the state").await;
+    let asked_bytes = await_room_asked(node, u64::MAX).await;
+
+    // Nothing has read the donors' damage yet. The runbook's check stops an operator who would remove that state.
+    let refusal = tidemark(&format!("backup --endpoints {donor} {}", backup.display())).await;
+    assert_says(&refusal.unwrap_err(), "checksum");
+
+    rig.disks[behind].resize((512 << 20) + asked_bytes);
     let has_no_donor =
         |it: &Status| it.waiting.as_ref().is_some_and(|why| why.contains("looking for a voter"));
     node.await_status("both donors' damage to be found", has_no_donor).await;
@@ -476,9 +482,6 @@ async fn a_full_node_keeps_the_only_sound_state() {
     let kept = tidemark_store::verify_state(&state, |_| {}).unwrap();
     assert!(kept.position.index.0 >= applied, "its state is at {}", kept.position);
     assert_eq!(tidemark_store::damage_in_state(&state).warning(), None);
-
-    // The runbook's check stops an operator who would remove that state.
-    tidemark(&format!("backup --endpoints {donor} {}", backup.display())).await.unwrap_err();
 }
 
 #[tokio::test]
@@ -486,11 +489,15 @@ async fn a_node_with_no_room_for_what_it_missed_keeps_its_state_until_it_gets_wh
     let Some(rig) = &mut Rig::start_with(3, 384, "--log-retain 4MiB").await else { return };
     let mut flushed = 0;
     let crash = async |node: &mut Node| {
+        // Its values and its ballast take 136 MiB. It will need 92 MiB and have 16, so it must not be
+        // able to free 76 MiB of log or trash.
+        let has_little_to_free = |it: &Status| it.disk_free_bytes > (384 - 136 - 72) << 20;
+        node.await_status("a trimmed log", has_little_to_free).await;
         let status = node.await_status("a snapshot", |it| it.state_flushed_index > 0).await;
         flushed = status.state_flushed_index;
         node.kill();
     };
-    let (behind, _) = leave_behind(rig, (0, 16), crash).await;
+    let (behind, _) = leave_behind(rig, (30, 16), crash).await;
     let Rig { disks, cluster } = rig;
 
     // At first it is part of a bare majority, in which only the leader has the present state.

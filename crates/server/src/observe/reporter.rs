@@ -145,7 +145,8 @@ impl StatusReporter {
         status.nospace_alarm = !disk.space.has_room_for_puts();
         status.warnings.extend(disk.warning());
         let unfit_bytes = transfer.unfit_bytes.filter(|_| !replica.has_complete_state());
-        status.room_needed_bytes = disk.room_needed_bytes(unfit_bytes);
+        let missed_bytes = if replica.is_sitting_out() { transfer.missed_bytes } else { 0 };
+        status.room_needed_bytes = disk.room_needed_bytes(missed_bytes, unfit_bytes);
         if let Some(why) = lack_of_room(replica, unfit_bytes.is_some(), status.room_needed_bytes) {
             status.waiting = Some(why);
         }

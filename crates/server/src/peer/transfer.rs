@@ -38,6 +38,8 @@ pub(crate) struct TransferProgress {
     pub fetching: Option<Fetching>,
     /// How much the last fetch had no room for.
     pub unfit_bytes: Option<u64>,
+    /// About how much room it takes to catch up, as of the last [`Transfer::ask_what_is_missed`].
+    pub missed_bytes: u64,
     /// What all fetches have received since the node started.
     pub received_bytes: u64,
 }
@@ -71,6 +73,8 @@ pub(crate) struct Transfer {
     progress: Mutex<TransferProgress>,
     reserve_bytes: AtomicU64,
     is_needless: AtomicBool,
+    /// The way to the leader. It is locked while [`Self::ask_what_is_missed`] awaits a reply.
+    leader: Arc<tokio::sync::Mutex<Option<Link>>>,
 }
 
 impl Transfer {
@@ -89,6 +93,7 @@ impl Transfer {
             progress: Mutex::default(),
             reserve_bytes: 0.into(),
             is_needless: false.into(),
+            leader: Arc::default(),
         });
         runtime.spawn(transfer.clone().clean());
         transfer
@@ -103,6 +108,26 @@ impl Transfer {
     pub fn update(&self, reserve_bytes: u64, is_needless: bool) {
         self.reserve_bytes.store(reserve_bytes, Relaxed);
         self.is_needless.store(is_needless, Relaxed);
+    }
+
+    /// Starts to ask the `leader` how much this node has missed, unless that is under way. A node whose
+    /// disk is too full to take entries would otherwise fill the room that it asks for, and ask again.
+    pub fn ask_what_is_missed(self: &Arc<Self>, leader: DiskId) {
+        let Ok(mut link) = self.leader.clone().try_lock_owned() else { return };
+        let transfer = self.clone();
+        self.runtime.spawn(async move {
+            if link.as_ref().is_none_or(|link| link.disk != leader) {
+                let partner = transfer.partners().into_iter().find(|it| it.0 == leader);
+                *link = partner.map(|it| Link::new(it, Purpose::Values));
+            }
+            let Some(link) = link.as_ref() else { return };
+            let after = transfer.store.progress().position.index;
+            let request = framed(&StateRequest::Summary { after, at_least: None }.encode());
+            if let Ok((StateReply::Summary(it), _)) = link.call(&transfer.handshake, &request).await
+            {
+                transfer.progress.lock().missed_bytes = it.catch_up_bytes();
+            }
+        });
     }
 
     /// Fetches a state that has applied `at_least` from the members with these disks. Meanwhile it tells
@@ -137,8 +162,8 @@ impl Transfer {
             Err(StoreError::Full { .. }) => Some(0),
             _ => None,
         };
-        let received_bytes = self.progress().received_bytes;
-        *self.progress.lock() = TransferProgress { fetching: None, unfit_bytes, received_bytes };
+        self.progress.lock().unfit_bytes = unfit_bytes;
+        self.progress.lock().fetching = None;
         if unfit_bytes.is_some() {
             tokio::time::sleep(began.elapsed().clamp(NO_ROOM_PAUSE_MIN, NO_ROOM_PAUSE_MAX)).await;
         }

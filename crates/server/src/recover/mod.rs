@@ -292,10 +292,6 @@ impl fmt::Display for Preview {
         if let Some(damage) = &self.state_damage {
             writeln!(f, "Its state would be discarded, and rebuilt from its log: {damage}")?;
         }
-        let values = tidemark_store::damage_in_state(&self.recovery.data_dir.join("state"));
-        if let Some(warning) = values.warning().filter(|_| values.pruned_through > Some(last)) {
-            writeln!(f, "Its state is not whole: {warning}.")?;
-        }
         if let Some(damage) = &self.log_damage {
             writeln!(f, "Its log cannot be read beyond that: {damage}")?;
         }

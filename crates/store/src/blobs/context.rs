@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use bytes::Bytes;
 use tidemark_disk::Disk;
 use tidemark_kv::{Effects, ValueId};
-use tidemark_log::Reader;
+use tidemark_log::{Index, Reader};
 
 use super::peers::{Answered, Peers, ValueReply, ValueRequest, Waiter};
 use crate::config::StoreConfig;
@@ -39,6 +39,14 @@ impl BlobContext {
     pub fn read_from_log(&self, ValueId { index, ordinal }: ValueId) -> Option<Bytes> {
         let entry = self.log.get()?.entries(index, index, 0).ok()?.pop()?;
         Some(Effects::of(&entry).nth(ordinal as usize)?.ok()?.content?.1)
+    }
+
+    /// About how large the log's entries after `index` are, if it still has them all.
+    pub fn log_bytes_after(&self, index: Index) -> Option<u64> {
+        let log = self.log.get().filter(|log| log.term(index).is_some())?;
+        let after = |index: Index| log.sealed_segment(Index(index.0.saturating_add(1)));
+        let segments = std::iter::successors(after(index), |segment| after(segment.last()));
+        Some(segments.map(|segment| segment.bytes()).sum())
     }
 
     /// See [`Peers::ask`].

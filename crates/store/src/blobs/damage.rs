@@ -50,8 +50,6 @@ pub struct DamageReport {
     pub revisions: Vec<Index>,
     /// How many damaged files have been found since the database was opened.
     pub found_files: u64,
-    /// If the state lacks the values that entries which it has not applied have replaced, the last of those.
-    pub pruned_through: Option<Index>,
 }
 
 impl DamageReport {
@@ -61,12 +59,7 @@ impl DamageReport {
         let revisions: Vec<_> = self.revisions.iter().map(ToString::to_string).collect();
         let more = if missing_values > REVISIONS_MAX as u64 { ", ..." } else { "" };
         let revisions = format!("Their revisions are {}{more}", revisions.join(", "));
-        if let Some(through) = self.pruned_through {
-            Some(format!(
-                "to make room for a newer state, it has dropped the values of the keys that were \
-                 overwritten or deleted up to revision {through}. Those keys cannot be read from this state"
-            ))
-        } else if missing_values > lost_values {
+        if missing_values > lost_values {
             Some(format!(
                 "{missing_values} of its values are damaged, and no member that answers has \
                  supplied them. {revisions}. Start the other members, or overwrite or delete those keys"
@@ -269,7 +262,6 @@ impl KnownDamage {
             lost_values: lost.count() as u64,
             revisions,
             found_files,
-            pruned_through: None,
         }
     }
 

@@ -19,8 +19,6 @@ use crate::varint::numbers;
 use crate::{FileInfo, StoreError, durable};
 
 pub(crate) const LIST_FILE: &str = "VALUES";
-/// This empty file says that the rows may refer to values that were [pruned](super::prune).
-pub(crate) const PRUNED_FILE: &str = "PRUNED";
 pub(super) const VALUES: &str = "values";
 pub(super) const SLOTS: &str = "slots";
 
@@ -66,10 +64,6 @@ pub(super) fn file_name(number: u64, extension: &str) -> String {
     format!("{number:06}.{extension}")
 }
 
-pub(super) fn is_pruned(disk: &dyn Disk, directory: &Path) -> bool {
-    disk.stat(&directory.join(PRUNED_FILE)).is_ok()
-}
-
 /// The number of the blob file that `path` is a part of, if it is one.
 pub(super) fn number_of(path: &Path) -> Option<u64> {
     path.extension().filter(|it| *it == VALUES || *it == SLOTS)?;
@@ -104,7 +98,7 @@ impl BlobList {
     /// Loads the list in `directory`, and cuts it back to the rows of `snapshot`.
     pub fn load(disk: &dyn Disk, directory: &Path, snapshot: Index) -> Result<Self, StoreError> {
         let mut list = Self::read(disk, directory)?;
-        if snapshot > list.through || (snapshot < list.collected && !is_pruned(disk, directory)) {
+        if snapshot > list.through || snapshot < list.collected {
             let path = directory.join(LIST_FILE);
             return Err(StoreError::damaged(&path, format!("it is not for index {snapshot}")));
         }

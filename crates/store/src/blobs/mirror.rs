@@ -12,9 +12,6 @@
 //! One invariant makes the result right: *step 2 has found each value that is listed for the rows in a
 //! linked file, with the same id, length and checksum.* Step 1 only saves it work. So a crash, a change
 //! of donor or a lost file in between can cost time, but no value.
-//!
-//! If the disk has no room for old and new values together, [`prune`] drops the old ones that
-//! committed entries have replaced.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -31,29 +28,26 @@ use super::damage::{Fate, KnownDamage};
 use super::file::BlobFile;
 use super::list::{BlobList, BlobRecord, SLOTS, VALUES, file_name};
 use super::peers::{Holding, SlotList};
-use super::slot::{Slot, id_after, runs};
+use super::slot::{SLOT_BYTES, Slot, id_after};
 use super::store::BlobStore;
 use super::writer::BlobWriter;
 use crate::durable;
 use crate::error::{At, StoreError};
-
-/// [`prune`] rewrites a file only if that frees this fraction of it.
-const PRUNED_SHARE_MIN: u64 = 16;
 
 /// Takes each fetched value. It is never given [`Holding::Lacking`].
 pub(crate) type TakeValue<'a> = &'a mut dyn FnMut(Slot, Holding<Bytes>) -> Result<(), StoreError>;
 
 /// Where values come from.
 pub(crate) trait ValueSource {
-    /// Lists the first values among `ids` that no entry up to the returned index has replaced.
-    fn list(&self, ids: &RangeInclusive<ValueId>) -> Result<(SlotList, Index), StoreError>;
+    /// Lists the first values among `ids` that are live.
+    fn list(&self, ids: &RangeInclusive<ValueId>) -> Result<SlotList, StoreError>;
 
     /// Fetches the values of `slots`, and passes them to `take` in order. An intact one matches its slot.
     fn fetch(&self, slots: &[Slot], take: TakeValue<'_>) -> Result<(), StoreError>;
 }
 
-/// Is called before each file is fetched, with its first entry and its size. It may prune the mirror.
-pub(crate) type BeforeFile<'a> = &'a mut dyn FnMut(Index, u64) -> Result<(), StoreError>;
+/// Is called before each file is fetched, with its first entry.
+pub(crate) type BeforeFile<'a> = &'a mut dyn FnMut(Index) -> Result<(), StoreError>;
 
 /// The values that have been fetched so far.
 pub(crate) struct Mirror(BlobStore);
@@ -65,10 +59,6 @@ impl Mirror {
         disk.create_dir_all(path).at(path)?;
         let list = BlobList::read(disk, path).unwrap_or_default();
         BlobStore::open_listed(path, list, context.clone()).map(Self)
-    }
-
-    pub fn blobs(&self) -> &BlobStore {
-        &self.0
     }
 
     /// The last entry of which it has a value.
@@ -87,7 +77,7 @@ impl Mirror {
         let mut bytes = 0;
         // One that has been collected since it was listed is garbage in every later checkpoint.
         while let Some(slots) = lister.take_file(*entries.end(), self.file_bytes_max())? {
-            before_file(slots[0].id.index, bytes_of(&slots))?;
+            before_file(slots[0].id.index)?;
             self.fetch_file(source, &slots)?;
             bytes += bytes_of(&slots);
         }
@@ -99,22 +89,29 @@ impl Mirror {
     /// `source` must list what is live at that very index. Files of `held` are used where they match.
     /// Each value in the linked files that is not live is passed to `note_garbage`, since the donor
     /// may have deleted its tombstone.
+    ///
+    /// From the first file whose size `fits` refuses, it only counts, and fails with all that remains.
     pub fn complete(
         &self,
         source: &impl ValueSource,
         (index, target): (Index, &Path),
         held: Option<&BlobStore>,
-        before_file: BeforeFile<'_>,
+        fits: &dyn Fn(u64) -> bool,
         note_garbage: &mut dyn FnMut(ValueId) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         let mut lister = Lister::new(source, &(Index(1)..=index));
         let mut assembly = Assembly::new(target, index);
         let mut candidates = self.candidates(held, index).into_iter();
+        let mut unfit_bytes = 0;
         loop {
             let candidate = candidates.next();
             let gap_end = candidate.as_ref().map_or(index, |it| it.file.first() - 1);
             while let Some(slots) = lister.take_file(gap_end, self.file_bytes_max())? {
-                before_file(slots[0].id.index, bytes_of(&slots))?;
+                let bytes = bytes_of(&slots) + (slots.len() * SLOT_BYTES) as u64;
+                if unfit_bytes > 0 || !fits(bytes) {
+                    unfit_bytes += bytes;
+                    continue;
+                }
                 let file = self.fetch_file(source, &slots)?.ok_or_else(outdated)?;
                 let fetched = Candidate { last: file.last(), file, catalog: self.catalog() };
                 fetched.surplus_over(&slots).ok_or_else(outdated)?;
@@ -133,8 +130,11 @@ impl Mirror {
                 lister.skip_through(candidate.last);
             } else if std::ptr::eq(candidate.catalog, self.catalog()) {
                 // Its values stay in the lister, so they are fetched with the next gap.
-                self.0.replace_file(&candidate.file, Index(0), None)?;
+                self.0.remove_file(&candidate.file)?;
             }
+        }
+        if unfit_bytes > 0 {
+            return Err(StoreError::NoRoom { bytes: unfit_bytes });
         }
         assembly.finish(self.catalog().context())
     }
@@ -211,58 +211,6 @@ impl Mirror {
     }
 }
 
-/// Frees the space of the values in `blobs` that entries up to `snapshot`, or later ones, have replaced
-/// on the donor. Returns how many bytes that is.
-///
-/// Only the values that the donor does not list are dropped, and only from a file that has all that it
-/// does list. If this node's rows are older, they are left with keys that cannot be read. Those keys have
-/// been overwritten or deleted since. So every value that is still current stays on this disk, even if
-/// all donors fail before the transfer ends.
-pub(crate) fn prune(
-    blobs: &BlobStore,
-    source: &impl ValueSource,
-    snapshot: Index,
-) -> Result<u64, StoreError> {
-    let (_no_collection, catalog) = (blobs.stop_collection(), blobs.catalog());
-    let mut lister = Lister::new(source, &(Index(1)..=snapshot));
-    let mut freed_bytes = 0;
-    // Each handle is dropped in its turn, since a file is deleted only after its last one.
-    let files = catalog.files().to_vec();
-    for file in files.into_iter().filter(|file| file.last() <= snapshot) {
-        lister.skip_through(file.first() - 1);
-        let live = lister.peek_through(file.last())?;
-        let (bytes, live_bytes) = (file.record().values.size, bytes_of(live));
-        let Some((kept, _)) = file.slots().ok().and_then(|own| split(own, live)) else { continue };
-        let has_room = kept.is_empty() || catalog.context().free_space.fits(live_bytes);
-        if bytes.saturating_sub(live_bytes) < bytes / PRUNED_SHARE_MIN || !has_room {
-            continue;
-        }
-        let record =
-            match write_file(catalog, (file.first(), file.last()), |to| copy(&file, &kept, to)) {
-                Err(error) if error.is_damage() => continue,
-                record => record?,
-            };
-        blobs.mark_pruned(lister.horizon)?;
-        blobs.replace_file(&file, lister.horizon, record)?;
-        freed_bytes += bytes - live_bytes;
-        drop(file);
-        if let Some(deleter) = catalog.context().deleter.upgrade() {
-            deleter.empty_trash();
-        }
-    }
-    Ok(freed_bytes)
-}
-
-fn copy(file: &BlobFile, slots: &[Slot], writer: &mut BlobWriter<'_>) -> Result<(), StoreError> {
-    let values = file.open_values()?;
-    for near in runs(slots) {
-        for (slot, value) in near.iter().zip(file.read_run(&*values, near)?) {
-            writer.copy_as(*slot, &value)?;
-        }
-    }
-    Ok(())
-}
-
 /// Writes a blob file that is in no list yet. It leaves nothing behind if `fill` fails or adds no value.
 fn write_file(
     catalog: &BlobCatalog,
@@ -271,7 +219,7 @@ fn write_file(
 ) -> Result<Option<BlobRecord>, StoreError> {
     let (disk, number) = (&**catalog.context().disk(), catalog.take_number());
     let path = |extension| catalog.path().join(file_name(number, extension));
-    // A transfer is paced by the node's budget for background I/O, and pruning is urgent.
+    // A transfer is paced by the node's budget for background I/O.
     let mut writer = BlobWriter::create(disk, catalog.path(), number, &|| 0.0)?;
     let written = fill(&mut writer).and_then(|()| {
         (writer.value_bytes() > 0).then(|| writer.finish(entries, None)).transpose()
@@ -285,21 +233,18 @@ fn write_file(
     written
 }
 
-/// Splits our `own` slots into those that are `live` on the donor, and the ids of the rest. Returns
-/// `None` if a live value is not among them, or has another length or checksum.
-fn split(own: Vec<Slot>, live: &[Slot]) -> Option<(Vec<Slot>, Vec<ValueId>)> {
-    let mut live = live.iter().peekable();
-    let (mut kept, mut garbage) = (Vec::new(), Vec::new());
+/// The ids of those of our `own` slots that are not `live` on the donor. Returns `None` if a live value
+/// is not among them, or has another length or checksum.
+fn surplus(own: Vec<Slot>, live: &[Slot]) -> Option<Vec<ValueId>> {
+    let (mut live, mut garbage) = (live.iter().peekable(), Vec::new());
     for slot in own {
         match live.next_if(|listed| listed.id == slot.id) {
-            Some(listed) if (listed.len, listed.check()) == (slot.len, slot.check()) => {
-                kept.push(slot);
-            }
+            Some(listed) if (listed.len, listed.check()) == (slot.len, slot.check()) => {}
             Some(_) => return None,
             None => garbage.push(slot.id),
         }
     }
-    live.peek().is_none().then_some((kept, garbage))
+    live.peek().is_none().then_some(garbage)
 }
 
 fn bytes_of(slots: &[Slot]) -> u64 {
@@ -335,7 +280,7 @@ impl Candidate<'_> {
         let mut own =
             self.file.slots().ok().filter(|_| stat.len >= self.file.record().values.size)?;
         own.retain(|slot| slot.id.index <= self.last);
-        split(own, live).map(|(_, garbage)| garbage)
+        surplus(own, live)
     }
 }
 
@@ -384,15 +329,13 @@ struct Lister<'a, S> {
     /// The ids that have yet to be listed.
     unlisted: RangeInclusive<ValueId>,
     slots: VecDeque<Slot>,
-    /// A value is left out only if an entry up to this index has replaced it.
-    horizon: Index,
 }
 
 impl<'a, S: ValueSource> Lister<'a, S> {
     fn new(source: &'a S, entries: &RangeInclusive<Index>) -> Self {
         let unlisted =
             first_id(*entries.start())..=ValueId { index: *entries.end(), ordinal: u32::MAX };
-        Self { source, unlisted, slots: VecDeque::new(), horizon: Index(0) }
+        Self { source, unlisted, slots: VecDeque::new() }
     }
 
     /// Gets the next list, unless the entries up to `last` are listed. Returns whether it did.
@@ -400,14 +343,13 @@ impl<'a, S: ValueSource> Lister<'a, S> {
         if self.unlisted.is_empty() || self.unlisted.start().index > last {
             return Ok(false);
         }
-        let (list, horizon) = self.source.list(&self.unlisted)?;
+        let list = self.source.list(&self.unlisted)?;
         if !list.fits(&self.unlisted) {
             return Err(StoreError::donor("its list of values is malformed"));
         }
         let slot = |(id, len, check)| Slot::with_check(id, 0, len, check);
         self.slots.extend(list.slots.into_iter().map(slot));
         self.unlisted = id_after(list.through)..=*self.unlisted.end();
-        self.horizon = self.horizon.max(horizon);
         Ok(true)
     }
 

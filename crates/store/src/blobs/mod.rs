@@ -22,7 +22,6 @@
 //! - Before rows become durable, the list on disk covers every blob that they refer to.
 //! - A blob is dropped only once it has been replaced in the last snapshot and in every open view.
 //!   The list records how far that has gone, so rows that are older than that count as corrupt.
-//!   The one exception is a state that was [pruned](prune) for lack of room, which says so.
 //! - A blob file is deleted only when the list on disk no longer names it.
 //! - A blob's check never changes, and a rewrite drops no byte of a live blob without a verified copy.
 //!
@@ -62,8 +61,8 @@ pub(crate) use self::context::BlobContext;
 pub(crate) use self::damage::DAMAGE_FILE;
 pub use self::damage::DamageReport;
 pub(crate) use self::file::BlobRead;
-pub(crate) use self::list::{BlobList, LIST_FILE, PRUNED_FILE};
-pub(crate) use self::mirror::{Mirror, TakeValue, ValueSource, prune};
+pub(crate) use self::list::{BlobList, LIST_FILE};
+pub(crate) use self::mirror::{Mirror, TakeValue, ValueSource};
 pub(crate) use self::peers::fitting;
 pub use self::peers::{Answered, Holding, Peers, SlotList, ValueReply, ValueRequest, Waiter};
 pub(crate) use self::slot::Slot;

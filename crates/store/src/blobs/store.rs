@@ -3,9 +3,9 @@
 use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use tidemark_disk::RealDisk;
 use tidemark_log::Index;
 
@@ -18,7 +18,7 @@ use super::donor::Donor;
 use super::file::{BlobFile, BlobRead, OpenFiles};
 use super::flush::BlobFlusher;
 use super::horizon::Horizon;
-use super::list::{self, BlobList, BlobRecord, PRUNED_FILE};
+use super::list::{self, BlobList};
 use super::peers::{ValueReply, ValueRequest};
 use super::repair::Repair;
 use super::tombstones::BlobTombstones;
@@ -35,10 +35,6 @@ pub(crate) struct BlobStore {
     replaced_bytes: AtomicU64,
     /// Is held by whoever removes files from the catalog.
     collecting: Mutex<()>,
-    /// Whether the rows may refer to values that were [pruned](super::prune).
-    was_pruned: AtomicBool,
-    /// Those were replaced by entries up to this index.
-    pruned_through: AtomicU64,
 }
 
 impl BlobStore {
@@ -88,8 +84,7 @@ impl BlobStore {
     fn new(path: &Path, list: BlobList, damage: KnownDamage, context: Arc<BlobContext>) -> Self {
         // RocksDB gets half of the descriptors, and each blob file takes two.
         let open_files = OpenFiles::new(context.config.open_files_max / 4);
-        let (was_pruned, through, collected) =
-            (list::is_pruned(&**context.disk(), path), list.through, list.collected);
+        let through = list.through;
         let catalog = Arc::new(BlobCatalog::new(path, list, damage, context));
         Self {
             flusher: BlobFlusher::new(catalog.clone()),
@@ -98,8 +93,6 @@ impl BlobStore {
             open_files,
             replaced_bytes: 0.into(),
             collecting: Mutex::default(),
-            was_pruned: was_pruned.into(),
-            pruned_through: if was_pruned { collected.0 } else { 0 }.into(),
         }
     }
 
@@ -123,8 +116,7 @@ impl BlobStore {
         wanted.sort_unstable_by_key(|wanted| wanted.id);
         while let Some(id) = wanted.first().map(|wanted| wanted.id) {
             let missing = || StoreError::damaged(self.catalog.path(), format!("{id:?} is missing"));
-            let absent = |error| self.unless_pruned(error, id);
-            let done = match self.catalog.locate(id).ok_or_else(missing).map_err(absent)? {
+            let done = match self.catalog.locate(id).ok_or_else(missing)? {
                 Location::Buffered(bytes) => {
                     *wanted[0].value = bytes;
                     1
@@ -133,7 +125,7 @@ impl BlobStore {
                     let count = wanted.partition_point(|wanted| wanted.id.index <= file.last());
                     let wanted = &mut wanted[..count];
                     if self.open_files.keep_open(&file).and_then(|()| file.read(wanted)).is_err() {
-                        Repair { catalog: &self.catalog }.read(&file, wanted).map_err(absent)?;
+                        Repair { catalog: &self.catalog }.read(&file, wanted)?;
                     }
                     count
                 }
@@ -141,18 +133,6 @@ impl BlobStore {
             wanted = &mut wanted[done..];
         }
         Ok(())
-    }
-
-    /// A row without its value shows that the state is corrupt, unless the value may have been pruned.
-    /// That key then fails alone: for now, or for good if the cluster was recovered from such a state.
-    fn unless_pruned(&self, error: StoreError, id: tidemark_kv::ValueId) -> StoreError {
-        if !(error.is_damage() && self.was_pruned()) {
-            error
-        } else if self.pruned_through().is_some() {
-            StoreError::Unrepaired { path: self.catalog.path().to_owned() }
-        } else {
-            StoreError::ValueLost { revision: id.index.0 }
-        }
     }
 
     /// Flushes the blobs of sealed segments, and the others too if they take too much memory.
@@ -207,52 +187,25 @@ impl BlobStore {
     }
 
     pub fn damage_report(&self) -> DamageReport {
-        DamageReport { pruned_through: self.pruned_through(), ..self.catalog.damage().report() }
+        self.catalog.damage().report()
     }
 
-    pub fn was_pruned(&self) -> bool {
-        self.was_pruned.load(Relaxed)
-    }
-
-    /// If values have been pruned that the rows still refer to, the last entry that replaced one.
-    pub fn pruned_through(&self) -> Option<Index> {
-        Some(Index(self.pruned_through.load(Relaxed)))
-            .filter(|it| *it > self.catalog.flushed_through())
-    }
-
-    /// Records that values which entries up to `index` have replaced are about to be dropped.
-    pub(super) fn mark_pruned(&self, index: Index) -> Result<(), StoreError> {
-        if !self.was_pruned() {
-            let (disk, path) = (&**self.context().disk(), self.catalog.path());
-            durable::write(disk, &path.join(PRUNED_FILE), &[])?;
-            durable::sync_dir(disk, path)?;
-            self.was_pruned.store(true, Relaxed);
-        }
-        self.pruned_through.fetch_max(index.0, Relaxed);
-        Ok(())
-    }
-
-    /// Waits for the collector, and keeps it from starting again.
-    pub(super) fn stop_collection(&self) -> MutexGuard<'_, ()> {
-        self.collecting.lock()
-    }
-
-    /// Replaces `file` by one that lacks the blobs replaced up to `horizon`, or by none, and deletes it.
-    /// No collector may be running.
-    pub(super) fn replace_file(
-        &self,
-        file: &BlobFile,
-        horizon: Index,
-        replacement: Option<BlobRecord>,
-    ) -> Result<(), StoreError> {
+    /// Takes `file` off the list, and deletes it. No collector may be running.
+    pub(super) fn remove_file(&self, file: &BlobFile) -> Result<(), StoreError> {
         let at = self.catalog.files().partition_point(|it| it.last() < file.first());
-        self.catalog.replace_files(at..at + 1, horizon, || replacement);
+        self.catalog.replace_files(at..at + 1, Index(0), || None);
         self.catalog.save_list()?;
         file.retire(
             self.context().directory.trash(),
             self.catalog.damage().is_damaged(file.record().number),
         );
         Ok(())
+    }
+
+    #[cfg(test)]
+    pub fn drop_first_file(&self) {
+        let _no_collector = self.collecting.lock();
+        self.remove_file(&self.catalog.files()[0]).unwrap();
     }
 
     pub(super) fn catalog(&self) -> &BlobCatalog {
@@ -332,7 +285,5 @@ impl BlobStore {
 
 /// The damage that is on record in the database or backup in `path`, which nobody has open.
 pub(crate) fn recorded_damage(path: &Path) -> DamageReport {
-    let list = BlobList::read(&RealDisk, path).unwrap_or_default();
-    let pruned_through = Some(list.collected).filter(|collected| *collected > list.through);
-    DamageReport { pruned_through, ..KnownDamage::load(&RealDisk, path).report(0) }
+    KnownDamage::load(&RealDisk, path).report(0)
 }

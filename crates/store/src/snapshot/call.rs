@@ -5,8 +5,8 @@
 //! ```text
 //! request = 0 checkpoint value_request | 1 after at_least | 2 checkpoint at_least
 //!         | 3 checkpoint file offset   | 4 checkpoint suspect+1
-//! reply   = 0 value_reply | 1 snapshot value_bytes later_bytes table_bytes | 2 listing
-//!         | 3 bytes       | 4 | 5 reason
+//! reply   = 0 value_reply | 1 snapshot value_bytes later_bytes table_bytes log_bytes+1
+//!         | 2 listing     | 3 bytes | 4 | 5 reason
 //! ```
 //!
 //! Numbers are LEB128. The peer transport adds a checksum, but a backup's does not. So the receiver checks
@@ -73,6 +73,20 @@ pub struct Summary {
     pub later_bytes: u64,
     /// The size of its tables.
     pub table_bytes: u64,
+    /// The size of the entries that the receiver lacks, if the donor's log still has them all.
+    pub log_bytes: Option<u64>,
+}
+
+impl Summary {
+    /// About how much room the receiver needs to catch up: by the log if it can, or else by a transfer.
+    pub fn catch_up_bytes(&self) -> u64 {
+        self.log_bytes.unwrap_or(self.later_bytes.saturating_add(self.table_bytes))
+    }
+}
+
+/// Encodes a number that may be absent.
+fn optional(number: Option<u64>) -> u64 {
+    number.map_or(0, |it| it.saturating_add(1))
 }
 
 impl StateRequest {
@@ -81,7 +95,6 @@ impl StateRequest {
 
     /// The request as it is sent.
     pub fn encode(&self) -> Vec<u8> {
-        let optional = |number: Option<u64>| number.map_or(0, |it| it.saturating_add(1));
         let mut out = Vec::new();
         match *self {
             Self::Values(checkpoint, ref request) => {
@@ -136,6 +149,7 @@ impl StateReply {
             Self::Summary(it) => {
                 let mut out = vec![1];
                 put(&mut out, &[it.snapshot.0, it.value_bytes, it.later_bytes, it.table_bytes]);
+                put(&mut out, &[optional(it.log_bytes)]);
                 out
             }
             Self::Checkpoint(listing) => [&[2], &listing.encode()[..]].concat(),
@@ -151,9 +165,16 @@ impl StateReply {
         Some(match kind {
             0 => Self::Values(ValueReply::decode(rest)?),
             1 => {
-                let [snapshot, value_bytes, later_bytes, table_bytes] = numbers(&mut rest)?;
-                let snapshot = Index(snapshot);
-                Self::Summary(Summary { snapshot, value_bytes, later_bytes, table_bytes })
+                let [snapshot, value_bytes, later_bytes, table_bytes, log_bytes] =
+                    numbers(&mut rest)?;
+                let (snapshot, log_bytes) = (Index(snapshot), log_bytes.checked_sub(1));
+                Self::Summary(Summary {
+                    snapshot,
+                    value_bytes,
+                    later_bytes,
+                    table_bytes,
+                    log_bytes,
+                })
             }
             2 => Listing::decode(rest, Path::new("the donor's checkpoint"))
                 .map_or_else(|error| Self::Declined(error.to_string()), Self::Checkpoint),

@@ -16,7 +16,7 @@ use tidemark_disk::RealDisk;
 use tidemark_log::Index;
 
 use super::listing::Listing;
-use crate::blobs::{BlobStore, PRUNED_FILE};
+use crate::blobs::BlobStore;
 use crate::checksum::{CheckedFile, FileInfo, crc32c};
 use crate::database::{Database, DatabaseFactory};
 use crate::deleter::FileDeleter;
@@ -122,8 +122,7 @@ impl Checkpoints {
                 fs::hard_link(&original, path.join(name)).at(&original)?;
             }
             let current = ("CURRENT".into(), format!("{manifest_name}\n").into_bytes());
-            let pruned = database.blobs.was_pruned().then(|| (PRUNED_FILE.into(), Vec::new()));
-            for (name, bytes) in [(manifest_name, manifest), current].into_iter().chain(pruned) {
+            for (name, bytes) in [(manifest_name, manifest), current] {
                 fs::write(path.join(&name), &bytes).at(&path)?;
                 files.push(FileInfo { name, size: bytes.len() as u64, crc: crc32c(&bytes) });
             }

@@ -211,7 +211,7 @@ pub(super) struct LiveValues<'a> {
 }
 
 impl ValueSource for LiveValues<'_> {
-    fn list(&self, ids: &RangeInclusive<ValueId>) -> Result<(SlotList, Index), StoreError> {
+    fn list(&self, ids: &RangeInclusive<ValueId>) -> Result<SlotList, StoreError> {
         let session = self.session;
         for _ in 0..REPAIR_TRIES {
             let snapshot = || session.summary(ids.start().index, None).map(|it| it.snapshot);
@@ -223,7 +223,7 @@ impl ValueSource for LiveValues<'_> {
                 return Err(unexpected());
             };
             match list {
-                Holding::Intact(list) => return Ok((list, horizon)),
+                Holding::Intact(list) => return Ok(list),
                 Holding::Collected if self.at.is_some() => break,
                 Holding::Collected => {}
                 Holding::Lacking | Holding::Lost => thread::sleep(REPAIR_PAUSE),

@@ -6,15 +6,12 @@
 //! | 2. Have it make a checkpoint, and [complete](Mirror::complete) the values for those rows | Its garbage, and the tables | Minutes |
 //! | 3. Copy the tables | The tables that are still to come | Minutes |
 //!
-//! The result is a new database, most of whose files are links. The old state is left as it is, unless
-//! the disk has no room for its old values beside the new ones. It is then [pruned](prune).
+//! The result is a new database, most of whose files are links. The old state is left as it is.
+//! Each step goes on only while the disk has room for all that is still to come.
 
-use std::cell::Cell;
 use std::fs::{self, File};
 use std::io::{BufReader, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
-use std::thread;
-use std::time::Duration;
 
 use tidemark_disk::RealDisk;
 use tidemark_kv::ValueId;
@@ -25,18 +22,13 @@ use super::call::Summary;
 use super::donors::{Donors, LiveValues, Session};
 use super::incoming::{Incoming, StagedCheckpoint, StateReceiver};
 use super::listing::{Listing, is_of_blobs, is_table};
-use crate::blobs::{BlobStore, Mirror, prune};
+use crate::blobs::{BlobStore, Mirror};
 use crate::database::{DatabaseFactory, ReadOnlyDatabase};
 use crate::durable;
 use crate::error::{At, StoreError};
 
 /// Step 1 ends after a round that copies no more than this many full blob files.
 const LAST_ROUND_FILES_MAX: u64 = 8;
-/// Pruning reads every list, so it is repeated only after this fraction of the state has arrived.
-const SHARE_BETWEEN_PRUNINGS: u64 = 32;
-/// Freed space is measured a moment later. It is looked for this often, with this pause.
-const ROOM_TRIES: usize = 50;
-const ROOM_PAUSE: Duration = Duration::from_millis(100);
 
 /// What to fetch.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,8 +38,7 @@ pub struct FetchPlan {
     /// What an earlier fetch has left is used only if its plan had the same number here. It must
     /// change whenever the same id could name another value, as it does in another cluster.
     pub history: u64,
-    /// Old values are pruned to keep this much of the disk free. The fetch stops at a quarter of it,
-    /// or at the size of two blob files if that is more.
+    /// The disk's reserve. The fetch leaves a quarter of it free, so that the node can follow the log.
     pub reserve_bytes: u64,
     /// Whether a value that the donors cannot give is recorded as lost. Otherwise the fetch fails, unless
     /// every member lacks that value.
@@ -63,11 +54,9 @@ pub(crate) fn fetch(
     factory: &DatabaseFactory,
 ) -> Result<StagedCheckpoint, StoreError> {
     let place = receiver.begin_fetch(plan.history)?;
-    let (session, mirror) = (
-        Session::new(donors, plan.takes_what_there_is),
-        Mirror::open(&place.values, &factory.context)?,
-    );
-    let fetch = Fetch { session, plan, factory, mirror, held, bytes_until_pruning: 0.into() };
+    let session = Session::new(donors, plan.takes_what_there_is);
+    let mirror = Mirror::open(&place.values, &factory.context)?;
+    let fetch = Fetch { session, plan, factory, mirror, held, kept_bytes: receiver.kept_bytes() };
     fetch.copy_values()?;
 
     let target = &place.database;
@@ -107,8 +96,8 @@ struct Fetch<'a> {
     mirror: Mirror,
     /// The values that were here before: those of the old state, or of an earlier backup.
     held: Option<&'a BlobStore>,
-    /// How many more bytes must arrive before pruning is worth another try.
-    bytes_until_pruning: Cell<u64>,
+    /// The size of the tables that earlier tries have left. Each is used, or deleted before others arrive.
+    kept_bytes: u64,
 }
 
 impl Fetch<'_> {
@@ -121,20 +110,14 @@ impl Fetch<'_> {
         let mut bytes_before = u64::MAX;
         loop {
             let summary = self.session.summary(through, Some(self.plan.at_least))?;
-            self.report(summary);
-            self.check_that_it_could_fit(summary)?;
-            let mut before_file = |first: Index, bytes| {
-                let summary = self.session.summary(first - 1, None)?;
-                self.report(summary);
-                self.make_room(bytes, summary)
-            };
+            self.begin_values(summary)?;
+            let mut before_file =
+                |first: Index| self.begin_values(self.session.summary(first - 1, None)?);
             let bytes =
                 self.mirror.extend(&source, through + 1..=summary.snapshot, &mut before_file)?;
             through = through.max(summary.snapshot);
             if bytes <= few_bytes || bytes > bytes_before / 4 * 3 {
-                // Step 2 links the files, after which pruning them would free nothing.
-                let summary = self.session.summary(through, None)?;
-                return self.make_room(summary.later_bytes + summary.table_bytes, summary);
+                return Ok(());
             }
             bytes_before = bytes;
         }
@@ -150,13 +133,18 @@ impl Fetch<'_> {
         let index = incoming.listing().progress.position.index;
         self.session.donors.note_progress(index, incoming.missing_bytes());
         let mut garbage = GarbageFile::create(target.join("GARBAGE"))?;
-        self.mirror.complete(
+        let mut table_bytes = incoming.missing_bytes();
+        let completed = self.mirror.complete(
             &LiveValues { session: &self.session, at: Some(index) },
             (index, target),
             self.held,
-            &mut |_, bytes| self.require_room(bytes),
+            &|bytes| self.require_room(bytes.saturating_add(table_bytes)).is_ok(),
             &mut |id| garbage.push(id),
-        )?;
+        );
+        if let Err(StoreError::NoRoom { bytes }) = completed {
+            return Err(StoreError::NoRoom { bytes: bytes.saturating_add(table_bytes) });
+        }
+        completed?;
 
         self.session.donors.note_progress(index, incoming.missing_bytes());
         let in_base = incoming.listing().names_shared_with(base.map(Backup::listing));
@@ -165,7 +153,8 @@ impl Fetch<'_> {
             if in_base.contains(&*info.name) {
                 continue;
             }
-            self.require_room(info.size)?;
+            self.require_room(table_bytes)?;
+            table_bytes = table_bytes.saturating_sub(info.size);
             let mut file = incoming.create(number)?;
             self.session.read_file((number, info), |piece| file.write(piece))?;
             file.finish()?;
@@ -185,74 +174,17 @@ impl Fetch<'_> {
         garbage.write_tombstones(self.factory, index, target)
     }
 
-    fn report(&self, summary: Summary) {
-        self.session
-            .donors
-            .note_progress(summary.snapshot, summary.later_bytes + summary.table_bytes);
+    /// Reports how much is still to come, by the donor's `summary`, and requires room for all of it.
+    fn begin_values(&self, summary: Summary) -> Result<(), StoreError> {
+        let table_bytes = summary.table_bytes.saturating_sub(self.kept_bytes);
+        let left_bytes = summary.later_bytes.saturating_add(table_bytes);
+        self.session.donors.note_progress(summary.snapshot, left_bytes);
+        self.require_room(left_bytes)
     }
 
-    /// A state that would not fit even if every old value went is not begun, and nothing is pruned for it.
-    fn check_that_it_could_fit(&self, summary: Summary) -> Result<(), StoreError> {
-        let here = self.held.into_iter().chain([self.mirror.blobs()]).map(BlobStore::disk_bytes);
-        match summary.value_bytes.saturating_add(summary.table_bytes).saturating_sub(here.sum()) {
-            0 => Ok(()),
-            bytes => self.require_room(bytes),
-        }
-    }
-
-    /// Prunes the mirror if `bytes` would take from the reserve, and the old state only if they still would.
-    fn make_room(&self, bytes: u64, summary: Summary) -> Result<(), StoreError> {
-        let (space, wanted_bytes) =
-            (&self.factory.context.free_space, bytes + self.plan.reserve_bytes);
-        self.bytes_until_pruning.update(|left| left.saturating_sub(bytes));
-        if space.fits(wanted_bytes) || self.bytes_until_pruning.get() > 0 {
-            return self.require_room(bytes);
-        }
-        let source = LiveValues { session: &self.session, at: None };
-        let short_bytes = space.shortfall(wanted_bytes);
-        let mut freed_bytes = prune(self.mirror.blobs(), &source, summary.snapshot)?;
-        if let Some(held) =
-            self.held.filter(|held| freed_bytes < short_bytes && held.disk_bytes() > 0)
-        {
-            if !held.was_pruned() {
-                self.verify_donors_rows()?;
-            }
-            freed_bytes += prune(held, &source, summary.snapshot)?;
-        }
-        self.bytes_until_pruning.set(summary.value_bytes / SHARE_BETWEEN_PRUNINGS);
-        if freed_bytes > 0 {
-            tracing::warn!(
-                freed_bytes,
-                "made room by dropping values that have been replaced since"
-            );
-            for _ in (0..ROOM_TRIES).take_while(|_| self.require_room(bytes).is_err()) {
-                thread::sleep(ROOM_PAUSE);
-            }
-        }
-        self.require_room(bytes)
-    }
-
-    /// A whole state is not pruned before the donor's tables have been read and found sound.
-    ///
-    /// A donor learns of a flipped bit only when it reads that file. If every donor had one, this node
-    /// would spoil the last whole state for a checkpoint that can never arrive.
-    fn verify_donors_rows(&self) -> Result<(), StoreError> {
-        self.session.with_checkpoint(self.plan.at_least, |listing| {
-            listing
-                .files
-                .iter()
-                .enumerate()
-                .try_for_each(|file| self.session.read_file(file, |_| Ok(())))
-        })
-    }
-
-    /// A fetch leaves some room, so that the node can still follow the log. Pruning must be able to
-    /// rewrite a file in it, or a fetch that has filled the disk with garbage could never go on.
     fn require_room(&self, bytes: u64) -> Result<(), StoreError> {
-        let (context, reserve_bytes) = (&self.factory.context, self.plan.reserve_bytes);
-        let left_bytes =
-            (2 * context.config.blob_file_bytes_max()).clamp(reserve_bytes / 4, reserve_bytes);
-        let fits = context.free_space.fits(bytes.saturating_add(left_bytes));
+        let space = &self.factory.context.free_space;
+        let fits = space.fits(bytes.saturating_add(self.plan.reserve_bytes / 4));
         if fits { Ok(()) } else { Err(StoreError::NoRoom { bytes }) }
     }
 }

@@ -101,6 +101,12 @@ impl StateReceiver {
         self.deleter.delete(&self.directory.incoming())
     }
 
+    /// The size of the finished files that earlier tries have left.
+    pub(super) fn kept_bytes(&self) -> u64 {
+        let files = durable::list(&RealDisk, &self.directory.incoming().join(FILES));
+        files.iter().flatten().filter_map(|file| Some(fs::metadata(file).ok()?.len())).sum()
+    }
+
     /// Begins a try to fetch a state. It keeps what earlier tries have left, if they had the same `history`.
     pub(super) fn begin_fetch(&self, history: u64) -> Result<Workplace, StoreError> {
         let (claim, path) = (self.claim()?, self.directory.incoming());

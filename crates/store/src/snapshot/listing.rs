@@ -18,10 +18,10 @@ use tidemark_formats::{BACKUP, STATE};
 use tidemark_kv::Progress;
 use tidemark_log::{Index, Position, Term};
 
-use crate::blobs::{DAMAGE_FILE, LIST_FILE, PRUNED_FILE};
+use crate::blobs::{DAMAGE_FILE, LIST_FILE};
 use crate::checksum::{FileInfo, crc32c};
 use crate::config::StoreConfig;
-use crate::database::ReadOnlyDatabase;
+use crate::database::{PRUNED_FILE, ReadOnlyDatabase};
 use crate::error::StoreError;
 use crate::varint::numbers;
 

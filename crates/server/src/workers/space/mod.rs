@@ -68,6 +68,8 @@ pub(crate) struct Reading {
     pub reserve_bytes: u64,
     /// The free space that would refill the ballast and end the alarm.
     all_clear_bytes: u64,
+    /// The free space that would refill the ballast and leave the reserve.
+    no_alarm_bytes: u64,
     /// The free space where the state is. The log may be on another disk, with less.
     state_free_bytes: u64,
     /// How much log the disk can afford beyond `--log-retain`. It is 0 if that flag is set.
@@ -89,11 +91,13 @@ impl Reading {
         Duration::from_secs_f64(headroom as f64 / FILL_BYTES_PER_SEC).clamp(pause_min, PAUSE_MAX)
     }
 
-    /// How much more free space the node needs to end its alarm, if it has raised one, and to fetch
-    /// the `unfit_bytes` of a checkpoint without raising it.
-    pub fn room_needed_bytes(self, unfit_bytes: Option<u64>) -> u64 {
+    /// How much more free space the node needs to end its alarm, if it has raised one, and to take the
+    /// `missed_bytes` of the log or the `unfit_bytes` of a checkpoint without raising it again.
+    pub fn room_needed_bytes(self, missed_bytes: u64, unfit_bytes: Option<u64>) -> u64 {
         let has_alarm = !self.space.has_room_for_puts();
-        let for_alarm = has_alarm.then(|| self.all_clear_bytes.saturating_sub(self.free_bytes));
+        let wanted_bytes =
+            self.all_clear_bytes.max(self.no_alarm_bytes.saturating_add(missed_bytes));
+        let for_alarm = has_alarm.then(|| wanted_bytes.saturating_sub(self.free_bytes));
         let for_state = unfit_bytes.map(|bytes| {
             bytes.saturating_add(self.all_clear_bytes).saturating_sub(self.state_free_bytes)
         });
@@ -238,6 +242,7 @@ impl Worker {
             free_bytes,
             reserve_bytes: budget.reserve_bytes(),
             all_clear_bytes: budget.all_clear_bytes().saturating_add(missing_bytes),
+            no_alarm_bytes: budget.reserve_bytes().saturating_add(missing_bytes),
             state_free_bytes,
             extra_log_bytes,
         };
@@ -330,9 +335,21 @@ mod tests {
             ..Reading::default()
         };
         let asked =
-            |disk: Reading| [None, Some(80), Some(200)].map(|it| disk.room_needed_bytes(it));
+            |disk: Reading| [None, Some(80), Some(200)].map(|it| disk.room_needed_bytes(0, it));
         assert_eq!(asked(Reading { space: Space::Tight, ..disk }), [0, 10, 130]);
         assert_eq!(asked(Reading { space: Space::Low, ..disk }), [20, 20, 130]);
+    }
+
+    #[test]
+    fn a_full_node_asks_for_room_for_the_log_that_it_has_missed() {
+        let disk = Reading {
+            space: Space::Critical,
+            free_bytes: 5,
+            no_alarm_bytes: 20,
+            all_clear_bytes: 30,
+            ..Reading::default()
+        };
+        assert_eq!([0, 10, 100].map(|missed| disk.room_needed_bytes(missed, None)), [25, 25, 115]);
     }
 
     #[test]

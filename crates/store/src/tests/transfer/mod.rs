@@ -312,12 +312,6 @@ impl Cluster {
         unreadable.into_iter().map(without_value).collect()
     }
 
-    /// Whether no entry has replaced this version of a key.
-    fn is_current(&self, kv: &KeyValue) -> bool {
-        let current = get(&self.ledger.lock().state, &kv.key).unwrap();
-        current.is_some_and(|current| current.mod_revision == kv.mod_revision)
-    }
-
     /// Deletes every key. A blob file that outlasts this has garbage that the collector cannot see.
     fn assert_nothing_leaks(&self, nodes: Range<usize>) {
         let (key, range_end) = (Bytes::from("\0"), Bytes::from("\0"));

@@ -100,9 +100,8 @@ impl Round<'_> {
             write(self.cluster, self.below(30));
             self.work(self.donors()[0]);
         }
-        // The receiver's own collector may replace the files that the fetch is about to link. Pruning
-        // holds it up, so it cannot be awaited on a tight disk.
-        if self.capacity.is_none() && self.one_in(30) {
+        // The receiver's own collector may replace the files that the fetch is about to link.
+        if self.one_in(30) {
             let _ = self.node().store().collect_garbage_now();
         }
         if self.faults_left.load(SeqCst) > 0 && self.one_in(10) {
@@ -178,20 +177,11 @@ impl Round<'_> {
         kind != 2
     }
 
-    /// Until the install, the old state is whole. If room was short, it has what is still current.
+    /// Until the install, the old state is whole.
     fn check_old_state(&self) {
-        let mut unreadable = self.cluster.unreadable(self.receiver);
-        unreadable.retain(|kv| kv.key != DOOMED);
-        if self.has_lost_a_file {
-            return;
-        }
-        let current = unreadable.iter().filter(|kv| self.cluster.is_current(kv)).count();
-        assert!(current <= self.flipped_values, "{current} current values are gone");
-        if unreadable.len() > self.flipped_values {
-            assert!(self.capacity.is_some(), "it has dropped values although it had room");
-            assert!(!is_a_donor(&self.node().store()), "it would pass on a state with holes");
-            self.note("pruned");
-        }
+        let unreadable = self.cluster.unreadable(self.receiver);
+        let gone = unreadable.iter().filter(|kv| kv.key != DOOMED).count();
+        assert!(self.has_lost_a_file || gone <= self.flipped_values, "{gone} values are gone");
     }
 
     /// One try. Returns how many lost values the donors have told of, too.
@@ -267,6 +257,12 @@ impl Round<'_> {
                 Err(error @ (StoreError::Donor { .. } | StoreError::NoRoom { .. })) => {
                     assert!(quiet_tries < QUIET_TRIES_MAX, "the fetch never ends: {error}");
                     self.note("failed");
+                    if let StoreError::NoRoom { bytes } = error {
+                        // A server asks for one and a half reserves beside those bytes.
+                        let asked_bytes = bytes + RESERVE_BYTES * 3 / 2;
+                        self.capacity = Some(self.node().used_bytes() + asked_bytes);
+                        self.note("asked for room");
+                    }
                 }
                 Err(error) => panic!("{error}"),
             }
@@ -413,7 +409,8 @@ fn no_mix_of_faults_gets_a_wrong_state_installed_or_loses_a_current_value() {
     let reached = reached.into_inner();
     println!("{reached:?}");
     if seeds == (0..SEEDS) {
-        for case in ["empty", "corrupt at open", "corrupt at run time", "failed", "pruned"] {
+        for case in ["empty", "corrupt at open", "corrupt at run time", "failed", "asked for room"]
+        {
             assert!(reached.contains_key(case), "no seed reaches the case: {case}");
         }
     }

@@ -163,109 +163,87 @@ fn fetch_within(
     node.on_disk_of(capacity, reserve_bytes, || node.store().fetch(wire, plan))
 }
 
-#[test]
-fn a_node_without_room_for_old_and_new_values_drops_only_those_that_were_replaced() {
-    let (cluster, capacity) = lagging_on_a_tight_disk();
-    let first = cluster.wire(&[1]).breaking_after(STATE_BYTES / 3);
-    let failure = fetch_within(capacity, &cluster, &first).unwrap_err();
-    assert!(matches!(failure, StoreError::Donor { .. }), "{failure}");
-    for _ in 0..2 {
-        let unreadable = cluster.unreadable(0);
-        assert!(!unreadable.is_empty() && !unreadable.iter().any(|kv| cluster.is_current(kv)));
-        assert!(!is_a_donor(&cluster.nodes[0].store()));
-        assert!(cluster.nodes[0].store().damage().pruned_through.is_some());
-        assert!(cluster.restart(0), "a pruned state opens");
-    }
-
-    let second = cluster.wire(&[1]);
-    let staged = fetch_within(capacity, &cluster, &second).unwrap();
-    assert_eq!(first.traffic().value_bytes() + second.traffic().value_bytes(), STATE_BYTES / 2);
+/// A fetch must fail for lack of room, and then end once there is room for what it has asked for.
+/// Returns that size.
+fn asks_once(cluster: &Cluster, capacity: u64, meanwhile: impl FnOnce()) -> u64 {
+    let failure = fetch_within(capacity, cluster, &cluster.wire(&[1])).unwrap_err();
+    let StoreError::NoRoom { bytes } = failure else { panic!("{failure}") };
+    meanwhile();
+    let capacity = cluster.nodes[0].used_bytes() + bytes + RESERVE_BYTES;
+    let staged = fetch_within(capacity, cluster, &cluster.wire(&[1])).unwrap();
     assert_eq!(cluster.nodes[0].store().install(staged), Ok(true));
     assert_eq!(cluster.unreadable(0), []);
-    assert!(is_a_donor(&cluster.nodes[0].store()));
+    bytes
+}
+
+#[test]
+fn a_node_without_room_keeps_its_whole_state_and_asks_once_for_what_it_has_missed() {
+    let (cluster, capacity) = lagging_on_a_tight_disk();
+    let asked_bytes = asks_once(&cluster, capacity, || {
+        assert!(cluster.restart(0) && is_a_donor(&cluster.nodes[0].store()));
+        assert_eq!(cluster.unreadable(0), []);
+        assert!(cluster.nodes[0].files("/incoming", ".values").is_empty());
+    });
+    assert!(asked_bytes < STATE_BYTES * 6 / 10, "{asked_bytes}");
     cluster.assert_nothing_leaks(0..1);
 }
 
-/// The donor's lists are cut short, so that the requests for them show the pruning half done.
+/// Only the comparison with the checkpoint's list shows that those files are of no use.
 #[test]
-fn pruning_frees_each_file_as_soon_as_it_has_been_rewritten() {
+fn a_node_without_room_asks_once_for_all_the_blob_files_that_it_has_lost() {
     let cluster = Cluster::with_keys(KEYS, 0..2);
-    cluster.put(every_other_key(), 1..2);
+    cluster.put([0], 1..2);
+    cluster.stop(0);
     let node = &cluster.nodes[0];
-    let files_before = node.files("/db-", ".values").len();
-    let short_lists = |_, encoded: &mut Vec<u8>| {
-        if let Some(StateReply::Values(ValueReply::Slots(Holding::Intact(mut list)))) =
-            StateReply::decode(encoded)
-            && list.slots.len() > 50
-        {
-            list.slots.truncate(50);
-            list.through = list.slots[49].0;
-            *encoded = StateReply::Values(ValueReply::Slots(Holding::Intact(list))).encode();
-        }
-    };
-    let wire = cluster.wire(&[1]).bending(short_lists).before(|_, _, _| {
-        assert!(node.files("/db-", ".values").len() <= files_before);
-        Ok(())
-    });
-    // The disk seems to stay below its reserve, and to have room for every step.
-    node.store().set_free_space(STATE_BYTES, false);
-    let plan = FetchPlan { reserve_bytes: STATE_BYTES, ..FetchPlan::default() };
-    node.store().fetch(&wire, plan).unwrap();
-    assert_eq!(cluster.unreadable(0).len(), KEYS / 2);
+    node.files("/db-", ".values").iter().step_by(2).for_each(|it| fs::remove_file(it).unwrap());
+    node.is_cut_off.store(true, SeqCst);
+    assert!(cluster.start(0));
+    asks_once(&cluster, node.used_bytes() + RESERVE_BYTES + 2 * FILE_BYTES, || {});
 }
 
 #[test]
-fn a_pruned_state_that_the_log_brings_up_to_date_is_whole_and_a_donor_again() {
+fn a_node_without_room_keeps_the_tables_of_its_damaged_state() {
     let (cluster, capacity) = lagging_on_a_tight_disk();
-    drop(fetch_within(capacity, &cluster, &cluster.wire(&[1])).unwrap());
-    assert_ne!(cluster.unreadable(0), []);
-    cluster.nodes[0].store().abandon_transfer().unwrap();
-    cluster.apply(0, cluster.last()).unwrap();
-    assert_eq!(cluster.unreadable(0), []);
-    cluster.install(2, &cluster.wire(&[0]));
-    cluster.assert_nothing_leaks(0..3);
+    let node = &cluster.nodes[0];
+    cluster.stop(0);
+    fs::write(&node.files("/db-", "CURRENT")[0], "garbled").unwrap();
+    assert!(!cluster.start(0));
+    let before = node.files("/damaged", "");
+    asks_once(&cluster, capacity, || assert_eq!(node.files("/damaged", ""), before));
 }
 
-/// While the donor keeps its checkpoint, nothing can be pruned. The writes fill the disk meanwhile.
+/// Earlier builds dropped values for room, and marked the state. The log may have made it whole since.
 #[test]
-fn a_fetch_that_runs_out_of_room_leaves_enough_to_prune_what_it_has_fetched() {
-    let cluster = Cluster::with_keys(KEYS, 1..2);
-    // These sizes differ by less than a file, so that some try ends just above the limit.
-    for spare_bytes in [0, 1, 2, 3].map(|quarters| 4 * FILE_BYTES + quarters * FILE_BYTES / 4) {
-        let capacity = cluster.nodes[0].used_bytes() + STATE_BYTES + spare_bytes;
-        let overwriting = cluster.wire(&[1]).before(|_, request, _| {
-            if let StateRequest::Checkpoint(..) = request {
-                cluster.put((0..KEYS).step_by(5), 1..2);
-            }
-            Ok(())
-        });
-        let failure = fetch_within(capacity, &cluster, &overwriting).unwrap_err();
-        assert!(matches!(failure, StoreError::NoRoom { .. }), "{failure}");
-        drop(fetch_within(capacity, &cluster, &cluster.wire(&[1])).unwrap());
-        cluster.nodes[0].store().abandon_transfer().unwrap();
-        eventually("its files go", || cluster.nodes[0].files("", ".values").is_empty());
+fn a_state_that_was_pruned_opens_only_if_every_row_has_its_value() {
+    for is_whole in [true, false] {
+        let cluster = Cluster::with_keys(200, 0..2);
+        let node = &cluster.nodes[0];
+        if !is_whole {
+            node.store().view().database().blobs.drop_first_file();
+        }
+        cluster.stop(0);
+        fs::write(node.files("/db-", "CURRENT")[0].with_file_name("PRUNED"), "").unwrap();
+        assert_eq!(cluster.start(0), is_whole);
+        assert!(node.files("/db-", "PRUNED").is_empty());
+        cluster.put([0], 1..2);
+        cluster.install(0, &cluster.wire(&[1]));
     }
 }
 
 #[test]
-fn nothing_is_pruned_for_a_donor_whose_tables_are_corrupt() {
-    let (cluster, capacity) = lagging_on_a_tight_disk();
-    // The donor answers its first requests without reading this block.
-    let table = &cluster.nodes[1].files("/db-", ".sst")[0];
-    flip(table, table.metadata().unwrap().len() / 2);
-    let failure = fetch_within(capacity, &cluster, &cluster.wire(&[1])).unwrap_err();
-    assert!(failure.to_string().contains("fails its checksum"), "{failure}");
-    assert_eq!(cluster.unreadable(0), []);
-}
-
-#[test]
-fn nothing_is_pruned_or_fetched_for_a_state_that_could_never_fit() {
-    let (cluster, capacity) = lagging_on_a_tight_disk();
-    cluster.put(KEYS..KEYS * 3 / 2, 1..2);
-    let wire = cluster.wire(&[1]);
-    let failure = fetch_within(capacity, &cluster, &wire).unwrap_err();
-    assert!(matches!(failure, StoreError::NoRoom { .. }), "{failure}");
-    assert_eq!((wire.traffic().value_bytes(), cluster.unreadable(0)), (0, vec![]));
+fn tables_that_have_arrived_need_no_room_again() {
+    let cluster = Cluster::new(1);
+    for number in 0..20_000 {
+        let value = self_checked(&mut cluster.rng.lock(), 100);
+        cluster.ledger.lock().run(&put(key(number), value)).unwrap();
+    }
+    cluster.settle(1).unwrap();
+    cluster.nodes[1].store().view().database().rocks.compact_all();
+    let first = cluster.wire(&[1]);
+    drop(cluster.fetch(0, &first).unwrap());
+    assert!(first.traffic().table_bytes > 2 * RESERVE_BYTES);
+    let capacity = cluster.nodes[0].used_bytes() + RESERVE_BYTES;
+    fetch_within(capacity, &cluster, &cluster.wire(&[1])).unwrap();
 }
 
 #[test]
