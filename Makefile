@@ -27,15 +27,16 @@ check:
 	cargo test --release --locked $(QUICK) --features tidemark-sim/mutants,tidemark-kv/mutants
 
 # The fault tests in testing/faults run the `tidemark` binary, which is built for its own tests.
-# Tests that need FUSE pass where it cannot be mounted, and are listed last. With
+# Tests that need FUSE, root or namespaces pass where those are missing, and are listed last. With
 # REQUIRE_FUSE=1, that is a failure.
 test: lint
 	@export TIDEMARK_NOT_RUN=$$(mktemp) && trap 'rm -f "$$TIDEMARK_NOT_RUN"' EXIT && \
 	(set -x && cargo test --release --workspace --locked && \
-		cargo test --release --locked -p tidemark-sim -p tidemark-kv --features mutants) && \
+		cargo test --release --locked -p tidemark-sim -p tidemark-kv --features mutants && \
+		$(MAKE) --no-print-directory known-issues) && \
 	if [ -s "$$TIDEMARK_NOT_RUN" ]; then \
 		echo && cat "$$TIDEMARK_NOT_RUN" && echo && \
-		echo "WARNING: INCOMPLETE. What ran has passed, but POWER CUTS WERE NOT TESTED under the state or the server." && \
+		echo "WARNING: INCOMPLETE. What ran has passed, but THE TESTS ABOVE DID NOT RUN. Without FUSE, power cuts are not tested under the state or the server." && \
 		[ -z "$(REQUIRE_FUSE)" ]; \
 	fi
 

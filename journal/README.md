@@ -4,6 +4,8 @@ The journal is the project's history, and `docs/` describes its present. An entr
 that it names. It is not rewritten later, so older entries use words and file names that have changed
 since. The [glossary](../docs/glossary.md#older-words) translates them.
 
+[bugs/](bugs/README.md) has a file for each bug: how it showed, its cause, its fix and its test.
+
 ## Decisions
 
 Each decision says what the problem was and how we knew, every option that was tried with its numbers, why

@@ -1,0 +1,23 @@
+# The outside check: see testing/outside/README.md. It needs root, for namespaces and mounts.
+.PHONY: outside known-issues lint-known-issues
+
+OUTSIDE := testing/outside/run --binary target/release/tidemark --known-issues
+
+# Every case, with new seeds. It takes about 20 minutes on 32 cores, and 20 GB of memory.
+outside: build
+	$(OUTSIDE) --out out/outside
+
+# The case of every open bug, which must still fail. `make test` runs this once it has built the binary.
+known-issues:
+	@if [ "$$(id -u)" = 0 ] && unshare --net --mount --pid --fork --mount-proc mount -t tmpfs tmpfs /run; then \
+		$(OUTSIDE) --out out/known-issues $$(cat testing/outside/lists/open); \
+	else \
+		echo "NOT RUN: the expected failures of the known issues, which need root and namespaces" | tee -a $${TIDEMARK_NOT_RUN:-/dev/null}; \
+	fi
+
+lint-known-issues:
+	@for case in $$(cat testing/outside/lists/open); do \
+		grep -qF "\`$$case\`" README.md || { echo "The README's known issues do not describe $$case"; exit 1; }; \
+	done
+
+lint check: lint-known-issues
