@@ -19,7 +19,7 @@ pub const ENTRY: Format = Format::new("entry", 2, 3);
 /// The record that a node keeps beside its term and vote.
 pub const IDENTITY: Format = Format::new("identity", 1, 2);
 /// The state directory, whose files are also what a state transfer and a backup carry.
-pub const STATE: Format = Format::new("state", 2, 2);
+pub const STATE: Format = Format::new("state", 2, 3);
 /// The list of files that heads a backup or a state transfer.
 pub const BACKUP: Format = Format::new("backup", 1, 2);
 

@@ -76,6 +76,7 @@ impl DatabaseFactory {
             Arc::new(BlobStore::open_checked(path, list, incomplete, self.context.clone())?);
         opened_blobs.get_or_init(|| blobs.clone());
         rocks.check_tables()?;
+        blobs.upgrade()?;
         let source = generation.source;
         Ok(Database { rocks, blobs, source, compacted_through: 0.into(), _lock: lock })
     }

@@ -144,8 +144,7 @@ impl StateDirectory {
     /// own. `prepare` is called on that directory first. Returns the directory, or `None` if there is
     /// no database.
     ///
-    /// `damaged/` goes with it. Otherwise a fetch from the node's next cluster would use its values, and
-    /// there the same id may name another value with the same length and checksum.
+    /// `damaged/` goes with it. Otherwise the node's next cluster would replace it, and delete it.
     pub fn set_aside(
         &self,
         prepare: impl FnOnce(&Path) -> Result<(), StoreError>,

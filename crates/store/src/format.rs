@@ -1,13 +1,13 @@
 //! The version of the state directory, which is checked before anything in it is opened.
 //!
 //! The file `FORMAT` has one line, the same in every version, such as
-//! `tidemark state 2 crc32c 0123abcd`. The checksum covers the text before ` crc32c`.
+//! `tidemark state 3 crc32c 0123abcd`. The checksum covers the text before ` crc32c`.
 //!
 //! | `FORMAT` | The database | What happens |
 //! |---|---|---|
 //! | Names a version that this build cannot read | Any | Refused, untouched |
 //! | Any other | Was written with the options of version 1 | Refused, untouched |
-//! | Is missing or fails its checksum | Any other | The file is written again |
+//! | Names version 2, is missing or fails its checksum | Any other | The file is written again |
 //!
 //! Version 1, and the first builds of version 2, wrote no such file.
 
@@ -30,8 +30,10 @@ const PREFIX: &str = "tidemark state ";
 /// The condition of the file that names the state's version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FormatFileStatus {
-    /// It names a version that this build reads.
+    /// It names the version that this build writes.
     Intact,
+    /// It names an earlier version that this build reads. Opening the state converts that.
+    Older,
     /// It is not there. Opening the state writes it.
     Missing,
     /// It fails its checksum. Opening the state writes it again.
@@ -45,7 +47,8 @@ pub enum FormatFileStatus {
 pub fn check_state_format(path: &Path) -> Result<FormatFileStatus, StoreError> {
     let file = path.join(FORMAT_FILE);
     let status = match fs::read(&file).map(|bytes| decode(&bytes)) {
-        Ok(Some(version)) => STATE.check(version, path).map(|()| FormatFileStatus::Intact)?,
+        Ok(Some(version)) if version == STATE.newest() => FormatFileStatus::Intact,
+        Ok(Some(version)) => STATE.check(version, path).map(|()| FormatFileStatus::Older)?,
         Ok(None) => FormatFileStatus::Damaged,
         Err(error) if matches!(error.kind(), NotFound | NotADirectory) => FormatFileStatus::Missing,
         Err(error) => return Err(StoreError::io(&file, &error)),

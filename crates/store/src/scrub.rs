@@ -7,7 +7,7 @@ use tempfile::TempDir;
 use tidemark_disk::RealDisk;
 use tidemark_kv::Progress;
 
-use crate::blobs::{DamageReport, recorded_damage};
+use crate::blobs::{DamageReport, SlotChecker, recorded_damage};
 use crate::checksum::{CheckedFile, FileInfo};
 use crate::config::StoreConfig;
 use crate::database::{Database, ReadOnlyDatabase};
@@ -20,7 +20,8 @@ use crate::rocks::{ManifestRepair, options, table_checksums};
 pub struct Scrub {
     database: Weak<Database>,
     files: Vec<FileInfo>,
-    current: Option<CheckedFile>,
+    /// A file's CRC misses a misdirected write of values that end with their own, so each is checked too.
+    current: Option<(CheckedFile, SlotChecker)>,
 }
 
 impl Scrub {
@@ -42,9 +43,14 @@ impl Scrub {
     /// is left to be repaired. A bad table is an error, which [`Store::poll`](crate::Store::poll) reports too.
     pub fn step(&mut self) -> Result<Option<usize>, StoreError> {
         let Some(database) = self.database.upgrade() else { return Ok(None) };
-        if let Some(file) = &mut self.current {
+        if let Some((file, values)) = &mut self.current {
             match file.next_piece() {
-                Ok(Some(piece)) => return Ok(Some(piece.len())),
+                Ok(Some(piece)) if values.accepts(piece) => return Ok(Some(piece.len())),
+                Ok(Some(_)) => {
+                    let path = database.path().join(&file.info().name);
+                    let error = StoreError::damaged(&path, "a value fails its checksum");
+                    report_if_live(&database, file.info(), error)?;
+                }
                 Ok(None) => {}
                 Err(error) => report_if_live(&database, file.info(), error)?,
             }
@@ -52,7 +58,7 @@ impl Scrub {
         }
         let Some(file) = self.files.pop() else { return Ok(None) };
         match CheckedFile::open(database.blobs.context().disk().clone(), database.path(), &file) {
-            Ok(opened) => self.current = Some(opened),
+            Ok(opened) => self.current = Some((opened, database.blobs.slot_checker(&file.name))),
             Err(error) => report_if_live(&database, &file, error)?,
         }
         Ok(Some(0))

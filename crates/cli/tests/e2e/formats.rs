@@ -112,13 +112,23 @@ fn write_log(
 
 #[tokio::test]
 async fn a_stored_data_directory_and_backup_are_still_read() {
-    let (mut cluster, backup) = unpack(READABLE).await;
+    for archive in [READABLE, "state-2", "state-3"] {
+        assert_is_read(archive).await;
+    }
+}
+
+async fn assert_is_read(archive: &str) {
+    let (mut cluster, backup) = unpack(archive).await;
     let dir = cluster.nodes[0].data_dir.display().to_string();
     tidemark(&format!("verify {dir}")).await.unwrap();
     // Unpacking has made a copy of the directory, and a copy does not vote until it is adopted.
     tidemark(&format!("recover {dir} --adopt --runtime-dir {dir}.run")).await.unwrap();
     assert_serves_slots(&mut cluster, 45).await;
     assert!(!cluster.nodes[0].messages().contains("damaged"), "the state was rebuilt, not read");
+    let converted = cluster.nodes[0].messages().contains("converting the state");
+    assert_eq!(converted, archive != "state-3");
+    let marker = fs::read_to_string(Path::new(&dir).join("state/FORMAT")).unwrap();
+    assert_says(&marker, "tidemark state 3 ");
 
     tidemark(&format!("verify {}", backup.display())).await.unwrap();
     let mut restored = Cluster::plan(1, "127.0.0.1", "");

@@ -46,10 +46,10 @@ fn split_blob_files(database: &Path) {
     let old: Vec<_> = std::iter::from_fn(|| decode_varint(&mut bytes).ok()).collect();
     let (&[through, collected, mut number], old_records) = old.split_first_chunk().unwrap();
     let mut records = Vec::new();
-    for record in old_records.chunks(9) {
+    for record in old_records.chunks(10) {
         let path = |number: u64, extension| database.join(format!("{number:06}.{extension}"));
         let [values, slots] = ["values", "slots"].map(|it| fs::read(path(record[0], it)).unwrap());
-        for slot in slots.chunks(24) {
+        for slot in slots.chunks(28) {
             let index = u64::from_le_bytes(slot[..8].try_into().unwrap());
             let field = |at: usize| u32::from_le_bytes(slot[at..at + 4].try_into().unwrap());
             let value = &values[field(12) as usize..][..field(16) as usize];
@@ -59,6 +59,7 @@ fn split_blob_files(database: &Path) {
                 fs::write(path(number, extension), bytes).unwrap();
                 records.extend([bytes.len() as u64, crc32c(bytes).into()]);
             }
+            records.push(slot.len() as u64);
             number += 1;
         }
     }
@@ -66,7 +67,7 @@ fn split_blob_files(database: &Path) {
     for number in [through, collected, number].into_iter().chain(records) {
         encode_varint(number, &mut list);
     }
-    list.extend(crc32c(&list).to_le_bytes());
+    list.extend((!crc32c(&list)).to_le_bytes());
     fs::write(database.join("VALUES"), list).unwrap();
 }
 

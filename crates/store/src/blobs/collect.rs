@@ -326,7 +326,7 @@ impl<T: BlobTombstones> Collector<'_, T> {
                     _ => Repair { catalog }.bytes_to_copy(input, near)?,
                 };
                 for (slot, blob) in near.iter().zip(blobs) {
-                    writer.copy_as(*slot, &blob)?;
+                    writer.copy_as(slot.upgraded(&blob), &blob)?;
                 }
             }
         }

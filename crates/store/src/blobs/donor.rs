@@ -13,7 +13,7 @@ use super::damage::Fate;
 use super::file::{BlobFile, BlobRead};
 use super::peers::{Holding, SLOTS_MAX, SlotList, ValueReply, ValueRequest};
 use super::salvage::{OwnCopy, Salvage, SalvagedSlots};
-use super::slot::{SLOT_BYTES, Slot};
+use super::slot::Slot;
 use super::tombstones::BlobTombstones;
 use crate::error::StoreError;
 
@@ -121,8 +121,7 @@ impl<T: BlobTombstones> Donor<'_, T> {
         for (count, file) in (1..).zip(&files[files.partition_point(|file| file.last() < first)..])
         {
             let entries = |from: Index| (file.last().0 - from.0 + 1) as f64;
-            let per_entry =
-                (file.record().slots.size / SLOT_BYTES as u64) as f64 / entries(file.first());
+            let per_entry = file.record().slot_count() as f64 / entries(file.first());
             let from = file.first().max(first);
             if per_entry * entries(from) > room || count == LISTED_FILES_MAX {
                 let index = from + (room / per_entry).min(entries(from) - 1.0) as u64;

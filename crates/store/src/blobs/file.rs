@@ -13,13 +13,13 @@ use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
 use super::list::{BlobRecord, SLOTS, VALUES, file_name};
-use super::slot::{SLOT_BYTES, Slot, runs};
+use super::slot::{Slot, runs};
 use crate::checksum::crc32c;
 use crate::durable::read_exact;
 use crate::error::{At, StoreError};
 
 /// How many slots a search reads at a time: about a page.
-const WINDOW_SLOTS: u64 = 160;
+const WINDOW_SLOTS: u64 = 140;
 /// Entries are spread evenly enough that the first or second guess usually finds a slot. After this
 /// many guesses, the search halves its range instead.
 const GUESSES_MAX: usize = 3;
@@ -182,18 +182,18 @@ impl BlobFile {
         &self,
         file: &dyn File,
         id: ValueId,
-        window: &mut Vec<[u8; SLOT_BYTES]>,
+        window: &mut Vec<Slot>,
     ) -> Result<Option<Slot>, StoreError> {
-        let search = |window: &[_]| {
+        let search = |window: &[Slot]| {
             let inner = window.get(1..window.len().max(1) - 1).unwrap_or_default();
-            let at = inner.binary_search_by_key(&id, |slot| Slot::decode(slot).id)?;
-            let [before, slot, after] = [at, at + 1, at + 2].map(|at| Slot::decode(&window[at]));
+            let at = inner.binary_search_by_key(&id, |slot| slot.id)?;
+            let [before, slot, after] = [at, at + 1, at + 2].map(|at| window[at]);
             Ok::<_, usize>(slot.lies_between(before, after).then_some(slot))
         };
         if let Ok(slot) = search(window) {
             return Ok(slot);
         }
-        let count = self.record.slots.size / SLOT_BYTES as u64;
+        let (count, slot_bytes) = (self.record.slot_count(), self.record.slot_bytes);
         // Each bound is a place in the file, with about the index of the slot there.
         let mut low = (0, self.record.first.0 as f64);
         let mut high = (count, self.record.last.0 as f64);
@@ -205,13 +205,15 @@ impl BlobFile {
             let start = middle.saturating_sub(WINDOW_SLOTS / 2).max(low.0);
             let end = high.0.min(start + WINDOW_SLOTS);
             let len = (end - start) as usize;
+            let mut bytes = vec![0; (len + 2) * slot_bytes];
+            let (from, to) = (usize::from(start == 0), len + 1 + usize::from(end < count));
+            let stored = &mut bytes[from * slot_bytes..to * slot_bytes];
+            let offset = start.saturating_sub(1) * slot_bytes as u64;
+            read_exact(file, offset, stored).at(&self.slots_path)?;
             window.clear();
-            window.resize(len + 2, [0; SLOT_BYTES]);
-            let stored = &mut window[usize::from(start == 0)..=len + usize::from(end < count)];
-            let offset = start.saturating_sub(1) * SLOT_BYTES as u64;
-            read_exact(file, offset, stored.as_flattened_mut()).at(&self.slots_path)?;
+            window.extend(self.decode_slots(&bytes));
 
-            let near = |at: usize| Slot::decode(&window[at + 1]).id.index.0 as f64;
+            let near = |at: usize| window[at + 1].id.index.0 as f64;
             match search(window) {
                 Ok(slot) => return Ok(slot),
                 Err(0) => high = (start, near(0)),
@@ -228,8 +230,12 @@ impl BlobFile {
         if crc32c(&bytes) != self.record.slots.crc {
             return Err(StoreError::damaged(&self.slots_path, "it fails its checksum"));
         }
-        let slots = bytes.as_chunks().0.iter().map(Slot::decode);
-        Ok(slots.filter(|slot| slot.id.index <= self.record.last).collect())
+        Ok(self.decode_slots(&bytes).filter(|slot| slot.id.index <= self.record.last).collect())
+    }
+
+    /// Decodes bytes of its `.slots` file.
+    pub fn decode_slots(&self, bytes: &[u8]) -> impl Iterator<Item = Slot> {
+        bytes.chunks_exact(self.record.slot_bytes).map(Slot::decode)
     }
 
     /// Has its files moved to `trash` once its last reader is done. No list on disk may name it.

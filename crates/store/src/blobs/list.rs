@@ -1,11 +1,12 @@
 //! The file `VALUES`, which lists the blob files of a database. It is replaced whole, by a rename.
 //!
 //! ```text
-//! list   = through collected next_number record* crc32c
-//! record = number first last value_bytes dead_bytes (size crc){2}
+//! list   = through collected next_number record* !crc32c
+//! record = number first last value_bytes dead_bytes (size crc){2} slot_bytes
 //! ```
 //!
 //! Numbers are LEB128, except the last: four little-endian bytes that cover all that comes before.
+//! Version 2 of the state had no `slot_bytes`, and did not invert the checksum. So its builds reject this list.
 
 use std::path::Path;
 
@@ -13,6 +14,7 @@ use prost::encoding::encode_varint;
 use tidemark_disk::Disk;
 use tidemark_log::Index;
 
+use super::slot::{OLD_SLOT_BYTES, SLOT_BYTES};
 use crate::checksum::crc32c;
 use crate::error::{At, is_bad_data};
 use crate::varint::numbers;
@@ -51,6 +53,8 @@ pub(super) struct BlobRecord {
     pub dead_bytes: u64,
     pub values: FileSum,
     pub slots: FileSum,
+    /// The size of one of its slots, which depends on the version that wrote it.
+    pub slot_bytes: usize,
 }
 
 /// The length of a file, and its CRC-32C.
@@ -73,6 +77,10 @@ pub(super) fn number_of(path: &Path) -> Option<u64> {
 impl BlobRecord {
     pub fn live_bytes(&self) -> u64 {
         self.value_bytes.saturating_sub(self.dead_bytes)
+    }
+
+    pub fn slot_count(&self) -> u64 {
+        self.slots.size / self.slot_bytes as u64
     }
 
     pub fn disk_bytes(&self) -> u64 {
@@ -154,14 +162,17 @@ impl BlobList {
         for it in &self.records {
             put(&[it.number, it.first.0, it.last.0, it.value_bytes, it.dead_bytes]);
             put(&[it.values.size, it.values.crc.into(), it.slots.size, it.slots.crc.into()]);
+            put(&[it.slot_bytes as u64]);
         }
-        out.extend_from_slice(&crc32c(&out).to_le_bytes());
+        out.extend_from_slice(&(!crc32c(&out)).to_le_bytes());
         out
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let (mut bytes, crc) = bytes.split_last_chunk()?;
-        if crc32c(bytes) != u32::from_le_bytes(*crc) {
+        let (found, stored) = (crc32c(bytes), u32::from_le_bytes(*crc));
+        let is_version_2 = found == stored;
+        if !is_version_2 && found != !stored {
             return None;
         }
         let [through, collected, next_number] = numbers(&mut bytes)?;
@@ -171,6 +182,11 @@ impl BlobList {
             let mut sum =
                 || numbers(&mut bytes).map(|[size, crc]| FileSum { size, crc: crc as u32 });
             let (first, last, values, slots) = (Index(first), Index(last), sum()?, sum()?);
+            let slot_bytes =
+                if is_version_2 { OLD_SLOT_BYTES } else { numbers::<1>(&mut bytes)?[0] as usize };
+            if ![OLD_SLOT_BYTES, SLOT_BYTES].contains(&slot_bytes) {
+                return None;
+            }
             records.push(BlobRecord {
                 number,
                 first,
@@ -179,6 +195,7 @@ impl BlobList {
                 dead_bytes,
                 values,
                 slots,
+                slot_bytes,
             });
         }
         Some(Self { through: Index(through), collected: Index(collected), next_number, records })

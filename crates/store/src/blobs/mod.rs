@@ -23,7 +23,7 @@
 //! - A blob is dropped only once it has been replaced in the last snapshot and in every open view.
 //!   The list records how far that has gone, so rows that are older than that count as corrupt.
 //! - A blob file is deleted only when the list on disk no longer names it.
-//! - A blob's check never changes, and a rewrite drops no byte of a live blob without a verified copy.
+//! - A blob's hash never changes, and a rewrite drops no byte of a live blob without a verified copy.
 //!
 //! This module knows nothing of RocksDB, and its I/O goes through the
 //! [`Disk`](tidemark_disk::Disk) seam. So its tests can cut the power at every step.
@@ -53,6 +53,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod tombstones;
+mod upgrade;
 mod writer;
 
 pub(crate) use self::buffer::{BlobBuffer, is_blob};
@@ -65,6 +66,6 @@ pub(crate) use self::list::{BlobList, LIST_FILE};
 pub(crate) use self::mirror::{Mirror, TakeValue, ValueSource};
 pub(crate) use self::peers::fitting;
 pub use self::peers::{Answered, Holding, Peers, SlotList, ValueReply, ValueRequest, Waiter};
-pub(crate) use self::slot::Slot;
+pub(crate) use self::slot::{Slot, SlotChecker};
 pub(crate) use self::store::{BlobStore, recorded_damage};
 pub(crate) use self::tombstones::BlobTombstones;

@@ -98,7 +98,7 @@ pub struct SlotList {
     /// The list is complete up to this id.
     pub through: ValueId,
     /// The id, the length and the checksum of each value, in ascending order.
-    pub slots: Vec<(ValueId, u32, u32)>,
+    pub slots: Vec<(ValueId, u32, u64)>,
 }
 
 impl SlotList {
@@ -184,7 +184,7 @@ impl ValueReply {
                     for &(id, len, check) in &list.slots {
                         let distance =
                             id.index.0.wrapping_sub(std::mem::replace(&mut before, id.index.0));
-                        put(out, &[distance, id.ordinal.into(), len.into(), check.into()]);
+                        put(out, &[distance, id.ordinal.into(), len.into(), check]);
                     }
                 });
             }
@@ -197,7 +197,8 @@ impl ValueReply {
             let len = take_u32(bytes)? as usize;
             bytes.split_off(..len).map(Bytes::copy_from_slice)
         };
-        let slot = |bytes: &mut &[u8]| Some((take_id(bytes)?, take_u32(bytes)?, take_u32(bytes)?));
+        let slot =
+            |bytes: &mut &[u8]| Some((take_id(bytes)?, take_u32(bytes)?, numbers::<1>(bytes)?[0]));
         let list = |bytes: &mut &[u8]| {
             let mut list = SlotList { through: take_id(bytes)?, slots: until_end(bytes, slot)? };
             let mut index = 0;

@@ -13,7 +13,7 @@ use super::buffer::is_blob;
 use super::catalog::BlobCatalog;
 use super::damage::Fate;
 use super::file::BlobFile;
-use super::slot::{SLOT_BYTES, Slot, id_after, id_before};
+use super::slot::{Slot, id_after, id_before};
 use crate::checksum::crc32c;
 use crate::durable::read_exact;
 use crate::error::{StoreError, is_bad_data};
@@ -94,7 +94,7 @@ impl<'a> Salvage<'a> {
         if !is_sound {
             self.note_damaged();
         }
-        let slots = bytes.as_chunks::<SLOT_BYTES>().0.iter().map(Slot::decode).collect();
+        let slots = self.file.decode_slots(&bytes).collect();
         Ok(SlotTable { slots, is_sound })
     }
 

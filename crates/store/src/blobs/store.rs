@@ -13,7 +13,7 @@ use super::buffer::BlobBuffer;
 use super::catalog::{BlobCatalog, Location};
 use super::collect::Collector;
 use super::context::BlobContext;
-use super::damage::{DamageReport, KnownDamage};
+use super::damage::{DamageReport, Fate, KnownDamage};
 use super::donor::Donor;
 use super::file::{BlobFile, BlobRead, OpenFiles};
 use super::flush::BlobFlusher;
@@ -21,6 +21,7 @@ use super::horizon::Horizon;
 use super::list::{self, BlobList};
 use super::peers::{ValueReply, ValueRequest};
 use super::repair::Repair;
+use super::slot::SlotChecker;
 use super::tombstones::BlobTombstones;
 use crate::durable;
 use crate::error::StoreError;
@@ -96,6 +97,11 @@ impl BlobStore {
         }
     }
 
+    /// Converts the files that an earlier version wrote, which reads all of their values. Call it first.
+    pub fn upgrade(&self) -> Result<(), StoreError> {
+        super::upgrade::upgrade(&self.catalog)
+    }
+
     /// Takes the blobs of the next entries. Call it before their rows are written.
     ///
     /// Returns whether [`Self::flush_due`] has work to do. It blocks only if flushing has fallen so
@@ -167,6 +173,16 @@ impl BlobStore {
         tombstones: &impl BlobTombstones,
     ) -> Result<ValueReply, StoreError> {
         Donor { catalog: &self.catalog, tombstones, applied }.answer(request)
+    }
+
+    /// Checks the blobs in the file `name` that are not known to be lost. It checks nothing unless that
+    /// is a `.values` file whose slots can be read.
+    pub fn slot_checker(&self, name: &str) -> SlotChecker {
+        let files = self.catalog.files();
+        let file = files.iter().find(|file| file.values_path().ends_with(name));
+        let mut slots = file.and_then(|file| file.slots().ok()).unwrap_or_default();
+        slots.retain(|slot| self.catalog.damage().fate(slot.id) != Some(Fate::Lost));
+        SlotChecker::new(slots)
     }
 
     /// If `name` is a part of a blob file, notes that it could not be read, and returns true.

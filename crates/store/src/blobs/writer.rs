@@ -11,7 +11,7 @@ use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
 use super::list::{BlobRecord, FileSum, SLOTS, VALUES, file_name};
-use super::slot::Slot;
+use super::slot::{SLOT_BYTES, Slot};
 use crate::checksum::digest;
 use crate::error::{At, StoreError};
 
@@ -98,7 +98,16 @@ impl<'a> BlobWriter<'a> {
         let Self { number, value_bytes, .. } = self;
         let values = self.values.map(Output::finish).transpose()?.or(segment);
         let (values, slots) = (values.expect("no blob file is empty"), self.slots.finish()?);
-        Ok(BlobRecord { number, first, last, value_bytes, dead_bytes: 0, values, slots })
+        Ok(BlobRecord {
+            number,
+            first,
+            last,
+            value_bytes,
+            dead_bytes: 0,
+            values,
+            slots,
+            slot_bytes: SLOT_BYTES,
+        })
     }
 }
 

@@ -94,10 +94,37 @@ fn a_flipped_offset_does_not_lead_to_another_value_that_ends_with_its_own_crc() 
     store.snapshot_and_wait().unwrap();
     drop(store);
     let slots = files_named(dir.path(), ".slots").remove(0);
-    for slot in [0, 1, 79, 80, 159, 160, 161, 199] {
+    for slot in [0, 1, 69, 70, 139, 140, 141, 199] {
         // This moves the slot's offset by 1,024 bytes.
-        assert_eq!(after(&model, dir.path(), &slots, |file| flip(file, slot * 24 + 13)), None);
+        assert_eq!(after(&model, dir.path(), &slots, |file| flip(file, slot * 28 + 13)), None);
     }
+}
+
+/// Neither the CRC of such a value nor that of its file changes when another one takes its place.
+#[test]
+fn a_misdirected_write_of_values_that_end_with_their_own_crc_is_found_by_a_read_and_by_the_scrub() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    for number in 0..200 {
+        let mut value = vec![number; 252];
+        value.extend(crate::checksum::crc32c(&value).to_le_bytes());
+        model.run(&put(format!("key{number:03}"), value)).unwrap();
+    }
+    let store = open(dir.path());
+    store.apply(&model.log).unwrap();
+    store.snapshot_and_wait().unwrap();
+    drop(store);
+    let values = files_named(dir.path(), ".values").remove(0);
+    let misdirect = |file: &Path| {
+        let mut bytes = fs::read(file).unwrap();
+        bytes.copy_within(4096..8192, 8192);
+        fs::write(file, bytes).unwrap();
+    };
+    assert_eq!(after(&model, dir.path(), &values, misdirect), None);
+
+    misdirect(&values);
+    let store = open(dir.path());
+    scrub(&store).unwrap();
+    assert!(has_found_bad_values(&store));
 }
 
 #[test]

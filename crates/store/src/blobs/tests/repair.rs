@@ -16,7 +16,8 @@ use tidemark_log::{Entry, Index};
 use super::{
     DATABASE, MemoryTombstones, apply, blobs_of, create_database, open_blobs_in, write_log,
 };
-use crate::blobs::slot::SLOT_BYTES;
+use crate::blobs::list::{BlobRecord, FileSum};
+use crate::blobs::slot::{self, OLD_SLOT_BYTES, SLOT_BYTES, Slot};
 use crate::blobs::{
     Answered, BlobRead, BlobStore, DamageReport, Holding, Peers, ValueReply, ValueRequest, Waiter,
 };
@@ -510,6 +511,59 @@ fn a_power_cut_at_any_step_of_a_repair_loses_neither_a_value_nor_the_record_of_a
         was_known = is_known;
     }
     assert!(was_known && cluster.node(0).scrub());
+}
+
+impl Node {
+    /// Rewrites its slots and their list as version 2 of the state had them.
+    fn downgrade(&self) {
+        let (catalog, directory) = (self.blobs.catalog(), Path::new(DATABASE));
+        for (at, file) in catalog.files().iter().enumerate() {
+            let (values, mut bytes) = (file.open_values().unwrap(), Vec::new());
+            for slot in file.slots().unwrap() {
+                let value = file.read_run(&*values, &[slot]).unwrap().next().unwrap();
+                let check = slot::crc(slot.id, &value);
+                Slot::with_check(slot.id, slot.offset, slot.len, check).encode(&mut bytes);
+                bytes.truncate(bytes.len() - SLOT_BYTES + OLD_SLOT_BYTES);
+            }
+            crate::durable::write(&self.disk, file.slots_path(), &bytes).unwrap();
+            let slots = FileSum { size: bytes.len() as u64, crc: crate::checksum::crc32c(&bytes) };
+            let record = BlobRecord { slots, slot_bytes: OLD_SLOT_BYTES, ..file.record() };
+            catalog.replace_files(at..at + 1, Index(0), || Some(record));
+        }
+        self.blobs.with_list(|list| list.save(&self.disk, directory)).unwrap();
+    }
+
+    fn checks(&self) -> Vec<u64> {
+        let files = self.blobs.catalog().files();
+        files.iter().flat_map(|file| file.slots().unwrap()).map(|slot| slot.check()).collect()
+    }
+}
+
+#[test]
+fn old_slots_become_those_of_the_peers_whatever_damage_or_power_cut_the_conversion_meets() {
+    let mut cluster = Cluster::filled();
+    for keys in [20..40, 40..60] {
+        keys.for_each(|key| cluster.put(key));
+        cluster.catch_up();
+    }
+    let (values, offset, _) = cluster.node(0).place(value(3));
+    let slots = cluster.node(0).place(value(23)).0.with_extension("slots");
+    cluster.node(0).downgrade();
+    cluster.node(0).disk.flip_bit(&values, offset).unwrap();
+    cluster.node(0).disk.flip_bit(&slots, 100).unwrap();
+    cluster.restart(0);
+    let disk = cluster.node(0).disk.clone();
+    disk.record_forks(true);
+    cluster.node(0).blobs.upgrade().unwrap();
+
+    for step in disk.take_forks().into_iter().chain([disk.fork()]) {
+        for _ in 0..8 {
+            cluster.restart_on(0, step.fork());
+            cluster.node(0).blobs.upgrade().unwrap();
+            cluster.assert_repairs(0);
+            assert_eq!(cluster.node(0).checks(), cluster.node(1).checks());
+        }
+    }
 }
 
 /// What a seed of the simulation may damage for good.

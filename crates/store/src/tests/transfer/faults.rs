@@ -246,6 +246,25 @@ fn a_damaged_state_is_not_used_after_the_node_has_left_its_cluster() {
     assert!(!files_named(&aside, ".values").is_empty(), "only an operator deletes them");
 }
 
+/// A majority that was rolled back, or another cluster, has put other values with the same ids.
+#[test]
+fn the_values_of_another_history_are_not_kept_although_their_crcs_are_the_same() {
+    for is_damaged in [false, true] {
+        let [ours, theirs] = twins();
+        ours.put([0], 1..2);
+        theirs.stop(1);
+        ours.stop(0);
+        let node = &ours.nodes[0];
+        fs::remove_dir_all(node.dir.path()).unwrap();
+        crate::tests::copy(theirs.nodes[1].dir.path(), node.dir.path());
+        if is_damaged {
+            node.files("/db-", ".sst").iter().for_each(|table| fs::remove_file(table).unwrap());
+        }
+        assert_eq!(ours.start(0), !is_damaged);
+        ours.install(0, &ours.wire(&[1]));
+    }
+}
+
 /// This should never happen within a cluster. If it does, the checksum tells.
 #[test]
 fn a_value_of_the_same_id_and_length_with_another_checksum_is_fetched_again() {
