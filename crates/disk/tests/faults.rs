@@ -176,3 +176,17 @@ fn a_seed_replays_exactly() {
     };
     assert!(run(1) == run(1) && run(1) != run(2));
 }
+
+#[test]
+fn garbling_leaves_noise_or_zeroes_in_a_sector_that_was_being_written() {
+    let write = |disk: &FaultDisk| {
+        disk.set_garbling(true);
+        durable_file(disk, "/a", &[1; 512]).write_at(0, &[2; 512]).unwrap();
+    };
+    let look = |disk: &FaultDisk| match disk.read(at("/a")).unwrap() {
+        bytes if bytes == [0; 512] => "zeroes",
+        bytes if bytes.iter().all(|byte| [1, 2].contains(byte)) => "old or new",
+        _ => "noise",
+    };
+    assert_eq!(outcomes(write, look), ["noise", "old or new", "zeroes"].into());
+}

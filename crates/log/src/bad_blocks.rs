@@ -9,7 +9,7 @@ use tidemark_disk::File;
 
 use crate::format::BLOCK;
 
-/// What a bad block is read as. It is not zero, since that is how unused or wiped space looks.
+/// What a bad block is read as. It is not zero, since that is how unused space looks.
 const NOISE: u8 = 0xff;
 
 /// `EIO`, and the two codes with which Linux's file systems report a failed checksum of their own:

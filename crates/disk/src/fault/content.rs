@@ -237,7 +237,7 @@ impl Content {
                 let at = tear.saturating_sub(number * PAGE) as usize;
                 self.durable.patch(number, at, &view(before.as_ref())[at..]);
                 if garble && number == tear / PAGE {
-                    self.durable.patch(number, at / SECTOR * SECTOR, &noise(rng));
+                    self.durable.patch(number, at / SECTOR * SECTOR, &garbage(rng));
                 }
             }
         }
@@ -259,7 +259,7 @@ impl Content {
                     }
                     if garble {
                         let at = rng.usize(..BLOCK / SECTOR) * SECTOR;
-                        self.durable.patch(number, at, &noise(rng));
+                        self.durable.patch(number, at, &garbage(rng));
                     }
                 }
                 _ => drop(self.durable.set(number, latest)),
@@ -271,8 +271,9 @@ impl Content {
     }
 }
 
-fn noise(rng: &mut Rng) -> [u8; SECTOR] {
+/// Noise or zeroes, equally often.
+fn garbage(rng: &mut Rng) -> [u8; SECTOR] {
     let mut sector = [0; SECTOR];
     rng.fill(&mut sector);
-    sector
+    if sector[0] % 2 == 0 { [0; SECTOR] } else { sector }
 }

@@ -109,8 +109,8 @@ impl FaultDisk {
         state.tree.lose_power(&mut state.rng, state.garble);
     }
 
-    /// Whether a power loss may fill a sector that was being written with noise, old bytes
-    /// included. Off at first: most software assumes that it cannot.
+    /// Whether a power loss may fill a sector that was being written with noise or zeroes, old
+    /// bytes included. Off at first: most software assumes that it cannot.
     pub fn set_garbling(&self, garble: bool) {
         self.0.lock().garble = garble;
     }

@@ -65,11 +65,6 @@ pub(crate) struct Marks {
 /// The marks in a segment's first bytes, unless more happened to them than one torn write.
 pub(crate) fn decode_marks(head: &[u8], salt: Salt) -> Option<Marks> {
     let (first, second) = head.get(..INDEX_OFFSET as usize)?.split_at(BLOCK as usize);
-    // A torn write leaves old bytes, new bytes or noise. A blank block was wiped, and the other
-    // one may be the older of the two.
-    if [first, second].iter().any(|block| block.iter().all(|&byte| byte == 0)) {
-        return None;
-    }
     let decode = |block| {
         let mut fields = salted(MARK, block, salt)?;
         Some(Marks { mark: fields.position()?, intent: fields.position() })

@@ -104,6 +104,29 @@ fn damage_to_an_entry_and_to_the_block_with_its_intent_leaves_an_intent() {
     }
 }
 
+/// A power loss may leave anything in a block that was being written, zeroes too.
+#[test]
+fn a_mark_that_a_power_loss_left_blank_is_no_loss() {
+    let rig = Rig::new();
+    let mut log = synced_to_11(&rig);
+    let path = rig.inspect().tail.unwrap().path;
+    let before = rig.seam().read(&path).unwrap();
+    let cut_off = rig.fork();
+    log.step(Step::Mark);
+    let first_block_was_written = before[..4096] != rig.seam().read(&path).unwrap()[..4096];
+    let block = if first_block_was_written { 0 } else { 4096 };
+
+    cut_off.disk.power_loss();
+    for left in [0xA5, 0] {
+        let rig = cut_off.fork();
+        // All that is not zero in a mark block is in its first sector.
+        rig.disk.overwrite(&path, block, &[left; 512]).unwrap();
+        let found = rig.examine().unwrap();
+        assert_eq!(found.terms.last(), entry(11).position());
+        assert_eq!(found.verdict, Verdict::Clean, "with a sector of {left:#x}");
+    }
+}
+
 #[test]
 fn a_sync_does_not_wait_for_the_marks_delay() {
     let mut rig = Rig::new();
