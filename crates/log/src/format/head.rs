@@ -60,6 +60,8 @@ pub(crate) struct Marks {
     /// No fsync of this segment went beyond this entry. It is unknown if a block is unreadable, or
     /// was written by a release that recorded no intent.
     pub intent: Option<Position>,
+    /// One of the two blocks is unreadable.
+    pub lacks_a_block: bool,
 }
 
 /// The marks in a segment's first bytes, unless more happened to them than one torn write.
@@ -67,19 +69,22 @@ pub(crate) fn decode_marks(head: &[u8], salt: Salt) -> Option<Marks> {
     let (first, second) = head.get(..INDEX_OFFSET as usize)?.split_at(BLOCK as usize);
     let decode = |block| {
         let mut fields = salted(MARK, block, salt)?;
-        Some(Marks { mark: fields.position()?, intent: fields.position() })
+        Some(Marks { mark: fields.position()?, intent: fields.position(), lacks_a_block: false })
     };
     let further = |a, b| std::cmp::max_by_key(a, b, |position: &Position| position.index);
     match (decode(first), decode(second)) {
         (Some(a), Some(b)) => Some(Marks {
             mark: further(a.mark, b.mark),
             intent: a.intent.zip(b.intent).map(|(a, b)| further(a, b)),
+            lacks_a_block: false,
         }),
         // A block is written only after the other's fsync has returned. So the unreadable one may
         // have marked everything that the readable one intended, and all of that was synced.
-        (Some(only), None) | (None, Some(only)) => {
-            Some(Marks { mark: only.intent.unwrap_or(only.mark), intent: None })
-        }
+        (Some(only), None) | (None, Some(only)) => Some(Marks {
+            mark: only.intent.unwrap_or(only.mark),
+            intent: None,
+            lacks_a_block: true,
+        }),
         (None, None) => None,
     }
 }

@@ -13,7 +13,7 @@ use tidemark_disk::{Disk, File};
 use super::verdict::{Loss, Tail, higher};
 use crate::bad_blocks::BadBlocks;
 use crate::error::Context;
-use crate::format::head::{self, Point, Points};
+use crate::format::head::{self, Marks, Point, Points};
 use crate::format::list::{self, List, Segment, SegmentId};
 use crate::format::meta::MetaRecord;
 use crate::mirrored::{Access, MirroredFile};
@@ -47,6 +47,8 @@ struct Surveyor<'a> {
     dir: &'a Path,
     access: Access,
     survey: Survey,
+    /// Whether a segment that has been visited has one unreadable mark block.
+    has_met_unreadable_block: bool,
 }
 
 impl Survey {
@@ -95,7 +97,8 @@ impl Survey {
             survey.list.mark = higher(meta.mark, survey.list.mark);
         }
         survey.intent = survey.list.terms.last();
-        let mut surveyor = Surveyor { disk: &**disk, dir, access, survey };
+        let mut surveyor =
+            Surveyor { disk: &**disk, dir, access, survey, has_met_unreadable_block: false };
         for id in std::mem::take(&mut surveyor.survey.list.open) {
             surveyor.visit_open(id)?;
         }
@@ -167,17 +170,35 @@ impl Surveyor<'_> {
             Some(file) => self.access.read(bad_blocks.read(&**file, 0, &mut bytes), &path)?,
             None => 0,
         };
+        self.survey.note_bad_blocks(&path, &bad_blocks);
+        self.note_marks(head::decode_marks(&bytes[..len], id.salt), path);
+        self.scan(id, file, Index(u64::MAX))
+    }
+
+    /// Takes in the marks of the next open segment.
+    ///
+    /// An unreadable block may have marked all that the fsync before it intended, and that fsync
+    /// can be an earlier segment's. Entry 10 ends segment A, and the first block of segment B marks
+    /// it. If both are damaged, B's unused block says nothing, and entry 10 would pass for torn.
+    ///
+    /// That intent may itself be lost if a second block is unreadable. A power loss tears only one.
+    fn note_marks(&mut self, marks: Option<Marks>, path: PathBuf) {
         let survey = &mut self.survey;
-        survey.note_bad_blocks(&path, &bad_blocks);
-        let marks = head::decode_marks(&bytes[..len], id.salt);
-        let intent = marks.and_then(|marks| marks.intent);
+        let Some(Marks { mark, intent, lacks_a_block }) = marks else {
+            survey.knows_every_intent = false;
+            survey.unreadable.get_or_insert(Loss::MarkUnreadable { path });
+            return;
+        };
+        survey.list.mark = higher(mark, survey.list.mark);
+        if lacks_a_block {
+            survey.list.mark = higher(survey.intent, survey.list.mark);
+            if self.has_met_unreadable_block {
+                survey.unreadable.get_or_insert(Loss::MarkUnreadable { path });
+            }
+            self.has_met_unreadable_block = true;
+        }
         survey.knows_every_intent &= intent.is_some();
         survey.intent = higher(intent.unwrap_or_default(), survey.intent);
-        match marks {
-            Some(marks) => survey.list.mark = higher(marks.mark, survey.list.mark),
-            None => drop(survey.unreadable.get_or_insert(Loss::MarkUnreadable { path })),
-        }
-        self.scan(id, file, Index(u64::MAX))
     }
 
     fn visit_sealed(&mut self, segment: Segment) -> Result<()> {

@@ -194,3 +194,73 @@ fn a_quiet_log_spends_two_fsyncs_on_an_entry_and_either_block_then_proves_it() {
         assert_eq!(rig.inspect().synced_mark, entry(11).position());
     }
 }
+
+/// The first fsync in a segment carries the ack mark for the last entries of the segment before. The
+/// segment's other block has never been used, so its intent says nothing about them.
+#[test]
+fn damage_to_the_first_mark_of_a_segment_does_not_hide_damage_to_the_segment_before() {
+    let rig = Rig::new();
+    let mut log = rig.open();
+    log.run_until_idle();
+    // A busy log: each fsync carries the ack mark of the one before. Stop in the second segment.
+    let (mut tails, mut durable) = (Vec::<Tail>::new(), 0);
+    while tails.first().map(|it| &it.path) == tails.last().map(|it| &it.path) {
+        let index = tails.len() as u64 + 1;
+        log.submit(Op::Append(entries(index..=index))).unwrap();
+        log.step(Step::Write);
+        for notice in log.step(Step::Sync) {
+            if let Notice::Durable { ticket } = notice {
+                durable = ticket.0;
+            }
+        }
+        tails.push(rig.inspect().tail.unwrap());
+    }
+    let [.., old, new] = &tails[..] else { unreachable!() };
+    assert_eq!(durable, tails.len() as u64 - 1, "the old segment's last entry is durable");
+
+    rig.disk.power_loss();
+    rig.disk.flip_bit(&old.path, old.end_offset - 1).unwrap();
+    rig.disk.flip_bit(&new.path, 30).unwrap();
+    let found = rig.examine().unwrap();
+    assert!(found.terms.last().index.0 < durable);
+    assert!(matches!(found.verdict, Verdict::PossiblyLost { .. }), "{:?}", found.verdict);
+}
+
+/// Every stop of a busy or quiet log, with any one or two of its mark blocks unreadable.
+#[test]
+fn no_damage_to_mark_blocks_hides_damage_to_the_last_durable_entry() {
+    for steps in [&[Step::Write, Step::Sync][..], &[Step::Write, Step::Sync, Step::Mark]] {
+        let rig = Rig::new();
+        let mut log = rig.open();
+        log.run_until_idle();
+        let (mut tails, mut durable) = (Vec::new(), 0);
+        for index in 1..=20 {
+            log.submit(Op::Append(entries(index..=index))).unwrap();
+            for notice in steps.iter().flat_map(|&step| log.step(step)) {
+                if let Notice::Durable { ticket } = notice {
+                    durable = ticket.0 as usize;
+                }
+            }
+            tails.push(rig.inspect().tail.unwrap());
+            if let Some(tail) = tails[..durable].last() {
+                assert_damage_is_noticed_despite_marks(&rig, tail);
+            }
+        }
+    }
+}
+
+fn assert_damage_is_noticed_despite_marks(rig: &Rig, entry_end: &Tail) {
+    let files = rig.segment_files();
+    let blocks: Vec<_> = files.iter().flat_map(|path| [(path, 0), (path, 4096)]).collect();
+    for (first, second) in blocks.iter().flat_map(|a| blocks.iter().map(move |b| (a, b))) {
+        let rig = rig.fork();
+        rig.disk.power_loss();
+        rig.disk.flip_bit(&entry_end.path, entry_end.end_offset - 1).unwrap();
+        for (path, offset) in [first, second] {
+            rig.disk.overwrite(path, *offset, &[0; 512]).unwrap();
+        }
+        let verdict = rig.examine().unwrap().verdict;
+        let is_noticed = matches!(verdict, Verdict::PossiblyLost { .. });
+        assert!(is_noticed, "{entry_end:?} without {first:?} and {second:?}: {verdict:?}");
+    }
+}
