@@ -9,7 +9,7 @@ use tidemark_disk::Disk;
 pub(crate) const META: [&str; 2] = ["meta.a", "meta.b"];
 /// The two copies of the list of segments.
 pub(crate) const LIST: [&str; 2] = ["list.a", "list.b"];
-/// A directory with what the latest repair of a damaged tail removed.
+/// A directory with the segments from which repairs have removed entries.
 pub(crate) const CUT_OFF: &str = "cut-off";
 /// A directory with the first log that was set aside. Later ones are `aside.2`, `aside.3` and so
 /// on.
@@ -30,6 +30,23 @@ pub(crate) fn segment_name(number: u64) -> String {
 pub(crate) fn segment_number(name: &str) -> Option<u64> {
     let number = name.strip_suffix(".seg")?.parse().ok()?;
     (number <= SEGMENT_NUMBER_MAX && segment_name(number) == name).then_some(number)
+}
+
+/// A segment's name in [`CUT_OFF`]. It has the salt, without which no record can be read: the list
+/// is about to forget it, and the segment's first blocks may be destroyed.
+pub(crate) fn cut_off_name(number: u64, salt: u64) -> String {
+    format!("{}.salt-{salt:016x}", segment_name(number))
+}
+
+/// The salt in a [`cut_off_name`].
+pub(crate) fn cut_off_salt(name: &str) -> Option<u64> {
+    u64::from_str_radix(name.split_once(".salt-")?.1, 16).ok()
+}
+
+/// A segment's name in [`CUT_OFF`] if no list gives its salt. Numbers are used again, so `nonce`
+/// keeps it from replacing an earlier one.
+pub(crate) fn unlisted_name(number: u64, nonce: u64) -> String {
+    format!("{}.unlisted-{nonce:016x}", segment_name(number))
 }
 
 /// Low enough that counting on from any number found on disk cannot overflow.

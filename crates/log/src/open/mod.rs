@@ -2,6 +2,7 @@
 //! them. The second, which begins once the host has accepted the verdict, repairs the log.
 
 mod aside;
+mod cut_off;
 mod found;
 mod inspection;
 mod repair;

@@ -1,6 +1,7 @@
 //! Turns what was found into an open log.
 //!
 //! 1. Save the host's meta, with a new nonce. From here on its doubt cannot be forgotten.
+//!    If the log is damaged, keep the damaged segments for a salvage.
 //! 2. If the exact ack mark is known, put it into the runtime copy. The old list may be its only
 //!    proof.
 //! 3. Save a list in which the prefix is sealed and nothing is open. Whatever lay behind a tear is
@@ -16,11 +17,9 @@ use std::path::Path;
 
 use tidemark_disk::{Disk, Lock, OpenMode};
 
-use super::aside;
 use super::found::RepairPlan;
-use super::survey::Survey;
 use super::verdict::Loss;
-use crate::bad_blocks::BadBlocks;
+use super::{aside, cut_off};
 use crate::catalog::Catalog;
 use crate::engine::{self, Engine, Listener, SegmentAllocator, Writer};
 use crate::error::{Context, unless_shortage};
@@ -29,9 +28,6 @@ use crate::format::meta::MetaRecord;
 use crate::layout::is_shared;
 use crate::runtime::{RuntimeCopy, RuntimeFile};
 use crate::{Meta, Result, layout};
-
-/// How much is kept from behind the damage in the last good segment.
-const CUT_OFF_BYTES_MAX: u64 = 64 << 20;
 
 impl RepairPlan {
     pub fn repair(self, meta: Meta, listener: Listener) -> Result<(Engine, Writer, Box<dyn Lock>)> {
@@ -65,9 +61,10 @@ impl RepairPlan {
         };
         meta_files.save(&record.encode())?;
 
-        let is_list_lost = survey.unreadable == Some(Loss::ListLost);
-        if is_list_lost {
-            keep_unlisted_segments(&*disk, dir)?;
+        if survey.unreadable == Some(Loss::ListLost) {
+            cut_off::keep_unlisted(&*disk, dir, nonce)?;
+        } else if damaged {
+            cut_off::keep_damaged(&*disk, dir, &survey.segments_beyond_the_prefix())?;
         }
 
         let list = &mut survey.list;
@@ -100,10 +97,6 @@ impl RepairPlan {
             runtime.set_meta_saves(meta_files.saves)?;
         }
 
-        if damaged && !is_list_lost {
-            // It is for a person to look at. A full disk must not keep the node down for it.
-            let _ = keep_cut_off(&*disk, dir, &survey);
-        }
         for (id, points) in &survey.indexes {
             let path = layout::segment_path(dir, id.number);
             if is_shared(&*disk, &path) {
@@ -160,52 +153,6 @@ fn sync_ancestors(disk: &dyn Disk, dir: &Path) -> Result<()> {
                 ) => {}
             synced => synced.context("sync", ancestor)?,
         }
-    }
-    Ok(())
-}
-
-/// Moves all segments to where a salvage finds them. Once the new, empty list is saved they would
-/// count as free and be overwritten, although they may hold the only copy of every entry.
-fn keep_unlisted_segments(disk: &dyn Disk, dir: &Path) -> Result<()> {
-    let kept = dir.join(layout::CUT_OFF);
-    // A full disk must not keep the node down for this.
-    if unless_shortage(disk.create_dir_all(&kept).context("create", &kept))?.is_none() {
-        return Ok(());
-    }
-    disk.sync_dir(dir).context("sync", dir)?;
-    for name in disk.list(dir).context("list", dir)? {
-        if layout::segment_number(&name).is_some() {
-            let from = dir.join(&name);
-            unless_shortage(disk.rename(&from, &kept.join(&name)).context("move", &from))?;
-        }
-    }
-    disk.sync_dir(&kept).context("sync", &kept)?;
-    disk.sync_dir(dir).context("sync", dir)
-}
-
-/// Moves the dropped segments into a directory, with a copy of what follows the last good record.
-fn keep_cut_off(disk: &dyn Disk, dir: &Path, survey: &Survey) -> io::Result<()> {
-    let kept = dir.join(layout::CUT_OFF);
-    disk.remove_all(&kept)?;
-    disk.create_dir(&kept)?;
-    for name in survey.dropped.iter().map(|&number| layout::segment_name(number)) {
-        if disk.stat(&dir.join(&name)).is_ok() {
-            disk.rename(&dir.join(&name), &kept.join(&name))?;
-        }
-    }
-    let Some(last) = survey.list.sealed.last() else { return Ok(()) };
-    let name = layout::segment_name(last.id.number);
-    let from = disk.open(&dir.join(&name), OpenMode::Read)?;
-    let path = kept.join(format!("{name}.from-{}", last.end));
-    let to = disk.open(&path, OpenMode::Create)?;
-    let mut piece = vec![0; from.stat()?.len.clamp(1, 1 << 20) as usize];
-    for offset in (0..CUT_OFF_BYTES_MAX).step_by(piece.len()) {
-        let len = BadBlocks::default().read(&*from, last.end + offset, &mut piece)?;
-        // A piece of zeroes is where the segment was never used.
-        if piece[..len].iter().all(|&byte| byte == 0) {
-            break;
-        }
-        to.write_at(offset, &piece[..len]).or_else(|_| disk.remove_file(&path))?;
     }
     Ok(())
 }

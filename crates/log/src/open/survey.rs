@@ -28,7 +28,7 @@ pub(super) struct Survey {
     /// The indexes of the segments that were scanned.
     pub indexes: Vec<(SegmentId, Points)>,
     /// Listed segments that hold no entry of the prefix.
-    pub dropped: Vec<u64>,
+    dropped: Vec<SegmentId>,
     /// Why the ack mark on disk may have been higher.
     pub unreadable: Option<Loss>,
     pub tear: Option<Tail>,
@@ -154,6 +154,17 @@ impl Survey {
         self.bad_blocks.extend(found.offsets.iter().map(|offset| (path.to_owned(), *offset)));
     }
 
+    /// The segments that may hold records beyond the prefix: its last one, and the dropped ones.
+    pub fn segments_beyond_the_prefix(&self) -> Vec<SegmentId> {
+        self.list
+            .sealed
+            .last()
+            .map(|last| last.id)
+            .into_iter()
+            .chain(self.dropped.clone())
+            .collect()
+    }
+
     pub fn tail(&self, dir: &Path) -> Option<Tail> {
         let last = self.list.sealed.last()?;
         Some(Tail { path: layout::segment_path(dir, last.id.number), end_offset: last.end })
@@ -212,7 +223,7 @@ impl Surveyor<'_> {
     fn scan(&mut self, id: SegmentId, file: Option<Arc<dyn File>>, through: Index) -> Result<()> {
         let (access, survey) = (self.access, &mut self.survey);
         let Some(file) = file else {
-            survey.dropped.push(id.number);
+            survey.dropped.push(id);
             return Ok(());
         };
         let path = layout::segment_path(self.dir, id.number);
@@ -238,7 +249,7 @@ impl Surveyor<'_> {
         let last = terms.last().index;
         survey.note_bad_blocks(&path, &scanner.bad_blocks);
         if last < first {
-            survey.dropped.push(id.number);
+            survey.dropped.push(id);
         } else {
             survey.list.sealed.push(Segment { id, first, last, end });
             survey.indexes.push((id, points));

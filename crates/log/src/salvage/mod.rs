@@ -3,17 +3,19 @@
 mod records;
 mod runs;
 
+use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_disk::Disk;
+use tidemark_disk::{Disk, OpenMode};
 
+use crate::bad_blocks::BadBlocks;
 use crate::error::Context;
 use crate::format::list::{self, List};
 use crate::format::meta::{self, MetaRecord};
-use crate::format::{Salt, head, record};
+use crate::format::{BLOCK, Salt, head, record};
 use crate::mirrored::{Access, MirroredFile};
 use crate::{Config, Entry, Error, Index, Log, Meta, Position, Result, layout};
 use runs::Run;
@@ -55,8 +57,8 @@ struct Source {
 }
 
 impl Salvage {
-    /// Reads all segments of the log in `dir`, which must not be running. That includes what an
-    /// earlier repair moved to `cut-off`, and works without the list of segments.
+    /// Reads all segments of the log in `dir`, which must not be running. That includes what
+    /// earlier repairs kept in `cut-off`, and works without the list of segments.
     pub fn scan(disk: Arc<dyn Disk>, dir: &Path) -> Result<Self> {
         disk.list(dir).context("list", dir)?;
         let _lock = crate::open::lock(&*disk, dir)?;
@@ -182,7 +184,7 @@ impl Salvage {
 impl Source {
     /// The file's bytes from its first record on, and the records in them.
     fn read(&self, disk: &dyn Disk) -> Result<(Vec<u8>, Vec<records::Record>)> {
-        let mut bytes = disk.read(&self.path).context("read", &self.path)?;
+        let mut bytes = read_around_bad_blocks(disk, &self.path).context("read", &self.path)?;
         let head_len = head::LEN.saturating_sub(self.start);
         bytes.drain(..bytes.len().min(head_len as usize));
         let mut found = records::find_all(&mut bytes, self.start + head_len, self.salt);
@@ -201,6 +203,25 @@ impl Source {
         };
         Ok(found.into_iter().map(entry).collect())
     }
+}
+
+/// A file's bytes, with noise in place of each block that the disk cannot read.
+///
+/// A whole disk that fails for a while must not pass for missing entries. So some block must be
+/// readable, and a second read must meet the very same bad ones.
+fn read_around_bad_blocks(disk: &dyn Disk, path: &Path) -> io::Result<Vec<u8>> {
+    let file = disk.open(path, OpenMode::Read)?;
+    let mut bytes = vec![0; file.stat()?.len as usize];
+    let (mut first, mut second) = (BadBlocks::default(), BadBlocks::default());
+    let len = first.read(&*file, 0, &mut bytes)?;
+    if let Some(cause) = first.cause {
+        second.read(&*file, 0, &mut bytes)?;
+        if second.offsets != first.offsets || first.offsets.len() as u64 * BLOCK >= len as u64 {
+            return Err(cause);
+        }
+    }
+    bytes.truncate(len);
+    Ok(bytes)
 }
 
 /// The files that may hold entries. A list says which those are, and that keeps entries out that
@@ -222,25 +243,34 @@ fn find_sources(disk: &dyn Disk, dir: &Path, list: Option<&List>) -> Result<Vec<
         }
     } else {
         for name in disk.list(dir).context("list", dir)? {
-            let salt =
-                layout::segment_number(&name).and_then(|_| read_salt(disk, &dir.join(&name)));
-            add(dir.join(name), salt, 0, unsealed.clone());
+            if layout::segment_number(&name).is_some() {
+                add(dir.join(&name), read_salt(disk, &dir.join(&name))?, 0, unsealed.clone());
+            }
         }
     }
     let cut_off = dir.join(layout::CUT_OFF);
     for name in disk.list(&cut_off).unwrap_or_default() {
-        // A piece has no head. Its salt is in the segment from which it was cut.
+        // Earlier builds kept a piece without a head. Its salt is in the segment that it is from.
         let piece =
             name.split_once(".from-").and_then(|(of, at)| Some((of, at.parse::<u32>().ok()?)));
         let (head_path, start) =
             piece.map_or((cut_off.join(&name), 0), |(of, at)| (dir.join(of), at));
-        add(cut_off.join(&name), read_salt(disk, &head_path), start.into(), unsealed.clone());
+        let salt = match layout::cut_off_salt(&name) {
+            Some(salt) => Some(Salt(salt)),
+            None => read_salt(disk, &head_path)?,
+        };
+        add(cut_off.join(&name), salt, start.into(), unsealed.clone());
     }
     Ok(sources)
 }
 
-fn read_salt(disk: &dyn Disk, path: &Path) -> Option<Salt> {
-    let mut bytes = vec![0; head::LEN as usize];
-    Access::Inspect.open(disk, path).ok()??.read_at(0, &mut bytes).ok()?;
-    head::decode_salt(&bytes)
+/// The salt that a segment's first blocks give, if the file is there and they are intact.
+fn read_salt(disk: &dyn Disk, path: &Path) -> Result<Option<Salt>> {
+    match read_around_bad_blocks(disk, path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        bytes => {
+            let bytes = bytes.context("read", path)?;
+            Ok(head::decode_salt(&bytes[..bytes.len().min(head::LEN as usize)]))
+        }
+    }
 }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tidemark_log::{
-    Config, Entry, Error, FaultDisk, Found, Index, Log, Meta, Position, SteppedLog, Term, Verdict,
+    Config, Disk, Entry, Error, FaultDisk, Found, Index, Log, Loss, Meta, Position, SteppedLog,
+    Term, Verdict,
 };
 
 use crate::model::{Checked, Crash, Model, State};
@@ -87,6 +88,10 @@ impl Examiner {
             Verdict::PossiblyLost { exact_mark: None, .. }
                 | Verdict::PossiblyLost { ended_below_synced_mark: true, .. }
         );
+        let is_damaged = matches!(&found.verdict,
+            Verdict::PossiblyLost { reason, .. } if *reason != Loss::CacheLost);
+        let damaged = self.damaged.as_ref().filter(|_| is_damaged);
+        let (damaged, lists) = (damaged.and_then(|path| disk.read(path).ok()), self.lists(disk));
         let meta = Meta { term: Term(self.rng.u64(..)), vote: None, host: "doubt".into() };
         let log = found.accept_stepped(meta.clone()).map_err(words)?;
         let machines = disk.take_forks();
@@ -129,9 +134,23 @@ impl Examiner {
                 found.verdict
             );
             require!(found.copied.is_none(), "the repair made it look like a copy");
+            if let Some(damaged) = damaged.as_ref().filter(|_| self.lists(&machine) != lists) {
+                require!(self.has_kept(&machine, damaged), "the damaged segment was given up");
+            }
         }
         got.meta = meta;
         Ok((log, got))
+    }
+
+    fn lists(&self, disk: &FaultDisk) -> [Option<Vec<u8>>; 2] {
+        ["list.a", "list.b"].map(|name| disk.read(&self.config.dir.join(name)).ok())
+    }
+
+    /// Whether a segment with these bytes is there for a salvage.
+    fn has_kept(&self, disk: &FaultDisk, segment: &[u8]) -> bool {
+        let dir = self.config.dir.join("cut-off");
+        let names = disk.list(&dir).unwrap_or_default();
+        names.iter().any(|name| disk.read(&dir.join(name)).is_ok_and(|bytes| bytes == segment))
     }
 
     pub fn is_relaxed(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use tidemark_log::disk::Fault;
-use tidemark_log::{Disk, Error, Index, Mode, Op, Position, Step, Verdict};
+use tidemark_log::{Disk, Error, Index, Mode, Op, Position, Salvage, Step, Verdict};
 
 use crate::rig::{Rig, apply, assert_holds, crash, entries, fill, vote};
 
@@ -117,11 +117,25 @@ fn the_entries_behind_a_bad_sector_are_kept_for_a_salvage() {
     let before = Rig::killed_at(50);
     let tail = before.inspect().tail.unwrap();
     let rig = with_bad_sector(&before, &tail.path, tail.end_offset - 2 * BLOCK);
-    assert!(outcome(&rig).2 < Index(50));
-    let (dir, last) = (rig.path("cut-off"), &entries(50..=50)[0].payload);
-    let names = rig.disk.list(&dir).unwrap();
-    let mut kept = names.iter().map(|name| rig.disk.read(&dir.join(name)).unwrap());
-    assert!(kept.any(|bytes| bytes.windows(last.len()).any(|window| window == last)));
+    assert!(rig.examine().unwrap().terms.last().index < Index(50));
+    rig.open().close().unwrap();
+    let salvage = Salvage::scan(rig.seam(), &rig.config.dir).unwrap();
+    let mut config = rig.config.clone();
+    config.dir = "/new".into();
+    salvage.write_to(config.clone(), Position::default(), |_| Some((0, "".into()))).unwrap();
+    assert_holds(&Rig { disk: rig.disk, config }.inspect().reader, 50..=50);
+}
+
+#[test]
+fn a_disk_that_fails_for_a_while_does_not_pass_for_missing_entries_in_a_salvage() {
+    let before = Rig::killed_at(LAST);
+    for (successes, failures) in (0..16).flat_map(|a| [1, 2, 5, 13, 30, u64::MAX].map(|b| (a, b))) {
+        let rig = before.fork();
+        rig.disk.fail_for_a_while(Fault::Read, successes, failures);
+        if let Ok(salvage) = Salvage::scan(rig.seam(), &rig.config.dir) {
+            assert_eq!(salvage.ranges(), [Index(1)..=Index(LAST)], "{successes}, {failures}");
+        }
+    }
 }
 
 /// If such an open cut the log, one outage of shared storage could cut it on every node.

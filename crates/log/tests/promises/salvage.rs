@@ -1,9 +1,11 @@
 //! Salvaging the entries behind damage.
 
+use std::ops::RangeInclusive;
 use std::process::Command;
 use std::sync::Arc;
 
-use tidemark_log::{Bytes, Config, Index, Log, Op, Position, RealDisk, Salvage, Verdict};
+use tidemark_disk::OpenMode;
+use tidemark_log::{Bytes, Config, Disk, Index, Log, Op, Position, RealDisk, Salvage, Verdict};
 
 use crate::rig::{Rig, apply, assert_holds, entries, entry, vote};
 
@@ -115,4 +117,101 @@ fn the_program_salvages_real_files_and_refuses_to_guess_at_a_gap() {
     assert_eq!(std::fs::read(&tail).unwrap(), bytes);
     let found = examine("new");
     assert_eq!((found.terms.last().index, found.copied), (Index(2000), None));
+}
+
+/// The adapters repair a log as they open it, so a sole voter's only copy goes through a repair.
+#[test]
+fn a_crash_during_or_after_a_repair_destroys_nothing_that_a_salvage_could_read() {
+    let rig = one_segment();
+    rig.disk.flip_bit(&rig.inspect().tail.unwrap().path, FIRST_RECORD + 30_000).unwrap();
+    rig.disk.record_forks(true);
+    drop(rig.open());
+    let points = rig.disk.take_forks().into_iter().chain([rig.disk.fork()]);
+    let mut outcomes = Vec::new();
+    for (point, killed) in points.enumerate() {
+        for power_is_lost in [false, true] {
+            let rig = Rig { disk: killed.fork(), config: rig.config.clone() };
+            rig.disk.record_forks(false);
+            crate::rig::crash(&rig.disk, power_is_lost);
+            // The service manager starts the member again. It takes no new entry.
+            rig.open().close().unwrap();
+            let ranges = readable(&rig);
+            outcomes.push((ranges == [Index(1)..=Index(2000)], point, power_is_lost, ranges));
+        }
+    }
+    let count = outcomes.len();
+    outcomes.retain(|(is_whole, ..)| !is_whole);
+    assert!(
+        outcomes.is_empty(),
+        "{} of {count} crashes cost entries: {outcomes:?}",
+        outcomes.len()
+    );
+}
+
+#[test]
+fn a_repair_keeps_the_entries_behind_a_zeroed_range() {
+    let mut rig = Rig::new();
+    rig.config.segment_size = 8 << 20;
+    apply(&mut rig.open(), Op::Append(entries(1..=12_000)));
+    rig.disk.crash();
+    rig.disk.overwrite(&rig.inspect().tail.unwrap().path, 40_960, &vec![0; 2 << 20]).unwrap();
+    let before = readable(&rig);
+    rig.open().close().unwrap();
+    assert_eq!(readable(&rig), before);
+}
+
+fn readable(rig: &Rig) -> Vec<RangeInclusive<Index>> {
+    Salvage::scan(rig.seam(), &rig.config.dir).unwrap().ranges()
+}
+
+/// Only the list knew the salt of those records, and the repair takes the segment out of the list.
+#[test]
+fn a_repair_keeps_the_entries_of_a_segment_whose_first_blocks_are_destroyed() {
+    let rig = one_segment();
+    rig.disk.overwrite(&rig.inspect().tail.unwrap().path, 0, &[0xAA; 16_384]).unwrap();
+    let before = readable(&rig);
+    assert_eq!(*before[0].end(), Index(2000));
+    rig.open().close().unwrap();
+    assert_eq!(readable(&rig), before);
+}
+
+#[test]
+fn a_later_repair_keeps_what_an_earlier_one_kept() {
+    for loses_lists in [false, true] {
+        let rig = Rig::killed_at(600);
+        let lose_lists = || {
+            for name in ["list.a", "list.b"] {
+                rig.disk.delete(&rig.path(name)).unwrap();
+            }
+        };
+        lose_lists();
+        // The new segments have the numbers of the old ones, and begin with the same entries.
+        let mut log = rig.open();
+        apply(&mut log, Op::Append(entries(1..=5)));
+        rig.disk.crash();
+        let tail = rig.inspect().tail.unwrap();
+        if loses_lists {
+            lose_lists();
+        } else {
+            rig.disk.flip_bit(&tail.path, tail.end_offset - 1).unwrap();
+        }
+        rig.open().close().unwrap();
+        assert_eq!(readable(&rig).last(), Some(&(Index(6)..=Index(600))));
+    }
+}
+
+/// Earlier builds copied the bytes behind the damage into such a piece, and shortened the segment.
+#[test]
+fn a_piece_that_an_earlier_build_cut_off_is_still_read() {
+    let rig = one_segment();
+    let path = rig.inspect().tail.unwrap().path;
+    rig.disk.flip_bit(&path, FIRST_RECORD + 30_000).unwrap();
+    let (end, bytes) = (rig.inspect().tail.unwrap().end_offset, rig.disk.read(&path).unwrap());
+    rig.open().close().unwrap();
+    rig.disk.truncate(&path, end).unwrap();
+    rig.disk.remove_all(&rig.path("cut-off")).unwrap();
+    rig.disk.create_dir(&rig.path("cut-off")).unwrap();
+    let piece = rig.path(&format!("cut-off/{}.from-{end}", path.file_name().unwrap().display()));
+    rig.disk.open(&piece, OpenMode::Create).unwrap().write_at(0, &bytes[end as usize..]).unwrap();
+    assert_eq!(readable(&rig), [Index(1)..=Index(2000)]);
 }
