@@ -26,6 +26,9 @@ pub(crate) struct Catalog {
     /// The latest request to truncate the prefix: through which entry, and how many bytes to
     /// retain.
     pub prefix_truncation: Option<(Index, u64)>,
+    /// No entry beyond this is removed yet. A request raises it once all that was submitted before
+    /// the request is synced: the host may have appended an entry that replaces the older ones.
+    pub removable_through: Index,
     /// The size of the files that are in no list.
     pub free_bytes: u64,
     pub allocator_has_work: bool,
@@ -54,6 +57,7 @@ impl Catalog {
             open: VecDeque::new(),
             spares: VecDeque::new(),
             prefix_truncation: None,
+            removable_through: Index(0),
             free_bytes: 0,
             allocator_has_work: false,
         }
@@ -103,9 +107,16 @@ impl Catalog {
         self.open.iter().take_while(|open| open.segment.last < self.durable.index).count()
     }
 
+    /// Lets the latest request to truncate the prefix take effect as far as `through`.
+    pub fn allow_removal(&mut self, through: Index) {
+        self.removable_through = self.removable_through.max(through);
+        self.allocator_has_work |= self.removable_segments() > 0;
+    }
+
     /// How many sealed segments the latest request to truncate the prefix allows to be removed.
     pub fn removable_segments(&self) -> usize {
         let Some((through, retain_bytes)) = self.prefix_truncation else { return 0 };
+        let through = through.min(self.removable_through);
         let mut count = self.sealed.partition_point(|segment| segment.last <= through);
         let mut retained = 0;
         while count > 0 && retained < retain_bytes {

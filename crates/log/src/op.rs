@@ -27,7 +27,8 @@ impl Meta {
     }
 }
 
-/// A change to the log. Changes take effect in the order in which they were submitted.
+/// A change to the log. Changes take effect in the order in which they were submitted, with one
+/// exception for a [prefix truncation](Self::TruncatePrefix) on a full disk.
 ///
 /// `TruncateSuffix`, `Reset` and `Save` are atomic, and are called *barriers*: each is durable,
 /// with everything before it, before anything after it is written.
@@ -48,6 +49,10 @@ pub enum Op {
     /// background, so the ticket says only that the request was recorded.
     /// [`Notice::PrefixTruncated`] says what was removed. The request is cheap when nothing can be
     /// removed.
+    ///
+    /// Nothing is removed before the earlier appends are synced, unless one of them meets a full
+    /// disk and needs the room. A host that relies on an entry to replace the removed ones must
+    /// therefore wait until that entry is durable, or put a [`Save`](Self::Save) between the two.
     TruncatePrefix {
         /// The last entry that may be removed.
         through: Index,

@@ -34,10 +34,10 @@ impl ShortagePolicy {
     }
 }
 
-/// Whether prefix truncations that are still in the queue may be carried out to make room.
+/// Whether prefix truncations that are queued or not yet synced may be carried out to make room.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum QueuedPrefixTruncations {
-    /// The writer is appending. No prefix truncation depends on that.
+    /// The writer is appending, and could never go on if the truncation waited for it.
     MayOvertake,
     /// The writer is saving, cutting or resetting. A later prefix truncation may depend on it: the
     /// record being saved can name the snapshot that replaces the truncated entries.
@@ -80,8 +80,12 @@ impl Engine {
     /// Returns whether any space was freed.
     fn make_room(&self, truncations: QueuedPrefixTruncations) -> Result<bool> {
         let queued_request = self.queue.lock().prefix_truncation_before_any_barrier();
-        if truncations == QueuedPrefixTruncations::MayOvertake && queued_request.is_some() {
-            self.catalog.lock().prefix_truncation = queued_request;
+        if truncations == QueuedPrefixTruncations::MayOvertake {
+            let mut catalog = self.catalog.lock();
+            catalog.prefix_truncation = queued_request.or(catalog.prefix_truncation);
+            if let Some((through, _)) = catalog.prefix_truncation {
+                catalog.allow_removal(through);
+            }
         }
         self.allocator.lock().make_room(self)
     }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use super::Engine;
 use crate::format::head::{self, MarkBlock};
 use crate::spare::SegmentFile;
-use crate::{Mode, Notice, Position, Result, Ticket};
+use crate::{Index, Mode, Notice, Position, Result, Ticket};
 
 /// What one sync makes durable.
 #[derive(Debug, Default)]
@@ -27,6 +27,8 @@ pub(crate) struct Batch {
     pub bytes: u64,
     /// The host asked for this sync, so its mark must not wait for a timer.
     pub is_urgent: bool,
+    /// How far its prefix truncations reach, if it has any.
+    pub truncates_through: Option<Index>,
 }
 
 impl Batch {
@@ -42,6 +44,7 @@ impl Batch {
         self.entries += later.entries;
         self.bytes += later.bytes;
         self.is_urgent |= later.is_urgent;
+        self.truncates_through = self.truncates_through.max(later.truncates_through);
     }
 }
 
@@ -83,6 +86,9 @@ impl Syncer {
             if let Some(newest) = batch.files.last() {
                 self.sync_entries(engine, batch, newest)?;
                 self.report_marked(engine);
+            }
+            if let Some(through) = batch.truncates_through {
+                engine.catalog.lock().allow_removal(through);
             }
             if engine.config.wait_for_ack_mark && (has_entries || self.unmarked.is_some()) {
                 self.unmarked = Some(batch.ticket);

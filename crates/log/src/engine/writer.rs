@@ -95,11 +95,10 @@ impl Writer {
     fn write_batch(&mut self, engine: &Engine, ops: &[Queued], ticket: Ticket) -> Result<()> {
         let config = &engine.config;
         let bytes = ops.iter().map(|queued| queued.bytes).sum();
-        // Prefix truncations go first, because the appends of the same batch may need the room.
-        if let Some(request) = ops.iter().rev().find_map(Queued::prefix_truncation) {
-            let mut catalog = engine.catalog.lock();
-            catalog.prefix_truncation = Some(request);
-            catalog.allocator_has_work |= catalog.removable_segments() > 0;
+        // A request is noted first, because on a full disk the batch's appends may need the room.
+        let truncation = ops.iter().rev().find_map(Queued::prefix_truncation);
+        if truncation.is_some() {
+            engine.catalog.lock().prefix_truncation = truncation;
         }
         self.leave_tail_early(engine, bytes)?;
         let mut is_urgent = false;
@@ -124,6 +123,7 @@ impl Writer {
         let batch = self.unsynced.get_or_insert_default();
         (batch.last, batch.ticket) = (last, ticket);
         batch.is_urgent |= is_urgent;
+        batch.truncates_through = batch.truncates_through.max(truncation.map(|(index, _)| index));
         if is_urgent
             || config.mode == Mode::Strict
             || batch.entries == 0

@@ -81,3 +81,35 @@ fn a_relaxed_sync_begins_in_time_for_the_limit_on_entries() {
     }
     assert!(log.sync_is_due());
 }
+
+/// "Changes take effect in the order in which they were submitted." A host appends an entry that
+/// replaces the older ones, and then lets those go. A crash must not keep the second change alone.
+#[test]
+fn a_prefix_truncation_does_not_overtake_an_append() {
+    let rig = Rig::new();
+    let mut log = rig.open();
+    fill(&mut log, 1..=600);
+    log.submit(Op::Append(entries(601..=601))).unwrap();
+    log.submit(Op::TruncatePrefix { through: Index(600), retain_bytes: 0 }).unwrap();
+    log.step(Step::Write);
+    log.step(Step::Background);
+    rig.disk.set_forgetting(true);
+    rig.disk.power_loss();
+    let terms = rig.examine().unwrap().terms;
+    assert!(terms.base().index == Index(0) || terms.last().index == Index(601), "{terms:?}");
+}
+
+#[test]
+fn prefix_truncations_take_effect_although_each_is_replaced_before_its_sync() {
+    let rig = Rig::new();
+    let mut log = rig.open();
+    fill(&mut log, 1..=600);
+    for index in 601..=603 {
+        log.submit(Op::Append(entries(index..=index))).unwrap();
+        log.submit(Op::TruncatePrefix { through: Index(index - 1), retain_bytes: 0 }).unwrap();
+        log.step(Step::Write);
+        log.step(Step::Background);
+        assert_eq!(rig.inspect().terms.base().index > Index(0), index > 601);
+        log.step(Step::Sync);
+    }
+}
