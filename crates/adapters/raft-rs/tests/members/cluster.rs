@@ -50,7 +50,7 @@ pub struct Cluster {
     /// Whatever any member has applied.
     applied: BTreeMap<u64, Entry>,
     pub snapshots_sent: u32,
-    machine: Machine,
+    pub machine: Machine,
 }
 
 pub fn settings(member: usize) -> Settings {
@@ -246,9 +246,13 @@ impl Cluster {
 
     /// Every member has applied all that any member ever has.
     pub fn assert_nothing_is_lost(&self) {
+        self.assert_have_applied_all(&(0..self.members.len()).collect::<Vec<_>>());
+    }
+
+    pub fn assert_have_applied_all(&self, members: &[usize]) {
         let normal = self.applied.values().filter(|e| e.get_entry_type() == EntryType::EntryNormal);
         let history: Vec<u8> = normal.flat_map(|entry| entry.data.clone()).collect();
-        assert!(self.members.iter().all(|member| member.state == history));
+        assert!(members.iter().all(|&member| self.members[member].state == history));
     }
 }
 
