@@ -1,6 +1,7 @@
-.PHONY: log-soak log-fuzz log-bench log-bench-alternatives log-bench-open log-bench-adapters log-prost
+.PHONY: log-soak log-adapters-soak log-fuzz log-bench log-bench-alternatives log-bench-open log-bench-adapters log-prost
 
 CRASH_POINTS ?= 20000000
+HISTORIES ?= 500
 FUZZ_SECONDS ?= 600
 # Every measurement is also appended to out/logbench.jsonl.
 LOGBENCH = target/release/tidemark-perf logbench --json out/logbench.jsonl
@@ -8,6 +9,10 @@ LOGBENCH = target/release/tidemark-perf logbench --json out/logbench.jsonl
 # Random histories with a crash at every file operation. CRASH_SEED sets the first seed.
 log-soak:
 	CRASH_POINTS=$(CRASH_POINTS) cargo test --release -p tidemark-log --test crash -- --nocapture
+
+# Random histories of a cluster on each adapter. HISTORY_SEED sets the first seed.
+log-adapters-soak:
+	HISTORIES=$(HISTORIES) cargo test --release -p tidemark-log-raft-rs -p tidemark-log-openraft histories::
 
 # Needs `cargo install cargo-fuzz`. The log has no unsafe code, so it runs without a sanitizer.
 log-fuzz:
