@@ -1,6 +1,6 @@
 # `backup --local` refused the node that it exists for
 
-**Cases** `local-backup-after-restart`, `lagging-last-copy`, `survivor-with-rot`.
+**Cases** `local-backup-after-restart`, `lagging-last-copy`, `survivor-with-rot`, `many-lost-values`.
 
 **How it showed** The only node left was restarted, and `backup --local` said that no node was ready. With one bad value, it failed after 10 s.
 

@@ -17,7 +17,9 @@ use tidemark_core::status::Role;
 use tidemark_etcd::Client;
 use tidemark_replica::Membership;
 use tidemark_server::api::own::{self, BackupReply, BackupRequest};
-use tidemark_store::{Backup, Donors, FetchPlan, StateReply, StateRequest, Store};
+use tidemark_store::{
+    Backup, Donors, FetchPlan, LostValue, StateReply, StateRequest, Store, StoreError,
+};
 use tokio::runtime::Runtime;
 
 use crate::endpoints::{Endpoints, statuses};
@@ -69,11 +71,16 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
     let base =
         args.base.as_deref().map(Backup::load).transpose().context("--base is not a backup")?;
     let (taken, sent_bytes) = copy(args, base, work)?;
-    let revision = check_files(taken.path(), |path| forget_file(work, path));
-    let revision = match &args.base {
-        Some(base) => revision.with_context(|| format!("{} may be damaged", base.display()))?,
-        None => revision?,
+    let verified = verify(&taken).inspect_err(|error| {
+        if let StoreError::Damaged { path, .. } = error {
+            forget_file(work, path);
+        }
+    });
+    let lost_values = match &args.base {
+        Some(base) => verified.with_context(|| format!("{} may be damaged", base.display()))?,
+        None => verified?,
     };
+    let revision = taken.listing().progress.position.index;
     fs::rename(taken.path(), backup)?;
     File::open(backup.join(".."))?.sync_all()?;
     fs::remove_dir_all(work)?;
@@ -81,7 +88,10 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
         println!("The node sent {sent_bytes} bytes");
     }
     println!("{} holds the ledger as of revision {revision}, verified", backup.display());
-    warn_of_lost_values(backup)
+    if !lost_values.is_empty() {
+        println!("WARNING: it lacks {}", list(&lost_values));
+    }
+    Ok(())
 }
 
 /// Returns the backup, which is still under `work`, and how many bytes the node has sent.
@@ -157,14 +167,6 @@ impl Donors for Node {
     }
 }
 
-/// Says so if the backup in `dir` lacks values that were damaged on every member when it was taken.
-pub fn warn_of_lost_values(dir: &Path) -> anyhow::Result<()> {
-    if let Some(warning) = Backup::load(dir)?.damage().warning() {
-        println!("WARNING: when it was taken, {warning}");
-    }
-    Ok(())
-}
-
 /// Chooses the node to copy from, and returns it with its cluster's id. It prefers the one whose state is `source`, since some of its tables
 /// are here, and then a follower, since the leader has the least capacity to spare. A local backup
 /// is of the newest state, whatever that costs.
@@ -190,23 +192,16 @@ async fn choose(
     Ok(best.context(refusal)?.0)
 }
 
-/// Reads every byte of a backup against its checksum, opens it, and returns its revision.
-pub fn check(dir: &Path) -> anyhow::Result<u64> {
-    check_files(dir, |_| {})
+/// Reads every byte of a backup, and returns the values that it says it lacks.
+pub fn verify(backup: &Backup) -> Result<Vec<LostValue>, StoreError> {
+    let mut progress = Progress::start("verifying", Some(backup.listing().bytes()));
+    backup.verify(&mut |bytes| progress.advance(bytes))
 }
 
-fn check_files(dir: &Path, on_failure: impl Fn(&Path)) -> anyhow::Result<u64> {
-    let backup = Backup::load(dir)?;
-    let listing = backup.listing();
-    let mut progress = Progress::start("verifying", Some(listing.bytes()));
-    for info in &listing.files {
-        let mut file = backup.open(info)?;
-        while let Some(piece) =
-            file.next_piece().inspect_err(|_| on_failure(&dir.join(&info.name)))?
-        {
-            progress.advance(piece.len());
-        }
+/// Prints a line for each of these values, and returns the words that sum them up.
+pub fn list(lost_values: &[LostValue]) -> String {
+    for value in lost_values {
+        println!("- {value}");
     }
-    backup.check_opens()?;
-    Ok(listing.progress.position.index.0)
+    format!("{} damaged values. The keys above cannot be read", lost_values.len())
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use tidemark_log::Index;
 use tidemark_server::config::default_runtime_dir;
-use tidemark_server::recover::{self, Recovery};
+use tidemark_server::recover::{self, Consent, Recovery};
 
 use crate::progress::Progress;
 
@@ -31,6 +31,9 @@ pub struct Args {
     /// Accept only the loss of what follows this revision. Needed if corruption adds to the loss
     #[arg(long, value_name = "REVISION", requires = "accept_loss")]
     after: Option<u64>,
+    /// Accept that rows cannot be read in this many spans of keys, where a sold slot may look free
+    #[arg(long, value_name = "COUNT", requires = "accept_loss")]
+    missing_spans: Option<usize>,
     /// This directory was moved on purpose, and no later copy of it has run
     #[arg(long)]
     adopt: bool,
@@ -58,11 +61,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     drop(progress);
     println!("{preview}");
     if args.accept_loss {
-        preview.accept_loss(args.after.map(Index))?;
+        let missing_spans = args.missing_spans.unwrap_or(0);
+        preview.accept_loss(Consent { after: args.after.map(Index), missing_spans })?;
         println!("Done: this directory is a seed. {NEXT_STEPS}");
     } else {
-        let after = preview.shortfall().map_or_else(String::new, |it| format!(" --after {it}"));
-        println!("Nothing has been changed. To go on, run this again with --accept-loss{after}.");
+        let flags = preview.consent_needed();
+        println!("Nothing has been changed. To go on, run this again with --accept-loss{flags}.");
     }
     Ok(())
 }

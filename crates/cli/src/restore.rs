@@ -35,5 +35,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         config.name,
         backup.listing().progress.position.index
     );
+    if let Some(warning) = backup.damage().warning() {
+        println!(
+            "WARNING: when the backup was taken, {warning}. `tidemark verify` names the keys."
+        );
+    }
     Ok(())
 }

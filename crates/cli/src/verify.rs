@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use tidemark_log::{Inspection, Loss, Position, Verdict};
 use tidemark_server::formats::{self, Entries, FormatError};
-use tidemark_store::{Backup, FormatFileStatus, check_state_format};
+use tidemark_store::{Backup, FormatFileStatus, ReadableState, StoreError, check_state_format};
 
+use crate::backup::list;
 use crate::progress::Progress;
 
 #[derive(clap::Args)]
@@ -17,8 +18,14 @@ pub struct Args {
 
 pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
     if dir.join(Backup::LISTING).exists() {
-        println!("The backup is whole, as of revision {}", crate::backup::check(dir)?);
-        crate::backup::warn_of_lost_values(dir)?;
+        let backup = Backup::load(dir)?;
+        let lost = crate::backup::verify(&backup)?;
+        let last = backup.listing().progress.position;
+        ensure!(lost.is_empty(), "the backup restores up to {last}, but it lacks {}", list(&lost));
+        println!(
+            "The backup is whole, as of revision {}. It holds everything up to {last}",
+            last.index
+        );
         return Ok(());
     }
     ensure!(dir.join("log").is_dir(), "{} is neither a data directory nor a backup", dir.display());
@@ -36,15 +43,20 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
     if let Some(log) = &log {
         faults.extend(check_log(log)?);
     }
-    match (check_state(dir), &log) {
-        (Ok(state), Some(log)) => faults.extend(check_log_continues_state(state, log)),
-        (Ok(_), None) => {}
-        (Err(why), _) => faults.push(why.to_string()),
+    let state = read_state(dir)?;
+    let mut lost = &[][..];
+    if let Some(state) = &state {
+        faults.extend(state.faults().iter().map(StoreError::cause));
+        if state.needs_repair() {
+            faults
+                .push("the state's CURRENT file was cut off by a crash or has been damaged".into());
+        }
+        lost = state.lost_values();
     }
-    let damage = tidemark_store::damage_in_state(&dir.join("state"));
-    let lacks_values = damage.lost_values > 0;
-    if let Some(warning) = damage.warning().filter(|_| lacks_values && faults.is_empty()) {
-        bail!("this node is intact, except that {warning}");
+    let applied = state.as_ref().map(|it| it.progress().position).unwrap_or_default();
+    faults.extend(log.and_then(|log| check_log_continues_state(applied, &log)));
+    if faults.is_empty() && !lost.is_empty() {
+        bail!("this node is intact, except that it lacks {}", list(lost));
     }
     if faults.is_empty() {
         println!("Every entry and every file of the state matches its checksum");
@@ -53,11 +65,17 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
     for fault in &faults {
         println!("{fault}");
     }
-    bail!("this node is damaged. Start it as usual: it repairs itself from the other members")
+    bail!(
+        "this node is damaged. Start it as usual: it repairs itself from the other members. If there are \
+           none, `tidemark recover` says what can be rescued"
+    )
 }
 
 fn check_log(log: &Inspection) -> Result<Vec<String>, FormatError> {
     let mut faults = Vec::new();
+    for path in &log.unreadable_copies {
+        faults.push(format!("{} is missing or damaged", path.display()));
+    }
     if log.meta.is_none() {
         faults.push("both copies of the term and vote are damaged".to_owned());
     }
@@ -84,9 +102,11 @@ fn check_log(log: &Inspection) -> Result<Vec<String>, FormatError> {
     Ok(faults)
 }
 
-fn check_state(dir: &Path) -> Result<Position, tidemark_store::StoreError> {
+fn read_state(dir: &Path) -> Result<Option<ReadableState>, StoreError> {
     let mut progress = Progress::start("verifying the state", None);
-    Ok(tidemark_store::verify_state(&dir.join("state"), |bytes| progress.advance(bytes))?.position)
+    let [live, _] = ReadableState::databases_in(&dir.join("state"))?;
+    live.map(|live| ReadableState::read(&live, None, &mut |bytes| progress.advance(bytes)))
+        .transpose()
 }
 
 /// The log must go on from where the state ends. A state ahead of the log counts as a snapshot.

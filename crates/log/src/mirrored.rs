@@ -78,6 +78,8 @@ pub(crate) struct MirroredFile {
     /// Whether the files have been copied: at least one is readable, and none has the inode that it
     /// was written to.
     pub moved: bool,
+    /// The copies that were missing or invalid when they were read.
+    pub unreadable: Vec<PathBuf>,
 }
 
 #[derive(Debug)]
@@ -110,6 +112,9 @@ impl MirroredFile {
             [Err(Error::Io { action: "read", .. }), good @ Ok(Some(_))] => [None, good?],
             [first, second] => [first?, second?],
         };
+        let invalid =
+            mirrored.copies.iter().zip(&readings).filter(|(_, reading)| reading.is_none());
+        mirrored.unreadable = invalid.map(|(side, _)| side.path.clone()).collect();
         let saves = readings.each_ref().map(|reading| reading.as_ref().map(|r| r.saves));
         if saves[0] > saves[1] {
             mirrored.copies.reverse();
@@ -124,7 +129,15 @@ impl MirroredFile {
     /// A record that has never been saved.
     pub fn new(disk: &Arc<dyn Disk>, dir: &Path, (names, magic): ([&str; 2], Magic)) -> Self {
         let copies = names.map(|name| MirrorCopy { path: dir.join(name), file: None });
-        Self { disk: disk.clone(), dir: dir.to_owned(), magic, copies, saves: 0, moved: false }
+        Self {
+            disk: disk.clone(),
+            dir: dir.to_owned(),
+            magic,
+            copies,
+            saves: 0,
+            moved: false,
+            unreadable: Vec::new(),
+        }
     }
 
     /// Makes `record` durable in both copies.

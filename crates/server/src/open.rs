@@ -13,7 +13,7 @@ use crate::api::caller::Caller;
 use crate::config::Config;
 use crate::error::NodeError;
 use crate::event::{Event, Inbox};
-use crate::recover::LogFiles;
+use crate::recover::{LogFiles, name_unnamed_seed};
 
 pub(crate) struct Opened {
     pub core: Core<Caller>,
@@ -62,7 +62,9 @@ impl DataDirectory<'_> {
 
 impl LogDirectory for DataDirectory<'_> {
     fn examine(&mut self) -> Result<Found, tidemark_log::Error> {
-        self.log.examine()
+        let mut found = self.log.examine()?;
+        name_unnamed_seed(&mut found, self.config.for_replica(0).name);
+        Ok(found)
     }
 
     fn set_aside(&mut self) -> Result<(), tidemark_log::Error> {

@@ -69,7 +69,7 @@ impl DatabaseFactory {
         let list = BlobList::load(disk, path, rocks.snapshot_progress()?.position.index)?;
         let pruned = path.join(PRUNED_FILE);
         if pruned.exists() {
-            check_rows_have_values(rocks.db(), &list, path)?;
+            check_rows_have_values(&rocks.db(), &list, path)?;
             disk.remove_file(&pruned).at(&pruned)?;
         }
         let blobs =
@@ -108,7 +108,12 @@ impl DatabaseFactory {
     }
 }
 
-fn open_rows(path: &Path, config: &StoreConfig, cache: &Cache) -> Result<DB, StoreError> {
+/// Opens rows that nobody is writing, and changes nothing.
+pub(crate) fn open_rows(
+    path: &Path,
+    config: &StoreConfig,
+    cache: &Cache,
+) -> Result<DB, StoreError> {
     let db = DB::open_for_read_only(&options::read_options(config, cache), path, false).at(path)?;
     check_tables(&db, path).map(|()| db)
 }
@@ -138,11 +143,20 @@ pub(crate) fn create_empty(
 ) -> Result<Generation, StoreError> {
     let path = directory.new_database();
     directory.throw_away(&path)?;
-    let mut options = options::write_options(config, cache).at(&path)?;
-    options.create_if_missing(true);
-    drop(DB::open(&options, &path).at(&path)?);
+    create_rows(&path, config, cache)?;
     BlobList::default().save(&**directory.disk(), &path)?;
     directory.commit(&path)
+}
+
+/// Creates the directory `path`, with a RocksDB that has no rows.
+pub(crate) fn create_rows(
+    path: &Path,
+    config: &StoreConfig,
+    cache: &Cache,
+) -> Result<(), StoreError> {
+    let mut options = options::write_options(config, cache).at(path)?;
+    options.create_if_missing(true);
+    DB::open(&options, path).at(path).map(drop)
 }
 
 /// An open database. `rocks` also records the first failure of the blobs.
@@ -278,7 +292,7 @@ impl<'a> ReadOnlyDatabase<'a> {
 
     /// Fails unless the blob files have a slot for the value of every row. It reads all rows and slots.
     pub fn check_rows_have_values(&self) -> Result<(), StoreError> {
-        check_rows_have_values(&self.db, &self.blob_list, self.path)
+        check_rows_have_values(&&self.db, &self.blob_list, self.path)
     }
 
     /// All the files that it consists of.

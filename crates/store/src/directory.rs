@@ -154,17 +154,7 @@ impl StateDirectory {
         // Otherwise the newest of these would become the state.
         generations.iter().try_for_each(|replaced| self.throw_away(&replaced.path))?;
 
-        let mut aside = self.root.join("aside");
-        let mut number = 1;
-        // A crash before the rename below leaves one without a database, which is used again.
-        while self.exists(&aside) && !Self::on(self.disk.clone(), &aside).generations()?.is_empty()
-        {
-            number += 1;
-            aside = self.root.join(format!("aside.{number}"));
-        }
-        self.disk.create_dir_all(&aside).at(&aside)?;
-        prepare(&aside)?;
-        durable::sync_dir(&*self.disk, &self.root)?;
+        let aside = self.new_aside(prepare)?;
         if self.exists(&self.damaged()) {
             let kept = Self::on(self.disk.clone(), &aside).damaged();
             // If a crash just after this step has left one there, that is older and holds more.
@@ -177,6 +167,42 @@ impl StateDirectory {
         let name = live.path.file_name().expect("a generation is parsed from its name");
         durable::rename(&*self.disk, &live.path, &aside.join(name))?;
         Ok(Some(aside))
+    }
+
+    /// Makes a new `aside` directory whose database consists of links to the files of `database`.
+    pub fn link_aside(
+        &self,
+        database: &Path,
+        prepare: impl FnOnce(&Path) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let aside = Self::on(self.disk.clone(), &self.new_aside(prepare)?);
+        let links = aside.new_database();
+        self.throw_away(&links)?;
+        self.disk.create_dir_all(&links).at(&links)?;
+        for file in durable::list(&*self.disk, database)? {
+            let link = links.join(file.file_name().expect("a listed file has a name"));
+            durable::link_or_copy(&*self.disk, &file, &link)?;
+        }
+        aside.commit(&links).map(drop)
+    }
+
+    /// Makes the first `aside` directory that has no database, and calls `prepare` on it.
+    fn new_aside(
+        &self,
+        prepare: impl FnOnce(&Path) -> Result<(), StoreError>,
+    ) -> Result<PathBuf, StoreError> {
+        let mut aside = self.root.join("aside");
+        let mut number = 1;
+        // A crash can leave one without a database, which is used again.
+        while self.exists(&aside) && !Self::on(self.disk.clone(), &aside).generations()?.is_empty()
+        {
+            number += 1;
+            aside = self.root.join(format!("aside.{number}"));
+        }
+        self.disk.create_dir_all(&aside).at(&aside)?;
+        prepare(&aside)?;
+        durable::sync_dir(&*self.disk, &self.root)?;
+        Ok(aside)
     }
 
     /// Moves `path`, if it is there, to the trash.

@@ -63,6 +63,23 @@ impl StoreError {
         }
     }
 
+    /// What is wrong, without the advice for a running node.
+    pub fn cause(&self) -> String {
+        match self {
+            Self::Damaged { path, detail } | Self::Io { path, detail } => {
+                format!("{} is damaged ({detail})", path.display())
+            }
+            _ => self.to_string(),
+        }
+    }
+
+    /// Gives the error back as `Ok` if it may be the fault of the file that was read, so that reading
+    /// around it is worth a try. Only a rescue may guess so, since it deletes nothing.
+    pub(crate) fn into_fault(self) -> Result<Self, Self> {
+        let may_be = self.is_damage() || (matches!(self, Self::Io { .. }) && !self.is_shortage());
+        if may_be { Ok(self) } else { Err(self) }
+    }
+
     pub(crate) fn damaged(path: &Path, detail: impl Display) -> Self {
         Self::Damaged { path: path.to_owned(), detail: detail.to_string() }
     }
@@ -130,6 +147,16 @@ pub(crate) fn is_bad_data(error: &io::Error) -> bool {
     let codes = [Errno::IO.raw_os_error(), Errno::BADMSG.raw_os_error(), EUCLEAN];
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
         || error.raw_os_error().is_some_and(|code| codes.contains(&code))
+}
+
+/// Gives `None` if the file is missing, short or unreadable. Any other failure, such as a lack of
+/// descriptors, says nothing about the file.
+pub(crate) fn unless_bad<T>(outcome: io::Result<T>, path: &Path) -> Result<Option<T>, StoreError> {
+    match outcome {
+        Ok(value) => Ok(Some(value)),
+        Err(error) if is_bad_data(&error) => Ok(None),
+        Err(error) => Err(StoreError::io(path, &error)),
+    }
 }
 
 /// Turns an error of the system or of RocksDB into a [`StoreError`] that names a path.

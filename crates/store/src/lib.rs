@@ -20,6 +20,7 @@
 //! | `store` | The public interface, and which database is live |
 //! | `sparse` | Builds huge states for benchmarks. It is compiled only with the feature `sparse` |
 //! | `snapshot`, `scrub` | Copying the state to a peer or a backup; looking for corruption |
+//! | `readable` | Verifying a stopped state, and rescuing what can be read of it |
 //! | `view`, `stats`, `job`, `format` | Reads; measurements; background work; the version check |
 //! | `database` | One RocksDB together with its blobs |
 //! | `rocks` | The rows: their encoding, RocksDB's options and the repair of its MANIFEST |
@@ -37,6 +38,7 @@ mod durable;
 mod error;
 mod format;
 mod job;
+mod readable;
 mod rocks;
 mod scrub;
 mod snapshot;
@@ -58,7 +60,10 @@ pub use config::StoreConfig;
 pub use database::SnapshotGuard;
 pub use error::StoreError;
 pub use format::{FormatFileStatus, check_state_format};
-pub use scrub::{Scrub, damage_in_state, verify_state};
+pub use readable::{
+    KeySpan, LostValue, ReadableState, replace_state, set_damaged_state_aside, verify_state,
+};
+pub use scrub::{Scrub, damage_in_state};
 pub use snapshot::{
     Backup, Donors, FetchPlan, Incoming, IncomingFile, Listing, REQUESTS_MAX, StagedCheckpoint,
     StateReply, StateRequest, Summary,

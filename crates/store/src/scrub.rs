@@ -3,17 +3,12 @@
 use std::path::Path;
 use std::sync::{Arc, Weak};
 
-use tempfile::TempDir;
-use tidemark_disk::RealDisk;
-use tidemark_kv::Progress;
-
 use crate::blobs::{DamageReport, SlotChecker, recorded_damage};
 use crate::checksum::{CheckedFile, FileInfo};
-use crate::config::StoreConfig;
-use crate::database::{Database, ReadOnlyDatabase};
-use crate::directory::{Generation, StateDirectory};
+use crate::database::Database;
+use crate::directory::StateDirectory;
 use crate::error::StoreError;
-use crate::rocks::{ManifestRepair, options, table_checksums};
+use crate::rocks::table_checksums;
 
 /// A pass over the files that were live when it began. It keeps no file from being deleted, so it
 /// may take days.
@@ -84,25 +79,4 @@ fn report_if_live(
 pub fn damage_in_state(path: &Path) -> DamageReport {
     let live = StateDirectory::new(path).generations().unwrap_or_default().pop();
     live.map(|live| recorded_damage(&live.path)).unwrap_or_default()
-}
-
-/// Verifies every byte of a stopped node's state in `path`, at full speed, and changes nothing.
-///
-/// `on_bytes` is called with the length of each piece that is read. A missing state counts as an
-/// intact, empty one.
-pub fn verify_state(path: &Path, mut on_bytes: impl FnMut(usize)) -> Result<Progress, StoreError> {
-    let generations = if path.exists() { StateDirectory::new(path).generations()? } else { vec![] };
-    let Some(Generation { path, .. }) = generations.last() else { return Ok(Progress::default()) };
-    let repaired = ManifestRepair::needed(path)?.map(|repair| repair.preview(path)).transpose()?;
-    let path = repaired.as_ref().map_or(&**path, TempDir::path);
-    let config = StoreConfig::small();
-    let database = ReadOnlyDatabase::open(path, &config, &options::block_cache(&config))?;
-    for file in database.data_files()? {
-        let mut file = CheckedFile::open(Arc::new(RealDisk), path, &file)?;
-        while let Some(piece) = file.next_piece()? {
-            on_bytes(piece.len());
-        }
-    }
-    database.check_rows_have_values()?;
-    Ok(database.progress)
 }

@@ -207,7 +207,24 @@ impl Store {
     /// Returns the progress at each [milestone](Progress::is_milestone) among them.
     pub fn apply(&self, entries: &[Entry]) -> Result<Vec<Progress>, StoreError> {
         let mut batch = self.writer.lock();
+        batch.clear();
         self.write(&mut batch, self.progress(), entries)
+    }
+
+    /// Records that this is a seed's state, of which the revisions from `index` on may never have committed.
+    /// The record is durable no later than any entry that is applied after it.
+    ///
+    /// Otherwise a seed that loses its log, and is recovered again, would take all of them for committed.
+    pub fn note_first_lost(&self, index: Index) -> Result<(), StoreError> {
+        let mut batch = self.writer.lock();
+        batch.clear();
+        batch.first_lost(Some(index));
+        self.write(&mut batch, self.progress(), &[]).map(drop)
+    }
+
+    /// What [`Self::note_first_lost`] has recorded, until [`Self::skip_to`] begins a new cluster.
+    pub fn first_lost(&self) -> Result<Option<Index>, StoreError> {
+        self.view().first_lost()
     }
 
     /// Jumps ahead to a membership entry at `position`, as if no entries lay between, and takes a
@@ -218,7 +235,11 @@ impl Store {
         assert!(index > before.position.index, "the state never goes backwards");
         before.position.index = index - 1;
         let entry = Entry { index, term, kind: kind::MEMBERSHIP, payload: membership };
-        self.write(&mut self.writer.lock(), before, &[entry])?;
+        let mut batch = self.writer.lock();
+        batch.clear();
+        batch.first_lost(None);
+        self.write(&mut batch, before, &[entry])?;
+        drop(batch);
         self.snapshot_and_wait().map(drop)
     }
 
@@ -259,6 +280,7 @@ impl Store {
         Ok(stats)
     }
 
+    /// Writes `entries` together with what is in `batch` already.
     fn write(
         &self,
         batch: &mut Batch,
@@ -267,7 +289,6 @@ impl Store {
     ) -> Result<Vec<Progress>, StoreError> {
         let database = self.database();
         database.rocks.check()?;
-        batch.clear();
         let mut blobs = BlobBuffer::default();
         let mut milestones = Vec::new();
         let mut effects = Vec::with_capacity(entries.len());

@@ -7,7 +7,7 @@ use rust_rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions, Snapshot};
 use tidemark_kv::{
     Cost, Keys, Membership, Meta, Meter, Progress, Refusal, Row, Span, View, Visitor,
 };
-use tidemark_log::Position;
+use tidemark_log::{Index, Position};
 
 use crate::StoreError;
 use crate::blobs::{BlobRead, is_blob};
@@ -70,6 +70,10 @@ impl StoreView {
         let decode =
             |bytes: &[u8]| layout::decode_membership(bytes).ok_or_else(|| self.corrupt_record());
         bytes.as_deref().map(decode).transpose()
+    }
+
+    pub(crate) fn first_lost(&self) -> Result<Option<Index>, StoreError> {
+        Ok(self.get(layout::FIRST_LOST_KEY)?.as_deref().and_then(layout::decode_index))
     }
 
     pub(crate) fn database(&self) -> &Arc<Database> {

@@ -18,8 +18,8 @@ use tidemark_replica::{
 };
 use tidemark_server::config::{Config, Settings};
 use tidemark_server::recover::restore::{refuse_if_unfinished, restore};
-use tidemark_server::recover::{Recovery, rejoin};
-use tidemark_store::{Store, StoreConfig, verify_state};
+use tidemark_server::recover::{Consent, Recovery, rejoin};
+use tidemark_store::{ReadableState, Store, StoreConfig, verify_state};
 
 const TERM: Term = Term(3);
 const LAST: Position = Position { term: TERM, index: Index(40) };
@@ -267,13 +267,14 @@ fn interrupt_recovery(machine: &Machine, kept: Position, applied: usize) {
 
         let preview = machine.recovery().preview(|_| {}).unwrap();
         let warning = preview.to_string();
-        preview.accept_loss(Some(kept.index)).unwrap();
+        preview.accept_loss(Consent { after: Some(kept.index), missing_spans: 0 }).unwrap();
         machine.assert_is_seed(kept, first_lost);
         let has_lost_nothing = outcome == "as before" && kept == LAST;
         assert_eq!(warning.contains("knows of none"), has_lost_nothing, "{outcome}: {warning}");
         outcome
     };
-    let recover = || machine.recovery().preview(|_| {}).unwrap().accept_loss(None).unwrap();
+    let recover =
+        || machine.recovery().preview(|_| {}).unwrap().accept_loss(Consent::default()).unwrap();
     let outcomes = machine.interrupt_everywhere(recover, check);
     assert_eq!(outcomes, ["as before", "refuses", "as after"].into());
 }
@@ -294,6 +295,39 @@ fn an_interrupted_recovery_from_a_corrupt_state_and_a_short_log_loses_no_more_th
     }
 }
 
+/// A value is corrupt, and the state has lost its list of blob files. The log has a copy of the value.
+#[test]
+fn an_interrupted_rescue_of_a_damaged_state_loses_nothing_and_can_be_run_again() {
+    if !can_mount("a recovery on a faulty disk") {
+        return;
+    }
+    let machine = Machine::stopped();
+    let state = machine.dir.path().join("data/state");
+    let [Some(database), _] = ReadableState::databases_in(&state).unwrap() else { panic!() };
+    for name in ["000000.values", "VALUES"] {
+        let mut bytes = fs::read(database.join(name)).unwrap();
+        bytes[3] ^= 4;
+        fs::write(database.join(name), bytes).unwrap();
+        fs::File::open(database.join(name)).unwrap().sync_all().unwrap();
+    }
+    let damaged = fs::read(database.join("000000.values")).unwrap();
+
+    let recover = |machine: &Machine| {
+        machine.recovery().preview(|_| {}).unwrap().accept_loss(Consent::default()).unwrap();
+    };
+    let check = |machine: &Machine| {
+        let state = machine.dir.path().join("data/state");
+        let was_replaced = verify_state(&state, |_| {}).is_ok();
+        recover(machine);
+        machine.assert_is_seed(LAST, Index(APPLIED as u64 + 1));
+        let [aside, _] = ReadableState::databases_in(&state.join("aside")).unwrap();
+        assert!(fs::read(aside.unwrap().join("000000.values")).unwrap() == damaged);
+        if was_replaced { "replaced" } else { "damaged" }
+    };
+    let outcomes = machine.interrupt_everywhere(|| recover(&machine), check);
+    assert_eq!(outcomes, ["damaged", "replaced"].into());
+}
+
 /// `init` has saved the new cluster in the seed's identity, and the next boot moves the state there.
 #[test]
 fn a_seed_whose_first_boot_in_its_new_cluster_is_interrupted_keeps_its_state() {
@@ -301,7 +335,7 @@ fn a_seed_whose_first_boot_in_its_new_cluster_is_interrupted_keeps_its_state() {
         return;
     }
     let machine = Machine::stopped();
-    machine.recovery().preview(|_| {}).unwrap().accept_loss(None).unwrap();
+    machine.recovery().preview(|_| {}).unwrap().accept_loss(Consent::default()).unwrap();
     let (found, position) = (machine.examine(), Position { term: Term(900), index: Index(900) });
     let mut identity = Identity::decode(&found.meta.host).unwrap();
     let seeded = Some(Lineage { root: CLUSTER_ID, first_index: position.index, seed_last: LAST });

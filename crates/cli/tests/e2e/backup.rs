@@ -9,7 +9,7 @@ use crate::node::Node;
 use crate::program::{assert_says, command, eventually, init, run, tidemark};
 use crate::tools::{contents, flip_a_bit};
 
-async fn back_up(cluster: &Cluster, to: &Path) -> Result<String, String> {
+pub async fn back_up(cluster: &Cluster, to: &Path) -> Result<String, String> {
     tidemark(&format!("backup --endpoints {} {}", cluster.endpoints(), to.display())).await
 }
 

@@ -167,7 +167,7 @@ async fn a_corrupt_state_is_rebuilt_from_the_log_before_the_log_is_discarded() {
 }
 
 #[tokio::test]
-async fn a_corrupt_state_that_the_log_cannot_rebuild_is_refused_and_left_as_it_is() {
+async fn a_corrupt_value_that_the_log_cannot_supply_is_named_and_its_state_is_set_aside() {
     let (mut cluster, recover) = stopped_after(60, "--log-retain 2MiB").await;
     cluster.start_all().await;
     cluster.nodes[0].await_status("a trimmed log", |it| it.first_index > 1).await;
@@ -176,15 +176,20 @@ async fn a_corrupt_state_that_the_log_cannot_rebuild_is_refused_and_left_as_it_i
     let mut corrupted = cluster.acknowledged["key/000005"].1.clone();
     corrupt(&dir.join("state"), &corrupted);
 
-    let log = contents(&dir.join("log"));
-    let refusal = tidemark(&format!("{recover} --accept-loss")).await.unwrap_err();
-    assert_says(&refusal, "recover another node");
-    assert!(log == contents(&dir.join("log")));
+    let before = contents(&dir);
+    assert_says(&tidemark(&recover).await.unwrap(), "\"key/000005\"");
+    assert!(before == contents(&dir));
+    tidemark(&format!("{recover} --accept-loss")).await.unwrap();
 
     // Flip the same bit back. Had the state been discarded, there would be nothing to repair.
     corrupted[0] ^= 4;
-    corrupt(&dir.join("state"), &corrupted);
-    cluster.start_all().await;
+    let aside = cluster.dir.path().join("aside");
+    fs::rename(dir.join("state/aside"), &aside).unwrap();
+    corrupt(&aside, &corrupted);
+    fs::remove_dir_all(dir.join("state")).unwrap();
+    fs::rename(&aside, dir.join("state")).unwrap();
+    tidemark(&format!("{recover} --accept-loss")).await.unwrap();
+    cluster.start_new("").await;
     cluster.assert_nothing_is_lost().await;
 }
 

@@ -211,8 +211,12 @@ async fn a_key_without_a_good_copy_fails_alone_and_holds_up_no_backup_or_rebuild
     // The backup is the first to meet the damage.
     let backup = cluster.dir.path().join("backup").display().to_string();
     let said = tidemark(&format!("backup {backup} --endpoints {}", cluster.nodes[0].client)).await;
-    assert_says(&said.unwrap(), "2 of its values are damaged on every member");
-    assert_says(&tidemark(&format!("verify {backup}")).await.unwrap(), "WARNING");
+    let verdict = tidemark(&format!("verify {backup}")).await.unwrap_err();
+    for said in [said.unwrap(), verdict] {
+        for words in ["it lacks 2 damaged values", "key/000003", "key/000004"] {
+            assert_says(&said, words);
+        }
+    }
 
     // So is the transfer, if it comes from node 1.
     cluster.nodes[2].kill();

@@ -1,6 +1,6 @@
 //! Describes a stopped log. It takes no lock, changes nothing, and tolerates any damage.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidemark_disk::Disk;
@@ -20,6 +20,8 @@ use crate::{Entry, Error, Index, Meta, Mode, Position, Reader, Result, Terms, la
 pub struct Inspection {
     /// The term, the vote and the host's record, unless both copies are unreadable.
     pub meta: Option<Meta>,
+    /// The copies of the meta record and of the list of segments that are missing or damaged.
+    pub unreadable_copies: Vec<PathBuf>,
     /// The extent and terms of the correct prefix.
     pub terms: Terms,
     /// Where the last entry ends, if there is one.
@@ -44,13 +46,13 @@ impl Inspection {
     pub(crate) fn take(disk: Arc<dyn Disk>, dir: &Path) -> Result<Self> {
         let names = disk.list(dir).context("list", dir)?;
         let files = (layout::META, meta::MAGIC);
-        let (_, record) =
+        let (meta_files, record) =
             MirroredFile::read(&disk, dir, files, Access::Inspect, MetaRecord::decode)?;
         let survey = Survey::take(&disk, dir, record.as_ref(), Access::Inspect)?;
         let tail = survey.tail(dir);
         let term = record.as_ref().map(|record| record.meta.term).unwrap_or_default();
         let (exact_mark, intent) = (survey.exact_mark(), survey.unmet_intent(term));
-        let Survey { list, unreadable, tear, .. } = survey;
+        let Survey { list, list_files, unreadable, tear, .. } = survey;
         let verdict = verdict::judge(Evidence {
             last: list.terms.last().index,
             exact_mark,
@@ -61,6 +63,7 @@ impl Inspection {
         });
         Ok(Self {
             meta: record.map(|record| record.meta),
+            unreadable_copies: [meta_files.unreadable, list_files.unreadable].concat(),
             terms: list.terms.clone(),
             tail,
             verdict,

@@ -4,11 +4,14 @@
 //! `init` creates a new cluster. [`rejoin`] makes a directory count as empty, and
 //! [`Recovery::adopt`] gives a moved directory its id back.
 //!
-//! A seed's data becomes the only copy in use. So everything that will be kept is read first, into a
-//! [`Preview`]. Accepting the loss then saves the seed's identity, and applies the log up to where
-//! the preview said. After a crash the node is as it was, or is a seed that `init` refuses until its
-//! state has got that far. Either way the command can be run again, and reports the same loss.
+//! A recovery follows one rule: *it takes all that the disk can still give, names what is lost, and sets
+//! aside whatever it gives up.* A seed's data becomes the only copy in use. So everything that will be
+//! kept is read first, into a [`Preview`]. Accepting the loss then saves the seed's identity, replaces a
+//! damaged state by what can be read of it, and applies the log up to where the preview said. After a
+//! crash the node is as it was, or is a seed that `init` refuses until its state has got that far. Either
+//! way the command can be run again, and reports the same loss.
 
+mod remains;
 pub mod restore;
 
 use std::fmt;
@@ -16,19 +19,24 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidemark_core::{LogDirectory, examine_log};
-use tidemark_log::{Found, Index, Log, Meta, Position, RealDisk};
+use tidemark_log::{Found, Index, Inspection, Log, Loss, Meta, Position, RealDisk, Terms, Verdict};
 use tidemark_replica::{BootError, DiskId, Doubt, Identity, Name, Seed};
-use tidemark_store::{Store, StoreConfig, StoreError, verify_state};
+use tidemark_store::{ReadableState, Store, StoreConfig, replace_state, set_damaged_state_aside};
 
+use self::remains::{
+    APPLY_BYTES_MAX, ReadableLog, Remains, copy_log_aside, membership_of, next_aside,
+};
 use crate::error::NodeError;
 use crate::formats::{self, Entries};
 
-/// How much of the log is read, or applied, at a time.
-const APPLY_BYTES_MAX: usize = 8 << 20;
+/// The name of a seed whose disk had lost its log, and its name with that. No `--initial-cluster` can list it.
+const UNNAMED: &str = "this disk, which has no name,";
 
-/// The directory of a stopped node, which is locked for as long as this exists.
+/// The directory of a stopped node. If it has a log, it is locked for as long as this exists.
 pub struct Recovery {
-    found: Found,
+    /// This is `None` if the log is gone, or has lost its identity.
+    found: Option<Found>,
+    log: LogFiles,
     data_dir: PathBuf,
     identity: Identity,
 }
@@ -36,42 +44,51 @@ pub struct Recovery {
 /// What a recovery from one directory would keep and lose. Its `Display` text is for the operator.
 pub struct Preview {
     recovery: Recovery,
-    /// What the directory would become. It ends at the last entry that can be read together with all
-    /// entries before it.
+    log: Option<Inspection>,
+    remains: Remains,
+    /// What the directory would become. It ends at the last entry that is kept.
     seed: Seed,
     /// The last entry that the disk claims to hold.
     claimed: Position,
-    /// The damage that was found in the state. If there is any, the state is rebuilt from the log.
-    state_damage: Option<StoreError>,
-    log_damage: Option<tidemark_log::Error>,
+}
+
+/// What an operator has agreed to lose, beyond the writes that the disk never had and any lost values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Consent {
+    /// The last revision that is kept. If it is not given, the disk must hold all that it claims to.
+    pub after: Option<Index>,
+    /// The number of spans of keys in which rows cannot be read.
+    pub missing_spans: usize,
 }
 
 impl Recovery {
     /// Looks at the directory of a stopped node. Nothing that it holds is changed.
     pub fn open(data_dir: &Path, runtime_dir: &Path) -> Result<Self, NodeError> {
         let mut log = LogFiles::of_stopped_node(data_dir, runtime_dir)?;
-        let has_no_identity = || {
-            refused(
-                "this directory has no identity: check that its volume is mounted, recover \
-                 another node, or restore a backup",
-            )
-        };
         // Examining a log creates its directory.
-        if !log.0.dir.exists() {
-            return Err(has_no_identity());
-        }
-        let found = match log.examine() {
-            Err(tidemark_log::Error::MetaLost { .. }) => return Err(has_no_identity()),
-            found => found?,
+        let found = match log.0.dir.exists().then(|| log.examine()) {
+            None | Some(Err(tidemark_log::Error::MetaLost { .. })) => None,
+            Some(found) => Some(found?),
         };
-        let identity = identity_in(&found)?.ok_or_else(has_no_identity)?;
-        Ok(Self { found, data_dir: data_dir.to_owned(), identity })
+        let identity = found.as_ref().map(identity_in).transpose()?.flatten();
+        let unnamed =
+            || Identity::blank(UNNAMED.into(), DiskId::random(&mut fastrand::Rng::new()), true);
+        Ok(Self {
+            found,
+            log,
+            data_dir: data_dir.to_owned(),
+            identity: identity.unwrap_or_else(unnamed),
+        })
     }
 
     /// Declares that the directory was moved on purpose, and is the latest copy there is. The node
     /// takes back the disk id that it had before it was mistaken for a copy.
     pub fn adopt(self) -> Result<DiskId, NodeError> {
-        let Self { found, mut identity, .. } = self;
+        let Self { found: Some(found), mut identity, .. } = self else {
+            return Err(refused(
+                "this directory has no identity: check that its volume is mounted",
+            ));
+        };
         let Meta { term, mut vote, .. } = found.meta;
         if let Some(former) = identity.former.take() {
             identity.disk = former.disk;
@@ -92,86 +109,101 @@ impl Recovery {
 
     /// Reads the whole state and the log that follows it, and changes nothing. `on_bytes` is called
     /// with the size of each piece.
-    pub fn preview(self, mut on_bytes: impl FnMut(usize)) -> Result<Preview, NodeError> {
-        let (terms, state_dir) = (&self.found.terms, self.data_dir.join("state"));
-        let (applied, state_damage) = match verify_state(&state_dir, &mut on_bytes) {
-            Err(error) if error.is_damage() => (Position::default(), Some(error)),
-            progress => (progress?.position, None),
-        };
-        if applied.index < terms.base().index {
-            let why = state_damage.map_or_else(String::new, |damage| format!(" ({damage})"));
+    pub fn preview(mut self, mut on_bytes: impl FnMut(usize)) -> Result<Preview, NodeError> {
+        let log_dir = &self.log.0.dir;
+        let has_log = self.found.as_ref().map_or(log_dir.exists(), |found| !found.fresh);
+        let log = has_log.then(|| Log::inspect(Arc::new(RealDisk), log_dir)).transpose()?;
+        let terms =
+            self.found.as_ref().map(|found| &found.terms).or(log.as_ref().map(|it| &it.terms));
+        let terms: Terms = terms.cloned().unwrap_or_default();
+        let reader = log.as_ref().map(|log| log.reader.bulk());
+        let readable = reader.as_ref().map(|reader| ReadableLog { terms: &terms, reader });
+
+        let identity = &mut self.identity;
+        let own = identity.membership.cluster.map(|cluster| cluster.cluster_id);
+        let clusters: Vec<_> =
+            own.into_iter().chain(identity.seed.as_ref().map(|it| it.cluster_id)).collect();
+        let remains =
+            Remains::find(&self.data_dir.join("state"), readable, &clusters, &mut on_bytes)?;
+        let state = remains.state.as_ref();
+        // A disk that has lost its log belongs to the cluster that its state came from.
+        if let Some(state) = state.filter(|_| clusters.is_empty()) {
+            identity.membership = membership_of(state)?.unwrap_or_default();
+        }
+
+        let Some(mut seed) = identity.to_seed(&terms, remains.applied, remains.kept) else {
+            let why = remains.faults.first().map_or_else(String::new, |it| format!(" ({it})"));
             return Err(refused(&format!(
-                "this node's state does not reach its log{why}: recover another node, or restore \
-                 a backup"
+                "this directory holds no data that a cluster can begin with{why}: check that its \
+                 volume is mounted, recover another node, or restore a backup"
             )));
-        }
-
-        let holds = |position: Position| terms.term(position.index) == Some(position.term);
-        let (mut kept, mut log_damage) = (applied, None);
-        if holds(applied) {
-            let reader =
-                Log::inspect(Arc::new(RealDisk), &self.data_dir.join("log"))?.reader.bulk();
-            while kept.index < terms.last().index && log_damage.is_none() {
-                match reader.entries(kept.index + 1, terms.last().index, APPLY_BYTES_MAX) {
-                    Ok(entries) => {
-                        on_bytes(entries.iter().map(|entry| entry.payload.len()).sum());
-                        kept = entries.last().expect("a read returns its first entry").position();
-                    }
-                    Err(error @ tidemark_log::Error::Damaged { .. }) => log_damage = Some(error),
-                    Err(error) => return Err(error.into()),
-                }
-            }
-        }
-
-        let Some(seed) = self.identity.to_seed(terms, applied, kept) else {
-            return Err(refused(
-                "this directory holds no data: check that its volume is mounted, recover another \
-                 node, or restore a backup",
-            ));
         };
-        let claimed = match &self.identity.seed {
-            Some(earlier) if self.identity.mode().is_none() => earlier.last,
+        if let Some(first_lost) = state.map(ReadableState::first_lost).transpose()?.flatten() {
+            seed.first_lost = seed.first_lost.min(first_lost);
+        }
+        let claimed = match &identity.seed {
+            Some(earlier) if identity.mode().is_none() => earlier.last,
             _ => terms.last(),
         };
-        Ok(Preview { recovery: self, seed, claimed, state_damage, log_damage })
+        Ok(Preview { recovery: self, log, remains, seed, claimed })
     }
 }
 
 impl Preview {
-    /// If the disk cannot read all that it claims to hold, returns the revision that the operator
-    /// must name to accept the loss. An earlier preview, from before the corruption, may have
-    /// promised more.
-    pub fn shortfall(&self) -> Option<Index> {
-        let is_short = self.seed.last < self.claimed;
-        is_short.then_some(self.seed.last.index)
+    /// What the operator must name to accept the loss. An earlier preview, from before some corruption,
+    /// may have promised more.
+    pub fn consent_needed(&self) -> Consent {
+        let after = (self.seed.last < self.claimed).then_some(self.seed.last.index);
+        Consent { after, missing_spans: self.remains.missing_spans().len() }
     }
 
-    /// Makes the directory a seed.
-    ///
-    /// It refuses unless the disk holds exactly the writes up to revision `after`. If `after` is
-    /// not given, the disk must hold all that it claims to.
-    pub fn accept_loss(self, after: Option<Index>) -> Result<(), NodeError> {
-        let last = self.seed.last.index;
-        if after.map_or(self.shortfall().is_some(), |after| after != last) {
+    /// Makes the directory a seed, unless that would lose anything else than `consent` says.
+    pub fn accept_loss(self, consent: Consent) -> Result<(), NodeError> {
+        let (needed, last) = (self.consent_needed(), self.seed.last.index);
+        let is_after_right = consent.after.map_or(needed.after.is_none(), |after| after == last);
+        if !is_after_right || consent.missing_spans != needed.missing_spans {
             return Err(refused(&format!(
-                "nothing has been changed: this disk can go on only from revision {last}. Recover \
-                 another node, or accept that with --accept-loss --after {last}"
+                "nothing has been changed: this disk can go on only from revision {last}, and with \
+                 {} missing spans of keys. Recover another node, or accept that with --accept-loss{needed}",
+                needed.missing_spans
             )));
         }
-        let Recovery { found, data_dir, identity } = self.recovery;
-        // Entries that may never have committed are about to be applied, so the disk first leaves
-        // its cluster.
-        let log = open_as_seed(found, identity.name, self.seed)?;
-
-        let (state_dir, guard) = (data_dir.join("state"), Arc::new(|_| true));
-        let store = if self.state_damage.is_some() {
-            let (store, _) = Store::open_or_discard(&state_dir, StoreConfig::default(), guard)?;
-            store.discard()?;
-            store
-        } else {
-            Store::open(&state_dir, StoreConfig::default(), guard)?
+        let gives_up_entries = self.gives_up_entries();
+        let Self { recovery, log: inspection, remains, seed, .. } = self;
+        let Recovery { found, log: mut files, data_dir, identity } = recovery;
+        let (log_dir, first_lost) = (files.0.dir.clone(), seed.first_lost);
+        let not_aside =
+            |error| refused(&format!("cannot set {} aside: {error}", log_dir.display()));
+        let (found, moved_to) = match (found, &inspection) {
+            (Some(found), Some(inspection)) if gives_up_entries => {
+                copy_log_aside(&log_dir, inspection).map_err(not_aside)?;
+                (found, None)
+            }
+            (Some(found), _) => (found, None),
+            (None, None) => (files.examine()?, None),
+            (None, Some(_)) => {
+                let aside = next_aside(&log_dir).map_err(not_aside)?;
+                files.set_aside()?;
+                (files.examine()?, Some(aside))
+            }
         };
-        let reader = log.reader().bulk();
+        // The state is about to get entries that may never have committed, or to lose rows. So the disk
+        // first leaves its cluster.
+        let log = open_as_seed(found, identity.name, seed)?;
+        let moved = moved_to.map(|aside| Log::inspect(Arc::new(RealDisk), &aside)).transpose()?;
+        let reader = moved.map_or_else(|| log.reader(), |moved| moved.reader).bulk();
+
+        let state_dir = data_dir.join("state");
+        if remains.is_usable_as_it_is {
+            set_damaged_state_aside(&state_dir)?;
+        } else {
+            replace_state(&state_dir, remains.state.as_ref())?;
+        }
+        drop(remains);
+        let store = Store::open(&state_dir, StoreConfig::default(), Arc::new(|_| true))?;
+        if first_lost <= last {
+            store.note_first_lost(first_lost)?;
+        }
         while store.progress().position.index < last {
             let next = store.progress().position.index + 1;
             store.apply(&reader.entries(next, last, APPLY_BYTES_MAX)?)?;
@@ -180,13 +212,90 @@ impl Preview {
         Ok(log.close()?)
     }
 
+    /// Whether the log's files may hold entries beyond those that are kept. The new cluster reuses them.
+    fn gives_up_entries(&self) -> bool {
+        let Some(found) = &self.recovery.found else { return self.log.is_some() };
+        let is_cut = matches!(&found.verdict,
+            Verdict::PossiblyLost { reason, .. } if *reason != Loss::CacheLost);
+        let is_done = self.recovery.identity.seed.as_ref().is_some_and(|it| *it == self.seed);
+        !is_done && (is_cut || found.terms.last().index > self.seed.last.index)
+    }
+
     /// Returns how far this node may once have been, if that is beyond what it can now read.
     fn reached(&self) -> Option<Position> {
         let Recovery { found, identity, .. } = &self.recovery;
         let doubt =
             identity.doubt.ack_mark().or(identity.former.and_then(|former| former.ack_mark));
-        let found_now = identity.mode().and_then(|mode| Doubt::ack_mark_for(found, mode));
+        let found_now = found
+            .as_ref()
+            .zip(identity.mode())
+            .and_then(|(it, mode)| Doubt::ack_mark_for(it, mode));
         doubt.max(found_now).max(Some(self.claimed)).filter(|furthest| *furthest > self.seed.last)
+    }
+
+    /// Says what is damaged, and names each key that is lost with it.
+    fn describe_damage(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Remains { faults, lost_values, log_damage, kept, .. } = &self.remains;
+        if let Some(fault) = faults.first() {
+            writeln!(
+                f,
+                "Its state would be set aside, and rebuilt from its log and from what can be read: {}",
+                fault.cause()
+            )?;
+        }
+        let base = self.log.as_ref().map(|log| log.terms.base());
+        match (log_damage, base) {
+            (Some(damage), _) => writeln!(f, "Its log cannot be read beyond that: {damage}")?,
+            (None, None) => writeln!(f, "Its log is gone, so only its state would be kept.")?,
+            (None, Some(base)) if base.index > kept.index => {
+                writeln!(f, "Its log begins only after {base}, so only its state would be kept.")?;
+            }
+            (None, Some(_)) => {}
+        }
+        if self.gives_up_entries() {
+            writeln!(f, "Its log would be set aside.")?;
+        }
+        if !lost_values.is_empty() {
+            writeln!(
+                f,
+                "EXCEPT {} DAMAGED VALUES. Reads of these keys will fail until they are put again:",
+                lost_values.len()
+            )?;
+            lost_values.iter().try_for_each(|value| writeln!(f, "- {value}"))?;
+        }
+        let spans = self.remains.missing_spans();
+        if !spans.is_empty() {
+            writeln!(
+                f,
+                "EXCEPT {} MISSING SPANS OF KEYS. A key in them may be gone, may have an older value, \
+                 or may be back although it was deleted. A SLOT THAT WAS SOLD MAY LOOK FREE:",
+                spans.len()
+            )?;
+            spans.iter().try_for_each(|span| writeln!(f, "- {span}"))?;
+        }
+        Ok(())
+    }
+}
+
+/// The flags of `tidemark recover` that give this consent, each after a space.
+impl fmt::Display for Consent {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(after) = self.after {
+            write!(f, " --after {after}")?;
+        }
+        if self.missing_spans > 0 {
+            write!(f, " --missing-spans {}", self.missing_spans)?;
+        }
+        Ok(())
+    }
+}
+
+/// A seed that has no name takes the one that it is first started with. It has promised nothing.
+pub(crate) fn name_unnamed_seed(found: &mut Found, name: Name) {
+    let identity = identity_in(found).ok().flatten();
+    if let Some(mut identity) = identity.filter(|it| *it.name == *UNNAMED) {
+        identity.name = name;
+        found.meta.host = identity.encode();
     }
 }
 
@@ -289,13 +398,8 @@ impl fmt::Display for Preview {
         let Self { recovery: Recovery { found, identity, .. }, seed, .. } = self;
         let last = seed.last.index;
         writeln!(f, "{}", describe(identity, seed.last))?;
-        if let Some(damage) = &self.state_damage {
-            writeln!(f, "Its state would be discarded, and rebuilt from its log: {damage}")?;
-        }
-        if let Some(damage) = &self.log_damage {
-            writeln!(f, "Its log cannot be read beyond that: {damage}")?;
-        }
-        if identity.former.is_some() || found.copied.is_some() {
+        self.describe_damage(f)?;
+        if identity.former.is_some() || found.as_ref().is_some_and(|it| it.copied.is_some()) {
             writeln!(
                 f,
                 "It is taken for a copy, and may be an old one. If it was moved on purpose, \
@@ -315,6 +419,9 @@ impl fmt::Display for Preview {
                     "- this disk is a seed already, and no longer knows how far it had got"
                 )?;
             }
+            None if *identity.name == *UNNAMED => {
+                writeln!(f, "- this disk no longer knows how far it had got")?;
+            }
             None => writeln!(f, "- this node knows of none that it held itself")?,
         }
         for member in &identity.membership.members {
@@ -322,7 +429,7 @@ impl fmt::Display for Preview {
                 writeln!(f, "- {} was seen to have committed revision {seen}", member.name)?;
             }
         }
-        if seed.first_lost <= last {
+        if seed.first_lost <= last && self.remains.missing_spans().is_empty() {
             writeln!(
                 f,
                 "- revisions {} to {last} are kept, but are not known to have committed. Another \

@@ -53,7 +53,10 @@ pub fn restore(
     };
     let membership = store.membership()?.and_then(|it| Membership::decode(&it.payload).ok());
     let seed = membership.and_then(|it| Seed::of_state(&it, store.progress().position));
-    let seed = seed.ok_or_else(|| refused("this backup does not say which cluster it is of"))?;
+    let mut seed =
+        seed.ok_or_else(|| refused("this backup does not say which cluster it is of"))?;
+    // It may be a local backup of a seed.
+    seed.first_lost = store.first_lost()?.map_or(seed.first_lost, |it| it.min(seed.first_lost));
     drop(store);
     let found = LogFiles(config.for_log()).examine()?;
     open_as_seed(found, config.for_replica(0).name, seed)?.close()?;

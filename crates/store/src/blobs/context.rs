@@ -1,6 +1,7 @@
 //! What the blobs need from the rest of the store.
 
 use std::ops::ControlFlow;
+use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock, Weak};
 
@@ -31,6 +32,19 @@ pub(crate) struct BlobContext {
 }
 
 impl BlobContext {
+    /// The context for reading the database in `path`, which no store has open.
+    pub fn of_stopped(path: &Path) -> Self {
+        Self {
+            config: StoreConfig::default(),
+            directory: StateDirectory::new(path),
+            free_space: Arc::default(),
+            deleter: Weak::new(),
+            log: OnceLock::new(),
+            committed: 0.into(),
+            peers: OnceLock::new(),
+        }
+    }
+
     pub fn disk(&self) -> &Arc<dyn Disk> {
         self.directory.disk()
     }

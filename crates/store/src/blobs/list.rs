@@ -105,21 +105,30 @@ impl BlobList {
 
     /// Loads the list in `directory`, and cuts it back to the rows of `snapshot`.
     pub fn load(disk: &dyn Disk, directory: &Path, snapshot: Index) -> Result<Self, StoreError> {
-        let mut list = Self::read(disk, directory)?;
+        let list = Self::read(disk, directory)?;
         if snapshot > list.through || snapshot < list.collected {
             let path = directory.join(LIST_FILE);
             return Err(StoreError::damaged(&path, format!("it is not for index {snapshot}")));
         }
-        // The entries after the snapshot will be applied again, and so will their blobs.
-        list.through = snapshot;
-        list.records.retain(|record| record.first <= snapshot);
-        if let Some(record) = list.records.last_mut().filter(|record| record.last > snapshot) {
+        Ok(list.cut_to(snapshot))
+    }
+
+    /// The entries after the snapshot will be applied again, and so will their blobs.
+    pub(super) fn cut_to(mut self, snapshot: Index) -> Self {
+        self.through = snapshot;
+        self.records.retain(|record| record.first <= snapshot);
+        if let Some(record) = self.records.last_mut().filter(|record| record.last > snapshot) {
             let entries = |from: Index| (record.last.0 - from.0) as f64;
             let share = entries(snapshot) / entries(record.first);
             record.dead_bytes += (record.value_bytes as f64 * share) as u64;
             record.last = snapshot;
         }
-        Ok(list)
+        self
+    }
+
+    /// The files hold every blob of the entries up to this index.
+    pub fn through(&self) -> Index {
+        self.through
     }
 
     /// The numbers of the blob files of which a part is missing or short, each with what is wrong.

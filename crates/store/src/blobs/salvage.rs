@@ -1,8 +1,6 @@
 //! Reads what can be read of a blob file that may be damaged. It takes no bad byte for an error.
 
-use std::io;
 use std::ops::RangeInclusive;
-use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,7 +14,7 @@ use super::file::BlobFile;
 use super::slot::{Slot, id_after, id_before};
 use crate::checksum::crc32c;
 use crate::durable::read_exact;
-use crate::error::{StoreError, is_bad_data};
+use crate::error::{StoreError, unless_bad};
 
 /// What this node has of one value.
 pub(super) enum OwnCopy {
@@ -131,6 +129,24 @@ impl<'a> Salvage<'a> {
         Ok(SalvagedSlots { slots, gaps })
     }
 
+    /// The slots whose values match them, in order. Unlike [`Self::slots`], it does not say what is missing.
+    pub fn intact_slots(&self) -> Result<Vec<Slot>, StoreError> {
+        let (table, mut intact) = (self.slot_table()?, Vec::new());
+        for (at, slot) in table.slots.iter().enumerate() {
+            if self.file.ids().contains(&slot.id) && self.is_reliable(&table, at)? {
+                intact.push(*slot);
+            }
+        }
+        intact.sort_by_key(|slot| slot.id);
+        intact.dedup_by_key(|slot| slot.id);
+        Ok(intact)
+    }
+
+    /// The value of `slot` in this file, if it matches.
+    pub fn intact_value(&self, slot: Slot) -> Result<Option<Bytes>, StoreError> {
+        Ok(if let OwnCopy::Intact(value) = self.read(slot)? { Some(value) } else { None })
+    }
+
     fn is_reliable(&self, table: &SlotTable, at: usize) -> Result<bool, StoreError> {
         Ok(table.is_in_place(at) && matches!(self.read(table.slots[at])?, OwnCopy::Intact(_)))
     }
@@ -169,15 +185,5 @@ impl<'a> Salvage<'a> {
     /// The log has a copy of its own if it still holds the entry, and does not share that segment.
     fn read_from_log(&self, slot: Slot) -> Option<Bytes> {
         self.catalog.context().read_from_log(slot.id).filter(|value| slot.matches(value))
-    }
-}
-
-/// Gives `None` if the file is missing, short or unreadable. Any other failure, such as a lack of
-/// descriptors, says nothing about the file.
-fn unless_bad<T>(outcome: io::Result<T>, path: &Path) -> Result<Option<T>, StoreError> {
-    match outcome {
-        Ok(value) => Ok(Some(value)),
-        Err(error) if is_bad_data(&error) => Ok(None),
-        Err(error) => Err(StoreError::io(path, &error)),
     }
 }

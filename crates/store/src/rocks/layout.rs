@@ -5,6 +5,7 @@
 //! 'd' index ordinal  index               a blob tombstone
 //! 'p'                term index hash     the progress, written with every batch
 //! 'm'                index payload       the latest membership entry
+//! 's'                index               in a seed only: the first revision that may be lost
 //! ```
 //!
 //! A row contains its value only if that is short. A longer value is a *blob*, and is kept in a
@@ -24,6 +25,7 @@ pub(crate) const ROW: u8 = b'k';
 pub(crate) const BLOB_TOMBSTONE: u8 = b'd';
 pub(crate) const PROGRESS_KEY: &[u8] = b"p";
 pub(crate) const MEMBERSHIP_KEY: &[u8] = b"m";
+pub(crate) const FIRST_LOST_KEY: &[u8] = b"s";
 
 pub(crate) fn blob_tombstone_key(ValueId { index, ordinal }: ValueId) -> [u8; 13] {
     let mut key = [BLOB_TOMBSTONE; 13];
@@ -56,6 +58,17 @@ pub(crate) fn decode_row<'a>(key: &'a [u8], mut bytes: &'a [u8]) -> Option<Row<'
     };
     let value = (!is_blob(meta.value_len)).then_some(bytes);
     (bytes.len() == value.map_or(0, |_| meta.value_len)).then_some(Row { key, meta, value })
+}
+
+/// A row's value, as [`decode_row`] takes it.
+pub(crate) fn encode_row(meta: Meta, value: &[u8]) -> Box<[u8]> {
+    let mut batch = Batch::default();
+    batch.fill_row(meta.value_id().index, meta, value);
+    batch.value.into()
+}
+
+pub(crate) fn decode_index(mut bytes: &[u8]) -> Option<Index> {
+    numbers(&mut bytes).map(|[index]| Index(index))
 }
 
 pub(crate) fn decode_progress(mut bytes: &[u8]) -> Option<Progress> {
@@ -119,17 +132,29 @@ impl Batch {
         self.key.push(ROW);
         self.key.extend_from_slice(&effect.key);
         if let Some((meta, value)) = &effect.content {
-            let (created, version) = (meta.create_revision, meta.version);
-            let (created, version) = (created.cast_unsigned(), version.cast_unsigned());
-            let inline = if is_blob(value.len()) { &[] } else { &value[..] };
-            self.fill(
-                &[created, index.0, meta.ordinal.into(), version, value.len() as u64],
-                inline,
-            );
+            self.fill_row(index, *meta, value);
             self.rocks.put(&self.key, &self.value);
         } else {
             self.rocks.delete(&self.key);
         }
+    }
+
+    fn fill_row(&mut self, index: Index, meta: Meta, value: &[u8]) {
+        let (created, version) = (meta.create_revision, meta.version);
+        let (created, version) = (created.cast_unsigned(), version.cast_unsigned());
+        let inline = if is_blob(value.len()) { &[] } else { value };
+        self.fill(&[created, index.0, meta.ordinal.into(), version, value.len() as u64], inline);
+    }
+
+    /// Adds a record of another database as it is.
+    pub fn record(&mut self, key: &[u8], value: &[u8]) {
+        self.rocks.put(key, value);
+    }
+
+    pub fn first_lost(&mut self, index: Option<Index>) {
+        let Some(index) = index else { return self.rocks.delete(FIRST_LOST_KEY) };
+        self.fill(&[index.0], &[]);
+        self.rocks.put(FIRST_LOST_KEY, &self.value);
     }
 
     pub fn membership(&mut self, index: Index, payload: &[u8]) {

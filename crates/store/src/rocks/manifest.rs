@@ -19,14 +19,39 @@ use crate::varint::numbers;
 const BLOCK_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 7;
 
+/// A table that a MANIFEST lists.
+pub(super) struct ListedTable {
+    pub number: u64,
+    pub size: u64,
+    /// Its first key and its last.
+    pub first: Box<[u8]>,
+    pub last: Box<[u8]>,
+}
+
+/// What the edits of a MANIFEST add up to.
+#[derive(Default)]
+struct Contents {
+    checksums: HashMap<u64, u32>,
+    live_tables: HashMap<u64, ListedTable>,
+}
+
 /// The CRC-32C of every table and blob file that `manifest` ever added, by file number.
 /// It is `None` if any byte of `manifest` is bad.
 pub(crate) fn file_checksums(manifest: &[u8]) -> Option<HashMap<u64, u32>> {
-    let (mut checksums, mut offset) = (HashMap::new(), 0);
+    read(manifest).map(|contents| contents.checksums)
+}
+
+/// The tables that `manifest` has added and not deleted, unless any of its bytes is bad.
+pub(super) fn live_tables(manifest: &[u8]) -> Option<Vec<ListedTable>> {
+    read(manifest).map(|contents| contents.live_tables.into_values().collect())
+}
+
+fn read(manifest: &[u8]) -> Option<Contents> {
+    let (mut contents, mut offset) = (Contents::default(), 0);
     while offset < manifest.len() {
-        read_edit(&next_edit(manifest, &mut offset)?, &mut checksums)?;
+        read_edit(&next_edit(manifest, &mut offset)?, &mut contents)?;
     }
-    Some(checksums)
+    Some(contents)
 }
 
 /// Joins the fragments of the edit at `offset`, and moves past it if it is whole.
@@ -63,7 +88,8 @@ fn ends_edit((kind, _): (u8, &[u8])) -> bool {
 }
 
 /// The tags are those of `db/version_edit.h`.
-fn read_edit(mut edit: &[u8], checksums: &mut HashMap<u64, u32>) -> Option<()> {
+fn read_edit(mut edit: &[u8], Contents { checksums, live_tables }: &mut Contents) -> Option<()> {
+    const DELETED_TABLE: u64 = 6;
     const NEW_TABLE: u64 = 103;
     const NEW_BLOB_FILE: u64 = 400;
     const BLOB_GARBAGE: u64 = 401;
@@ -76,8 +102,11 @@ fn read_edit(mut edit: &[u8], checksums: &mut HashMap<u64, u32>) -> Option<()> {
     while !edit.is_empty() {
         match decode_varint(edit).ok()? {
             NEW_TABLE => {
-                let [_level, number, _size] = numbers(edit)?;
-                let (_smallest, _largest) = (sized(edit)?, sized(edit)?);
+                let [_level, number, size] = numbers(edit)?;
+                // Each key is followed by its kind and its sequence number.
+                let mut key = || Some(sized(edit)?.split_last_chunk::<8>()?.0.into());
+                live_tables
+                    .insert(number, ListedTable { number, size, first: key()?, last: key()? });
                 let [_first_sequence, _last_sequence] = numbers(edit)?;
                 let fields = fields(edit, TABLE_FIELDS_END)?;
                 let (_, checksum) = fields.into_iter().find(|&(tag, _)| tag == TABLE_CHECKSUM)?;
@@ -89,11 +118,12 @@ fn read_edit(mut edit: &[u8], checksums: &mut HashMap<u64, u32>) -> Option<()> {
                 checksums.insert(number, u32::from_be_bytes(checksum.try_into().ok()?));
                 fields(edit, BLOB_FIELDS_END)?;
             }
+            // An edit that moves a table to another level deletes it first.
+            DELETED_TABLE => _ = live_tables.remove(&numbers::<2>(edit)?[1]),
             BLOB_GARBAGE => _ = (numbers::<3>(edit)?, fields(edit, BLOB_FIELDS_END)?),
             // The rest is skipped by its shape.
             2..=4 | 9 | 10 | 200 | 203 | 300 => _ = numbers::<1>(edit)?,
             5 => _ = (numbers::<1>(edit)?, sized(edit)?),
-            6 => _ = numbers::<2>(edit)?,
             tag if tag == 1 || tag & SKIPPABLE != 0 => _ = sized(edit)?,
             _ => return None,
         }

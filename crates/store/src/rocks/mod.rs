@@ -13,7 +13,11 @@ mod manifest;
 pub(crate) mod options;
 mod records;
 mod repair;
+mod salvage;
+mod table;
 
 pub(crate) use self::files::{TableFiles, check_tables, snapshot_progress, table_checksums};
 pub(crate) use self::instance::Rocks;
+pub(crate) use self::records::Records;
 pub(crate) use self::repair::ManifestRepair;
+pub(crate) use self::salvage::{Gap, SalvagedRecords};

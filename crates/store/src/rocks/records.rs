@@ -20,13 +20,18 @@ pub(crate) trait Records {
     /// The database's directory.
     fn path(&self) -> &Path;
 
+    /// The value of one of the keys that are a single byte.
+    fn find(&self, key: &[u8]) -> Result<Option<Box<[u8]>>, StoreError> {
+        Ok(self.with_prefix(key[0]).next().transpose()?.map(|(_, value)| value))
+    }
+
     /// Decodes a record that has the prefix [`ROW`].
     fn row<'a>(&self, (key, bytes): &'a Record) -> Result<Row<'a>, StoreError> {
         decode_row(&key[1..], bytes).ok_or_else(|| corrupt(self.path()))
     }
 }
 
-impl<T: Records> Rows for T {
+impl<T: Records + ?Sized> Rows for &T {
     fn references(&self) -> Stream<'_, Reference> {
         let reference = |record: Result<Record, _>| {
             let record = record?;

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use tidemark_disk::RealDisk;
 use tidemark_kv::Membership;
 
-use super::listing::{LISTING, Listing};
+use super::listing::{LISTING, Listing, is_blob_file};
 use crate::blobs::{DamageReport, recorded_damage};
 use crate::checksum::{CheckedFile, FileInfo};
 use crate::config::StoreConfig;
 use crate::database::ReadOnlyDatabase;
 use crate::durable;
 use crate::error::{At, StoreError};
+use crate::readable::{LostValue, ReadableState};
 use crate::rocks::options::block_cache;
 
 /// A copy of a state that no longer changes.
@@ -61,11 +62,18 @@ impl Backup {
         CheckedFile::open(Arc::new(RealDisk), &self.path, file)
     }
 
-    /// Checks that its files open as the database that it lists, as a restore will. It changes
-    /// nothing. Files that each match their checksum need not belong together.
-    pub fn check_opens(&self) -> Result<(), StoreError> {
+    /// Reads every byte, checks that its files are the database that it lists, and that each row has its
+    /// value. Returns the values that it records as missing. It changes nothing.
+    pub fn verify(&self, on_bytes: &mut dyn FnMut(usize)) -> Result<Vec<LostValue>, StoreError> {
+        for info in self.listing.files.iter().filter(|info| !is_blob_file(&info.name)) {
+            let mut file = self.open(info)?;
+            while file.next_piece()?.is_some() {}
+        }
+        let state = ReadableState::read(&self.path, None, on_bytes)?;
+        state.faults().first().cloned().map_or(Ok(()), Err)?;
         let config = StoreConfig::small();
-        self.listing.check_database(&self.path, &config, &block_cache(&config))
+        self.listing.open_database(&self.path, &config, &block_cache(&config))?;
+        Ok(state.lost_values().to_vec())
     }
 
     /// The latest membership entry that it has applied.

@@ -178,7 +178,9 @@ impl StateReceiver {
     ) -> Result<StagedCheckpoint, StoreError> {
         let Incoming { path, listing, claim, .. } = incoming;
         let files = path.join(FILES);
-        let checked = listing.check_database(&files, &factory.context.config, &factory.cache);
+        let checked = listing
+            .open_database(&files, &factory.context.config, &factory.cache)
+            .and_then(|database| database.check_rows_have_values());
         if checked.as_ref().is_err_and(StoreError::is_damage) {
             self.deleter.delete(&path)?;
         }

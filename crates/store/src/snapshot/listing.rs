@@ -68,14 +68,14 @@ impl Listing {
         })
     }
 
-    /// Checks that the files in `path` open as a database, and as the one that is listed here, and
-    /// that every row has its value. It changes nothing, and reads no value.
-    pub(super) fn check_database(
+    /// Opens the files in `path`, if they are a database and the one that is listed here. It changes
+    /// nothing, and does not read the tables or blob files through.
+    pub(super) fn open_database<'a>(
         &self,
-        path: &Path,
+        path: &'a Path,
         config: &StoreConfig,
         cache: &Cache,
-    ) -> Result<(), StoreError> {
+    ) -> Result<ReadOnlyDatabase<'a>, StoreError> {
         let database = ReadOnlyDatabase::open(path, config, cache)?;
         if database.progress != self.progress {
             return Err(StoreError::damaged(path, "it is not at the position announced"));
@@ -83,7 +83,7 @@ impl Listing {
         let listed: HashSet<_> = self.files.iter().collect();
         match database.data_files()?.iter().find(|file| !listed.contains(file)) {
             Some(file) => Err(StoreError::damaged(&path.join(&file.name), "it is not as listed")),
-            None => database.check_rows_have_values(),
+            None => Ok(database),
         }
     }
 
@@ -159,11 +159,13 @@ pub(super) fn is_table(name: &str) -> bool {
     Path::new(name).extension().is_some_and(|extension| extension == "sst")
 }
 
+pub(super) fn is_blob_file(name: &str) -> bool {
+    Path::new(name).extension().is_some_and(|it| it == "values" || it == "slots")
+}
+
 /// Whether `name` is a blob file, or describes those.
 pub(super) fn is_of_blobs(name: &str) -> bool {
-    let extension = Path::new(name).extension();
-    [LIST_FILE, DAMAGE_FILE].contains(&name)
-        || extension.is_some_and(|it| it == "values" || it == "slots")
+    is_blob_file(name) || [LIST_FILE, DAMAGE_FILE].contains(&name)
 }
 
 /// Whether `name` is one that a checkpoint holds. No such name leads out of its directory.

@@ -1,0 +1,291 @@
+//! The only disk that is left is damaged too. All that can be read of it is served afterwards, and all
+//! else is named.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use futures_util::{StreamExt, stream};
+
+use crate::backup::back_up;
+use crate::cluster::Cluster;
+use crate::node::Node;
+use crate::program::{assert_says, copy, tidemark};
+use crate::recover::number_after;
+use crate::sales::{owner, sell, try_to_sell};
+use crate::tools::{contents, flip_a_bit};
+
+/// A stopped node whose log has been trimmed, so that some writes are in its state alone.
+async fn survivor() -> Cluster {
+    let mut cluster = Cluster::start(1, "--segment-size 2MiB --log-retain 2MiB").await;
+    cluster.write(300, 100).await;
+    cluster.write(30, 256 << 10).await;
+    cluster.nodes[0].stop().await;
+    cluster.start_all().await;
+    cluster.nodes[0].await_status("a trimmed log", |it| it.first_index > 300).await;
+    cluster.write(10, 1000).await;
+    cluster.nodes[0].stop().await;
+    cluster
+}
+
+/// Three machines for a new cluster, of which the first has a copy of the survivor's disk.
+async fn with_copy_of(old: &Cluster) -> Cluster {
+    let new = Cluster::plan(3, "127.0.0.1", "");
+    copy(&old.nodes[0].data_dir, &new.nodes[0].data_dir).await;
+    new
+}
+
+/// Steps 3 and 4 of the runbook. Returns the preview.
+async fn make_seed(node: &Node) -> String {
+    let preview = node.recover("").await.unwrap();
+    let (_, flags) = preview.trim().split_once("run this again with ").unwrap();
+    node.recover(flags.trim_end_matches('.')).await.unwrap();
+    preview
+}
+
+/// Whether `preview` names `key`, by itself or in a span.
+fn is_named(preview: &str, key: &str) -> bool {
+    let covers = |span: &str| {
+        let (first, last) = span.split_once(" through ").unwrap();
+        let end = |text: &str| text.strip_prefix('"').map(|it| it.trim_end_matches('"').to_owned());
+        end(first).is_none_or(|first| *first <= *key) && end(last).is_none_or(|last| *key <= *last)
+    };
+    preview.contains(&format!("- \"{key}\", of revision"))
+        || preview.lines().filter_map(|line| line.strip_prefix("- from ")).any(covers)
+}
+
+/// Creates the new cluster, and returns the keys that it does not serve as `old` acknowledged them.
+/// Each must have been named, or have come after the revision that was kept.
+async fn unserved(new: &mut Cluster, old: &Cluster, preview: &str) -> Vec<String> {
+    new.start_new("").await;
+    let (mut client, mut unserved) = (new.nodes[1].connect().await, Vec::new());
+    let loss = new.nodes[1].status().await.possible_loss.unwrap();
+    for (key, (revision, value)) in &old.acknowledged {
+        let got = client.get(key.as_str(), None).await;
+        if got.as_ref().is_ok_and(|it| it.kvs().first().is_some_and(|kv| kv.value() == value)) {
+            continue;
+        }
+        let is_later = *revision > number_after(preview, "every write after revision ");
+        assert!(is_later || is_named(preview, key), "{key} gives {got:?}: {preview}");
+        assert!(got.is_err() || loss.first_index <= revision.cast_unsigned(), "{key}: {loss:?}");
+        unserved.push(key.clone());
+    }
+    unserved
+}
+
+fn files_with(dir: &Path, bytes: &[u8]) -> Vec<(PathBuf, u64)> {
+    let find = |(path, all): (PathBuf, Vec<u8>)| {
+        Some((path, all.windows(bytes.len()).position(|window| window == bytes)? as u64))
+    };
+    contents(dir).into_iter().filter_map(find).collect()
+}
+
+#[tokio::test]
+async fn with_any_one_file_damaged_all_else_is_served_and_what_is_lost_is_named() {
+    let old = &survivor().await;
+    let dir = &old.nodes[0].data_dir;
+    let is_idle = |name: &str| ["spent", "trash", "held", "LOG"].iter().any(|it| name.contains(it));
+    let mut cases = Vec::new();
+    for (path, bytes) in contents(dir) {
+        let name = path.strip_prefix(dir).unwrap().to_owned();
+        let used = bytes.iter().rposition(|byte| *byte != 0);
+        if let Some(used) = used.filter(|_| !is_idle(name.to_str().unwrap())) {
+            cases.extend([(name.clone(), Some(used as u64 / 3)), (name, None)]);
+        }
+    }
+    let run = async |(name, flipped): (PathBuf, Option<u64>)| {
+        let mut new = with_copy_of(old).await;
+        let file = new.nodes[0].data_dir.join(&name);
+        flipped.map_or_else(|| fs::remove_file(&file).unwrap(), |offset| flip_a_bit(&file, offset));
+        let preview = make_seed(&new.nodes[0]).await;
+        let unserved = unserved(&mut new, old, &preview).await.len();
+        let unserved_max = match (name.extension().and_then(|it| it.to_str()), flipped) {
+            (Some("values" | "slots"), Some(_)) => 2,
+            // A sealed segment is also a blob file.
+            (Some("seg"), Some(_)) => 1,
+            (Some("sst"), Some(_)) => 40,
+            (Some("values" | "slots" | "sst"), None) => usize::MAX,
+            _ => 0,
+        };
+        assert!(unserved <= unserved_max, "{name:?} at {flipped:?} has cost {unserved}: {preview}");
+        name.extension().filter(|_| unserved > 0).map(ToOwned::to_owned)
+    };
+    let costly: BTreeSet<_> = stream::iter(cases).map(run).buffer_unordered(4).collect().await;
+    assert!(costly.contains(&Some("sst".into())) && costly.contains(&Some("values".into())));
+}
+
+#[tokio::test]
+async fn a_state_that_has_lost_its_log_or_the_logs_identity_makes_a_seed() {
+    let old = survivor().await;
+    for gone in [&["log"][..], &["log/meta.a", "log/meta.b"]] {
+        let mut new = with_copy_of(&old).await;
+        for path in gone.iter().map(|it| new.nodes[0].data_dir.join(it)) {
+            fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).unwrap();
+        }
+        let preview = make_seed(&new.nodes[0]).await;
+        assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0]);
+    }
+}
+
+/// A node whose log has skipped ahead for a state that never arrived looks like this.
+#[tokio::test]
+async fn a_state_that_lags_behind_a_gap_makes_a_seed_and_the_log_is_set_aside() {
+    let mut old = survivor().await;
+    let (state, early) = (old.nodes[0].data_dir.join("state"), old.dir.path().join("early"));
+    copy(&state, &early).await;
+    old.start_all().await;
+    old.write(30, 256 << 10).await;
+    old.nodes[0].stop().await;
+    old.start_all().await;
+    let first_later = old.acknowledged["key/000340"].0.cast_unsigned();
+    old.nodes[0].await_status("a trimmed log", |it| it.first_index > first_later).await;
+    old.write(1, 1000).await;
+    old.nodes[0].stop().await;
+    fs::remove_dir_all(&state).unwrap();
+    fs::rename(&early, &state).unwrap();
+
+    let mut new = with_copy_of(&old).await;
+    assert_says(&new.nodes[0].recover("--accept-loss").await.unwrap_err(), "--after");
+    let preview = make_seed(&new.nodes[0]).await;
+    assert_eq!(unserved(&mut new, &old, &preview).await.len(), 31);
+    new.write(30, 256 << 10).await;
+    let aside = new.nodes[0].data_dir.join("log/aside");
+    assert_eq!(files_with(&aside, &old.acknowledged["key/000370"].1).len(), 1);
+}
+
+/// The node cannot open its state, so it moves that to `damaged/` and waits for a peer's.
+#[tokio::test]
+async fn a_state_that_its_node_has_given_up_is_rescued_and_no_restore_deletes_it() {
+    let mut old = survivor().await;
+    let backup = old.dir.path().join("backup");
+    old.start_all().await;
+    back_up(&old, &backup).await.unwrap();
+    old.nodes[0].stop().await;
+    let state = old.nodes[0].data_dir.join("state");
+    let (list, _) =
+        contents(&state).into_iter().find(|(path, _)| path.ends_with("VALUES")).unwrap();
+    flip_a_bit(&list, 3);
+    old.nodes[0].start();
+    old.nodes[0].status().await;
+    old.nodes[0].kill();
+    assert!(state.join("damaged").exists());
+
+    let mut new = with_copy_of(&old).await;
+    let preview = make_seed(&new.nodes[0]).await;
+    assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0]);
+    fs::remove_dir_all(old.nodes[0].data_dir.join("log")).unwrap();
+    assert_says(&old.nodes[0].restore(&backup).await.unwrap_err(), "not empty");
+}
+
+#[tokio::test]
+async fn missing_rows_need_their_own_consent_and_a_sale_that_the_log_still_has_is_kept() {
+    let mut old = survivor().await;
+    old.start_all().await;
+    sell(&old.nodes[0], "key/000150/seat", "ada").await;
+    old.nodes[0].stop().await;
+    let mut new = with_copy_of(&old).await;
+    let state = new.nodes[0].data_dir.join("state");
+    for bytes in [&b"/seat"[..], &old.acknowledged["key/000020"].1] {
+        let is_table = |(path, _): &(PathBuf, u64)| path.extension().is_some_and(|it| it == "sst");
+        let (table, offset) = files_with(&state, bytes).into_iter().find(is_table).unwrap();
+        flip_a_bit(&table, offset);
+    }
+
+    let before = contents(&state);
+    for flags in ["--accept-loss", "--accept-loss --missing-spans 9"] {
+        let refusal = new.nodes[0].recover(flags).await.unwrap_err();
+        assert_says(&refusal, "A SLOT THAT WAS SOLD MAY LOOK FREE");
+        assert_says(&refusal, "nothing has been changed");
+    }
+    assert!(contents(&state) == before);
+    let preview = make_seed(&new.nodes[0]).await;
+    assert!(unserved(&mut new, &old, &preview).await.contains(&"key/000020".to_owned()));
+    assert_eq!(owner(&new.nodes[2], "key/000150/seat").await.unwrap().0, "ada");
+}
+
+/// The leader appends claims that nobody else gets, and is made a seed. That applies them.
+#[tokio::test]
+async fn a_seed_that_loses_its_log_still_reports_the_entries_that_may_never_have_committed() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(3, 100).await;
+    let leader = cluster.leader().await;
+    cluster.nodes.rotate_left(leader);
+    let committed = cluster.nodes[0].status().await.committed_index;
+    cluster.nodes[1..].iter_mut().for_each(Node::kill);
+    assert!(try_to_sell(&cluster.nodes[0], "late", "bob").await.is_none());
+    cluster.nodes[0].await_status("its claim", |it| it.written_index > committed).await;
+    cluster.nodes[0].kill();
+
+    let reported = |preview: &str| number_after(preview, "a possible loss from revision ");
+    let first = make_seed(&cluster.nodes[0]).await;
+    assert!(reported(&first) <= number_after(&first, "every write after revision "), "{first}");
+    fs::remove_dir_all(cluster.nodes[0].data_dir.join("log")).unwrap();
+    assert_eq!(reported(&make_seed(&cluster.nodes[0]).await), reported(&first));
+}
+
+/// The runbook's way to use a backup that `restore` refuses.
+#[tokio::test]
+async fn a_damaged_backup_is_rescued_like_a_damaged_state() {
+    let mut old = survivor().await;
+    old.start_all().await;
+    let backup = old.dir.path().join("backup");
+    back_up(&old, &backup).await.unwrap();
+    let (file, offset) = files_with(&backup, &old.acknowledged["key/000305"].1[..32]).remove(0);
+    flip_a_bit(&file, offset);
+
+    let mut new = Cluster::plan(3, "127.0.0.1", "");
+    fs::create_dir_all(new.nodes[0].data_dir.join("state")).unwrap();
+    copy(&backup, &new.nodes[0].data_dir.join("state/damaged")).await;
+    let preview = make_seed(&new.nodes[0]).await;
+    assert_eq!(unserved(&mut new, &old, &preview).await, ["key/000305"]);
+}
+
+#[tokio::test]
+async fn every_command_mentions_a_value_that_is_lost_and_verify_fails() {
+    let mut cluster = survivor().await;
+    let dir = cluster.nodes[0].data_dir.clone();
+    for (file, offset) in files_with(&dir, &cluster.acknowledged["key/000301"].1[..32]) {
+        flip_a_bit(&file, offset);
+    }
+    cluster.start_all().await;
+    cluster.nodes[0].connect().await.get("key/000301", None).await.unwrap_err();
+    cluster.nodes[0]
+        .await_status("the loss", |it| it.lost_values == 1 && it.damaged_files == 0)
+        .await;
+    let backup = cluster.dir.path().join("backup");
+    assert_says(&back_up(&cluster, &backup).await.unwrap(), "\"key/000301\"");
+    cluster.nodes[0].stop().await;
+
+    assert_says(&cluster.nodes[0].recover("").await.unwrap(), "\"key/000301\"");
+    for dir in [&dir, &backup] {
+        assert_says(
+            &tidemark(&format!("verify {}", dir.display())).await.unwrap_err(),
+            "\"key/000301\"",
+        );
+    }
+    let new = Cluster::plan(1, "127.0.0.1", "");
+    let revision = cluster.acknowledged["key/000301"].0;
+    assert_says(
+        &new.nodes[0].restore(&backup).await.unwrap(),
+        &format!("revisions are {revision}."),
+    );
+}
+
+#[tokio::test]
+async fn verify_fails_on_a_flipped_bit_in_any_file_that_a_node_relies_on() {
+    let cluster = survivor().await;
+    let dir = &cluster.nodes[0].data_dir;
+    let verify = format!("verify {}", dir.display());
+    let relied_on =
+        ["meta.", "list.", "FORMAT", "CURRENT", "MANIFEST", "VALUES", ".sst", ".values", ".slots"];
+    for (path, bytes) in contents(dir) {
+        let name = path.strip_prefix(dir).unwrap().to_str().unwrap();
+        if relied_on.iter().any(|it| name.contains(it)) && !name.contains("trash") {
+            let offset = bytes.len().min(32) as u64 - 2;
+            flip_a_bit(&path, offset);
+            tidemark(&verify).await.expect_err(name);
+            flip_a_bit(&path, offset);
+        }
+    }
+    tidemark(&verify).await.unwrap();
+}

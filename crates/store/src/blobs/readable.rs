@@ -1,0 +1,283 @@
+//! Finds which values of a stopped database can be read, and gives those to a new one.
+//!
+//! A value is readable if it matches its slot, whatever else is wrong with its file or with the list. Any
+//! other value that a row refers to is *lacking*. The new database records it as lost, and has zeroes in
+//! its place. So a read of it fails alone, and the database can still be copied to other members.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_kv::ValueId;
+use tidemark_log::Index;
+
+use super::catalog::BlobCatalog;
+use super::census::{self, Difference, Rows};
+use super::context::BlobContext;
+use super::damage::{Fate, KnownDamage};
+use super::file::BlobFile;
+use super::list::{BlobList, BlobRecord, FileSum, SLOTS, VALUES, file_name, number_of};
+use super::salvage::Salvage;
+use super::slot::{OLD_SLOT_BYTES, SLOT_BYTES, Slot};
+use super::writer::BlobWriter;
+use crate::checksum::{CheckedFile, crc32c};
+use crate::durable;
+use crate::error::{StoreError, unless_bad};
+
+/// What the blob files of a database have for its rows.
+pub(crate) struct ReadableBlobs {
+    catalog: BlobCatalog,
+    /// The numbers of the files that fail their checksums.
+    unsound: BTreeSet<u64>,
+    /// The length of each value that a row refers to, and that the files cannot give.
+    lacking: BTreeMap<ValueId, u32>,
+    /// The values that have lost their rows or their tombstones.
+    orphans: Vec<ValueId>,
+}
+
+impl ReadableBlobs {
+    /// Reads every value in `path`, for `rows` that have applied `index`. Adds to `faults` all that is
+    /// wrong, apart from the values that are on record as missing.
+    pub fn read(
+        (path, context): (&Path, Arc<BlobContext>),
+        (rows, index): (&dyn Rows, Index),
+        faults: &mut Vec<StoreError>,
+        on_bytes: &mut dyn FnMut(usize),
+    ) -> Result<Self, StoreError> {
+        let disk = context.disk().clone();
+        let list = BlobList::load(&*disk, path, index).or_else(|error| {
+            faults.push(error.into_fault()?);
+            let list = BlobList::read(&*disk, path).or_else(|_| list_from_files(path, &context));
+            list.map(|list| list.cut_to(index))
+        })?;
+        let ends: Vec<_> = list.records.iter().map(|record| record.last).collect();
+        let catalog = BlobCatalog::new(path, list, KnownDamage::default(), context);
+        let (files, mut unsound) = (catalog.files(), BTreeSet::new());
+        let mut held = |place: usize| {
+            let file = &*files[place];
+            let slots = read_whole(&catalog, file, on_bytes).or_else(|error| {
+                let fault = error.into_fault()?;
+                faults.extend(unsound.insert(file.record().number).then_some(fault));
+                Salvage::open(&catalog, file)?.intact_slots()
+            })?;
+            Ok(slots.iter().map(|slot| (slot.id, slot.len)).collect())
+        };
+        let (mut lacking, mut orphans) = (BTreeMap::new(), Vec::new());
+        census::compare(rows, &ends, &mut held, &mut |difference| {
+            match difference {
+                Difference::Lacking((id, len)) => _ = lacking.insert(id, len),
+                Difference::Orphan(id) => orphans.push(id),
+            }
+            Ok(())
+        })?;
+
+        let recorded = KnownDamage::load(&*disk, path).missing;
+        if let Some(id) = lacking.keys().find(|id| !recorded.contains_key(id)) {
+            let detail = format!("a row of revision {} has no intact value", id.index);
+            faults.push(StoreError::damaged(path, detail));
+        }
+        Ok(Self { catalog, unsound, lacking, orphans })
+    }
+
+    /// The values that rows refer to, and that the files cannot give.
+    pub fn lacking(&self) -> &BTreeMap<ValueId, u32> {
+        &self.lacking
+    }
+
+    /// The values that need a tombstone, or the collector would keep them for ever.
+    pub fn orphans(&self) -> &[ValueId] {
+        &self.orphans
+    }
+
+    /// Fills the directory `target` with the values of `rows`, and with their list. `elsewhere` may supply
+    /// one that is lacking. A file that needs no change is linked, so only the damaged ones take room.
+    pub fn write(
+        &self,
+        target: &Path,
+        rows: &dyn Rows,
+        elsewhere: &dyn Fn(ValueId, u32) -> Option<Bytes>,
+    ) -> Result<(), StoreError> {
+        let (context, index) = (self.catalog.context(), self.catalog.flushed_through());
+        let list = BlobList { through: index, collected: index, ..BlobList::default() };
+        let mut output = Output { path: target, context, list, damage: KnownDamage::default() };
+        let mut lacking = self.lacking.iter().peekable();
+        for file in self.catalog.files().iter().map(Some).chain([None]) {
+            let mut values = BTreeMap::new();
+            let end = file.map_or(Index(u64::MAX), |file| file.last());
+            while let Some((&id, &len)) = lacking.next_if(|(id, _)| id.index <= end) {
+                values.insert(id, elsewhere(id, len).map_or(Value::Lost(len), Value::Intact));
+            }
+            if let Some(file) = file {
+                if values.is_empty() && !self.unsound.contains(&file.record().number) {
+                    output.link(file)?;
+                    continue;
+                }
+                let salvage = Salvage::open(&self.catalog, file)?;
+                for slot in salvage.intact_slots()? {
+                    let value = salvage.intact_value(slot)?.ok_or_else(|| changed(file))?;
+                    values.entry(slot.id).or_insert(Value::Intact(value));
+                }
+            }
+            output.write(values)?;
+        }
+        output.finish(rows)
+    }
+}
+
+fn changed(file: &BlobFile) -> StoreError {
+    StoreError::damaged(file.values_path(), "it does not read the same twice")
+}
+
+/// Reads a file once, against its checksum, and returns the slots whose values match.
+fn read_whole(
+    catalog: &BlobCatalog,
+    file: &BlobFile,
+    on_bytes: &mut dyn FnMut(usize),
+) -> Result<Vec<Slot>, StoreError> {
+    let [values, slots] = file.record().files();
+    let mut values = CheckedFile::open(catalog.context().disk().clone(), catalog.path(), &values)?;
+    let mut unchecked = file.slots()?.into_iter().peekable();
+    on_bytes(slots.size as usize);
+    // `window` has the bytes from `start` on, which are those of the slots that are still unchecked.
+    let (mut start, mut window, mut intact) = (0, Vec::new(), Vec::new());
+    while let Some(piece) = values.next_piece()? {
+        on_bytes(piece.len());
+        window.extend_from_slice(piece);
+        let end = start + window.len();
+        while let Some(slot) = unchecked.next_if(|slot| slot.end() as usize <= end) {
+            let from = (slot.offset as usize).checked_sub(start);
+            let value = from.map(|from| &window[from..][..slot.len as usize]);
+            intact.extend(value.is_some_and(|value| slot.matches(value)).then_some(slot));
+        }
+        let needed = unchecked.peek().map_or(end, |slot| (slot.offset as usize).clamp(start, end));
+        window.drain(..needed - start);
+        start = needed;
+    }
+    intact.retain(|slot| file.ids().contains(&slot.id));
+    Ok(intact)
+}
+
+/// Makes a list of the blob files in `path`, in place of one that cannot be read.
+///
+/// After a crash, both the inputs and the output of a rewrite may be there. The inputs have the lower
+/// numbers, and are complete, so they are preferred.
+fn list_from_files(path: &Path, context: &Arc<BlobContext>) -> Result<BlobList, StoreError> {
+    let disk = &**context.disk();
+    let catalog =
+        BlobCatalog::new(path, BlobList::default(), KnownDamage::default(), context.clone());
+    let numbers: BTreeSet<_> =
+        durable::list(disk, path)?.iter().filter_map(|file| number_of(file)).collect();
+    let mut records = Vec::<BlobRecord>::new();
+    for number in numbers {
+        let sum = |extension, size_max: u64| {
+            let file = path.join(file_name(number, extension));
+            let bytes = unless_bad(disk.read(&file), &file)?.unwrap_or_default();
+            let size = size_max.min(bytes.len() as u64);
+            Ok::<_, StoreError>(FileSum { size, crc: crc32c(&bytes[..size as usize]) })
+        };
+        let mut record = BlobRecord {
+            number,
+            first: Index(1),
+            last: Index(u64::MAX),
+            value_bytes: 0,
+            dead_bytes: 0,
+            values: FileSum { size: u64::MAX, crc: 0 },
+            slots: sum(SLOTS, u64::MAX)?,
+            slot_bytes: SLOT_BYTES,
+        };
+        let intact = |record| Salvage::open(&catalog, &catalog.file_for(record))?.intact_slots();
+        let mut slots = intact(record)?;
+        if slots.is_empty() {
+            record.slot_bytes = OLD_SLOT_BYTES;
+            slots = intact(record)?;
+        }
+        // The checksum was taken just now, so it must not vouch for a slot that may be corrupt.
+        if slots.len() as u64 != record.slot_count() {
+            record.slots.crc = !record.slots.crc;
+        }
+        let (Some(first), Some(last)) = (slots.first(), slots.last()) else { continue };
+        (record.first, record.last) = (first.id.index, last.id.index);
+        record.value_bytes = slots.iter().map(|slot| u64::from(slot.len)).sum();
+        record.values = sum(VALUES, last.end())?;
+        let at = records.partition_point(|other| other.last < record.first);
+        if records.get(at).is_none_or(|next| record.last < next.first) {
+            records.insert(at, record);
+        }
+    }
+    Ok(BlobList { records, ..BlobList::default() })
+}
+
+enum Value {
+    Intact(Bytes),
+    /// It had this length.
+    Lost(u32),
+}
+
+/// The blob files of the new database.
+struct Output<'a> {
+    path: &'a Path,
+    context: &'a BlobContext,
+    list: BlobList,
+    damage: KnownDamage,
+}
+
+impl Output<'_> {
+    fn take_number(&mut self) -> u64 {
+        self.list.next_number += 1;
+        self.list.next_number - 1
+    }
+
+    fn link(&mut self, file: &BlobFile) -> Result<(), StoreError> {
+        let number = self.take_number();
+        for (from, extension) in [(file.values_path(), VALUES), (file.slots_path(), SLOTS)] {
+            let to = self.path.join(file_name(number, extension));
+            durable::link_or_copy(&**self.context.disk(), from, &to)?;
+        }
+        self.list.records.push(BlobRecord { number, ..file.record() });
+        Ok(())
+    }
+
+    /// Writes as many files as the `values` need. The values of one entry stay together.
+    fn write(&mut self, values: BTreeMap<ValueId, Value>) -> Result<(), StoreError> {
+        let (context, mut values) = (self.context, values.into_iter().peekable());
+        while let Some(first) = values.peek().map(|(id, _)| id.index) {
+            let number = self.take_number();
+            let mut writer = BlobWriter::create(&**context.disk(), self.path, number, &|| 0.0)?;
+            let mut last = first;
+            while let Some((id, value)) = values.next_if(|(id, _)| {
+                id.index == last || writer.value_bytes() < context.config.blob_file_bytes_max()
+            }) {
+                last = id.index;
+                match value {
+                    Value::Intact(bytes) => writer.copy(id, &bytes)?,
+                    Value::Lost(len) => {
+                        // The slot is made for other bytes, so the zeroes never pass for the value.
+                        let slot = Slot::new(id, 0, &vec![1; len as usize]);
+                        writer.copy_as(slot, &vec![0; len as usize])?;
+                        self.damage.missing.insert(id, (len, Fate::Lost));
+                    }
+                }
+            }
+            self.list.records.push(writer.finish((first, last), None)?);
+        }
+        Ok(())
+    }
+
+    /// Counts as garbage all that `rows` do not refer to, and saves the list.
+    fn finish(mut self, rows: &dyn Rows) -> Result<(), StoreError> {
+        let records = &mut self.list.records;
+        for record in records.iter_mut() {
+            record.dead_bytes = record.value_bytes;
+        }
+        for reference in rows.references() {
+            let (id, len) = reference?;
+            let at = records.partition_point(|record| record.last < id.index);
+            if let Some(record) = records.get_mut(at) {
+                record.dead_bytes = record.dead_bytes.saturating_sub(len.into());
+            }
+        }
+        self.damage.save(&**self.context.disk(), self.path)?;
+        self.list.save(&**self.context.disk(), self.path)
+    }
+}

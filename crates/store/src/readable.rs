@@ -1,0 +1,402 @@
+//! Reads every byte of a stopped state or of a backup, says what is wrong, and rescues the rest.
+//!
+//! There is one rule: *all that can be read is kept, all else is named, and the original is not deleted.*
+//! Every loss takes one of two forms.
+//!
+//! - A [`LostValue`] has its row. A read of that key fails, so nobody is misled.
+//! - In a [`KeySpan`], rows could not be read. A key there may be missing, may have an older value, or may
+//!   be back although it was deleted. Reads there succeed, so an operator has to accept that.
+//!
+//! The rows that can be read in a span are kept. Most are right, and without them every slot that was sold
+//! in the span would look free.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rust_rocksdb::DB;
+use tempfile::TempDir;
+use tidemark_disk::RealDisk;
+use tidemark_kv::{Effects, Membership, Progress, ValueId};
+use tidemark_log::{Index, Position, Reader};
+
+use crate::blobs::{BlobContext, BlobList, ReadableBlobs};
+use crate::checksum::CheckedFile;
+use crate::config::StoreConfig;
+use crate::database::{ReadOnlyDatabase, create_empty, create_rows, open_rows};
+use crate::directory::StateDirectory;
+use crate::error::{At, StoreError};
+use crate::format::write_format_file;
+use crate::rocks::layout::{self, BLOB_TOMBSTONE, Batch, ROW};
+use crate::rocks::{
+    Gap, ManifestRepair, Records, Rocks, SalvagedRecords, TableFiles, options, snapshot_progress,
+};
+
+/// How much of the log is read at a time, and how many records are written.
+const LOG_BYTES_MAX: usize = 8 << 20;
+const RECORDS_PER_WRITE: usize = 4096;
+
+/// A key whose row is intact, and whose value cannot be read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LostValue {
+    /// The key.
+    pub key: Bytes,
+    /// The revision that put the value.
+    pub revision: Index,
+}
+
+/// Keys among which some rows could not be read. Both ends belong to it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeySpan {
+    /// It is empty if the span has no lower end.
+    pub first: Bytes,
+    /// It is `None` if the span has no upper end.
+    pub last: Option<Bytes>,
+}
+
+impl KeySpan {
+    /// Whether `key` is in it.
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.first <= *key && self.last.as_ref().is_none_or(|last| *last >= *key)
+    }
+
+    /// The part of a gap that holds rows, if there is one.
+    fn of_rows_in((first, last): &Gap) -> Option<Self> {
+        let key = |record: &[u8]| record.strip_prefix(&[ROW]).map(Bytes::copy_from_slice);
+        (first.first()..=last.first())
+            .contains(&Some(&ROW))
+            .then(|| Self { first: key(first).unwrap_or_default(), last: key(last) })
+    }
+}
+
+/// What can be read of one database.
+pub struct ReadableState {
+    records: Source,
+    /// The gaps in `records` that the rest of this describes.
+    gaps: Vec<Gap>,
+    blobs: ReadableBlobs,
+    /// It has the log, if that holds the entry which was applied last.
+    context: Arc<BlobContext>,
+    progress: Progress,
+    faults: Vec<StoreError>,
+    lost_values: Vec<LostValue>,
+}
+
+enum Source {
+    /// Every table matches its checksum. The directory is there if the database needs a [`ManifestRepair`].
+    Sound(DB, Option<TempDir>),
+    Salvaged(SalvagedRecords),
+}
+
+impl ReadableState {
+    /// The live database of the state in `path`, and the one that is kept because it failed to open.
+    pub fn databases_in(path: &Path) -> Result<[Option<PathBuf>; 2], StoreError> {
+        let directory = StateDirectory::new(path);
+        let live = if path.exists() { directory.generations()?.pop() } else { None };
+        Ok([live.map(|live| live.path), Some(directory.damaged()).filter(|it| it.exists())])
+    }
+
+    /// Reads all of the database or the backup in `path`, and changes nothing. The node's `log` makes up
+    /// for damage where it can. `on_bytes` is called with the length of each piece that is read.
+    pub fn read(
+        path: &Path,
+        log: Option<&Reader>,
+        on_bytes: &mut dyn FnMut(usize),
+    ) -> Result<Self, StoreError> {
+        let mut faults = Vec::new();
+        let (mut records, progress) = read_sound_rows(path, on_bytes).or_else(|error| {
+            faults.push(error.into_fault()?);
+            let records = SalvagedRecords::read(path)?;
+            let progress = salvaged_progress(&records, log)?;
+            Ok::<_, StoreError>((Source::Salvaged(records), progress))
+        })?;
+        let Position { term, index } = progress.position;
+        let log = log.filter(|log| log.term(index) == Some(term)).cloned();
+        let gaps = records.gaps();
+        if let (Source::Salvaged(records), Some(log)) = (&mut records, &log) {
+            fill_gaps_from(log, index, records)?;
+        }
+
+        let context = Arc::new(BlobContext::of_stopped(path));
+        let place = (path, context.clone());
+        let blobs = ReadableBlobs::read(place, (&records.get(), index), &mut faults, on_bytes)?;
+        if let Some(log) = log {
+            context.log.get_or_init(|| log);
+        }
+        let lost_values = Vec::new();
+        let state = Self { records, gaps, blobs, context, progress, faults, lost_values };
+        Ok(Self { lost_values: state.find_lost_values()?, ..state })
+    }
+
+    fn find_lost_values(&self) -> Result<Vec<LostValue>, StoreError> {
+        let (records, lacking, mut lost) = (self.records(), self.blobs.lacking(), Vec::new());
+        for record in records.with_prefix(ROW).take_while(|_| !lacking.is_empty()) {
+            let record = record?;
+            let id = records.row(&record)?.meta.value_id();
+            if lacking.get(&id).is_some_and(|len| self.value_in_log(id, *len).is_none()) {
+                let key = Bytes::copy_from_slice(&record.0[1..]);
+                lost.push(LostValue { key, revision: id.index });
+            }
+        }
+        Ok(lost)
+    }
+
+    fn value_in_log(&self, id: ValueId, len: u32) -> Option<Bytes> {
+        self.context.read_from_log(id).filter(|value| value.len() == len as usize)
+    }
+
+    fn records(&self) -> &dyn Records {
+        self.records.get()
+    }
+
+    /// What it has applied. If that record is in a gap, it has applied at least this much.
+    pub fn progress(&self) -> Progress {
+        self.progress
+    }
+
+    /// The latest membership entry that can be read.
+    pub fn membership(&self) -> Result<Option<Membership>, StoreError> {
+        let bytes = self.records().find(layout::MEMBERSHIP_KEY)?;
+        Ok(bytes.as_deref().and_then(layout::decode_membership))
+    }
+
+    /// The first revision that a cluster which is made from it must report as possibly lost, if that is
+    /// among those that it has applied. A row that cannot be read may be of any revision.
+    pub fn first_lost(&self) -> Result<Option<Index>, StoreError> {
+        if self.gaps.iter().any(|(_, last)| last.first() > Some(&BLOB_TOMBSTONE)) {
+            return Ok(Some(Index(1)));
+        }
+        let bytes = self.records().find(layout::FIRST_LOST_KEY)?;
+        Ok(bytes.as_deref().and_then(layout::decode_index))
+    }
+
+    /// All that is wrong with its files. A value that is on record as lost is no fault.
+    pub fn faults(&self) -> &[StoreError] {
+        &self.faults
+    }
+
+    /// Whether its `CURRENT` names no file. A power cut can leave that, and opening the state repairs it.
+    pub fn needs_repair(&self) -> bool {
+        matches!(self.records, Source::Sound(_, Some(_)))
+    }
+
+    /// The values that are neither in its files nor in the log, in the order of their keys.
+    pub fn lost_values(&self) -> &[LostValue] {
+        &self.lost_values
+    }
+
+    /// The spans in which rows could not be read, in order.
+    pub fn missing_spans(&self) -> Vec<KeySpan> {
+        self.gaps.iter().filter_map(KeySpan::of_rows_in).collect()
+    }
+
+    /// Writes a sound database with all that can be read into the new directory `target`.
+    fn write(&self, target: &Path) -> Result<(), StoreError> {
+        let config = StoreConfig::default();
+        let cache = options::block_cache(&config);
+        create_rows(target, &config, &cache)?;
+        let from_log = |id, len| self.value_in_log(id, len);
+        self.blobs.write(target, &self.records(), &from_log)?;
+
+        let options = options::write_options(&config, &cache).at(target)?;
+        self.write_rows(&Rocks::open(target, options, Box::new(|_| Ok(())))?)?;
+        // A failing disk may give less at each pass. What is lost must be what has been named.
+        if self.records.gaps() != self.gaps {
+            return Err(StoreError::damaged(
+                self.records().path(),
+                "it does not read the same twice",
+            ));
+        }
+        ReadOnlyDatabase::open(target, &config, &cache)?.check_rows_have_values()
+    }
+
+    fn write_rows(&self, rocks: &Rocks) -> Result<(), StoreError> {
+        let (records, index) = (self.records(), self.progress.position.index);
+        let is_needed = |key: &[u8], bytes: &[u8]| {
+            let replaced = layout::decode_blob_tombstone(key, bytes);
+            replaced.is_none_or(|(id, _)| !self.blobs.lacking().contains_key(&id))
+        };
+        let mut batch = Batch::default();
+        let kinds = [BLOB_TOMBSTONE, ROW, layout::MEMBERSHIP_KEY[0]];
+        for (count, record) in (1..).zip(kinds.into_iter().flat_map(|it| records.with_prefix(it))) {
+            let (key, bytes) = record?;
+            if is_needed(&key, &bytes) {
+                batch.record(&key, &bytes);
+            }
+            if count % RECORDS_PER_WRITE == 0 {
+                rocks.write(&batch, index)?;
+                batch.clear();
+            }
+        }
+        for id in self.blobs.orphans() {
+            batch.blob_tombstone(*id, index);
+        }
+        if let Some(first_lost) = self.first_lost()? {
+            batch.first_lost(Some(first_lost));
+        }
+        batch.progress(self.progress);
+        rocks.write(&batch, index)?;
+        rocks.flush_and_wait()
+    }
+}
+
+impl Source {
+    fn get(&self) -> &dyn Records {
+        match self {
+            Self::Sound(db, _) => db,
+            Self::Salvaged(records) => records,
+        }
+    }
+
+    fn gaps(&self) -> Vec<Gap> {
+        match self {
+            Self::Sound(..) => Vec::new(),
+            Self::Salvaged(records) => records.gaps(),
+        }
+    }
+}
+
+/// Replaces the stopped state in `path` by a sound one with all of `readable`, or by an empty one.
+///
+/// What was there is set aside first, as hard links. So a crash leaves the old state in place or the new
+/// one, and nothing is deleted that has no other name.
+pub fn replace_state(path: &Path, readable: Option<&ReadableState>) -> Result<(), StoreError> {
+    let directory = StateDirectory::new(path);
+    directory.create()?;
+    for database in ReadableState::databases_in(path)?.iter().flatten() {
+        directory.link_aside(database, write_format_file)?;
+    }
+    write_format_file(path)?;
+    if let Some(readable) = readable {
+        directory.throw_away(&directory.new_database())?;
+        readable.write(&directory.new_database())?;
+        directory.commit(&directory.new_database())?;
+    } else {
+        let config = StoreConfig::small();
+        create_empty(&directory, &config, &options::block_cache(&config))?;
+    }
+    directory.throw_away(&directory.damaged())
+}
+
+/// Sets aside the database that the stopped state in `path` keeps because it failed to open, if there is
+/// one. The state's next snapshot would delete it.
+pub fn set_damaged_state_aside(path: &Path) -> Result<(), StoreError> {
+    let directory = StateDirectory::new(path);
+    if directory.damaged().exists() {
+        directory.link_aside(&directory.damaged(), write_format_file)?;
+        directory.throw_away(&directory.damaged())?;
+    }
+    Ok(())
+}
+
+/// Verifies every byte of a stopped node's state in `path`, at full speed, and changes nothing.
+///
+/// `on_bytes` is called with the length of each piece that is read. A missing state counts as an
+/// intact, empty one.
+pub fn verify_state(path: &Path, mut on_bytes: impl FnMut(usize)) -> Result<Progress, StoreError> {
+    let [Some(live), _] = ReadableState::databases_in(path)? else {
+        return Ok(Progress::default());
+    };
+    let state = ReadableState::read(&live, None, &mut on_bytes)?;
+    state.faults.first().cloned().map_or(Ok(state.progress), Err)
+}
+
+/// Opens the rows with RocksDB, if every table matches its checksum.
+fn read_sound_rows(
+    path: &Path,
+    on_bytes: &mut dyn FnMut(usize),
+) -> Result<(Source, Progress), StoreError> {
+    let repaired = ManifestRepair::needed(path)?.map(|repair| repair.preview(path)).transpose()?;
+    let (opened, config) = (repaired.as_ref().map_or(path, TempDir::path), StoreConfig::small());
+    let db = open_rows(opened, &config, &options::block_cache(&config))?;
+    for table in TableFiles::read(&db, opened)?.tables {
+        let mut file = CheckedFile::open(Arc::new(RealDisk), path, &table)?;
+        while let Some(piece) = file.next_piece()? {
+            on_bytes(piece.len());
+        }
+    }
+    let progress = snapshot_progress(&db, path)?;
+    Ok((Source::Sound(db, repaired), progress))
+}
+
+/// How far damaged rows have applied. If the latest record of that may be in a gap, the rows show a
+/// lower bound. Applying an entry twice does no harm, since effects read nothing.
+fn salvaged_progress(
+    records: &SalvagedRecords,
+    log: Option<&Reader>,
+) -> Result<Progress, StoreError> {
+    let recorded = records.find(layout::PROGRESS_KEY)?;
+    let recorded = recorded.as_deref().and_then(layout::decode_progress).unwrap_or_default();
+    let covers = |(first, last): &Gap| (&**first..=&**last).contains(&layout::PROGRESS_KEY);
+    if !records.gaps().iter().any(covers) {
+        return Ok(recorded);
+    }
+    let mut index = recorded.position.index;
+    for record in records.with_prefix(ROW) {
+        index = index.max(records.row(&record?)?.meta.value_id().index);
+    }
+    // A log is trimmed only as far as a snapshot. It begins later only while a state is being fetched.
+    let flushed = BlobList::read(&RealDisk, records.path()).map_or(index, |list| list.through());
+    let base = log.map(|log| log.terms().base().index).filter(|base| *base <= flushed);
+    index = index.max(base.unwrap_or_default());
+    if index == recorded.position.index {
+        return Ok(recorded);
+    }
+    let term = log.and_then(|log| log.term(index)).unwrap_or(recorded.position.term);
+    Ok(Progress { position: Position { term, index }, ..recorded })
+}
+
+/// Gives each key in a gap the last change that the log has for it, up to the entry `applied`. So a recent
+/// sale is kept even if its row is unreadable.
+fn fill_gaps_from(
+    log: &Reader,
+    applied: Index,
+    records: &mut SalvagedRecords,
+) -> Result<(), StoreError> {
+    let spans: Vec<_> = records.gaps().iter().filter_map(KeySpan::of_rows_in).collect();
+    let mut next = log.terms().base().index + 1;
+    while next <= applied && !spans.is_empty() {
+        let entries = match log.entries(next, applied, LOG_BYTES_MAX) {
+            Ok(entries) => entries,
+            // An entry that cannot be read may have changed any key again.
+            Err(tidemark_log::Error::Damaged { through, .. }) => {
+                records.known.clear();
+                next = through + 1;
+                continue;
+            }
+            Err(error) => {
+                return Err(StoreError::io(records.path(), &std::io::Error::other(error)));
+            }
+        };
+        next = next + entries.len() as u64;
+        for effect in entries.iter().flat_map(Effects::of) {
+            let effect = effect?;
+            let before = spans.partition_point(|span| span.first <= effect.key);
+            if spans[..before].last().is_some_and(|span| span.contains(&effect.key)) {
+                let row = effect.content.map(|(meta, value)| layout::encode_row(meta, &value));
+                records.known.insert(layout::prefixed(ROW, &effect.key).into(), row);
+            }
+        }
+    }
+    Ok(())
+}
+
+impl fmt::Display for LostValue {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "\"{}\", of revision {}", self.key.escape_ascii(), self.revision)
+    }
+}
+
+impl fmt::Display for KeySpan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.first[..] {
+            [] => write!(f, "from the first key")?,
+            first => write!(f, "from \"{}\"", first.escape_ascii())?,
+        }
+        match &self.last {
+            None => write!(f, " through the last key"),
+            Some(last) => write!(f, " through \"{}\"", last.escape_ascii()),
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! Merges what can be read of a damaged database's tables, and notes the keys for which that may be wrong.
+//!
+//! A key can have a version in each table, and the latest counts. If a block of one table is skipped,
+//! then a key that it put is missing or has an older value, and a key that it deleted is back. Nothing says
+//! which keys those are. But they lie between the last key before the block and the first one after it, in
+//! that table. That is a *gap*. Every key that lies in no gap is exactly as RocksDB would have had it.
+//!
+//! | What is unreadable | The gap |
+//! |---|---|
+//! | A block of records, or a partition of an index | Between its neighbours |
+//! | A table's top index or footer, or all of it | The table's keys, which the MANIFEST has |
+//! | The MANIFEST | All keys. Every table is merged, but one may be gone, or left over from a compaction |
+//! | A filter, a table's properties or `CURRENT` | None |
+
+use std::cell::RefCell;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use tidemark_disk::RealDisk;
+
+use super::manifest::{self, ListedTable};
+use super::records::{Record, Records};
+use super::table::{Piece, Table, Version};
+use crate::blobs::Stream;
+use crate::durable;
+use crate::error::{StoreError, unless_bad};
+
+/// No key of a record is as high.
+const BEYOND_ALL_KEYS: &[u8] = &[u8::MAX];
+
+/// The first and the last key of a gap.
+pub(crate) type Gap = (Box<[u8]>, Box<[u8]>);
+
+/// The readable records of a database.
+pub(crate) struct SalvagedRecords {
+    path: PathBuf,
+    tables: Vec<ListedTable>,
+    gaps: RefCell<BTreeSet<Gap>>,
+    /// The latest versions of some keys, from elsewhere. They take the place of those in the tables.
+    pub known: BTreeMap<Box<[u8]>, Option<Box<[u8]>>>,
+}
+
+impl SalvagedRecords {
+    /// Finds the tables in `path`, and reads them through for their gaps.
+    pub fn read(path: &Path) -> Result<Self, StoreError> {
+        let files = durable::list(&RealDisk, path)?;
+        let listed = listed_tables(path, &files)?;
+        let gaps = listed.is_none().then(|| (Box::default(), BEYOND_ALL_KEYS.into()));
+        let tables = listed.unwrap_or_else(|| files.iter().filter_map(|it| unlisted(it)).collect());
+        let gaps = RefCell::new(gaps.into_iter().collect());
+        let salvaged = Self { path: path.to_owned(), tables, gaps, known: BTreeMap::new() };
+        for table in &salvaged.tables {
+            let mut cursor = Cursor::new(&salvaged, table);
+            while cursor.next_version()?.is_some() {}
+        }
+        Ok(salvaged)
+    }
+
+    /// The gaps that any read has met so far, in order. Those that overlap are joined.
+    pub fn gaps(&self) -> Vec<Gap> {
+        let mut joined = Vec::<Gap>::new();
+        for (first, last) in self.gaps.borrow().iter().cloned() {
+            match joined.last_mut() {
+                Some((_, end)) if first <= *end => *end = last.max(end.clone()),
+                _ => joined.push((first, last)),
+            }
+        }
+        joined
+    }
+}
+
+/// The live tables by the MANIFEST that `CURRENT` names, or else by the newest one.
+fn listed_tables(path: &Path, files: &[PathBuf]) -> Result<Option<Vec<ListedTable>>, StoreError> {
+    let read = |file: &Path| unless_bad(fs::read(file), file);
+    let current = read(&path.join("CURRENT"))?.unwrap_or_default();
+    let rank = |file: &PathBuf| {
+        let name = file.file_name()?.to_str()?;
+        let number: u64 = name.strip_prefix("MANIFEST-")?.parse().ok()?;
+        Some((current.trim_ascii() == name.as_bytes(), number, file.clone()))
+    };
+    let Some((.., file)) = files.iter().filter_map(rank).max() else { return Ok(None) };
+    let tables = read(&file)?.as_deref().and_then(manifest::live_tables);
+    Ok(tables.filter(|tables| !tables.is_empty()))
+}
+
+fn unlisted(file: &Path) -> Option<ListedTable> {
+    let number = file.file_name()?.to_str()?.strip_suffix(".sst")?.parse().ok()?;
+    let size = fs::metadata(file).ok()?.len();
+    Some(ListedTable { number, size, first: Box::default(), last: BEYOND_ALL_KEYS.into() })
+}
+
+/// Goes through the readable versions in one table, which it opens at its first step.
+struct Cursor<'a> {
+    records: &'a SalvagedRecords,
+    listed: &'a ListedTable,
+    table: Option<Table>,
+    block: std::vec::IntoIter<Version>,
+    /// The last key of the last block that could be read.
+    reached: Box<[u8]>,
+}
+
+impl<'a> Cursor<'a> {
+    fn new(records: &'a SalvagedRecords, listed: &'a ListedTable) -> Self {
+        let reached = listed.first.clone();
+        Self { records, listed, table: None, block: Vec::new().into_iter(), reached }
+    }
+
+    fn next_version(&mut self) -> Result<Option<Version>, StoreError> {
+        if let Some(version) = self.block.next() {
+            return Ok(Some(version));
+        }
+        let path = self.records.path.join(format!("{:06}.sst", self.listed.number));
+        let opened = self.table.take().map_or_else(|| Table::open(&path, self.listed.size), Ok);
+        let (mut table, mut has_skipped) = (opened?, false);
+        let versions = loop {
+            match table.next_piece()? {
+                Some(Piece::Unreadable) => has_skipped = true,
+                Some(Piece::Block(versions)) => break versions,
+                None => break Vec::new(),
+            }
+        };
+        if has_skipped {
+            let resumed = versions.first().map_or(&self.listed.last, |version| &version.key);
+            self.records.gaps.borrow_mut().insert((self.reached.clone(), resumed.clone()));
+        }
+        // A table that has ended is closed, since there can be more tables than descriptors.
+        if let Some(last) = versions.last() {
+            self.reached.clone_from(&last.key);
+            self.table = Some(table);
+        }
+        self.block = versions.into_iter();
+        Ok(self.block.next())
+    }
+}
+
+/// The next version from one source, ordered by key, and then the latest first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Head {
+    key: Box<[u8]>,
+    sequence: Reverse<u64>,
+    source: usize,
+    kind: HeadKind,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum HeadKind {
+    /// The source begins at this key, and has not been read yet.
+    Start,
+    Put(Box<[u8]>),
+    Delete,
+}
+
+/// The latest version of each key, from several sources that are each in order.
+struct Merge<'a> {
+    sources: Vec<Stream<'a, Version>>,
+    heads: BinaryHeap<Reverse<Head>>,
+    passed: Option<Box<[u8]>>,
+}
+
+impl Merge<'_> {
+    fn next_with_prefix(&mut self, prefix: u8) -> Result<Option<Record>, StoreError> {
+        while let Some(Reverse(Head { key, source, kind, .. })) = self.heads.pop() {
+            if key.first() > Some(&prefix) {
+                break;
+            }
+            if let Some(Version { key, sequence, value }) =
+                self.sources[source].next().transpose()?
+            {
+                let kind = value.map_or(HeadKind::Delete, HeadKind::Put);
+                self.heads.push(Reverse(Head { key, sequence: Reverse(sequence), source, kind }));
+            }
+            if kind == HeadKind::Start || self.passed.as_ref() == Some(&key) {
+                continue;
+            }
+            self.passed = Some(key.clone());
+            if let HeadKind::Put(value) = kind
+                && key.first() == Some(&prefix)
+            {
+                return Ok(Some((key, value)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Records for SalvagedRecords {
+    fn with_prefix(&self, prefix: u8) -> Stream<'_, Record> {
+        let mut merge = Merge { sources: Vec::new(), heads: BinaryHeap::new(), passed: None };
+        let mut add = |key, versions| {
+            let (sequence, source) = (Reverse(u64::MAX), merge.sources.len());
+            merge.heads.push(Reverse(Head { key, sequence, source, kind: HeadKind::Start }));
+            merge.sources.push(versions);
+        };
+        let known = self.known.iter().map(|(key, value)| {
+            Ok(Version { key: key.clone(), sequence: u64::MAX - 1, value: value.clone() })
+        });
+        add(Box::default(), Box::new(known) as Stream<'_, Version>);
+        for table in self.tables.iter().filter(|table| table.last.first() >= Some(&prefix)) {
+            let mut cursor = Cursor::new(self, table);
+            let versions = std::iter::from_fn(move || cursor.next_version().transpose());
+            add(table.first.clone(), Box::new(versions));
+        }
+        Box::new(std::iter::from_fn(move || merge.next_with_prefix(prefix).transpose()))
+    }
+
+    fn path(&self) -> &Path {
+        &self.path
+    }
+}

@@ -1,0 +1,225 @@
+//! Whatever happens to one file of a state, a rescue keeps all that can be read and names the rest.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use fastrand::Rng;
+use tempfile::TempDir;
+use tidemark_etcd::pb::{DeleteRangeRequest, KeyValue, RangeRequest};
+use tidemark_kv::{Refusal, Request, Response, View, kind, read};
+use tidemark_log::{Index, Position, Term};
+
+use super::checkpoint::fetch;
+use super::{History, Serial, contents, copy, files, files_named, flip, open, put};
+use crate::rocks::{Records, SalvagedRecords};
+use crate::{KeySpan, ReadableState, replace_state, verify_state};
+
+const KEYS: u32 = 3000;
+
+fn key(number: u32) -> Bytes {
+    format!("slot/{number:05}").into()
+}
+
+/// A stopped state with a compressed table at the bottom, and two tables over it that put, replace and
+/// delete keys all over.
+fn layered_state() -> (Serial, TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut model, mut rng, store) = (Serial::default(), Rng::with_seed(1), open(dir.path()));
+    model.append(kind::MEMBERSHIP, "members".into());
+    for (layer, writes) in [2500, 500, 500, 500].into_iter().enumerate() {
+        for _ in 0..writes {
+            let key = key(rng.u32(..KEYS));
+            let value = vec![rng.u8(..); if rng.bool() { 20 } else { 200 }];
+            let delete = DeleteRangeRequest { key: key.clone(), ..DeleteRangeRequest::default() };
+            let request =
+                if rng.u8(..4) == 0 { Request::DeleteRange(delete) } else { put(key, value) };
+            model.run(&request).unwrap();
+        }
+        store.apply(&model.log[store.progress().position.index.0 as usize..]).unwrap();
+        store.snapshot_and_wait().unwrap();
+        if layer == 1 {
+            store.view().database().rocks.compact_all();
+        }
+    }
+    (model, dir)
+}
+
+fn live_database(state: &Path) -> PathBuf {
+    ReadableState::databases_in(state).unwrap()[0].clone().unwrap()
+}
+
+fn get(view: &impl View, key: &Bytes) -> Result<Option<KeyValue>, Refusal> {
+    let request = Request::Range(RangeRequest { key: key.clone(), ..RangeRequest::default() });
+    let Response::Range(mut range) = read(view, &request)? else { unreachable!() };
+    Ok(range.kvs.pop())
+}
+
+fn bytes_by_name(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let named = |file: PathBuf| (file.file_name().unwrap().into(), fs::read(&file).unwrap());
+    files(directory).into_iter().map(named).collect()
+}
+
+/// How many keys a rescue has cost.
+#[derive(Debug, Default, PartialEq)]
+struct Cost {
+    lost_values: usize,
+    /// The keys that are gone, out of date or back.
+    wrong_rows: usize,
+}
+
+/// Damages a copy of the state, and rescues it. Checks that every key is right unless it was named.
+fn rescue(model: &Serial, state: &Path, name: &Path, damage: impl FnOnce(&Path)) -> Cost {
+    let dir = tempfile::tempdir().unwrap();
+    copy(state, dir.path());
+    let database = live_database(dir.path());
+    damage(&database.join(name));
+    let before = bytes_by_name(&database);
+    let readable = ReadableState::read(&database, None, &mut |_| {}).unwrap();
+    assert!(bytes_by_name(&database) == before, "reading has changed it");
+    assert!(readable.needs_repair() || !readable.faults().is_empty(), "{name:?} passes");
+    replace_state(dir.path(), Some(&readable)).unwrap();
+    assert_eq!(verify_state(dir.path(), |_| {}), Ok(readable.progress()));
+
+    let (store, spans, mut cost) = (open(dir.path()), readable.missing_spans(), Cost::default());
+    let view = store.view();
+    for key in (0..KEYS).map(key) {
+        let found = get(&view, &key);
+        let is_lost = readable.lost_values().iter().any(|lost| lost.key == key);
+        assert_eq!(found.is_err(), is_lost, "{name:?}: {key:?} gives {found:?}");
+        if is_lost {
+            cost.lost_values += 1;
+        } else if found != get(&model.state, &key) {
+            assert!(spans.iter().any(|span| span.contains(&key)), "{name:?}: {key:?} is wrong");
+            cost.wrong_rows += 1;
+        }
+    }
+    assert!(spans.is_empty() || store.first_lost() == Ok(Some(Index(1))));
+    assert!(store.progress() == model.state.progress() || store.first_lost().unwrap().is_some());
+    assert!(bytes_by_name(&live_database(&dir.path().join("aside"))) == before, "it was not kept");
+
+    // The other members of the new cluster must be able to copy it.
+    let other = tempfile::tempdir().unwrap();
+    let other = open(other.path());
+    other.install(fetch(&store, &other)).unwrap();
+    assert_eq!(other.damage().lost_values, cost.lost_values as u64);
+    cost
+}
+
+/// The names of the files without which a state is not whole, and their lengths.
+fn essential_files(state: &Path) -> Vec<(PathBuf, u64)> {
+    let parts = [".sst", ".values", ".slots", "VALUES", "CURRENT", "MANIFEST"];
+    let files = parts.map(|part| files_named(&live_database(state), part)).concat();
+    files.iter().map(|it| (it.file_name().unwrap().into(), it.metadata().unwrap().len())).collect()
+}
+
+#[test]
+fn our_reader_of_tables_finds_the_same_records_as_rocksdb() {
+    let (_, dir) = layered_state();
+    let salvaged = SalvagedRecords::read(&live_database(dir.path())).unwrap();
+    let all = |records: &dyn Records| -> Vec<_> {
+        b"dkmps"
+            .iter()
+            .flat_map(|prefix| records.with_prefix(*prefix))
+            .map(Result::unwrap)
+            .collect()
+    };
+    let ours = all(&salvaged);
+    assert_eq!(salvaged.gaps(), []);
+    assert!(ours.len() > 1000 && ours == all(open(dir.path()).view().database().rocks.db()));
+}
+
+#[test]
+fn a_flipped_bit_in_any_file_costs_only_what_is_named() {
+    let ((model, dir), mut rng) = (layered_state(), Rng::with_seed(2));
+    let mut has_cost_rows = false;
+    for (name, len) in essential_files(dir.path()) {
+        let is_table = name.extension().is_some_and(|it| it == "sst");
+        let mut offsets = vec![0, len - 1, rng.u64(..len), rng.u64(..len)];
+        if is_table {
+            // The last of these is in the footer's context, without which no block can be verified.
+            offsets.extend((1..10).map(|tenth| len * tenth / 10).chain([len - 44]));
+        }
+        for offset in offsets {
+            let cost = rescue(&model, dir.path(), &name, |file| flip(file, offset));
+            has_cost_rows |= cost.wrong_rows > 0;
+            match name.extension().and_then(|it| it.to_str()) {
+                // No block has more rows, and the blocks of rows come first.
+                Some("sst") if offset <= len / 2 => assert!(cost.wrong_rows < 300, "{cost:?}"),
+                Some("sst") => {}
+                Some("values") => {
+                    assert!(cost.lost_values <= 1 && cost.wrong_rows == 0, "{cost:?}");
+                }
+                // A slot is believed only if it lies between its neighbours.
+                Some("slots") => assert!(cost.lost_values <= 2 && cost.wrong_rows == 0, "{cost:?}"),
+                _ => assert_eq!(cost, Cost::default(), "{name:?}"),
+            }
+        }
+    }
+    assert!(has_cost_rows);
+}
+
+#[test]
+fn a_missing_or_short_file_costs_only_what_is_named() {
+    let (model, dir) = layered_state();
+    for (name, len) in essential_files(dir.path()) {
+        let cut = |file: &Path| fs::File::options().write(true).open(file)?.set_len(len / 2);
+        let costs = [
+            rescue(&model, dir.path(), &name, |file| fs::remove_file(file).unwrap()),
+            rescue(&model, dir.path(), &name, |file| cut(file).unwrap()),
+        ];
+        assert!(
+            name.extension().is_some() || costs == [Cost::default(), Cost::default()],
+            "{name:?}"
+        );
+    }
+}
+
+#[test]
+fn a_span_is_named_by_the_keys_around_the_bad_block() {
+    let (_, dir) = layered_state();
+    let bottom = files_named(&live_database(dir.path()), ".sst").remove(0);
+    flip(&bottom, bottom.metadata().unwrap().len() / 2);
+    let readable = ReadableState::read(&live_database(dir.path()), None, &mut |_| {}).unwrap();
+    let [span @ KeySpan { last: Some(_), .. }] = &readable.missing_spans()[..] else { panic!() };
+    assert!((10..400).contains(&(0..KEYS).filter(|it| span.contains(&key(*it))).count()), "{span}");
+}
+
+/// A value whose row is gone has no tombstone, so the collector would keep it for ever.
+#[test]
+fn a_rescued_state_frees_all_of_its_values_once_its_keys_are_deleted() {
+    let (_, dir) = layered_state();
+    let bottom = files_named(&live_database(dir.path()), ".sst").remove(0);
+    flip(&bottom, bottom.metadata().unwrap().len() / 2);
+    let readable = ReadableState::read(&live_database(dir.path()), None, &mut |_| {}).unwrap();
+    replace_state(dir.path(), Some(&readable)).unwrap();
+
+    let store = open(dir.path());
+    let rows = contents(&store.view()).unwrap();
+    let database = store.view().database().clone();
+    let tombstones = database.rocks.blob_tombstones(Index(0), Index(u64::MAX - 1)).unwrap();
+    let live = rows.iter().filter(|row| row.value.len() == 200).count();
+    let held = database.blobs.with_list(|list| {
+        list.files().filter(|it| it.name.ends_with(".values")).map(|it| it.size).sum::<u64>()
+    }) / 200;
+    assert!(
+        (live + tombstones.len()) as u64 >= held,
+        "{live} rows and {} tombstones for {held} values",
+        tombstones.len()
+    );
+}
+
+#[test]
+fn a_seed_remembers_its_first_lost_revision_until_its_cluster_begins() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
+    let store = open(dir.path());
+    store.note_first_lost(Index(5)).unwrap();
+    store.apply(&model.fill(&mut Rng::with_seed(3), 10)).unwrap();
+    store.snapshot_and_wait().unwrap();
+    drop(store);
+    let store = open(dir.path());
+    assert_eq!(store.first_lost(), Ok(Some(Index(5))));
+    store.skip_to(Position { term: Term(9), index: Index(900) }, "members".into()).unwrap();
+    assert_eq!(store.first_lost(), Ok(None));
+}
