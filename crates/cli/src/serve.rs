@@ -4,9 +4,13 @@
 use std::io::IsTerminal;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::flag;
 use tidemark_server::Exit;
 use tidemark_server::config::{Config, LogFormat, Settings};
 use tidemark_server::formats::{self, Entries};
@@ -44,12 +48,38 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // Not the data directory itself, which may be a mount point that holds other things.
     crate::private::restrict_directory(&config.log_dir());
     crate::private::restrict_directory(&config.state_dir());
+    let stop_request = StopRequest::listen().context("cannot handle signals")?;
     let exit = tidemark_server::run(&config);
     drop(logging);
     match exit? {
         Exit::Stopped => Ok(()),
+        Exit::Restart if stop_request.has_come() => Ok(()),
         Exit::Restart => Err(Command::new(&program).args(std::env::args_os().skip(1)).exec())
             .with_context(|| format!("cannot start {} again", program.display())),
+    }
+}
+
+/// Remembers a SIGTERM or SIGINT, which a node no longer looks for once it has decided to restart.
+#[derive(Default)]
+struct StopRequest {
+    has_come: Arc<AtomicBool>,
+    is_fatal: Arc<AtomicBool>,
+}
+
+impl StopRequest {
+    fn listen() -> std::io::Result<Self> {
+        let request = Self::default();
+        for signal in [SIGTERM, SIGINT] {
+            flag::register(signal, request.has_come.clone())?;
+            flag::register_conditional_default(signal, request.is_fatal.clone())?;
+        }
+        Ok(request)
+    }
+
+    /// Whether one has come. A later one ends the process at once, so none is lost before an `exec`.
+    fn has_come(self) -> bool {
+        self.is_fatal.store(true, SeqCst);
+        self.has_come.load(SeqCst)
     }
 }
 

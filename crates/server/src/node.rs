@@ -183,9 +183,10 @@ impl Node {
         // However the driver has ended, it has failed its open calls. Their clients must hear that.
         self.api_server.drain();
         drop(self.serving_threads);
+        let readers = self.api_server.stop();
         background.shutdown_background();
         let panicked = |_| Err(NodeError::Refused("the driver panicked".into()));
-        self.storage.close(outcome.unwrap_or_else(panicked))
+        self.storage.close(outcome.unwrap_or_else(panicked), readers)
     }
 }
 

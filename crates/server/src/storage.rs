@@ -14,6 +14,7 @@ use crate::config::Config;
 use crate::error::{Exit, NodeError};
 use crate::event::{Event, Inbox};
 use crate::open::{Opened, open};
+use crate::runtime_thread::RuntimeThread;
 use crate::workers::apply::Applier;
 use crate::workers::scrub::Scrubber;
 use crate::workers::snapshot_barrier::SnapshotBarrier;
@@ -82,13 +83,21 @@ impl Storage {
     }
 
     /// Closes everything once the driver has ended with `outcome`, and returns the node's outcome.
+    /// The thread of the API server's `readers` is ended first.
     ///
     /// This is needed after a failure too, because the state's last snapshot would otherwise wait
     /// at the barrier for ever. It uses another thread, so that a hung disk cannot prevent the exit.
-    pub fn close(self, outcome: Result<Exit, NodeError>) -> Result<Exit, NodeError> {
+    pub fn close(
+        self,
+        outcome: Result<Exit, NodeError>,
+        readers: RuntimeThread,
+    ) -> Result<Exit, NodeError> {
         let allow_snapshot = matches!(outcome, Ok(Exit::Stopped));
         let (report, closed) = mpsc::channel();
-        let close = move |_| drop(report.send(self.close_in_order(allow_snapshot)));
+        let close = move |_| {
+            drop(readers);
+            drop(report.send(self.close_in_order(allow_snapshot)));
+        };
         BackgroundTask::<()>::spawn("close", close)?.detach();
         let closed = closed.recv_timeout(CLOSE_TIME_MAX);
         match (outcome?, closed) {

@@ -38,6 +38,7 @@ mod serving;
 mod slow_leader;
 mod slow_links;
 mod stale_recovery;
+mod stopping;
 mod tls;
 mod tools;
 mod trust;

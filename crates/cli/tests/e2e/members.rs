@@ -118,3 +118,16 @@ async fn a_list_shows_the_change_that_its_node_has_acknowledged_and_a_linearizab
         assert!(!lists(&other, true, id).await && !lists(&same, false, id).await);
     }
 }
+
+/// Its last process may have acknowledged a change that never reached its disk.
+#[tokio::test]
+async fn a_restarted_node_lists_no_members_until_it_has_caught_up() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    cluster.nodes[0].start();
+    cluster.nodes[0].status().await;
+    let mut client = cluster.nodes[0].connect().await;
+    assert_says(&client.member_list().await.unwrap_err().to_string(), "not applied");
+    cluster.start_all().await;
+    assert_eq!(eventually("a list", async || client.member_list().await).await.members().len(), 3);
+}

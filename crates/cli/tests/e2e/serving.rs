@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use etcd_client::{
-    Client, Compare, CompareOp, ConnectOptions, GetOptions, Txn, TxnOp, TxnOpResponse,
+    Client, Compare, CompareOp, ConnectOptions, GetOptions, Txn, TxnOp, TxnOpResponse, WatchOptions,
 };
 use futures_util::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
@@ -138,7 +138,10 @@ async fn a_call_that_requires_a_leader_is_refused_by_a_node_that_has_none() {
 
     cluster.nodes[1..].iter_mut().for_each(Node::kill);
     cluster.nodes[0].await_status("no leader", |it| it.leader.is_none()).await;
+    let from_start = Some(WatchOptions::new().with_prefix().with_start_revision(1));
+    let watch = async { client.watch_client().watch("key/", from_start).await?.message().await };
     let refusals = [
+        watch.await.unwrap_err(),
         read().await.unwrap_err(),
         client.kv_client().put("refused", "", None).await.unwrap_err(),
         client.cluster_client().member_list().await.unwrap_err(),

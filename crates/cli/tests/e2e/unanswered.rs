@@ -126,7 +126,7 @@ async fn relay(
 }
 
 /// Returns a frame's kind, flags, stream and payload.
-async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<(u8, u8, u32, Vec<u8>)> {
+pub async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<(u8, u8, u32, Vec<u8>)> {
     let [length @ .., kind] = from.read_u32().await?.to_be_bytes();
     let (flags, stream) = (from.read_u8().await?, from.read_u32().await?);
     let mut payload = vec![0; u32::from_be_bytes([0, length[0], length[1], length[2]]) as usize];

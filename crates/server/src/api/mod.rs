@@ -83,7 +83,8 @@ impl Listeners {
 pub(crate) struct ApiServer {
     /// Tells connections and streams to end. Each holds a receiver until it has ended.
     stopping: tokio::sync::watch::Sender<bool>,
-    _threads: [RuntimeThread; 3],
+    readers: RuntimeThread,
+    _other_threads: [RuntimeThread; 2],
 }
 
 impl ApiServer {
@@ -112,7 +113,7 @@ impl ApiServer {
         let probes = RuntimeThread::start("probes")?;
         probes.serve(listeners.http, |listener| probes::serve(listener, service))?;
         aside.serve(listeners.client, |listener| acceptor.run(listener))?;
-        Ok(Self { stopping, _threads: [aside, readers, probes] })
+        Ok(Self { stopping, readers, _other_threads: [aside, probes] })
     }
 
     /// Tells clients to go elsewhere, and blocks until the calls under way are answered, or for
@@ -123,6 +124,11 @@ impl ApiServer {
         while !self.stopping.is_closed() && started.elapsed() < DRAIN_TIME_MAX {
             std::thread::sleep(Duration::from_millis(2));
         }
+    }
+
+    /// Stops serving. Returns the thread that reads files, because dropping that waits for the disk.
+    pub fn stop(self) -> RuntimeThread {
+        self.readers
     }
 }
 

@@ -45,6 +45,9 @@ fn answer(service: &Service, path: &str) -> Response<String> {
     const TEXT: &str = "text/plain; charset=utf-8";
     let (code, content_type, body) = match path {
         "/livez" => (StatusCode::OK, TEXT, "ok\n".to_owned()),
+        "/readyz" if *service.stopping.borrow() => {
+            (StatusCode::SERVICE_UNAVAILABLE, TEXT, "this node is shutting down\n".to_owned())
+        }
         "/readyz" => match service.backend.status.latest() {
             status if status.ready => (StatusCode::OK, TEXT, "ok\n".to_owned()),
             status => {

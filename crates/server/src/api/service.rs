@@ -174,7 +174,7 @@ impl Service {
         &self,
         request: pb::MemberListRequest,
     ) -> Result<pb::MemberListResponse, Failure> {
-        if request.linearizable {
+        if request.linearizable || !self.backend.status.has_replayed() {
             let revision = self.latest_revision().await?;
             self.await_status_at(revision).await?;
         }

@@ -153,8 +153,7 @@ impl StatusReporter {
 
         let waiting = status.waiting.clone();
         // Whoever sees this status must also see a membership that is as new.
-        self.status.note_membership(&replica.identity().membership);
-        self.status.set_has_leader(replica.has_leader());
+        self.status.note_replica(replica);
         self.status.publish(status);
         waiting
     }

@@ -1,12 +1,12 @@
 //! The latest [`Status`], which the driver publishes and any thread may read.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use tidemark_core::status::Status;
 use tidemark_etcd::pb::ResponseHeader;
-use tidemark_replica::Membership;
+use tidemark_replica::{Membership, Replica};
 
 /// Holds the latest status. Reading it waits neither for the driver nor for other nodes.
 #[derive(Default)]
@@ -17,6 +17,7 @@ pub(crate) struct SharedStatus {
     member_id: AtomicU64,
     term: AtomicU64,
     has_leader: AtomicBool,
+    has_replayed: AtomicBool,
     membership: Mutex<Membership>,
 }
 
@@ -28,8 +29,16 @@ impl SharedStatus {
         *self.status.lock() = status;
     }
 
-    pub fn set_has_leader(&self, has_leader: bool) {
-        self.has_leader.store(has_leader, Relaxed);
+    /// Notes what the API server needs of the replica beyond its [`Status`].
+    pub fn note_replica(&self, replica: &Replica) {
+        self.note_membership(&replica.identity().membership);
+        self.has_leader.store(replica.has_leader(), Relaxed);
+        self.has_replayed.store(replica.has_replayed(), Release);
+    }
+
+    /// See [`Replica::has_replayed`]. Until then, an earlier process may have shown a later membership.
+    pub fn has_replayed(&self) -> bool {
+        self.has_replayed.load(Acquire)
     }
 
     /// Whether the node leads, or has heard back from its leader lately.

@@ -22,7 +22,7 @@ use tidemark_core::watch::{BATCH_BYTES, Watchers};
 use tidemark_etcd::pb;
 use tidemark_etcd::pb::watch_request::RequestUnion;
 use tidemark_replica::WatchLimit;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use self::progress::{Confirmations, Due};
 use super::budget::Charge;
@@ -100,6 +100,12 @@ impl StartingNow {
 impl Stream {
     async fn run(&mut self, mut requests: Requests) -> Result<(), Failure> {
         let mut access = self.service.relay.subscribe(&self.service.backend);
+        if self.needs_leader {
+            // A node that has just started is given time to find one, and shows nothing meanwhile.
+            let has_leader =
+                access.wait_for(|it| it.as_ref().ok().is_none_or(|it| it.has_leader()));
+            drop(timeout(LEADERLESS_TIME_MAX, has_leader).await.map_err(|_| Failure::NoLeader)?);
+        }
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut leader_seen, mut progress_due) = (Instant::now(), Instant::now());

@@ -1,0 +1,81 @@
+//! A node that is told to stop says so, and does stop.
+
+use std::fs;
+
+use etcd_client::WatchOptions;
+use rustix::fs::{CWD, FileType, Mode, mknodat};
+use rustix::process::Signal;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+
+use crate::bad_input::PREFACE;
+use crate::cluster::Cluster;
+use crate::node::Node;
+use crate::program::{TIDEMARK, command, eventually, within_limit};
+use crate::unanswered::read_frame;
+
+/// A client that ignores the request to leave, so that its node waits for it before it stops.
+struct Lingerer(TcpStream);
+
+impl Lingerer {
+    async fn connect(node: &Node) -> Self {
+        let connect = async || TcpStream::connect(&node.client).await;
+        let mut socket = eventually("a connection", connect).await;
+        socket.write_all(PREFACE).await.unwrap();
+        read_frame(&mut socket).await.unwrap();
+        Self(socket)
+    }
+
+    async fn await_request_to_leave(&mut self) {
+        const GOAWAY: u8 = 7;
+        let asked = async { while read_frame(&mut self.0).await.is_ok_and(|it| it.0 != GOAWAY) {} };
+        within_limit("a GOAWAY", asked).await;
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_sends_its_clients_away_is_not_ready() {
+    let mut cluster = Cluster::start(1, "").await;
+    let node = &mut cluster.nodes[0];
+    let mut client = Lingerer::connect(node).await;
+    node.signal(Signal::TERM);
+    client.await_request_to_leave().await;
+    assert!(!matches!(node.get("/readyz").await, Ok((200, _))));
+    assert!(node.exit().await.success());
+}
+
+/// A seed restarts in place when `init` makes a cluster from it.
+#[tokio::test]
+async fn a_node_that_is_told_to_stop_while_it_restarts_in_place_stops() {
+    let mut cluster = Cluster::start(1, "").await;
+    cluster.write(1, 10).await;
+    let node = &mut cluster.nodes[0];
+    node.stop().await;
+    node.recover("--accept-loss").await.unwrap();
+    node.start();
+    let mut client = Lingerer::connect(node).await;
+    let _init = command(TIDEMARK, &format!("init --endpoints {}", node.client)).spawn().unwrap();
+    client.await_request_to_leave().await;
+    node.signal(Signal::TERM);
+    node.exit().await;
+}
+
+#[tokio::test]
+async fn a_node_stops_although_a_watch_hangs_on_its_log() {
+    let mut cluster = Cluster::start(1, "--scrub-rate 0 --log-retain 1GiB").await;
+    cluster.write(20, 512 << 10).await;
+    cluster.nodes[0].stop().await;
+    cluster.start_all().await;
+
+    // Opening a named pipe waits for a writer, and none comes.
+    let node = &mut cluster.nodes[0];
+    let files = fs::read_dir(node.data_dir.join("log")).unwrap().map(|it| it.unwrap().path());
+    let first = files.filter(|it| it.extension().is_some_and(|it| it == "seg")).min().unwrap();
+    fs::remove_file(&first).unwrap();
+    mknodat(CWD, &first, FileType::Fifo, Mode::RUSR, 0).unwrap();
+    let from_start = WatchOptions::new().with_prefix().with_start_revision(1);
+    let mut stream = node.connect().await.watch("key/", Some(from_start)).await.unwrap();
+    assert!(stream.message().await.unwrap().unwrap().created());
+    node.signal(Signal::TERM);
+    node.exit().await;
+}
