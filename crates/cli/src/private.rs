@@ -1,9 +1,9 @@
 //! Keeps the ledger's files from the other users of the machine, and in the hands of their owner.
 
-use std::fs::{self, Permissions};
+use std::fs::{self, Metadata, Permissions};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use rustix::fs::{Gid, Mode, Uid};
@@ -38,8 +38,7 @@ pub fn restrict_directory(dir: &Path) {
 ///
 /// It must be called before any thread is started, since it changes only the calling one.
 pub fn become_owner_of(data_dir: &Path) -> anyhow::Result<()> {
-    let owner = fs::metadata(data_dir.join("log")).or_else(|_| fs::metadata(data_dir));
-    let Some(owner) = owner.ok().filter(|it| it.uid() != 0) else { return Ok(()) };
+    let Some(owner) = owner_of(data_dir) else { return Ok(()) };
     if !rustix::process::geteuid().is_root() {
         return Ok(());
     }
@@ -54,4 +53,20 @@ pub fn become_owner_of(data_dir: &Path) -> anyhow::Result<()> {
         thread::set_capabilities(None, CapabilitySets { effective, permitted, inheritable })
     };
     switch().context("cannot become the owner of the data directory")
+}
+
+/// The first user other than root who decides what a path into `data_dir` leads to.
+///
+/// The node's user replaces `DIR/log` by a link to `/etc`. If root took the owner of the link's target, it
+/// would stay root, and a restore would empty `/etc`.
+fn owner_of(data_dir: &Path) -> Option<Metadata> {
+    let (data_dir, log): (PathBuf, _) = (data_dir.components().collect(), data_dir.join("log"));
+    let candidates = [
+        fs::symlink_metadata(&data_dir).ok().filter(Metadata::is_symlink),
+        fs::symlink_metadata(&log).ok(),
+        fs::symlink_metadata(data_dir.join("state")).ok(),
+        fs::metadata(&data_dir).ok(),
+        fs::metadata(&log).ok(),
+    ];
+    candidates.into_iter().flatten().find(|it| it.uid() != 0)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, lchown, symlink};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 
@@ -485,4 +485,31 @@ async fn commands_that_root_runs_leave_nothing_that_the_nodes_own_user_cannot_op
     start(&mut cluster.nodes[0]);
     cluster.start_new("").await;
     cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn a_restore_that_root_runs_follows_no_link_that_the_nodes_user_has_planted() {
+    if !rustix::process::geteuid().is_root() {
+        return note_not_run("commands under sudo: the tests do not run as root");
+    }
+    let mut old = Cluster::start(1, "").await;
+    old.write(1, 100).await;
+    let backup = back_up(&old.nodes[0], "backup").await;
+    for planted in ["n1", "n1/log", "n1/state", "n1/RESTORING"] {
+        let new = Cluster::plan(1, "127.0.0.1", "");
+        let (roots, link) = (new.dir.path().join("etc"), new.dir.path().join(planted));
+        fs::create_dir(&roots).unwrap();
+        fs::write(roots.join(".passwd"), "root's").unwrap();
+        if planted != "n1" {
+            fs::create_dir(&new.nodes[0].data_dir).unwrap();
+            chown(&new.nodes[0].data_dir, Some(NOBODY), Some(NOBODY)).unwrap();
+        }
+        let is_file = planted.ends_with("RESTORING");
+        symlink(if is_file { roots.join(".passwd") } else { roots.clone() }, &link).unwrap();
+        lchown(&link, Some(NOBODY), Some(NOBODY)).unwrap();
+
+        let before = contents(&roots);
+        let said = new.nodes[0].restore(&backup).await;
+        assert!(contents(&roots) == before, "through {planted}: {said:?}");
+    }
 }
