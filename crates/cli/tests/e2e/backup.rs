@@ -4,6 +4,8 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+use futures_util::future::join_all;
+
 use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{assert_says, command, eventually, init, run, tidemark};
@@ -216,6 +218,17 @@ async fn a_restore_deletes_neither_its_backup_nor_any_other_file_in_the_states_d
         let before = contents(&backup);
         assert_says(&new.nodes[0].restore(&backup).await.unwrap_err(), "Move it");
         assert!(contents(&backup) == before, "{place}");
+    }
+}
+
+/// Each has six requests under way, and the node serves twelve at a time.
+#[tokio::test]
+async fn backups_beyond_the_nodes_limit_wait_for_their_turn_and_end_no_other() {
+    let mut cluster = Cluster::start(1, "--background-rate 32MiB").await;
+    cluster.write(24, 1 << 20).await;
+    let backups = ["1", "2", "3", "4"].map(|name| cluster.dir.path().join(name));
+    for outcome in join_all(backups.iter().map(|to| back_up(&cluster, to))).await {
+        outcome.unwrap();
     }
 }
 

@@ -20,16 +20,20 @@ use crate::api::backend::Backend;
 const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(30);
 /// A reply takes memory and a permit, so a client may not sit on one.
 const SILENCE_MAX: Duration = Duration::from_mins(1);
+/// A call waits for a permit for longer than another may sit on one.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(80);
 
-/// Accepts a call, unless too many are running, and hands it to the thread that reads files.
+/// Accepts a call once few enough are running, and hands it to the thread that reads files.
 pub(super) async fn start(service: &Arc<Service>, mut call: Call) {
     let admitted = async {
         let BackupRequest { local, request } = decode::flat(call.request().await?)?;
         let unknown =
             || Failure::Unavailable("use the `tidemark` of this node's release".to_owned());
         let mut request = StateRequest::decode(&request).ok_or_else(unknown)?;
-        let busy = |_| Failure::Unavailable("this node is sending other backups".to_owned());
-        let permit = Arc::clone(&service.backups).try_acquire_owned().map_err(busy)?;
+        // A backup ends at its first refusal, and each of its calls needs a permit of its own.
+        let permit = timeout(TURN_WAIT_MAX, Arc::clone(&service.backups).acquire_owned()).await;
+        let busy = || Failure::Unavailable("this node is sending other backups".to_owned());
+        let permit = permit.ok().and_then(Result::ok).ok_or_else(busy)?;
         let mut acknowledged = 0;
         if !local
             && let StateRequest::Summary { at_least: Some(at_least), .. }

@@ -49,6 +49,11 @@ impl BlobContext {
         self.directory.disk()
     }
 
+    /// Whether a fetch into this store makes a backup. A node's store has peers.
+    pub fn is_of_backup(&self) -> bool {
+        self.peers.get().is_none()
+    }
+
     /// The value with this id in the log, if that has its entry. The entry may not be committed.
     pub fn read_from_log(&self, ValueId { index, ordinal }: ValueId) -> Option<Bytes> {
         let entry = self.log.get()?.entries(index, index, 0).ok()?.pop()?;

@@ -44,6 +44,9 @@ pub(crate) trait ValueSource {
 
     /// Fetches the values of `slots`, and passes them to `take` in order. An intact one matches its slot.
     fn fetch(&self, slots: &[Slot], take: TakeValue<'_>) -> Result<(), StoreError>;
+
+    /// Keeps the donor's checkpoint from expiring, while nothing else is asked of it.
+    fn keep_alive(&self) -> Result<(), StoreError>;
 }
 
 /// Is called before each file is fetched, with its first entry.
@@ -126,6 +129,10 @@ impl Mirror {
             let surplus = candidate.surplus_over(live);
             if let Some(garbage) = surplus.filter(|_| !candidate.would_keep_a_hole(live)) {
                 assembly.link(&candidate, live)?;
+                // A backup's base may be on another file system, so that each link is a slow copy.
+                if self.catalog().context().is_of_backup() {
+                    source.keep_alive()?;
+                }
                 garbage.into_iter().try_for_each(&mut *note_garbage)?;
                 lister.skip_through(candidate.last);
             } else if std::ptr::eq(candidate.catalog, self.catalog()) {
@@ -270,7 +277,7 @@ impl Candidate<'_> {
     /// backup linked that file, none would ever have the value, although the cluster serves it.
     fn would_keep_a_hole(&self, live: &[Slot]) -> bool {
         let missing = self.catalog.damage().missing_among(self.file.ids());
-        self.catalog.context().peers.get().is_none()
+        self.catalog.context().is_of_backup()
             && missing.iter().any(|(id, _)| live.binary_search_by_key(id, |slot| slot.id).is_ok())
     }
 

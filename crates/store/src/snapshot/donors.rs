@@ -232,6 +232,11 @@ impl ValueSource for LiveValues<'_> {
         Err(StoreError::donor("it cannot list its values"))
     }
 
+    fn keep_alive(&self) -> Result<(), StoreError> {
+        let no_values = ValueRequest::Values(Vec::new());
+        self.session.ask(&StateRequest::Values(self.session.checkpoint, no_values)).map(drop)
+    }
+
     fn fetch(&self, mut slots: &[Slot], take: TakeValue<'_>) -> Result<(), StoreError> {
         let batch = || {
             let count = fitting(slots.iter().map(|slot| slot.len));

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use parking_lot::Mutex;
 use tempfile::TempDir;
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
@@ -110,4 +111,30 @@ fn a_backup_that_takes_what_there_is_lacks_only_the_bad_value() {
     let work = tempfile::tempdir().unwrap();
     let damage = Store::back_up(&store, plan, None, work.path()).unwrap().damage();
     assert_eq!((damage.lost_values, damage.revisions), (1, vec![Index(8)]));
+}
+
+/// On another file system each file of the base is copied, which can take longer in all than a
+/// checkpoint lasts unused.
+#[test]
+fn a_backup_uses_its_checkpoint_after_each_file_that_it_takes_from_its_base() {
+    let (mut model, store, _dir) = filled();
+    let mut backups = vec![back_up(&store)];
+    // Each backup adds one file to those of its base.
+    for number in 0..3 {
+        model.run(&put(format!("later{number}"), vec![number; 1000])).unwrap();
+        store.apply(&model.log[model.log.len() - 1..]).unwrap();
+        let (base, work) = (backups.last().map(|it| &it.0), tempfile::tempdir().unwrap());
+        backups
+            .push((Store::back_up(&store, FetchPlan::default(), base, work.path()).unwrap(), work));
+    }
+    let ((base, _work), work) = (backups.pop().unwrap(), tempfile::tempdir().unwrap());
+    let taken = Mutex::new(vec![0]);
+    let donor = Answering(|request: &StateRequest| {
+        taken.lock().push(files_named(&work.path().join("incoming/database"), ".values").len());
+        store.answer(request)
+    });
+    Store::back_up(&donor, FetchPlan::default(), Some(&base), work.path()).unwrap();
+    let mut taken = taken.into_inner();
+    taken.dedup();
+    assert_eq!(taken, [0, 1, 2, 3, 4]);
 }
